@@ -11,8 +11,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use convoy_core::Millis;
+use convoy_core::{Millis, Slice};
 use convoy_replica::Members;
+use convoy_service::Charter;
 use tokio::time::Instant;
 
 use crate::Node;
@@ -87,6 +88,16 @@ impl Node {
 /// How long a span of the cluster's time takes in real time, rounded up.
 pub fn real_span(span_ms: Millis, clock_speed: u32) -> Duration {
     Duration::from_millis((span_ms.max(0) as u64).div_ceil(u64::from(clock_speed)))
+}
+
+/// The real time from the cluster's `now_ms` until a slice closes. Zero once it has.
+pub fn until_close(charter: &Charter, slice: Slice, now_ms: Millis) -> Duration {
+    real_span(charter.settings.close_of(slice) - now_ms, charter.clock_speed)
+}
+
+/// The real time from a slice's close until the cluster's `now_ms`. Zero if it is still open.
+pub fn since_close(charter: &Charter, slice: Slice, now_ms: Millis) -> Duration {
+    real_span(now_ms - charter.settings.close_of(slice), charter.clock_speed)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::clock::{Bounds, real_span};
+use crate::clock::{Bounds, since_close, until_close};
 use crate::cluster::hosting::require_leading;
 use crate::codec::decode;
 use crate::rpc::{Fault, Result, unavailable};
@@ -110,9 +110,8 @@ fn excuse_ahead(fixes: &FixBatch, verdicts: &mut [Verdict], allowed_ms: Millis) 
 
 fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
     let (now_ms, charter) = (agreed_ms(node, copy)?, &copy.machine.charter);
-    let overdue_ms =
-        now_ms.start() - charter.settings.close_of(copy.machine.progress.borrow().sealed + 1);
-    if real_span(overdue_ms, charter.clock_speed) > OVERDUE_MAX {
+    let open = copy.machine.progress.borrow().sealed + 1;
+    if since_close(charter, open, *now_ms.start()) > OVERDUE_MAX {
         return Err(Fault::Elsewhere(Some(node.id)));
     }
     Ok(now_ms)
@@ -137,9 +136,7 @@ async fn seal_slices(node: &Node, copy: &ShardCopy) {
                 let seal = Command::Seal(charter.settings.closed_at(now_ms));
                 if copy.propose(seal, &[]).await.is_ok() { continue } else { RETRY_PAUSE }
             }
-            Ok(now_ms) => {
-                real_span(charter.settings.close_of(sealed + 1) - now_ms, charter.clock_speed)
-            }
+            Ok(now_ms) => until_close(charter, sealed + 1, now_ms),
             Err(_) => RETRY_PAUSE,
         };
         // The agreed time can jump, so it is read again often.

@@ -21,7 +21,7 @@ use super::mailbox::Run;
 use super::suspicion::Suspicion;
 use super::{rehearsal, survey};
 use crate::Node;
-use crate::clock::real_span;
+use crate::clock::{since_close, until_close};
 use crate::cluster::topology::{Topology, group_of};
 use crate::control::{Command, ControlCopy, annex};
 use crate::rpc::{PATIENCE, Result, unavailable};
@@ -135,7 +135,7 @@ impl Coordinator<'_> {
     }
 
     fn until_close(&self, slice: Slice) -> Duration {
-        real_span(self.charter.settings.close_of(slice) - self.now_ms(), self.charter.clock_speed)
+        until_close(&self.charter, slice, self.now_ms())
     }
 
     /// Runs the next slice to its end, or skips empty ones.
@@ -198,8 +198,7 @@ impl Coordinator<'_> {
     ) -> Result<()> {
         let slice = run.slice;
         let (now, until_close) = (Instant::now(), self.until_close(slice));
-        let overdue_ms = self.now_ms() - self.charter.settings.close_of(slice);
-        let overdue = real_span(overdue_ms, self.charter.clock_speed);
+        let overdue = since_close(&self.charter, slice, self.now_ms());
         let next_close = now + self.until_close(slice + 1);
         let mut attempt = Attempt {
             node: self.node,

@@ -26,7 +26,7 @@ use super::mailbox::{Run, superseded};
 use super::survey;
 use super::suspicion::Suspicion;
 use crate::Node;
-use crate::clock::real_span;
+use crate::clock::until_close;
 use crate::control::ControlCopy;
 use crate::rpc::{Call, Result};
 
@@ -94,7 +94,7 @@ pub async fn run(node: Arc<Node>) {
 fn due(node: &Node) -> Option<(Arc<ControlCopy>, Slice, Duration)> {
     let (control, charter) = (node.control_copy().ok()?, node.known_charter().ok()?);
     let slice = *control.machine.settled.borrow() + 1;
-    let left = real_span(charter.settings.close_of(slice) - node.now_ms(), charter.clock_speed);
+    let left = until_close(&charter, slice, node.now_ms());
     let is_due = slice > *control.machine.published.borrow() && control.replica.state().current;
     (is_due && node.view().ok()?.size() <= SMALL_CLUSTER_NODES_MAX)
         .then_some((control, slice, left))
@@ -181,7 +181,7 @@ async fn detect(
         return Err(superseded());
     }
     let (term, number) = (control.replica.state().term, node.meters.calls.load(Relaxed));
-    let left = real_span(charter.settings.close_of(slice) - node.now_ms(), charter.clock_speed);
+    let left = until_close(&charter, slice, node.now_ms());
     let mut attempt = Attempt {
         node,
         inputs,

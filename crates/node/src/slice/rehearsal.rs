@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
-use crate::clock::real_span;
+use crate::clock::until_close;
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
 use crate::shard::{ShardCopy, ShardMachine, State};
 use crate::{Node, routes};
@@ -82,7 +82,7 @@ pub async fn until_sealed(node: &Node, copy: &ShardCopy, run: Run) -> Result<()>
     let passes = async {
         pass(node, machine, slice).await?;
         let (charter, vehicles) = (&machine.charter, machine.progress.borrow().vehicles);
-        let left = real_span(charter.settings.close_of(slice) - node.now_ms(), charter.clock_speed);
+        let left = until_close(charter, slice, node.now_ms());
         if let Some(idle) = left.checked_sub(LAST_PASS + LAST_PASS_A_VEHICLE * vehicles as u32) {
             sleep(idle).await;
             pass(node, machine, slice).await?;
