@@ -54,14 +54,28 @@ pub struct Lesson {
     past_trips: Vec<Vec<(Millis, Point)>>,
 }
 
-/// One shard's part of a slice's events and lesson.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Report {
-    pub(crate) events: Vec<TripEvent>,
-    pub(crate) lesson: Lesson,
+/// What a look has to tell.
+#[derive(Default)]
+pub(crate) struct Report {
+    pub events: Vec<TripEvent>,
+    pub lesson: Lesson,
+    /// Whether the vehicle's trail is to take in its latest fixes.
+    pub records: bool,
 }
 
 impl Lesson {
+    /// Joins every shard's part, in any order.
+    pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut lesson = Self::default();
+        for mut part in parts {
+            lesson.journeys.append(&mut part.journeys);
+            lesson.votes.append(&mut part.votes);
+            lesson.census = lesson.census.plus(&part.census);
+        }
+        lesson.settle();
+        lesson
+    }
+
     /// The trips that ended in the slice, in the form in which another model can be taught them.
     pub fn trips(&self) -> impl Iterator<Item = RouteInput> {
         let points =
@@ -86,18 +100,11 @@ impl Lesson {
     }
 }
 
-/// Joins every shard's report, in any order, into a slice's events and its lesson.
-pub fn merge(reports: impl IntoIterator<Item = Report>) -> (Vec<TripEvent>, Lesson) {
-    let (mut events, mut lesson) = (Vec::new(), Lesson::default());
-    for mut report in reports {
-        events.append(&mut report.events);
-        lesson.journeys.append(&mut report.lesson.journeys);
-        lesson.votes.append(&mut report.lesson.votes);
-        lesson.census = lesson.census.plus(&report.lesson.census);
-    }
+/// Joins every shard's events, in any order.
+pub fn merge_events(parts: impl IntoIterator<Item = Vec<TripEvent>>) -> Vec<TripEvent> {
+    let mut events: Vec<_> = parts.into_iter().flatten().collect();
     events.sort_by(|a, b| (&a.vehicle, a.event_type).cmp(&(&b.vehicle, b.event_type)));
-    lesson.settle();
-    (events, lesson)
+    events
 }
 
 /// Everything that scoring knows beyond the vehicle itself. A clone is a cheap, immutable version.

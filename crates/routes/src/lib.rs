@@ -1,8 +1,9 @@
 //! Trips, the route model, and route and pace alerts, free of I/O and clocks.
 //!
 //! ```text
-//!  Knowledge ──▶ Trips::assess ──▶ Report ──▶ merge ──▶ events, Lesson ──▶ Knowledge::learn
-//!  (every node)  (source; revise)  └─▶ outcome ──▶ Trips::advance (every copy)
+//!  Knowledge ──▶ Trips::assess ──▶ events ──▶ merge_events
+//!  (every node)  (source; revise)  ├─▶ lesson ──▶ Lesson::merge ──▶ Knowledge::learn
+//!                                  └─▶ outcome ──▶ Trips::advance (every copy)
 //! ```
 //!
 //! [`Trips`] holds one shard's vehicles, and looks at each of them every 30 seconds. [`Knowledge`]
@@ -24,6 +25,6 @@ mod trail;
 mod trips;
 
 pub use format::FormatError;
-pub use knowledge::{Census, Knowledge, Lesson, Report, merge};
+pub use knowledge::{Census, Knowledge, Lesson, merge_events};
 pub use model::{MODEL_BYTES_MAX, Model};
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

@@ -7,7 +7,7 @@ use convoy_detect::local::Local;
 use convoy_detect::{Segments, Shard, shard_of};
 use rayon::prelude::*;
 
-use crate::{Fleet, Knowledge, Lesson, ShardFleet, Trips, merge};
+use crate::{Fleet, Knowledge, Lesson, ShardFleet, Trips, merge_events};
 
 pub struct Scorer {
     pub shards: Vec<Trips>,
@@ -62,10 +62,12 @@ impl Scorer {
         self.apply_inputs(slice);
         let score = |(trips, fleet): (&mut Trips, _)| {
             let assessment = trips.assess(slice, fleet, &self.knowledge);
-            trips.advance(&trips.outcome(&assessment));
-            assessment.report()
+            trips.advance(&trips.outcome(&assessment, fleet, &self.knowledge));
+            (assessment.events(), assessment.lesson())
         };
-        merge(self.shards.par_iter_mut().zip(fleets).map(score).collect::<Vec<_>>())
+        let (events, lessons): (Vec<_>, Vec<_>) =
+            self.shards.par_iter_mut().zip(fleets).map(score).unzip();
+        (merge_events(events), Lesson::merge(lessons))
     }
 }
 

@@ -34,9 +34,10 @@ const STATE_VERSION: u8 = 4;
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     Topology(Topology),
-    /// The payload is the slice's lesson, and then those of its events that no annex has.
+    /// The payload is a list of bytes, and then those of the slice's events that no annex has. The
+    /// list is empty, but in release 0.2.0's entries, where it is the lesson.
     Publish(Slice),
-    /// Every shard has the slice's outcome in its log.
+    /// Every shard has the slice's outcome in its log. The payload is the slice's lesson.
     Settle(Slice),
     /// No shard has anything in the slices `from..=through`.
     Skip {
@@ -137,11 +138,14 @@ impl ControlMachine {
     }
 
     /// Learns the slice's lesson beside the state, and then settles the slice with it.
-    async fn settle(&self, slice: Slice) {
+    async fn settle(&self, slice: Slice, lesson: &Bytes) {
         let (knowledge, lesson) = {
-            let state = self.state.lock();
+            let mut state = self.state.lock();
             if (state.alerts.settled + 1, state.alerts.published) != (slice, slice) {
                 return;
+            }
+            if !lesson.is_empty() {
+                state.school.pending = lesson.clone();
             }
             (state.school.knowledge.clone(), state.school.pending.clone())
         };
@@ -191,7 +195,7 @@ impl Machine for ControlMachine {
         let (command, payload) = split_entry(&entry);
         let (mut reply, due) = (Ok(()), matches!(command, Command::Settle(_)));
         if let Command::Settle(slice) = command {
-            self.settle(slice).await;
+            self.settle(slice, &payload).await;
         }
         let due = {
             let mut state = self.state.lock();

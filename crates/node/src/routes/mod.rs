@@ -1,11 +1,10 @@
 //! Route and pace alerts in the cluster.
 //!
 //! A shard's trips are part of its replicated state. Its source assesses them before the close
-//! and revises that when it nominates. The change goes into the shard's log with the slice's outcome.
-//! The coordinator merges the
-//! sources' reports, and publishes the slice's lesson with its events. The control log's copies
-//! learn a lesson only once its slice is settled, so a slice that runs again sees what it saw the
-//! first time, and no learning comes between a close and its alerts.
+//! and revises that when it nominates. The coordinator publishes the sources' events. Everything else
+//! waits until the alerts are out: the change goes into the shard's log with the slice's outcome, and
+//! the slice's lesson into the control log with the entry that settles it. So a slice that runs again
+//! sees what it saw the first time, and no learning comes between a close and its alerts.
 //!
 //! - [`school`]: the control log's part, with the [`inputs`] that clients send.
 //! - [`pupil`]: how a node with no copy of that log keeps up.
@@ -19,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use convoy_core::{Event, Point, RouteInput, Slice, Vehicle};
 use convoy_detect::{Segments, shard_of};
-use convoy_routes::{Assessment, Knowledge, Report, ShardFleet, Trips};
+use convoy_routes::{Assessment, Knowledge, Lesson, ShardFleet, Trips};
 use convoy_service::Service;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -28,7 +27,7 @@ use crate::Node;
 use crate::cluster::hosting::require_current;
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result};
-use crate::shard::{ShardMachine, State};
+use crate::shard::State;
 use crate::slice::mailbox::superseded;
 
 /// Brings a copy's looks at its trips up to date with the slice's segments.
@@ -47,27 +46,37 @@ pub fn assess<'a>(
     })
 }
 
-/// A source's report on its trips, given the sealed slice's segments.
+/// A source's route and pace events, given the sealed slice's segments.
 pub fn report(state: &State, segments: &Segments, knowledge: &Knowledge) -> Bytes {
-    encode(&assess(state, segments, knowledge).report()).into()
+    encode(&assess(state, segments, knowledge).events()).into()
 }
 
-/// The change that goes with the [`report`] on a slice.
-pub async fn outcome(machine: &ShardMachine, slice: Slice) -> Result<Bytes> {
-    let outcome = move |state: &State| {
-        let kept = state.assessment.lock();
-        let is_final = state.shard.next() == slice && state.shard.sealed() >= slice;
-        Some(state.trips.outcome(kept.as_ref().filter(|_| is_final)?).into())
-    };
-    machine.study(outcome).await.ok_or_else(superseded)
-}
-
-/// Merges the sources' reports. Returns how many events there are, their chunk, and the lesson.
-pub fn conclude(reports: &[Bytes], inputs: &[RouteInput]) -> (usize, Bytes, Bytes) {
-    let (events, mut lesson) = convoy_routes::merge(reports.iter().map(|r| decode::<Report>(r)));
-    inputs.iter().for_each(|input| lesson.add_past_trip(input));
+/// Merges the sources' reports. Returns how many events there are, and their chunk.
+pub fn conclude(reports: &[Bytes]) -> (usize, Bytes) {
+    let events = convoy_routes::merge_events(reports.iter().map(|report| decode(report)));
     let events: Vec<_> = events.into_iter().map(Event::Trip).collect();
-    (events.len(), encode(&events).into(), encode(&lesson).into())
+    (events.len(), encode(&events).into())
+}
+
+/// What goes with a [`report`]: the change to the shard's trips, and its part of the lesson.
+pub async fn outcome(node: &Node, shard: usize, slice: Slice) -> Result<(Bytes, Bytes)> {
+    let knowledge = node.knowledge(slice).await?;
+    let outcome = move |state: &State| {
+        let is_final = state.shard.next() == slice && state.shard.sealed() >= slice;
+        let segments = state.segments.lock().clone().filter(|_| is_final)?;
+        let (kept, fleet) = (state.assessment.lock(), ShardFleet(&state.shard, &segments));
+        let assessment = kept.as_ref()?;
+        let change = state.trips.outcome(assessment, &fleet, &knowledge);
+        Some((change.into(), encode(&assessment.lesson()).into()))
+    };
+    node.shard_copy(shard)?.machine.study(outcome).await.ok_or_else(superseded)
+}
+
+/// Merges the sources' parts, and the past trips that the slice takes with it, into its lesson.
+pub fn lesson(parts: &[Bytes], inputs: &[RouteInput]) -> Bytes {
+    let mut lesson = Lesson::merge(parts.iter().map(|part| decode(part)));
+    inputs.iter().for_each(|input| lesson.add_past_trip(input));
+    encode(&lesson).into()
 }
 
 /// For each shard, the destinations that go into its log with a slice's outcome.

@@ -45,7 +45,7 @@ pub struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    /// Finds the slice's lesson and events, as the control log takes them.
+    /// Finds the slice's events, as the control log takes them.
     pub async fn detect(&mut self) -> Result<Bytes> {
         let settings = self.node.known_charter()?.settings;
         self.stage(Stage::Scatter, &[], Duration::ZERO).await?;
@@ -64,16 +64,15 @@ impl Attempt<'_> {
         self.note("stitch", began);
         self.stage(Stage::Label, &stitched, Duration::ZERO).await?;
         let reports = self.stage(Stage::Nominate, &[], Duration::ZERO).await?;
-        let (reports, inputs) =
-            (Vec::from_iter(reports.into_iter().map(|done| done.bytes)), self.inputs.clone());
-        let conclude = self.node.env.compute.run(move || routes::conclude(&reports, &inputs));
-        let ((count, bytes, lesson), reduced) = tokio::join!(biased; conclude, self.reduce());
+        let reports = Vec::from_iter(reports.into_iter().map(|done| done.bytes));
+        let conclude = self.node.env.compute.run(move || routes::conclude(&reports));
+        let ((count, bytes), reduced) = tokio::join!(biased; conclude, self.reduce());
         let mut reduced = reduced?;
         reduced.extend((count > 0).then(|| Done { count, bytes, ..Done::default() }));
         self.status.events = reduced.iter().map(|part| part.count as u64).sum();
         let chunks: Vec<_> =
             reduced.into_iter().map(|part| part.bytes).filter(|chunk| !chunk.is_empty()).collect();
-        Ok(entry(&lesson, &pack(&chunks)))
+        Ok(entry(&Bytes::new(), &pack(&chunks)))
     }
 
     /// Has the owners find the group events, in a second round for the blocks that need one.
@@ -101,11 +100,15 @@ impl Attempt<'_> {
         (0..annexes).all(is_whole).then_some(()).ok_or_else(mixed)
     }
 
-    /// Gets the outcome into every shard's log, one shard after another over `spread`.
-    pub async fn commit(&mut self, spread: Duration) -> Result<()> {
+    /// Gets the outcome into every shard's log, one shard after another over `spread`. Returns the
+    /// slice's lesson.
+    pub async fn commit(&mut self, spread: Duration) -> Result<Bytes> {
         self.stage(Stage::Assign, &[], Duration::ZERO).await?;
         let destinations = routes::deal(&self.inputs, self.layout.sources.len());
-        self.stage(Stage::Commit, &destinations, spread).await.map(drop)
+        let parts = self.stage(Stage::Commit, &destinations, spread).await?;
+        let (parts, inputs) =
+            (Vec::from_iter(parts.into_iter().map(|done| done.bytes)), self.inputs.clone());
+        Ok(self.node.env.compute.run(move || routes::lesson(&parts, &inputs)).await)
     }
 
     pub fn note(&mut self, name: &str, began: Instant) {

@@ -166,11 +166,11 @@ impl Coordinator<'_> {
             return self.control.propose(&Command::Skip { from: slice, through }, &[]).await;
         }
         let publish = slice > published;
-        if let Some(hedger) = findings.hedger.as_ref().filter(|_| publish) {
+        let lesson = if let Some(hedger) = findings.hedger.as_ref().filter(|_| publish) {
             let Detected { run, layout, status, events } =
                 self.node.call(hedger, &Adopt(slice), Bytes::new()).await?;
             self.failures = self.failures.max(1);
-            self.finish(run, layout, Some((status, events)), publish).await?;
+            self.finish(run, layout, Some((status, events)), publish).await?
         } else {
             let layout = Arc::new(Layout::choose(&findings, &view.topology, &self.charter, slice));
             if self.until_close(slice) > self.head_start / 2 {
@@ -183,19 +183,20 @@ impl Coordinator<'_> {
             let patience = PATIENCE_FIRST * (1 << (self.timeouts / 2).min(4));
             let run = Run { slice, term: self.term, number: self.runs, hedger: None, patience };
             self.node.mailbox.keep(run, |desk| desk.layout.replace(layout.clone()))?;
-            self.finish(run, layout, None, publish).await?;
-        }
-        self.control.propose(&Command::Settle(slice), &[]).await
+            self.finish(run, layout, None, publish).await?
+        };
+        self.control.propose(&Command::Settle(slice), &lesson).await
     }
 
-    /// Runs an attempt to its end: from the start, or from what a hedge has `detected`.
+    /// Runs an attempt to its end: from the start, or from what a hedge has `detected`. Returns the
+    /// slice's lesson.
     async fn finish(
         &mut self,
         run: Run,
         layout: Arc<Layout>,
         detected: Option<(SliceStatus, Bytes)>,
         publish: bool,
-    ) -> Result<()> {
+    ) -> Result<Bytes> {
         let slice = run.slice;
         let (now, until_close) = (Instant::now(), self.until_close(slice));
         let overdue = since_close(&self.charter, slice, self.now_ms());

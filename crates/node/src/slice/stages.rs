@@ -96,7 +96,7 @@ impl Call for Task {
             Stage::Resume => return self.reduce(node, Post::Recalled).await,
             Stage::Store => return self.store(node).await,
             Stage::Assign => self.assign(node).await?,
-            Stage::Commit => self.commit(node, body).await?,
+            Stage::Commit => return self.commit(node, body).await,
         }
         Ok(Done::default())
     }
@@ -225,17 +225,18 @@ impl Task {
         node.post(run, Post::Assignments, part, letters, &layout.sources).await
     }
 
-    async fn commit(self, node: &Node, destinations: Bytes) -> Result<()> {
+    async fn commit(self, node: &Node, destinations: Bytes) -> Result<Done> {
         let Self { run, index: shard, layout, .. } = self;
         node.mailbox.finish();
         let assignments =
             node.mailbox.collect(run, Post::Assignments, shard, layout.owners.len())?;
         let draft = node.mailbox.with(run, |desk| desk.drafts.remove(&shard))?;
-        let assessed = routes::outcome(&node.shard_copy(shard)?.machine, run.slice).await?;
+        let (assessed, lesson) = routes::outcome(node, shard, run.slice).await?;
         let finish =
             move || entry(&TripsOutcome { assessed, destinations }, &draft.finish(&assignments));
         let outcome = node.env.compute.run(finish).await;
         let stage = Propose { shard, command: Command::Stage(run.slice) };
-        node.call_group(group_of(shard), &stage, outcome, PATIENCE).await
+        node.call_group(group_of(shard), &stage, outcome, PATIENCE).await?;
+        Ok(Done { bytes: lesson, ..Done::default() })
     }
 }

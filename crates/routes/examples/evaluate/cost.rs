@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use convoy_core::{Settings, Slice, TripEvent};
 use convoy_routes::local::Scorer;
-use convoy_routes::{ShardFleet, merge};
+use convoy_routes::{Lesson, ShardFleet, merge_events};
 use convoy_traffic::{TrafficOptions, World};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -29,6 +29,7 @@ const REPORT_SLICES: Slice = 180;
 struct Costs {
     assess: Duration,
     revise: Duration,
+    outcome: Duration,
     advance: Duration,
     merge: Duration,
     learn: Duration,
@@ -57,23 +58,27 @@ impl Costs {
             let knowledge = &scorer.knowledge;
             let mut assessment = timed(&mut costs.assess, || trips.assess(slice, fleet, knowledge));
             // No fix comes in between here, so this is the least that revising costs.
-            let report = timed(&mut costs.revise, || {
+            let events = timed(&mut costs.revise, || {
                 trips.revise(&mut assessment, fleet, knowledge);
-                assessment.report()
+                assessment.events()
             });
-            let outcome = timed(&mut costs.assess, || trips.outcome(&assessment));
+            let (outcome, lesson) = timed(&mut costs.outcome, || {
+                (trips.outcome(&assessment, fleet, knowledge), assessment.lesson())
+            });
             timed(&mut costs.advance, || trips.advance(&outcome));
-            (report, (costs, outcome.len()))
+            ((events, lesson), (costs, outcome.len()))
         };
-        let (reports, parts): (Vec<_>, Vec<_>) =
+        let ((events, lessons), parts): ((Vec<_>, Vec<_>), Vec<_>) =
             scorer.shards.par_iter_mut().zip(fleets).map(score).unzip();
         for (costs, outcome_bytes) in parts {
             self.assess += costs.assess;
             self.revise += costs.revise;
+            self.outcome += costs.outcome;
             self.advance += costs.advance;
             self.outcome_bytes += outcome_bytes;
         }
-        let (events, lesson) = timed(&mut self.merge, || merge(reports));
+        let (events, lesson) =
+            timed(&mut self.merge, || (merge_events(events), Lesson::merge(lessons)));
         self.lesson_bytes += postcard::to_stdvec(&lesson).map_or(0, |bytes| bytes.len());
         self.events += events.len();
         // A node keeps the version before, so that a slice can run again.
@@ -91,10 +96,11 @@ impl Costs {
             [self.outcome_bytes, self.lesson_bytes].map(|b| b / REPORT_SLICES as usize);
         let saved: usize = scorer.shards.iter().map(|trips| trips.save().len()).sum();
         println!(
-            "{minutes} min, a slice: assess {:.1} ms, revise {:.1} ms, advance {:.1} ms, merge {:.1} ms, learn {:.1} ms, \
+            "{minutes} min, a slice: assess {:.1} ms, revise {:.1} ms, outcome {:.1} ms, advance {:.1} ms, merge {:.1} ms, learn {:.1} ms, \
              outcomes {outcome} B, lesson {lesson} B, {} events; model {} B, trips saved {saved} B; {:?}",
             each(self.assess),
             each(self.revise),
+            each(self.outcome),
             each(self.advance),
             each(self.merge),
             each(self.learn),

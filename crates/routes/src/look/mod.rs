@@ -22,7 +22,7 @@ use crate::conditions::{Conditions, Stretch, Votes, heading};
 use crate::knowledge::{Knowledge, Report, round_slices};
 use crate::line;
 use crate::model::{DELIVERY_M, Model, PLACE_M, Place};
-use crate::trail::{Journey, Mark, Trail};
+use crate::trail::{Journey, Mark, Step, Trail};
 use crate::trips::state::{State, flag};
 use crate::trips::{Batch, Episodes, Fleet, Note};
 
@@ -93,6 +93,13 @@ impl<'a> Scene<'a> {
 
     pub fn take_viewed(&self) -> Option<u32> {
         self.viewed.take()
+    }
+
+    /// The steps that take a vehicle's trail to the slice's end, or `None` if it cannot hold them.
+    pub fn steps(&self, hash: u64, at: usize) -> Option<Vec<Step>> {
+        let fixes = self.sound_fixes(at);
+        let so_far = fixes.partition_point(|fix| fix.time_ms <= self.now_ms);
+        self.batch.trails[&hash].steps_through(&fixes[..so_far])
     }
 
     /// A new vehicle is parked where its track begins.
@@ -200,8 +207,8 @@ impl<'a> Look<'a> {
             }
 
             self.depart(length_m);
-        } else if self.state.has(flag::RECORDING) {
-            self.record();
+        } else {
+            self.report.records = true;
         }
         if length_m < MOVE_M {
             self.state.still_s = self.state.still_s.saturating_add(self.scene.look_s + missed_s);
@@ -272,14 +279,6 @@ impl<'a> Look<'a> {
         let is_rich = origin.is_some_and(|place| place.departures >= RICH_DEPARTURES);
         has_turn && !is_rich
             || origin.is_some_and(|place| is_rich || place.regular) && own < odds / 4
-    }
-
-    fn record(&mut self) {
-        match self.scene.batch.trails[&self.hash].steps_through(self.fixes_so_far()) {
-            Some(steps) if steps.is_empty() => {}
-            Some(steps) => self.notes.push(Note::TrailGrew(steps)),
-            None => self.drop_trail(),
-        }
     }
 
     fn drop_trail(&mut self) {

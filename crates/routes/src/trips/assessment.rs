@@ -3,15 +3,17 @@
 //! A look depends on the vehicle's segment and, if it asked for it, on its view. Until the seal a
 //! view only grows, so a look still stands if the segment and the length of that view are the same.
 //! Whatever a look leaves behind carries its vehicle's hash, so that it can be taken back.
+//!
+//! No event depends on a trail. So trails grow only in the outcome: once, and after the alerts.
 
 use bytemuck::Zeroable;
 use convoy_core::{Point, Slice, TripEvent};
 
-use super::state::{State, write_number};
+use super::state::{State, flag, write_number};
 use super::{Batch, Fleet, Note, Outcome, Trips, deal, has_lapsed};
 use crate::conditions::{Stretch, Votes};
 use crate::format;
-use crate::knowledge::{Census, Knowledge, Report};
+use crate::knowledge::{Census, Knowledge, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
 use crate::trail::Journey;
 
@@ -26,6 +28,8 @@ struct Due {
     end: Sighting,
     /// How many fixes its view had, if the look asked.
     viewed: Option<u32>,
+    /// The index of its state, if its trail is to grow.
+    records: Option<u32>,
 }
 
 /// What a look made of a vehicle that the shard already had.
@@ -120,6 +124,7 @@ impl Trips {
             at: at as u32,
             end,
             viewed: None,
+            records: None,
         })
     }
 
@@ -194,9 +199,27 @@ impl Trips {
         stale
     }
 
-    /// The bytes for [`Self::advance`] on every copy.
-    pub fn outcome(&self, assessment: &Assessment) -> Vec<u8> {
-        let states = &self.batches[self.batch_of(assessment.slice)].states;
+    /// The bytes for [`Self::advance`] on every copy, from an assessment of the sealed slice.
+    pub fn outcome(
+        &self,
+        assessment: &Assessment,
+        fleet: &impl Fleet,
+        knowledge: &Knowledge,
+    ) -> Vec<u8> {
+        let Pass { batch: Batch { states, .. }, scene, .. } =
+            Pass::new(self, assessment.slice, fleet, knowledge);
+        let (mut looked, mut notes) = (assessment.looked.clone(), assessment.notes.clone());
+        for (at, index) in assessment.due.iter().filter_map(|due| Some((due.at, due.records?))) {
+            match scene.steps(states[index as usize].0, at as usize) {
+                Some(steps) if steps.is_empty() => {}
+                Some(steps) => notes.push((index, Note::TrailGrew(steps))),
+                None => {
+                    notes.push((index, Note::TrailEnded));
+                    let state = looked[index as usize].state.as_mut();
+                    state.expect("it records").set(flag::RECORDING, false);
+                }
+            }
+        }
         let (mut changes, mut next, mut removed) = (Vec::new(), 0, Vec::new());
         let mut write = |index: usize, old: &State, new: &State| {
             if bytemuck::bytes_of(old) != bytemuck::bytes_of(new) {
@@ -205,13 +228,13 @@ impl Trips {
                 next = index + 1;
             }
         };
-        for (index, ((_, old), looked)) in states.iter().zip(&assessment.looked).enumerate() {
+        for (index, ((_, old), looked)) in states.iter().zip(&looked).enumerate() {
             match &looked.state {
                 Some(new) => write(index, old, new),
                 None => removed.push(index as u32),
             }
         }
-        let (mut newcomers, mut notes) = (assessment.newcomers.clone(), assessment.notes.clone());
+        let mut newcomers = assessment.newcomers.clone();
         newcomers.sort_by_key(|(hash, _)| *hash);
         notes.sort_by_key(|(index, _)| *index);
         for (index, (_, new)) in (states.len()..).zip(&newcomers) {
@@ -250,8 +273,10 @@ impl Assessment {
         let Pass { scene, report, notes, .. } = pass;
         let state = Look::new(scene, hash, old, seen, to, report, notes).run();
         let viewed = scene.take_viewed();
+        let records = std::mem::take(&mut report.records)
+            && state.is_some_and(|state| state.has(flag::RECORDING));
         if let Some(due) = due {
-            due.viewed = viewed;
+            (due.viewed, due.records) = (viewed, records.then_some(index as u32));
         }
         let counted = std::mem::take(&mut report.lesson.census);
         let now =
@@ -271,17 +296,21 @@ impl Assessment {
         }
     }
 
-    /// The shard's part for [`merge`](crate::merge).
-    pub fn report(&self) -> Report {
-        let mut report = Report::default();
+    /// The shard's part for [`merge_events`](crate::merge_events).
+    pub fn events(&self) -> Vec<TripEvent> {
         let mut events = self.events.clone();
         events.sort_by_key(|(hash, _)| *hash);
-        report.events = events.into_iter().map(|(_, event)| event).collect();
-        report.lesson.votes = self.votes.iter().map(|(_, vote)| *vote).collect();
-        report.lesson.journeys = self.journeys.clone();
+        events.into_iter().map(|(_, event)| event).collect()
+    }
+
+    /// The shard's part for [`Lesson::merge`].
+    pub fn lesson(&self) -> Lesson {
+        let mut lesson = Lesson::default();
+        lesson.votes = self.votes.iter().map(|(_, vote)| *vote).collect();
+        lesson.journeys = self.journeys.clone();
         let vehicles = self.census.vehicles + self.newcomers.len() as u64;
-        report.lesson.census = Census { vehicles, ..self.census };
-        report.lesson.settle();
-        report
+        lesson.census = Census { vehicles, ..self.census };
+        lesson.settle();
+        lesson
     }
 }

@@ -2,7 +2,7 @@
 
 use convoy_core::{Fix, Millis, Segment, Settings, Slice, TripEvent};
 use convoy_routes::local::Scorer;
-use convoy_routes::{Fleet, Knowledge, ShardFleet, Trips, merge};
+use convoy_routes::{Assessment, Fleet, Knowledge, Lesson, ShardFleet, Trips, merge_events};
 use convoy_traffic::{Preset, TrafficOptions, World};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -95,27 +95,29 @@ fn shards_early_starts_and_restarts_change_nothing() {
         assert!(plain.0.iter().any(|(_, event)| event.reason == reason), "no {reason}");
     }
     let troubled = events(5, |scorer, slice, fleets| {
-        let mut reports = Vec::new();
+        let (mut events, mut lessons) = (Vec::new(), Vec::new());
         for (trips, fleet) in scorer.shards.iter_mut().zip(fleets).rev() {
             let knowledge = &scorer.knowledge;
-            let assessment = trips.assess(slice, fleet, knowledge);
-            let (report, outcome) = (assessment.report(), trips.outcome(&assessment));
+            let results = |trips: &Trips, made: &Assessment| {
+                (made.events(), made.lesson(), trips.outcome(made, fleet, knowledge))
+            };
+            let fresh = results(trips, &trips.assess(slice, fleet, knowledge));
             if slice % 7 == 0 {
                 *trips = Trips::load(&trips.save()).unwrap();
             }
             let mut early = trips.assess(slice, &Unfinished::new(fleet, slice), knowledge);
             trips.revise(&mut early, &Unfinished::new(fleet, slice + 1), knowledge);
             trips.revise(&mut early, fleet, knowledge);
-            assert!(early.report() == report && trips.outcome(&early) == outcome, "slice {slice}");
-            trips.advance(&outcome);
-            reports.push(report);
+            assert!(results(trips, &early) == fresh, "slice {slice}");
+            trips.advance(&fresh.2);
+            events.push(fresh.0);
+            lessons.push(fresh.1);
         }
-        let (events, lesson) = merge(reports);
         if slice % 50 == 0 {
             scorer.knowledge = Knowledge::load(&scorer.knowledge.save()).unwrap();
         }
-        scorer.knowledge.learn(slice, &lesson);
-        events
+        scorer.knowledge.learn(slice, &Lesson::merge(lessons));
+        merge_events(events)
     });
     assert!(plain == troubled);
 
