@@ -105,11 +105,9 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
 }
 
 /// What is done for every request. It is one layer, since each clones all that is inside it.
-async fn around(api: ApiState, mut request: Request, next: Next) -> Response {
+async fn around(api: ApiState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    api.access.tag(&mut request);
-    let mut response = next.run(request).await;
-    access::add_safety_headers(&mut response);
+    let response = api.access.answer(request, next).await;
     api.metrics.count(route, response.status());
     response
 }

@@ -9,11 +9,15 @@ pub mod tokens;
 use std::marker::PhantomData;
 
 use axum::Json;
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
-use axum::response::Response;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{StreamExt, stream};
+use tokio_util::sync::CancellationToken;
 
 use crate::ApiError;
 use tokens::Scope;
@@ -46,39 +50,72 @@ pub(crate) struct Caller {
     name: Option<String>,
     /// Every scope that the caller may use.
     scopes: Vec<Scope>,
+    #[serde(skip)]
+    revoked: Option<CancellationToken>,
 }
 
 type Identity = Result<Caller, ApiError>;
 
-pub(crate) fn add_safety_headers(response: &mut Response) {
-    for (name, value) in SAFETY_HEADERS {
-        response.headers_mut().entry(name).or_insert(value);
-    }
-}
-
 impl Access {
-    /// Notes in a request who sent it.
-    pub(crate) fn tag(&self, request: &mut Request) {
-        let identity = self.identify(request);
+    /// Notes in a request who sent it, and answers it. A read may last for ever, so it ends when its
+    /// token is revoked. A write is left to finish, since a refusal must mean that nothing was saved.
+    pub(crate) async fn answer(&self, mut request: Request, next: Next) -> Response {
+        let identity = self.identify(&request);
+        let reads = request.method() == Method::GET && !is_from_tracker(&request);
+        let caller = identity.as_ref().ok().filter(|it| reads && it.scopes.contains(&Scope::Read));
+        let revoked = caller.and_then(|caller| caller.revoked.clone());
         request.extensions_mut().insert(identity);
+        let mut response = match revoked {
+            Some(revoked) => answer_until(revoked, next.run(request)).await,
+            None => next.run(request).await,
+        };
+        for (name, value) in SAFETY_HEADERS {
+            response.headers_mut().entry(name).or_insert(value);
+        }
+        response
     }
 
     fn identify(&self, request: &Request) -> Identity {
-        let from_tracker = TRACKER_PATHS.contains(&request.uri().path());
+        let from_tracker = is_from_tracker(request);
         let Self::Tokens(entries) = self else {
             loopback::check(request, from_tracker && request.method() != Method::POST)
                 .map_err(|why| ApiError::new(StatusCode::FORBIDDEN, why))?;
-            return Ok(Caller { name: None, scopes: Scope::ALL.to_vec() });
+            return Ok(Caller { name: None, scopes: Scope::ALL.to_vec(), revoked: None });
         };
         let unknown = |why: &str| ApiError::new(StatusCode::UNAUTHORIZED, why);
         let token = header_token(request).or_else(|| query_token(request).filter(|_| from_tracker));
         let token =
             token.ok_or_else(|| unknown("send a token as `Authorization: Bearer TOKEN`"))?;
-        let entry = entries.find(&token).ok_or_else(|| unknown("the token is unknown"))?;
-        let held = |scope: &Scope| entry.scopes.iter().any(|held| held.includes(*scope));
-        let scopes = Scope::ALL.into_iter().filter(held).collect();
-        Ok(Caller { name: Some(entry.name), scopes })
+        let (entry, revoked) =
+            entries.find(&token).ok_or_else(|| unknown("the token is unknown"))?;
+        let scopes = Scope::ALL.into_iter().filter(|scope| entry.allows(*scope)).collect();
+        Ok(Caller { name: Some(entry.name), scopes, revoked: Some(revoked) })
     }
+}
+
+fn is_from_tracker(request: &Request) -> bool {
+    TRACKER_PATHS.contains(&request.uri().path())
+}
+
+/// A body that has begun ends in an error, which cuts the connection, so that it never looks whole.
+async fn answer_until(
+    revoked: CancellationToken,
+    answer: impl Future<Output = Response>,
+) -> Response {
+    let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, "the token has been revoked");
+    let response = tokio::select! {
+        biased;
+        () = revoked.cancelled() => return refusal().into_response(),
+        response = answer => response,
+    };
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    let (parts, body) = response.into_parts();
+    let allowed = body.into_data_stream().take_until(revoked.clone().cancelled_owned());
+    let end = stream::once(async move { revoked.is_cancelled().then(refusal) });
+    let cut = end.filter_map(async |refusal| Some(Err(axum::Error::new(refusal?))));
+    Response::from_parts(parts, Body::from_stream(allowed.chain(cut)))
 }
 
 /// A bearer token, or the password of Basic authentication.
@@ -145,7 +182,7 @@ impl<N: scope::Needed, S: Sync> FromRequestParts<S> for Allowed<N> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let Caller { name, scopes } = caller(parts)?;
+        let Caller { name, scopes, .. } = caller(parts)?;
         if !scopes.contains(&N::SCOPE) {
             let message = format!("this needs a token with the {} scope", N::SCOPE);
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));

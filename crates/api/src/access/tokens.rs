@@ -3,6 +3,7 @@
 //! A token is 256 random bits, so a plain SHA-256 is as hard to undo as a password hash would be,
 //! and is cheap enough to check on every request.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
+use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -67,23 +69,39 @@ pub fn generate(name: &str, scopes: &[Scope]) -> (String, Entry) {
     (token, Entry { name: name.into(), scopes: scopes.to_vec(), sha256 })
 }
 
-/// The entries in force. Clones share them.
+impl Entry {
+    pub(super) fn allows(&self, scope: Scope) -> bool {
+        self.scopes.iter().any(|held| held.includes(scope))
+    }
+}
+
+/// The entries in force, each with the signal of its revocation. Clones share them.
 #[derive(Clone, Debug)]
-pub struct List(Arc<RwLock<Vec<Entry>>>);
+pub struct List(Arc<RwLock<Vec<(Entry, CancellationToken)>>>);
 
 impl List {
     pub fn new(entries: Vec<Entry>) -> Self {
-        Self(Arc::new(RwLock::new(entries)))
+        let list = Self(Arc::default());
+        list.replace(entries);
+        list
     }
 
-    /// Holds for every request that arrives from now on.
+    /// Holds for every request that arrives from now on, and ends the reads under way of each token
+    /// that may no longer read.
     pub fn replace(&self, entries: Vec<Entry>) {
-        *self.0.write() = entries;
+        let mut list = self.0.write();
+        let mut old: HashMap<_, _> =
+            list.drain(..).map(|(it, signal)| (it.sha256, signal)).collect();
+        for entry in entries {
+            let kept = entry.allows(Scope::Read).then(|| old.remove(&entry.sha256));
+            list.push((entry, kept.flatten().unwrap_or_default()));
+        }
+        old.values().for_each(CancellationToken::cancel);
     }
 
     /// Finds a token's entry. The time taken says nothing about how near a wrong token came.
-    pub(super) fn find(&self, token: &[u8]) -> Option<Entry> {
+    pub(super) fn find(&self, token: &[u8]) -> Option<(Entry, CancellationToken)> {
         let sha256 = Sha256::digest(token);
-        self.0.read().iter().find(|entry| entry.sha256.ct_eq(&sha256).into()).cloned()
+        self.0.read().iter().find(|(entry, _)| entry.sha256.ct_eq(&sha256).into()).cloned()
     }
 }

@@ -2,11 +2,12 @@ use std::sync::Arc;
 
 use convoy_api::tokens::{List, Scope, generate};
 use convoy_api::{Access, ApiConfig};
+use convoy_core::Kind;
 use convoy_service::ServiceError;
 use reqwest::Method;
 
-use crate::fake::Node;
-use crate::{json, status};
+use crate::fake::{FIRST, Node, started};
+use crate::{json, status, until};
 
 const OSMAND: &str = "/v1/osmand?id=a0&lat=52.5&lon=13.4";
 
@@ -113,4 +114,33 @@ async fn serves_tls_and_nothing_else_on_that_port() {
     let client = reqwest::Client::builder().no_proxy().add_root_certificate(root).build().unwrap();
     assert_eq!(status(client.get(format!("{}/v1/status", node.url))).await, 200);
     assert!(client.get(node.url.replace("https", "http")).send().await.is_err());
+}
+
+#[tokio::test]
+async fn revoking_a_token_ends_what_it_is_reading_and_nothing_else() {
+    let [(revoked, first), (kept, second)] = ["a", "b"].map(|name| generate(name, &[Scope::Read]));
+    let list = List::new(vec![first, second.clone()]);
+    let node = Node::start(ApiConfig::new("n".into(), Access::Tokens(list.clone())), None).await;
+    node.fake.script.lock().export_hangs = true;
+    let poll = node.get(&format!("/v1/alerts?after={FIRST}&wait=60")).bearer_auth(&revoked);
+    let poll = tokio::spawn(status(poll));
+    until(|| node.fake.script.lock().feed_calls > 0).await;
+    let open = async |path, token| {
+        let request = node.get(path).header("accept", "text/event-stream").bearer_auth(token);
+        request.send().await.unwrap().error_for_status().unwrap()
+    };
+    let cut = [open("/v1/alerts", &revoked).await, open("/v1/export", &revoked).await];
+    let mut spared = open("/v1/alerts", &kept).await;
+
+    list.replace(vec![second]);
+    node.fake.publish(Vec::new());
+    node.fake.publish(vec![started(FIRST + 1, "secret", Kind::Convoy)]);
+    assert_eq!(poll.await.unwrap(), 401);
+    let tells = |chunk: &[u8]| String::from_utf8_lossy(chunk).contains("secret");
+    for mut response in cut {
+        while let Ok(chunk) = response.chunk().await {
+            assert!(!tells(&chunk.expect("what is cut off must not look whole")));
+        }
+    }
+    while !tells(&spared.chunk().await.unwrap().unwrap()) {}
 }

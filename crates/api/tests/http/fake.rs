@@ -23,6 +23,7 @@ pub struct Script {
     pub failure: Option<ServiceError>,
     pub saved: ReceivedBatch,
     pub export_breaks: bool,
+    pub export_hangs: bool,
     pub feed_hangs: bool,
     pub feed_calls: usize,
     pub slices: BTreeMap<Slice, Arc<SliceEvents>>,
@@ -173,6 +174,9 @@ impl Service for Fake {
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
         let script = self.script.lock();
+        if script.export_hangs {
+            return Ok(futures::stream::pending().boxed());
+        }
         let saved = (from_ms..until_ms).contains(&NOW_MS).then(|| Ok(script.saved.clone()));
         let lost = script.export_breaks.then(|| Err(ServiceError::Unavailable("lost".into())));
         Ok(futures::stream::iter(saved.into_iter().chain(lost)).boxed())
