@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: Some data is short of a copy, and one more failure would stop its shard.
 
+      - alert: ConvoyFileLost
+        expr: max by (job) (convoy_cluster_lost_files) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: A file of history is damaged on every copy. `convoy status` names it.
+
       - alert: ConvoyDiskFilling
         expr: convoy_disk_left_seconds < 3 * 86400
         for: 15m

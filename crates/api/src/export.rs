@@ -96,7 +96,7 @@ pub struct ExportQuery {
             (String = "application/x-ndjson"),
             (String = "application/vnd.convoy.export"),
         )),
-        (status = 404, description = "The window is no longer retained", body = ErrorBody),
+        (status = 409, description = "Fixes of the window are lost on every copy", body = ErrorBody),
     ))]
 pub async fn get(
     _: Allowed<scope::Read>,

@@ -124,6 +124,7 @@ impl Scrape {
             ("logs_without_leader", "Logs that take no writes", leaderless as f64),
             ("vehicles", "Vehicles heard from lately", vehicles as f64),
             ("problems", "Problems that the coordinator reports", status.problems.len() as f64),
+            ("lost_files", "Files of history that no copy has", status.lost_files().len() as f64),
         ] {
             self.gauge(&format!("cluster_{name}"), help, value);
         }

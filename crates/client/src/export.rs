@@ -41,7 +41,7 @@ async fn next_batch(
             Err(error) => return Err(ClientError::Unexpected { url, cause: error.to_string() }),
         }
         let Ok(Some(chunk)) = response.chunk().await else {
-            let cause = "the export broke off before its end".into();
+            let cause = "the export broke off before its end; the node's log says why".into();
             return Err(ClientError::Unavailable { url, cause, status: None, retry_after: None });
         };
         decoder.push(&chunk);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use convoy_core::Verdict;
-use convoy_service::Health;
+use convoy_service::{Health, LostFile};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -36,6 +36,7 @@ pub struct Meters {
     disk_waits: Mutex<(Duration, Option<Instant>)>,
     /// Why this node is not in touch with the coordinator.
     pub isolation: Mutex<Option<String>>,
+    pub lost_files: Mutex<Vec<LostFile>>,
 }
 
 #[derive(Default)]
@@ -146,7 +147,8 @@ impl Node {
 
     /// What keeps this node from being ready.
     fn obstacles(&self) -> Vec<String> {
-        let mut obstacles = Vec::from_iter(self.meters.isolation.lock().clone());
+        let mut obstacles = crate::cluster::losses::obstacles(self);
+        obstacles.extend(self.meters.isolation.lock().clone());
         let (Ok(view), Ok(_)) = (self.view(), self.known_charter()) else {
             obstacles.push("the cluster has not formed yet".into());
             return obstacles;
@@ -203,6 +205,7 @@ impl Node {
         Health {
             ready,
             problems,
+            lost_files: meters.lost_files.lock().clone(),
             fixes: fixes.map(|(status, count)| (status.to_string(), count.load(Relaxed))).collect(),
             saved_per_s,
             cpu_s: gauges.cpu_s,

@@ -116,6 +116,7 @@ impl Node {
 
     fn start_duties(self: &Arc<Self>) {
         self.spawn(hosting::run(self.clone()));
+        self.spawn(crate::cluster::losses::run(self.clone()));
         self.spawn(peers::run(self.clone()));
         self.spawn(heartbeat::run(self.clone()));
         self.spawn(leadership::run(self.clone()));

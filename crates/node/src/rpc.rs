@@ -113,6 +113,7 @@ calls! {
     5 => cluster::backup::FindLull,
     6 => cluster::backup::TakeCut,
     7 => cluster::backup::SaveCut,
+    8 => cluster::restore::AskOrigin,
     10 => ingest::Append,
     20 => slice::survey::Survey,
     21 => slice::stages::Task,
@@ -165,7 +166,8 @@ impl Handler for Node {
         else {
             return refuse("the peer speaks another wire version");
         };
-        if tag != cluster::founding::Hello::TAG && Some(cluster) != self.cluster_id() {
+        let for_strangers = [cluster::founding::Hello::TAG, cluster::restore::AskOrigin::TAG];
+        if !for_strangers.contains(&tag) && Some(cluster) != self.cluster_id() {
             return encode(&Result::<()>::Err(Fault::Elsewhere(None))).into();
         }
         if tag == RELAY_TAG {

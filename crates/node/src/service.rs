@@ -14,7 +14,7 @@ use convoy_service::{
 use futures::stream::BoxStream;
 
 use crate::cluster::topology::CONTROL;
-use crate::cluster::{backup, steward};
+use crate::cluster::{backup, losses, steward};
 use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::routes::ReadPaths;
 use crate::routes::inputs::{AddInputs, ReadInputs};
@@ -65,6 +65,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        losses::require_none_in(self, &(from_ms..until_ms)).await?;
         Ok(read::export::stream(self.shared(), from_ms..until_ms)?)
     }
 

@@ -29,7 +29,8 @@ pub trait Machine: Send + Sync + 'static {
     async fn apply(&self, command: Bytes) -> Applied;
 
     /// Replaces the whole state by a checkpoint's: at the start, if there is one, and when this
-    /// replica has fallen behind the leader's log. An error is fatal to the host.
+    /// replica has fallen behind the leader's log. An error is fatal to the host, unless it is from
+    /// [`Files::read_needed`].
     async fn restore(&self, state: Bytes, files: Files) -> io::Result<()>;
 }
 

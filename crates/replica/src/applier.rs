@@ -133,7 +133,12 @@ impl RaftStateMachine<Types> for Applier {
             files.adopt(manifest.clone()).await?;
         }
         let state = files.read_blob(&manifest.state).await?;
-        guard(&self.context, self.machine.restore(state, files.clone())).await??;
+        let restored = guard(&self.context, self.machine.restore(state, files.clone())).await?;
+        if files.has_given_up() {
+            // Stopping first keeps the error from being the node's failure.
+            self.context.stop.cancel();
+        }
+        restored?;
         self.membership = manifest.meta.last_membership.clone();
         self.context.set_applied(manifest.meta.last_log_id);
         Ok(())

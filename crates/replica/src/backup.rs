@@ -69,6 +69,11 @@ impl Host {
 }
 
 impl Cut {
+    /// Sets a note in the copy alone.
+    pub fn set_note(&mut self, name: &str, value: Vec<u8>) {
+        self.identity.notes.insert(name.to_owned(), value);
+    }
+
     /// Writes `backups/NAME`, which is a node's folder in its own right and appears only once it is
     /// whole. `draft` is a number that no other cut has.
     pub async fn save(self, draft: u64) -> io::Result<()> {

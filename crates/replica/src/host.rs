@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use convoy_net::{Address, Network};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use crate::{GroupId, Machine, Members, Replica, Store, Timing};
 pub struct Host {
     pub(crate) store: Arc<Store>,
     pub(crate) stop: CancellationToken,
+    pub(crate) cluster: AtomicU64,
     address: Address,
     network: Arc<dyn Network>,
     timing: Timing,
@@ -35,6 +36,7 @@ impl Host {
         Arc::new(Self {
             stop: store.failure.stop_token(),
             store: Arc::new(store),
+            cluster: AtomicU64::new(0),
             address,
             network,
             timing,
@@ -46,6 +48,11 @@ impl Host {
 
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// Says which cluster this node is of, before any replica starts. Others' calls are refused.
+    pub fn set_cluster(&self, cluster: u64) {
+        self.cluster.store(cluster, Ordering::Relaxed);
     }
 
     /// The groups that have a log or a checkpoint on this disk.
@@ -69,20 +76,33 @@ impl Host {
         if self.stop.is_cancelled() {
             return Err(io::Error::other("the node is shutting down"));
         }
+        if self.replica(group).is_some_and(|replica| replica.context.files.has_given_up()) {
+            self.stop_replica(group).await;
+        }
         if self.replica(group).is_some() {
             let reason = format!("group {group} is running already");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
         }
         let (network, address) = (self.network.clone(), self.address.clone());
-        let caller = Caller { network, group, node: self.store.node_id(), address };
-        let stop = self.stop.child_token();
-        let unless_started = stop.clone().drop_guard();
-        let context =
-            Context::open(self.store.clone(), caller, self.timing, self.trusted.clone(), stop);
-        let replica = Replica::start(context.await?, machine, founders).await?;
-        self.replicas.lock().insert(group, replica.clone());
-        unless_started.disarm();
-        Ok(replica)
+        let (node, cluster) = (self.store.node_id(), self.cluster.load(Ordering::Relaxed));
+        let caller = Caller { network, cluster, group, node, address };
+        loop {
+            let (store, stop) = (self.store.clone(), self.stop.child_token());
+            let unless_started = stop.clone().drop_guard();
+            let context =
+                Context::open(store, caller.clone(), self.timing, self.trusted.clone(), stop)
+                    .await?;
+            match Replica::start(context.clone(), machine.clone(), founders.clone()).await {
+                Ok(replica) => {
+                    self.replicas.lock().insert(group, replica.clone());
+                    unless_started.disarm();
+                    return Ok(replica);
+                }
+                // This replica was not running, so that leader's majority did not count on it.
+                Err(_) if context.files.has_given_up() => self.store.start_over(group).await?,
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Stops a replica and deletes its data. Call it only once the group has removed this node.
@@ -117,6 +137,10 @@ impl Host {
     /// If this disk has in fact gone back in time, acknowledged commands can be lost.
     pub fn trust_disk(&self) {
         self.trusted.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_disk_trusted(&self) -> bool {
+        self.trusted.load(Ordering::Relaxed)
     }
 
     /// Waits for a fatal error, such as a full disk. By then every replica here is stopping.

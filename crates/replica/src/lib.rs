@@ -44,7 +44,7 @@ pub use api::{
 };
 pub use backup::Cut;
 pub use disk::{Disk, DiskFile, RealDisk};
-pub use files::Files;
+pub use files::{Files, Loss};
 pub use host::Host;
 pub use replica::Replica;
 pub use store::Store;

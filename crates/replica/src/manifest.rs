@@ -92,6 +92,11 @@ impl Manifest {
         sealed::save(disk, folder, MANIFEST, self)
     }
 
+    pub fn remove(disk: &dyn Disk, folder: &str) -> io::Result<()> {
+        disk.remove(&format!("{folder}/{MANIFEST}"))?;
+        disk.sync_folder(folder)
+    }
+
     /// Checks the state, but not the archive files: a restart must not slow down with history.
     pub fn load(disk: &dyn Disk, folder: &str) -> io::Result<Option<Self>> {
         let manifest: Self = match sealed::load(disk, folder, MANIFEST) {

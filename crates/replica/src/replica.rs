@@ -170,6 +170,14 @@ impl Replica {
         drop(self.raft.shutdown().await);
     }
 
+    /// Resolves if the replica stops because a snapshot needs a lost file. Start it again then.
+    pub async fn given_up(&self) {
+        self.context.stop.cancelled().await;
+        if !self.context.files.has_given_up() {
+            std::future::pending().await
+        }
+    }
+
     pub(crate) async fn stop(&self) {
         self.context.stop.cancel();
         self.context.tasks.wait().await;

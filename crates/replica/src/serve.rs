@@ -1,6 +1,7 @@
 //! The receiving side of the calls in `wire`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use convoy_net::Address;
@@ -33,11 +34,11 @@ impl Host {
     }
 
     async fn dispatch(&self, head: &[u8], body: Bytes) -> Answer {
-        let Call { to, group, from, request } = wire::decode_call(head)?;
+        let Call { to, cluster, group, from, request } = wire::decode_call(head)?;
         if to != self.store.node_id() {
             return Err(Refusal::OtherNode);
         }
-        if self.stop.is_cancelled() {
+        if self.stop.is_cancelled() || cluster != self.cluster.load(Relaxed) {
             return Err(Refusal::NotRunning);
         }
         match request {

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::offload;
 use crate::failure::Failure;
+use crate::files::Losses;
 use crate::manifest::Manifest;
 use crate::raft::{LeaderId, LogId, Membership};
 use crate::sealed::{self, damage, is_damage};
@@ -34,7 +35,7 @@ const DAMAGED: &str = "damaged-";
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Identity {
     node: NodeId,
-    notes: BTreeMap<String, Vec<u8>>,
+    pub notes: BTreeMap<String, Vec<u8>>,
 }
 
 type Manifests = BTreeMap<GroupId, Arc<Manifest>>;
@@ -59,6 +60,7 @@ pub struct Store {
     manifests: Mutex<Manifests>,
     /// Who holds each group now, as far as the node has been told.
     pub(crate) holders: Mutex<BTreeMap<GroupId, Members>>,
+    pub(crate) losses: Losses,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
 }
 
@@ -92,6 +94,7 @@ impl Store {
             saving_identity: Arc::default(),
             manifests: Mutex::new(manifests),
             holders: Mutex::default(),
+            losses: Losses::default(),
             lock: Mutex::new(Some(lock)),
         })
     }
@@ -179,6 +182,23 @@ impl Store {
 
     /// Deletes a group, but remembers its vote and how far its log went.
     pub(crate) async fn discard(&self, group: GroupId) -> io::Result<()> {
+        let folder = self.end_life(group).await?;
+        self.write(move |disk| disk.remove(&folder)).await
+    }
+
+    /// Like [`Self::discard`], but leaves the archive files for the leader's snapshot to find.
+    pub(crate) async fn start_over(&self, group: GroupId) -> io::Result<()> {
+        let (old, new) = (self.end_life(group).await?, self.folder(group));
+        self.write(move |disk| {
+            Manifest::remove(disk, &old)?;
+            disk.rename(&old, &new)?;
+            disk.sync_folder(DATA)
+        })
+        .await
+    }
+
+    /// Returns the group's folder, which is no longer in use.
+    async fn end_life(&self, group: GroupId) -> io::Result<String> {
         let (folder, last) = (self.folder(group), self.knowledge(group).last);
         self.wal.edit(group, |head| {
             (head.purged, head.end) = (None, 0);
@@ -186,8 +206,8 @@ impl Store {
             head.life += 1;
         });
         self.manifests.lock().remove(&group);
-        self.wal.synced().await?;
-        self.write(move |disk| disk.remove(&folder)).await
+        self.losses.lock().retain(|(of, _), _| *of != group);
+        self.wal.synced().await.map(|()| folder)
     }
 
     pub(crate) async fn close(&self) {

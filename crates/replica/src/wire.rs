@@ -19,13 +19,14 @@ use crate::manifest::Blob;
 use crate::raft::{LogId, Types, Vote, swap_command};
 use crate::{CALL_TAG, GroupId, NodeId};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// How much of a blob one call fetches.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
     pub to: NodeId,
+    pub cluster: u64,
     pub group: GroupId,
     pub from: (NodeId, Address),
     pub request: Request,
@@ -153,6 +154,7 @@ pub(crate) fn unpack_append(
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub network: Arc<dyn Network>,
+    pub cluster: u64,
     pub group: GroupId,
     pub node: NodeId,
     pub address: Address,
@@ -166,7 +168,8 @@ impl Caller {
         request: Request,
         body: Bytes,
     ) -> Result<T, CallError> {
-        let call = Call { to, group: self.group, from: (self.node, self.address.clone()), request };
+        let from = (self.node, self.address.clone());
+        let call = Call { to, cluster: self.cluster, group: self.group, from, request };
         let head = postcard::to_extend(&call, vec![CALL_TAG, VERSION]);
         let head = head.expect("messages have known lengths").into();
         let answer = self.network.call(address, lane, head, body).await?;

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use records::{Record, RecordChange};
 pub use status::{
-    CellStatus, ClusterStatus, Health, NodeStatus, ReplicaSetStatus, RouteStatus, SliceStatus,
+    CellStatus, ClusterStatus, Health, LostFile, NodeStatus, ReplicaSetStatus, RouteStatus,
+    SliceStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

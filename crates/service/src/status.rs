@@ -1,7 +1,10 @@
 //! How a node and its cluster are doing.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
+use convoy_core::Millis;
+use convoy_core::time::rfc3339;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,6 +17,9 @@ pub struct Health {
     pub ready: bool,
     /// What is wrong, in words for the operator.
     pub problems: Vec<String>,
+    /// Files of history that this node has looked for on every copy, in vain.
+    #[serde(default)]
+    pub lost_files: Vec<LostFile>,
     /// Fixes that came in through this node, by status.
     pub fixes: BTreeMap<String, u64>,
     /// Fixes a second that were saved through this node lately.
@@ -29,6 +35,29 @@ pub struct Health {
     pub clock_offset_ms: i64,
     /// The latest slice that this node knows to be published.
     pub published: Option<i64>,
+}
+
+/// A file that is damaged or missing on every copy of its log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LostFile {
+    /// `control`, `shard-N` or `annex-N`.
+    pub log: String,
+    /// The file's name, which is the same on every node and in every backup.
+    pub name: String,
+    /// For a file of fixes, the first and last `received` in it.
+    #[schema(value_type = Option<Vec<i64>>)]
+    pub received_ms: Option<(Millis, Millis)>,
+}
+
+impl fmt::Display for LostFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "no copy of {} has the file {}", self.log, self.name)?;
+        if let Some((first_ms, last_ms)) = self.received_ms {
+            let (first, last) = (rfc3339(first_ms), rfc3339(last_ms));
+            write!(f, ", with its fixes received from {first} through {last}")?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -106,6 +135,14 @@ pub struct ClusterStatus {
     pub routes: RouteStatus,
     /// The latest slices that this coordinator drove, oldest first.
     pub slices: Vec<SliceStatus>,
+}
+
+impl ClusterStatus {
+    /// Every file that some node has found lost, once.
+    pub fn lost_files(&self) -> Vec<&LostFile> {
+        let all = self.nodes.iter().flat_map(|node| &node.health.lost_files);
+        BTreeMap::from_iter(all.map(|file| ((&file.log, &file.name), file))).into_values().collect()
+    }
 }
 
 /// How much of the fleet's driving route and pace alerts cover.

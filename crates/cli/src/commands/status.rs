@@ -223,8 +223,9 @@ fn replicas(status: &ClusterStatus) -> String {
 }
 
 fn problems(status: &ClusterStatus) -> String {
-    let lines: Vec<_> =
-        status.problems.iter().map(|problem| format!("PROBLEM: {problem}")).collect();
+    let problems = status.problems.iter().map(|problem| format!("PROBLEM: {problem}"));
+    let lost = status.lost_files().into_iter().map(|file| format!("LOST: {file}"));
+    let lines: Vec<_> = problems.chain(lost).collect();
     if lines.is_empty() { "no problems".into() } else { lines.join("\n") }
 }
 

@@ -18,9 +18,12 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::restore::{self, Backup};
 use super::topology::{CONTROL, Placement};
 use crate::Node;
+use crate::codec::encode;
 use crate::control::{Command, annex};
 use crate::rpc::{Call, Fault, Result, unavailable};
 
@@ -58,11 +61,11 @@ pub async fn take(node: &Node, name: String) -> Result<()> {
 /// The attempt's number and the nodes that hold its cuts, unless it missed the lull.
 async fn cut_all(node: &Node, name: &str) -> Result<Option<(u64, Vec<Address>)>> {
     let Some(lull) = node.ask(CONTROL, &FindLull).await? else { return Ok(None) };
-    let calls = node.meters.calls.load(std::sync::atomic::Ordering::Relaxed);
-    let cut = TakeCut { attempt: node.id.wrapping_add(calls), name: name.into() };
+    let id = xxh3_64(&encode(&(node.token(), lull.settled)));
+    let cut = TakeCut(Backup { id, name: name.into(), holders: lull.holders.clone() });
     try_join_all(lull.nodes.iter().map(|address| node.call(address, &cut, Bytes::new()))).await?;
     let after = node.ask(CONTROL, &FindLull).await?;
-    Ok(after.filter(|after| *after == lull).map(|lull| (cut.attempt, lull.nodes)))
+    Ok(after.filter(|after| *after == lull).map(|lull| (id, lull.nodes)))
 }
 
 fn check_name(name: &str) -> Result<()> {
@@ -84,6 +87,8 @@ pub struct FindLull;
 pub struct Lull {
     settled: Slice,
     topology_version: u64,
+    holders: Vec<Address>,
+    /// The holders, and the other nodes that are up.
     nodes: Vec<Address>,
 }
 
@@ -100,44 +105,45 @@ impl Call for FindLull {
         if topology.charter.is_none() || !topology.groups.iter().all(Placement::is_settled) {
             return Err(rejected("copies are being placed or moved: back up when that is done"));
         }
-        let mut nodes = Vec::new();
+        let (mut holders, mut nodes) = (Vec::new(), Vec::new());
         for (id, member) in &topology.nodes {
-            if up.contains_key(id) || topology.held_by(*id).next().is_some() {
-                nodes.push(member.address.clone());
-            }
+            let holds = topology.held_by(*id).next().is_some();
+            holders.extend(holds.then(|| member.address.clone()));
+            nodes.extend((holds || up.contains_key(id)).then(|| member.address.clone()));
         }
         // An annex must not hold a slice that a restored cluster would work out anew.
         let stored = node.tell_annexes(annex::Command::Barrier, |_| Bytes::new()).await?;
         let alerts = &control.machine.state.lock().alerts;
         let latest = stored.into_iter().fold(alerts.published, Slice::max);
-        let lull = Lull { settled: alerts.settled, topology_version: topology.version, nodes };
+        let lull =
+            Lull { settled: alerts.settled, topology_version: topology.version, holders, nodes };
         Ok((alerts.settled == latest).then_some(lull))
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct TakeCut {
-    attempt: u64,
-    name: String,
-}
+pub struct TakeCut(Backup);
 
 impl Call for TakeCut {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        check_name(&self.name)?;
+        let Self(backup) = self;
+        check_name(&backup.name)?;
         // A copy that is still catching up may lack what this node once acknowledged.
         let (address, problems) = (&node.config.address, node.own_health().problems);
         if !problems.is_empty() {
             return Err(unavailable(format!("{address}: {}", problems.join("; "))));
         }
-        let cut = node.host.cut(&self.name).await;
-        let cut = cut.map_err(|error| rejected(format!("{address}: {error}")))?;
-        *node.backup.lock() = Some((self.attempt, cut));
+        let cut = node.host.cut(&backup.name).await;
+        let mut cut = cut.map_err(|error| rejected(format!("{address}: {error}")))?;
+        let id = backup.id;
+        restore::mark(&mut cut, backup, &*node.view()?);
+        *node.backup.lock() = Some((id, cut));
         let holder = node.clone();
         node.spawn(async move {
             sleep(KEEP_CUT).await;
-            holder.backup.lock().take_if(|(attempt, _)| *attempt == self.attempt);
+            holder.backup.lock().take_if(|(attempt, _)| *attempt == id);
         });
         Ok(())
     }

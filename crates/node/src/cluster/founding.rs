@@ -23,7 +23,7 @@ use crate::rpc::{Call, Result};
 use crate::{Founding, Node, NodeConfig};
 
 /// The note that holds the view. Its name carries the format's version.
-const VIEW_NOTE: &str = "view-2";
+pub(super) const VIEW_NOTE: &str = "view-2";
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello;
@@ -93,7 +93,7 @@ fn check_same_rules(ours: &Founding, theirs: &Founding) -> anyhow::Result<()> {
     }
 }
 
-/// Returns once the node has a view.
+/// Returns once the node has a view, and a folder that it may use.
 pub async fn enter(node: Arc<Node>) {
     while node.view().is_err() {
         let outcome = match ask_seeds(&node).await {
@@ -111,6 +111,11 @@ pub async fn enter(node: Arc<Node>) {
                 std::future::pending().await
             }
         }
+    }
+    node.host.set_cluster(node.cluster_id().expect("it has a view"));
+    if let Err(error) = super::restore::check(&node).await {
+        node.fail(error);
+        std::future::pending().await
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use convoy_replica::{GroupId, Members, Replica};
 use futures::FutureExt;
@@ -17,6 +18,8 @@ use crate::control::annex::{AnnexCopy, AnnexMachine};
 use crate::control::{ControlCopy, ControlMachine};
 use crate::rpc::{Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
+
+const RESTART_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Copies {
@@ -132,16 +135,26 @@ async fn conform(node: &Arc<Node>, view: &View) -> io::Result<()> {
 }
 
 async fn discard(node: &Node, group: GroupId) {
-    {
-        let mut copies = node.copies.lock();
-        copies.replicas.remove(&group);
-        copies.annexes.remove(&group);
-        match group {
-            CONTROL => copies.control = None,
-            _ => drop(copies.shards.remove(&(group as usize - 1))),
-        }
-    }
+    forget(node, group);
     node.host.discard(group).await;
+}
+
+/// Has a copy that gave up a snapshot started again, to try the leader's next one.
+async fn restart_if_given_up(node: Arc<Node>, group: GroupId, replica: Arc<Replica>) {
+    replica.given_up().await;
+    tokio::time::sleep(RESTART_PAUSE).await;
+    forget(&node, group);
+    node.view.send_modify(|_| ());
+}
+
+fn forget(node: &Node, group: GroupId) {
+    let mut copies = node.copies.lock();
+    copies.replicas.remove(&group);
+    copies.annexes.remove(&group);
+    match group {
+        CONTROL => copies.control = None,
+        _ => drop(copies.shards.remove(&(group as usize - 1))),
+    }
 }
 
 async fn start(
@@ -176,6 +189,8 @@ async fn start(
     }
     let voters = super::leadership::move_voters(node.clone(), group, replica.clone());
     node.spawn(stop.clone().run_until_cancelled_owned(voters).map(drop));
+    let restart = restart_if_given_up(node.clone(), group, replica.clone());
+    node.spawn(stop.clone().run_until_cancelled_owned(restart).map(drop));
     node.copies.lock().replicas.insert(group, (replica, stop.drop_guard()));
     Ok(())
 }

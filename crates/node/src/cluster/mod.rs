@@ -5,13 +5,17 @@
 //! acts on the topology by itself: [`hosting`] starts and discards its copies, and [`leadership`]
 //! moves the voters and the lead of the groups that it leads. Only nodes that share a group
 //! exchange pulses ([`peers`]), so calls grow in step with the nodes.
+//!
+//! For what three copies cannot mend, there are [`backup`], [`restore`] and the list of [`losses`].
 
 pub mod backup;
 pub mod founding;
 pub mod heartbeat;
 pub mod hosting;
 pub mod leadership;
+pub mod losses;
 pub mod peers;
 pub mod placement;
+pub mod restore;
 pub mod steward;
 pub mod topology;

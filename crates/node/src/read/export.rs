@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::cluster::hosting::require_current;
+use crate::cluster::losses;
 use crate::cluster::topology::group_of;
 use crate::rpc::{Call, Fault, Result, unavailable};
-use crate::shard::archive::file_name;
 
 /// An export would rather wait out a failover or a busy node than break off.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -67,7 +67,7 @@ impl Call for ReadArchive {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bytes> {
         let copy = node.shard_copy(self.shard)?;
         require_current(&copy.replica)?;
-        copy.replica.files().read(&file_name(self.number)).await.map_err(|_| Fault::Elsewhere(None))
+        losses::read(node, self.shard, self.number).await
     }
 }
 

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::cluster::hosting::require_current;
+use crate::cluster::losses;
 use crate::cluster::topology::group_of;
-use crate::rpc::{Call, Fault, Result, unavailable};
-use crate::shard::archive::file_name;
+use crate::rpc::{Call, Result, unavailable};
 
 const VEHICLES_MAX: usize = 1_000;
 const WINDOW_MS_MAX: Millis = 6 * 3_600_000;
@@ -52,12 +52,7 @@ impl Call for ReadTracks {
         });
         let (mut tracks, files) = look.await;
         for number in files {
-            let file = copy
-                .replica
-                .files()
-                .read(&file_name(number))
-                .await
-                .map_err(|_| Fault::Elsewhere(None))?;
+            let file = losses::read(node, self.shard, number).await?;
             let vehicles = self.vehicles.clone();
             let found = node.env.background.run(move || decode_vehicles(&file, &vehicles)).await;
             for (vehicle, fix) in found.map_err(unavailable)?.fixes.iter() {

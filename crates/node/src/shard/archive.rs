@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis};
 use convoy_formats::archive::Buffer;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub fn file_name(number: u64) -> String {
     format!("fixes-{number:08}")
 }
 
-fn overlaps((first_ms, last_ms): Span, window: &Range<Millis>) -> bool {
+pub fn overlaps((first_ms, last_ms): Span, window: &Range<Millis>) -> bool {
     first_ms < window.end && last_ms >= window.start
 }
 
@@ -49,6 +50,19 @@ impl Archive {
     pub fn files_in(&self, window: &Range<Millis>) -> Vec<u64> {
         let numbered = (self.first..).zip(&self.files);
         numbered.filter(|(_, span)| overlaps(**span, window)).map(|(number, _)| number).collect()
+    }
+
+    pub fn span_of(&self, name: &str) -> Option<Span> {
+        (self.first..)
+            .zip(&self.files)
+            .find(|(number, _)| file_name(*number) == name)
+            .map(|it| *it.1)
+    }
+
+    /// What is in a file, in words for the operator.
+    pub fn describe(&self, number: u64) -> String {
+        let (first_ms, last_ms) = self.files[(number - self.first) as usize];
+        format!("the fixes received from {} through {}", rfc3339(first_ms), rfc3339(last_ms))
     }
 
     /// The fixes that are in no file, if some may have been received in the window.

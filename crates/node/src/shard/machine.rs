@@ -9,7 +9,6 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,7 +23,6 @@ use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
 
 use super::Command;
 use super::archive::{Archive, file_name};
@@ -239,26 +237,6 @@ impl ShardMachine {
     }
 }
 
-/// Reads a file that the state depends on. If it is damaged, the peers may be down, or may have yet
-/// to reach the log entry that makes it.
-async fn read_patiently(files: &Files, name: &str) -> io::Result<Bytes> {
-    use io::ErrorKind::{HostUnreachable, InvalidData};
-    let mut tries = 0_u32;
-    loop {
-        tries += 1;
-        match files.read(name).await {
-            Err(error) if matches!(error.kind(), HostUnreachable | InvalidData) => {
-                if tries.is_power_of_two() {
-                    let advice = "if the other copies are current, empty this node's data folder";
-                    tracing::warn!(%error, advice, "waiting for a peer to repair a file");
-                }
-                sleep(Duration::from_millis(200) * tries.min(10)).await;
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
 #[async_trait]
 impl Machine for ShardMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
@@ -297,7 +275,7 @@ impl Machine for ShardMachine {
             self.compute.run(move || Shard::load(&shard)).await.map_err(io::Error::other)?;
         let from_ms = shard.reload_from_ms();
         for number in archive.files_in(&(from_ms..Millis::MAX)) {
-            let file = read_patiently(&files, &file_name(number)).await?;
+            let file = files.read_needed(&file_name(number), archive.describe(number)).await?;
             let reload = move || {
                 for tracks in decode_tracks(&file, shard.floor_ms()).map_err(io::Error::other)? {
                     shard.reload(tracks.map_err(io::Error::other)?.iter());

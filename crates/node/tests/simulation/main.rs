@@ -6,6 +6,7 @@
 mod ahead;
 mod cluster;
 mod faults;
+mod losses;
 mod promises;
 mod roamers;
 mod runner;

@@ -4,10 +4,12 @@
 //! repaired. A manifest keeps its blobs on disk for as long as anyone holds it, so a transfer
 //! outlives the checkpoints that follow it.
 
+mod loss;
 mod repair;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub use self::loss::Loss;
+pub(crate) use self::loss::Losses;
 use crate::disk::offload;
 use crate::manifest::{Blob, Manifest};
 use crate::raft::SnapshotMeta;
@@ -42,6 +46,8 @@ struct Inner {
     missing: Mutex<BTreeSet<Blob>>,
     /// Blobs known to be good that no manifest here lists yet. Locked for the length of a pull.
     pulled: tokio::sync::Mutex<BTreeSet<Blob>>,
+    /// Whether the checkpoint has turned out to be of no use.
+    given_up: AtomicBool,
 }
 
 /// Held from before a command is applied until its checkpoint, if it makes one, is on disk.
@@ -98,6 +104,7 @@ impl Files {
             receiving: Mutex::default(),
             missing,
             pulled: tokio::sync::Mutex::default(),
+            given_up: AtomicBool::new(false),
         })))
     }
 
@@ -165,6 +172,10 @@ impl Files {
         store.write(move |disk| saved.save(disk, &path)).await?;
         store.set_manifest(caller.group, manifest.clone());
         self.0.missing.lock().retain(|blob| manifest.lists(blob));
+        store
+            .losses
+            .lock()
+            .retain(|(group, blob), _| *group != caller.group || manifest.lists(blob));
 
         // While a pull is under way, the next checkpoint will have to tidy up.
         let Ok(mut pulled) = self.0.pulled.try_lock() else { return Ok(()) };

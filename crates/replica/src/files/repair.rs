@@ -1,7 +1,4 @@
 //! Getting blobs from elsewhere: for a snapshot, and in place of damaged ones.
-//!
-//! A file that every voter turns out to lack is lost. It is logged and fails when read, but it
-//! keeps neither a snapshot from being installed nor the replica from serving.
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::Files;
+use super::loss::is_lost;
 use crate::NodeId;
 use crate::disk::offload;
 use crate::manifest::{Blob, Manifest};
@@ -26,10 +24,6 @@ const SCRUB_BYTES_PER_S: u64 = 512 << 10;
 const SCRUB_STEP: Duration = Duration::from_secs(1);
 /// The rest before each pass, so that a small archive is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(60);
-
-fn is_lost(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::InvalidData
-}
 
 impl Files {
     /// Gets the files of a leader's manifest, and its state too if `with_state`.
@@ -56,7 +50,10 @@ impl Files {
             }
             if !self.salvage(blob, folders.clone()).await? {
                 match self.fetch(blob, &sources).await {
-                    Err(error) if is_lost(&error) && manifest.lists(blob) => continue,
+                    Err(error) if is_lost(&error) && manifest.lists(blob) => {
+                        self.note_lost(blob);
+                        continue;
+                    }
                     other => other?,
                 };
             }
@@ -106,7 +103,6 @@ impl Files {
             let cause = format!("cannot fetch {name} from a peer: {error}");
             return Err(io::Error::new(io::ErrorKind::HostUnreachable, cause));
         }
-        tracing::error!(group = self.0.caller.group, name, "no replica has a good copy of a file");
         Err(damage(format!("no replica has a good copy of {name}")))
     }
 
@@ -123,30 +119,36 @@ impl Files {
         stream::iter(offsets).map(chunk).buffered(CHUNKS_IN_FLIGHT).try_collect().await
     }
 
+    pub(super) fn holders(&self) -> Vec<(NodeId, Address)> {
+        let (store, group) = (&self.0.store, self.0.caller.group);
+        let told = store.holders.lock().get(&group).cloned();
+        Vec::from_iter(told.unwrap_or_else(|| voters(&store.knowledge(group).membership)))
+    }
+
     pub(super) async fn read_or_repair(&self, blob: &Blob) -> io::Result<Bytes> {
-        let error = match self.read_blob(blob).await {
-            Ok(bytes) => {
-                self.0.missing.lock().remove(blob);
-                return Ok(bytes);
-            }
-            Err(error) => error,
+        let read = self.read_blob(blob).await;
+        // A checkpoint may have removed it meanwhile.
+        let is_listed = self.manifest().is_some_and(|manifest| manifest.lists(blob));
+        let (Err(error), true) = (&read, is_listed) else {
+            self.note_found(blob);
+            return read;
         };
+        // One that is known to be lost must not make the replica look incomplete at each new search.
         let group = self.0.caller.group;
-        if !self.manifest().is_some_and(|manifest| manifest.lists(blob)) {
-            // A checkpoint has removed it meanwhile.
-            self.0.missing.lock().remove(blob);
-            return Err(error);
-        }
-        if self.0.missing.lock().insert(blob.clone()) {
+        let is_known = self.0.store.losses.lock().contains_key(&(group, blob.clone()));
+        if !is_known && self.0.missing.lock().insert(blob.clone()) {
             tracing::warn!(group, name = blob.name, %error, "repairing an archive file");
         }
-        let holders = self.0.store.holders.lock().get(&group).cloned();
-        let sources = holders.unwrap_or_else(|| voters(&self.0.store.knowledge(group).membership));
-        let result = self.fetch(blob, &Vec::from_iter(sources)).await;
-        if result.as_ref().err().is_none_or(is_lost) {
-            self.0.missing.lock().remove(blob);
+        let fetched = self.fetch(blob, &self.holders()).await;
+        match &fetched {
+            Ok(_) => self.note_found(blob),
+            Err(error) if is_known || is_lost(error) => {
+                self.0.missing.lock().remove(blob);
+                self.note_lost(blob);
+            }
+            Err(_) => {}
         }
-        result
+        fetched
     }
 
     /// For ever repairs the files known to be missing, and slowly reads the rest to find more.
@@ -155,7 +157,7 @@ impl Files {
         let mut due = Instant::now() + SCRUB_REST;
         loop {
             let missing = self.0.missing.lock().clone();
-            for blob in &missing {
+            for blob in missing.iter().chain(&self.loss_to_seek()) {
                 // What cannot be repaired now stays missing, and is tried again.
                 drop(self.read_or_repair(blob).await);
             }

@@ -1,0 +1,81 @@
+//! Files of history that no copy has: saying what was in them, and refusing exports that need them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_core::Millis;
+use convoy_replica::Loss;
+use convoy_service::{LostFile, ServiceError};
+use tokio::time::{sleep, timeout};
+
+use super::topology::group_of;
+use crate::Node;
+use crate::read::status;
+use crate::rpc::{Fault, Result};
+use crate::shard::archive::{file_name, overlaps};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// Every heartbeat carries the list.
+const LISTED_MAX: usize = 32;
+/// An export does not depend on the coordinator, so it does not wait long for one.
+const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Keeps the list in the node's health up to date.
+pub async fn run(node: Arc<Node>) {
+    loop {
+        let mut files = Vec::new();
+        for loss in node.host.store().losses().iter().take(LISTED_MAX) {
+            files.extend(describe(&node, loss).await);
+        }
+        *node.meters.lost_files.lock() = files;
+        sleep(INTERVAL).await;
+    }
+}
+
+/// Nothing, for a shard whose copy here is not running or no longer lists the file.
+async fn describe(node: &Node, loss: &Loss) -> Option<LostFile> {
+    let view = node.view().ok()?;
+    let mut received_ms = None;
+    if (group_of(0)..view.topology.annex_groups().start).contains(&loss.group) {
+        let copy = node.shard_copy((loss.group - group_of(0)) as usize).ok()?;
+        received_ms = Some(copy.machine.peek(|state| state.archive.span_of(&loss.name)).await?);
+    }
+    Some(LostFile { log: view.topology.name(loss.group), name: loss.file_name(), received_ms })
+}
+
+/// A line for each copy that cannot start.
+pub fn obstacles(node: &Node) -> Vec<String> {
+    let explain = |loss: Loss| {
+        let (log, holding) = (node.view().ok()?.topology.name(loss.group), loss.needed_for?);
+        Some(format!(
+            "{log} cannot start without {}, which is damaged on every copy and holds {holding}. \
+             Put the file back from a backup, or restore one",
+            loss.path
+        ))
+    };
+    node.host.store().losses().into_iter().filter_map(explain).collect()
+}
+
+fn refusal(file: &LostFile) -> Fault {
+    ServiceError::Rejected(format!("{file}; ask for a window without them")).into()
+}
+
+/// Fails if fixes of the window are known to be lost. An export that finds a loss can only break off.
+pub async fn require_none_in(node: &Node, window: &Range<Millis>) -> Result<()> {
+    let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, status::fetch(node)).await else { return Ok(()) };
+    let matters = |file: &&LostFile| file.received_ms.is_some_and(|span| overlaps(span, window));
+    status.lost_files().into_iter().find(matters).map_or(Ok(()), |file| Err(refusal(file)))
+}
+
+/// Reads a file of fixes from this node's copy. Unless it is lost, another copy may do better.
+pub async fn read(node: &Node, shard: usize, number: u64) -> Result<Bytes> {
+    let name = file_name(number);
+    if let Ok(file) = node.shard_copy(shard)?.replica.files().read(&name).await {
+        return Ok(file);
+    }
+    let is_it = |loss: &Loss| loss.group == group_of(shard) && loss.name == name;
+    let loss = node.host.store().losses().into_iter().find(is_it).ok_or(Fault::Elsewhere(None))?;
+    Err(describe(node, &loss).await.map_or(Fault::Elsewhere(None), |file| refusal(&file)))
+}
