@@ -54,8 +54,10 @@ impl Compute {
         self.turn().await.run(work).await
     }
 
-    pub(crate) fn is_saturated(&self) -> bool {
-        self.turns.available_permits() == 0
+    /// Whether any of its threads is at work.
+    pub(crate) fn is_busy(&self) -> bool {
+        let idle = self.turns.available_permits();
+        self.pool.as_ref().is_some_and(|pool| idle < pool.current_num_threads())
     }
 }
 

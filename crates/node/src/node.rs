@@ -22,6 +22,7 @@ use crate::cluster::topology::View;
 use crate::cluster::{backup, founding, heartbeat, hosting, leadership, peers, steward};
 use crate::health::Meters;
 use crate::ingest::gateway::Gateway;
+use crate::ingest::precedence::Precedence;
 use crate::read::feed::Tail;
 use crate::read::groups::RosterCache;
 use crate::routes::pupil::{self, Pupil};
@@ -46,6 +47,7 @@ pub struct Node {
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
     pub(crate) gateway: OnceLock<Gateway>,
+    pub(crate) precedence: Mutex<Precedence>,
     pub(crate) mailbox: Mailbox,
     pub(crate) hedge: Hedge,
     pub(crate) pace: Pace,
@@ -87,6 +89,7 @@ impl Node {
             leaders: Mutex::default(),
             coordinator_clock: Mutex::default(),
             gateway: OnceLock::new(),
+            precedence: Mutex::default(),
             mailbox: Mailbox::default(),
             hedge: Hedge::default(),
             pace: Pace::default(),

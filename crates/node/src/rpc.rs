@@ -21,7 +21,7 @@ use crate::cluster::topology::CONTROL;
 use crate::codec::encode;
 use crate::{Node, cluster, control, ingest, read, routes, shard, slice};
 
-const WIRE_VERSION: u8 = 7;
+const WIRE_VERSION: u8 = 8;
 /// Tags a head that holds an address, a lane, and the head of a call to pass on.
 const RELAY_TAG: u8 = 4;
 const LANES: [Lane; 3] = [Lane::Quick, Lane::Slice, Lane::Bulk];
@@ -43,6 +43,9 @@ pub enum Fault {
     Elsewhere(Option<NodeId>),
     #[error(transparent)]
     Service(#[from] ServiceError),
+    /// A holder of this group took the call, and was still at it when patience ran out.
+    #[error("{0}: no answer in time")]
+    Slow(String),
 }
 
 pub type Result<T> = std::result::Result<T, Fault>;
@@ -269,10 +272,14 @@ impl Node {
                 };
                 let next = (0..holders.len()).min_by_key(rank).unwrap_or(0);
                 let (id, address) = holders.remove(next);
+                let asked = Instant::now();
                 let Ok(reply) =
                     timeout_at(deadline, self.call_holder(&address, &silent, call, &body)).await
                 else {
                     self.leaders.lock().extend(holders.first().map(|(other, _)| (group, *other)));
+                    if asked.elapsed() > patience / 2 {
+                        return Err(Fault::Slow(self.view()?.topology.name(group)));
+                    }
                     break 'rounds;
                 };
                 match reply {
@@ -280,7 +287,7 @@ impl Node {
                         self.leaders.lock().entry(group).or_insert(id);
                         return Ok(if silent.is_empty() { reply } else { C::hedge(reply) });
                     }
-                    Err(Fault::Service(error)) => return Err(error.into()),
+                    Err(fault @ (Fault::Service(_) | Fault::Slow(_))) => return Err(fault),
                     Err(fault) => {
                         if let Fault::Unreachable(_) = fault {
                             silent.insert(id);

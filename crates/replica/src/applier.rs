@@ -92,7 +92,12 @@ impl RaftStateMachine<Types> for Applier {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut is_backlog = false;
         while let Some((entry, responder)) = entries.try_next().await? {
+            // A command may hold the thread for milliseconds, so heartbeats go between any two.
+            if std::mem::replace(&mut is_backlog, true) {
+                tokio::task::yield_now().await;
+            }
             let is_command = matches!(entry.payload, EntryPayload::Normal(_));
             let reply = match entry.payload {
                 EntryPayload::Normal(command) => {
@@ -111,8 +116,6 @@ impl RaftStateMachine<Types> for Applier {
             if let Some(responder) = responder {
                 responder.send(reply);
             }
-            // A backlog of commands that never wait must not hold the thread.
-            tokio::task::coop::consume_budget().await;
         }
         Ok(())
     }

@@ -316,6 +316,12 @@ impl Replica {
         }
     }
 
+    /// How many entries are known to be committed, and have yet to be applied.
+    pub fn backlog(&self) -> u64 {
+        let committed = self.metrics.borrow_watched().cluster_committed.next_index();
+        committed.saturating_sub(self.context.applied().next_index())
+    }
+
     pub fn files(&self) -> Files {
         self.context.files.clone()
     }

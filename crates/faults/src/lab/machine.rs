@@ -44,8 +44,8 @@ impl Machine {
             if shape.small_disks { Some(SmallDisk::mount(&data).await?) } else { None };
 
         let mut launcher = small_disk.as_ref().map_or(Vec::new(), SmallDisk::launcher);
-        if shape.on_one_core {
-            launcher.extend(["taskset".into(), "--cpu-list".into(), last_core()?]);
+        if let Some(&rank) = shape.cores.iter().cycle().nth(number) {
+            launcher.extend(["taskset".into(), "--cpu-list".into(), core(rank)?.to_string()]);
         }
         launcher.push(site.convoy.display().to_string());
         let mut command = Command::new(&launcher[0]);
@@ -153,7 +153,13 @@ fn process_field(process: &str, name: &str) -> Option<String> {
     status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
 }
 
-fn last_core() -> Result<String> {
-    let allowed = process_field("self", "Cpus_allowed_list:").context("no list of cores")?;
-    Ok(allowed.rsplit([',', '-']).next().unwrap_or("0").into())
+/// One of the cores that this process may use, counted from the last, and round again if they are few.
+fn core(rank: usize) -> Result<usize> {
+    let list = process_field("self", "Cpus_allowed_list:").context("no list of cores")?;
+    let mut allowed = Vec::new();
+    for range in list.split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        allowed.extend(first.parse::<usize>()?..=last.parse()?);
+    }
+    allowed.into_iter().rev().cycle().nth(rank).context("no cores")
 }

@@ -64,7 +64,8 @@ pub struct Shape {
     pub proxied: bool,
     pub can_lose_power: bool,
     pub small_disks: bool,
-    pub on_one_core: bool,
+    /// Which core each node is held to, in turn. With none, they use any.
+    pub cores: &'static [usize],
     /// Whether it uses TLS and tokens.
     pub has_keys: bool,
     /// It needs the machine to itself, and is exported only once.
@@ -128,7 +129,7 @@ impl Lab {
             diary: File::create(folder.join("faults.log"))?,
             _proxies: proxies,
         };
-        lab.recorder.prepare("127.0.0.1", !shape.on_one_core && !shape.is_large).await?;
+        lab.recorder.prepare("127.0.0.1", shape.cores.is_empty() && !shape.is_large).await?;
         lab.start_load()?;
         Ok(lab)
     }

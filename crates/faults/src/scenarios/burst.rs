@@ -1,4 +1,4 @@
-//! Overload: three nodes share one core, and are offered 3 and 10 times what they can take.
+//! Overload: nodes share a few cores, and are offered several times what they can take.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -22,16 +22,30 @@ use crate::record::row::Row;
 /// starts to refuse, and the manual allows it 256 MiB of bodies in flight beside that.
 pub const SHAPE: Shape = Shape {
     flags: &["--cores=1", "--memory=512MiB", "--lateness-ms=15000", "--duration-ms=30000"],
-    on_one_core: true,
+    cores: &[0],
     memory_bytes_max: (512 + 256) << 20,
     timed: &[Promise::AlertTime],
     ..PLAIN
 };
-const VEHICLES: u64 = 100_000;
+/// Half of the nodes share one core, so they are the slow machines of a large cluster.
+pub const UNEVEN: Shape = Shape { nodes: 12, cores: &[0, 1, 0, 2], ..SHAPE };
+
+pub struct Bursts {
+    vehicles: u64,
+    /// Each one's rate, as a multiple of the measured capacity.
+    times: &'static [f64],
+    length: Duration,
+}
+
+pub const SHORT: Bursts =
+    Bursts { vehicles: 100_000, times: &[3.0, 10.0], length: Duration::from_secs(12) };
+/// It outlasts the lateness, so slices of a large fleet close while it goes on.
+pub const LASTING: Bursts =
+    Bursts { vehicles: 2_000_000, times: &[4.0], length: Duration::from_secs(50) };
+
 const BATCH_ROWS: u64 = 4_000;
 const MEASURING: Duration = Duration::from_secs(5);
 const MEASURING_CLIENTS: usize = 12;
-const BURST: Duration = Duration::from_secs(12);
 const RECOVERY_MAX: Duration = Duration::from_secs(30);
 /// Bounds this program's own memory.
 const REQUESTS_MAX: usize = 4_000;
@@ -40,6 +54,7 @@ const REQUESTS_MAX: usize = 4_000;
 #[derive(Clone)]
 struct Flood {
     recorder: Arc<Recorder>,
+    vehicles: u64,
     rows_made: Arc<AtomicU64>,
 }
 
@@ -49,7 +64,7 @@ impl Flood {
         let (first, now_ms) =
             (self.rows_made.fetch_add(BATCH_ROWS, Relaxed), self.recorder.clock.now_ms());
         let row = |number: u64| {
-            let vehicle = (number % VEHICLES) as i32;
+            let vehicle = (number % self.vehicles) as i32;
             let (lat_e7, lon_e7) = (100_000_000 + vehicle / 300 * 50_000, vehicle % 300 * 50_000);
             Row::new(format!("flood-{vehicle}"), Fix::new(now_ms, Point { lat_e7, lon_e7 }))
         };
@@ -71,10 +86,10 @@ impl Flood {
     }
 
     /// Sends at a rate, whatever the answers. Returns the requests under way, and the rate reached.
-    async fn burst(&self, rows_a_s: f64) -> (JoinSet<u64>, f64) {
+    async fn burst(&self, rows_a_s: f64, length: Duration) -> (JoinSet<u64>, f64) {
         let (started, mut requests, mut sent) = (Instant::now(), JoinSet::new(), 0.0);
         let (mut due, gap) = (started, Duration::from_secs_f64(BATCH_ROWS as f64 / rows_a_s));
-        while started.elapsed() < BURST {
+        while started.elapsed() < length {
             sleep_until(due).await;
             due += gap;
             while requests.try_join_next().is_some() {}
@@ -87,14 +102,18 @@ impl Flood {
     }
 }
 
-pub async fn bursts(lab: &mut Lab) -> Result<()> {
-    let flood = Flood { recorder: lab.recorder.clone(), rows_made: Arc::default() };
+pub async fn bursts(lab: &mut Lab, bursts: Bursts) -> Result<()> {
+    let flood = Flood {
+        recorder: lab.recorder.clone(),
+        vehicles: bursts.vehicles,
+        rows_made: Arc::default(),
+    };
     let capacity = flood.capacity().await;
     ensure!(capacity > 0.0, "the cluster saves nothing");
-    for times in [3.0, 10.0] {
+    for times in bursts.times {
         sleep(MEASURING).await;
         let refused = lab.recorder.figures.lock().count(Said::Retry);
-        let (requests, reached) = flood.burst(times * capacity).await;
+        let (requests, reached) = flood.burst(times * capacity, bursts.length).await;
         let ended = Instant::now();
         requests.join_all().await;
         eventually(PATIENCE, || async {

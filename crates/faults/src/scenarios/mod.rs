@@ -29,7 +29,7 @@ pub struct Scenario {
 impl Scenario {
     /// About how many ordinary scenarios' CPU it takes.
     pub fn weight(&self) -> usize {
-        if self.shape.on_one_core { 3 } else { self.shape.nodes / 3 }
+        if self.shape.cores.is_empty() { self.shape.nodes / 3 } else { self.shape.nodes }
     }
 }
 
@@ -42,7 +42,7 @@ const PLAIN: Shape = Shape {
     proxied: false,
     can_lose_power: false,
     small_disks: false,
-    on_one_core: false,
+    cores: &[],
     has_keys: false,
     is_large: false,
     memory_bytes_max: 1 << 30,
@@ -78,7 +78,8 @@ pub fn all() -> Vec<Scenario> {
     let outage = Shape { can_lose_power: true, ..UNTIMED };
     let mut all = vec![
         scenario("full-load", full_load::SHAPE, |lab| full_load::faults(lab).boxed()),
-        scenario("burst", burst::SHAPE, |lab| burst::bursts(lab).boxed()),
+        scenario("burst", burst::SHAPE, |lab| burst::bursts(lab, burst::SHORT).boxed()),
+        scenario("overload", burst::UNEVEN, |lab| burst::bursts(lab, burst::LASTING).boxed()),
         scenario("twelve-nodes", Shape { nodes: 12, ..EVERY_FAULT }, |lab| {
             strikes::medley(lab).boxed()
         }),

@@ -8,14 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
 use convoy_replica::{GroupId, NodeId};
-use convoy_service::Health;
+use convoy_service::{Health, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::founding::Hello;
 use super::topology::{CONTROL, Member, Topology, View};
 use crate::Node;
-use crate::clock::Reading;
+use crate::clock::{Reading, since_close};
+use crate::ingest::precedence;
 use crate::rpc::{Call, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Heartbeat {
     /// From the last news, which shows that this heartbeat is no older.
     postmark: Option<Postmark>,
     pub health: Health,
+    /// Whether it has work in hand that would go faster without ingest.
+    is_busy: bool,
     pub copies: BTreeMap<GroupId, CopyReport>,
 }
 
@@ -55,6 +58,8 @@ pub struct News {
     topology: Option<Topology>,
     wall_ms: Option<Millis>,
     published: Slice,
+    /// Whether gateways should let nothing in until the next news.
+    give_way: bool,
 }
 
 /// The latest heartbeat of each node, and when it came.
@@ -81,12 +86,16 @@ impl Call for Heartbeat {
         let counted = self.postmark.is_some_and(|echo| {
             echo.term == postmark.term && postmark.uptime < echo.uptime + age_max(&view)
         });
+        let published = *control.machine.published.borrow();
+        let overdue = (topology.charter.as_ref())
+            .map_or(Duration::ZERO, |charter| since_close(charter, published + 1, node.now_ms()));
         let news = News {
             postmark,
             counted,
             topology: (self.topology_version < topology.version).then(|| topology.clone()),
             wall_ms: node.agreed_wall_ms(&state.voters),
-            published: *control.machine.published.borrow(),
+            published,
+            give_way: node.precedence.lock().judge(self.is_busy, overdue),
         };
         if counted {
             node.reports.lock().insert(self.id, (Instant::now(), Arc::new(self)));
@@ -133,6 +142,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         topology_version: view.topology.version,
         postmark,
         health: node.own_health(),
+        is_busy: precedence::is_busy(node),
         copies,
     }
 }
@@ -149,6 +159,9 @@ pub async fn run(node: Arc<Node>) {
                     *node.coordinator_clock.lock() = Some(reading);
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);
+                if let Some(gateway) = node.gateway.get() {
+                    gateway.gate.shut_for(age_max(&view) * u32::from(news.give_way));
+                }
                 *node.meters.isolation.lock() = None;
                 postmark = Some(news.postmark);
                 is_repeat = !news.counted && !is_repeat;

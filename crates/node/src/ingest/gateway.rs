@@ -1,39 +1,47 @@
 //! Deals a client's fixes out to the shards' leaders, and gathers the verdicts.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Verdict};
 use convoy_detect::shard_of;
 use convoy_service::{Ingested, ServiceError};
-use futures::future::join_all;
+use tokio::time::Instant;
 
 use super::Append;
+use super::beat::{self, Beat};
+use super::gate::{Gate, Pass};
 use super::queue::Queue;
 use crate::Node;
-use crate::cluster::topology::group_of;
+use crate::cluster::topology::{View, group_of};
+use crate::rpc::Fault;
 
 /// The most fixes that a gateway holds unanswered, for each core.
 const HELD_FIXES_A_CORE: usize = 400_000;
 /// How long fixes are held while a shard has no leader.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Every gateway sends on the same beat of the cluster's clock. So a leader gets one wave, and
-/// makes one log entry of it, with one write and one fsync for all the shards on its node.
-const BEAT_MS: Millis = 20;
+/// What all the gateways together may have in flight, however little has been answered lately.
+const FLIGHT_FIXES_MIN: usize = 200_000;
 /// Beats come this long before a round time, so that a close finds the last wave in the log.
 const BEAT_LEAD_MS: Millis = 8;
-
-fn until_beat(wall_ms: Millis) -> Duration {
-    Duration::from_millis((BEAT_MS - (wall_ms + BEAT_LEAD_MS).rem_euclid(BEAT_MS)) as u64)
-}
+/// A stretched one has further to go, and must catch the leader's.
+const STRETCHED_LEAD_MS: Millis = 28;
 
 pub struct Gateway {
+    pub gate: Gate,
     /// By shard.
-    queues: Vec<Arc<Queue>>,
+    outlets: Vec<Arc<Outlet>>,
     held: AtomicUsize,
+}
+
+/// The way to one shard.
+struct Outlet {
+    queue: Queue,
+    /// The last call found no leader. That is a fault and not load, so it must not narrow the gate.
+    is_broken: AtomicBool,
 }
 
 /// Counts fixes as held until it is dropped.
@@ -50,25 +58,36 @@ impl Gateway {
         self.held.load(Relaxed) > 0
     }
 
-    fn start(node: &Arc<Node>, shards: usize) -> Self {
-        let queue = |shard| {
-            let queue = Arc::new(Queue::new(HELD_FIXES_A_CORE));
-            node.spawn(forward(node.clone(), shard, queue.clone()));
-            queue
+    fn start(node: &Arc<Node>, view: &View) -> Self {
+        let outlet = |shard| {
+            let queue = Queue::new(HELD_FIXES_A_CORE, Beat::new(1.0));
+            let outlet = Arc::new(Outlet { queue, is_broken: AtomicBool::new(false) });
+            node.spawn(forward(node.clone(), shard, outlet.clone()));
+            outlet
         };
-        Self { queues: (0..shards).map(queue).collect(), held: AtomicUsize::new(0) }
+        Self {
+            gate: Gate::new(FLIGHT_FIXES_MIN.div_ceil(view.size())),
+            outlets: (0..view.topology.shard_count()).map(outlet).collect(),
+            held: AtomicUsize::new(0),
+        }
     }
 }
 
-async fn forward(node: Arc<Node>, shard: usize, queue: Arc<Queue>) {
+async fn forward(node: Arc<Node>, shard: usize, outlet: Arc<Outlet>) {
+    let linger = |beat| {
+        let lead_ms = if beat == beat::SHORTEST { BEAT_LEAD_MS } else { STRETCHED_LEAD_MS };
+        beat::until_next(beat, lead_ms, node.guessed_wall_ms())
+    };
     loop {
-        queue.ripen(|| until_beat(node.guessed_wall_ms())).await;
-        let (load, caller) = (queue.take(), node.clone());
+        outlet.queue.ripen(linger).await;
+        let (load, caller, outlet) = (outlet.queue.take(), node.clone(), outlet.clone());
         node.spawn(async move {
-            let body = Bytes::copy_from_slice(load.fixes.as_bytes());
-            load.answer(
-                caller.call_group(group_of(shard), &Append { shard }, body, PATIENCE).await,
-            );
+            let (body, sent) = (Bytes::copy_from_slice(load.fixes.as_bytes()), Instant::now());
+            let outcome =
+                caller.call_group(group_of(shard), &Append { shard }, body, PATIENCE).await;
+            let is_broken = matches!(outcome, Err(Fault::Service(ServiceError::Unavailable(_))));
+            outlet.is_broken.store(is_broken, Relaxed);
+            outlet.queue.answer(load, sent, outcome);
         });
     }
 }
@@ -82,8 +101,8 @@ pub fn admit(node: &Node) -> convoy_service::Result<&Gateway> {
         Some(gateway) => gateway,
         None => {
             node.known_charter()?;
-            let shards = node.view()?.topology.shard_count();
-            node.gateway.get_or_init(|| Gateway::start(&node.shared(), shards))
+            let view = node.view()?;
+            node.gateway.get_or_init(|| Gateway::start(&node.shared(), &view))
         }
     };
     if node.leaving.load(Relaxed) {
@@ -91,10 +110,9 @@ pub fn admit(node: &Node) -> convoy_service::Result<&Gateway> {
     }
     let full = gateway.held.load(Relaxed) >= HELD_FIXES_A_CORE * node.config.cores;
     let full = full.then_some("too many fixes are waiting for their shards");
-    let behind = || node.is_straining().then_some("detection needs the processors");
-    match full.or_else(behind).or_else(|| node.memory_pressure()) {
+    match full.or_else(|| node.memory_pressure()) {
         Some(cause) => Err(ServiceError::Overloaded(cause.into())),
-        None => Ok(gateway),
+        None => gateway.gate.check().map(|()| gateway),
     }
 }
 
@@ -102,7 +120,8 @@ pub async fn ingest(node: &Node, fixes: FixBatch) -> Ingested {
     let count = fixes.len();
     let dealt = match admit(node) {
         Ok(gateway) => {
-            node.stop.run_until_cancelled(deal(gateway, fixes)).await.ok_or_else(leaving)
+            let dealt = node.stop.run_until_cancelled(deal(gateway, fixes)).await;
+            dealt.unwrap_or_else(|| Err(leaving()))
         }
         Err(cause) => Err(cause),
     };
@@ -114,40 +133,42 @@ pub async fn ingest(node: &Node, fixes: FixBatch) -> Ingested {
     ingested
 }
 
-async fn deal(gateway: &Gateway, fixes: FixBatch) -> Ingested {
+async fn deal(gateway: &Gateway, fixes: FixBatch) -> convoy_service::Result<Ingested> {
     gateway.held.fetch_add(fixes.len(), Relaxed);
     let _held = Held(&gateway.held, fixes.len());
-    let count = gateway.queues.len();
+    let pass = gateway.gate.enter(fixes.len()).await?;
+    let count = gateway.outlets.len();
     let first = fixes.iter().next().map(|(vehicle, _)| shard_of(vehicle, count));
     let (verdicts, cause) = match first.filter(|_| fixes.len() == 1) {
         // A tracker sends one fix a request, which needs no dealing.
-        Some(shard) => match gateway.queues[shard].push(fixes).await {
+        Some(shard) => match send(&gateway.outlets, vec![(shard, fixes)], pass).await.remove(0).1 {
             Ok(verdicts) => (verdicts, None),
             Err(fault) => (vec![Verdict::Retry], Some(fault.into())),
         },
-        None => deal_many(&gateway.queues, fixes).await,
+        None => deal_many(&gateway.outlets, fixes, pass).await,
     };
     let overdue = || ServiceError::Unavailable("a slice is being closed".into());
-    Ingested {
+    Ok(Ingested {
         retry_cause: cause.or_else(|| verdicts.contains(&Verdict::Retry).then(overdue)),
         verdicts,
-    }
+    })
 }
 
-async fn deal_many(queues: &[Arc<Queue>], fixes: FixBatch) -> (Vec<Verdict>, Option<ServiceError>) {
-    let (count, mut homes) = (queues.len(), Vec::with_capacity(fixes.len()));
+async fn deal_many(
+    outlets: &[Arc<Outlet>],
+    fixes: FixBatch,
+    pass: Pass<'_>,
+) -> (Vec<Verdict>, Option<ServiceError>) {
+    let (count, mut homes) = (outlets.len(), Vec::with_capacity(fixes.len()));
     let parts = fixes.split(count, |vehicle| {
         let shard = shard_of(vehicle, count);
         homes.push(shard as u16);
         shard
     });
     drop(fixes);
-    let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty());
-    let (shards, answers): (Vec<_>, Vec<_>) =
-        parts.map(|(shard, part)| (shard, queues[shard].push(part))).unzip();
-
+    let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty()).collect();
     let (mut by_shard, mut cause) = (vec![Vec::new().into_iter(); count], None);
-    for (shard, answer) in shards.into_iter().zip(join_all(answers).await) {
+    for (shard, answer) in send(outlets, parts, pass).await {
         match answer {
             Ok(verdicts) => by_shard[shard] = verdicts.into_iter(),
             Err(fault) => cause = Some(fault.into()),
@@ -155,4 +176,24 @@ async fn deal_many(queues: &[Arc<Queue>], fixes: FixBatch) -> (Vec<Verdict>, Opt
     }
     let verdict = |shard: u16| by_shard[usize::from(shard)].next().unwrap_or(Verdict::Retry);
     (homes.into_iter().map(verdict).collect(), cause)
+}
+
+/// Queues each part for its shard, and gives up the pass once the shards that work have answered.
+async fn send(
+    outlets: &[Arc<Outlet>],
+    parts: Vec<(usize, FixBatch)>,
+    pass: Pass<'_>,
+) -> Vec<(usize, Result<Vec<Verdict>, Fault>)> {
+    let mut answers = Vec::with_capacity(parts.len());
+    let (broken, working): (Vec<_>, Vec<_>) = (parts.into_iter())
+        .map(|(shard, part)| (shard, outlets[shard].queue.push(part)))
+        .partition(|(shard, _)| outlets[*shard].is_broken.load(Relaxed));
+    for (shard, answer) in working {
+        answers.push((shard, answer.await));
+    }
+    pass.answered();
+    for (shard, answer) in broken {
+        answers.push((shard, answer.await));
+    }
+    answers
 }

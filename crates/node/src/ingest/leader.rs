@@ -8,6 +8,8 @@ use convoy_service::ServiceError;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::beat::{self, Beat};
+use super::queue::Queue;
 use crate::Node;
 use crate::clock::{Bounds, since_close, until_close};
 use crate::cluster::hosting::require_leading;
@@ -19,6 +21,12 @@ use crate::shard::{Command, ShardCopy};
 const WAVE: Duration = Duration::from_millis(3);
 /// The least time between two entries, unless they are large.
 const ENTRY_GAP: Duration = Duration::from_millis(10);
+/// A stretched beat comes this long before a round time, so that a close finds its entry in the log.
+const BEAT_LEAD_MS: Millis = 8;
+/// A leader whose commits are slow rests for longer than they take, which leaves its machines idle time.
+const RESTRAINT: f64 = 2.5;
+/// The most fixes that wait at a shard's leader before it refuses more.
+const WAITING_FIXES_MAX: usize = 262_144;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A seal waits behind this many batches at most.
 const BATCHES_IN_FLIGHT_MAX: usize = 4;
@@ -28,6 +36,10 @@ const GRACE: Duration = Duration::from_millis(60);
 const OVERDUE_MAX: Duration = Duration::from_secs(3);
 /// With this many closed slices still to detect, a shard takes no more fixes.
 const LAG_SLICES_MAX: Slice = 30;
+
+pub fn queue() -> Queue {
+    Queue::new(WAITING_FIXES_MAX, Beat::new(RESTRAINT))
+}
 
 /// The cluster's time, as a majority of this shard's clocks have it.
 fn agreed_ms(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
@@ -76,10 +88,15 @@ async fn commit_fixes(node: &Arc<Node>, copy: &Arc<ShardCopy>) {
     let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT_MAX));
     loop {
         let last = Instant::now();
-        copy.queue.ripen(|| WAVE.max(ENTRY_GAP.saturating_sub(last.elapsed()))).await;
+        let linger = |beat| match beat {
+            beat::SHORTEST => WAVE.max(ENTRY_GAP.saturating_sub(last.elapsed())),
+            stretched => beat::until_next(stretched, BEAT_LEAD_MS, node.guessed_wall_ms()),
+        };
+        copy.queue.ripen(linger).await;
         let permit = in_flight.clone().acquire_owned().await;
         let (load, stamp, copy) = (copy.queue.take(), stamp(node, copy), copy.clone());
         node.spawn(async move {
+            let sent = Instant::now();
             let commit = async {
                 let (received_ms, latest_ms) = stamp?.into_inner();
                 let reply = copy.propose(Command::Fixes { received_ms }, load.fixes.as_bytes());
@@ -89,7 +106,7 @@ async fn commit_fixes(node: &Arc<Node>, copy: &Arc<ShardCopy>) {
                 Ok(verdicts)
             };
             let verdicts = commit.await;
-            load.answer(verdicts);
+            copy.queue.answer(load, sent, verdicts);
             drop(permit);
         });
     }

@@ -3,9 +3,16 @@
 //! The [`gateway`] on the node that took the request deals its fixes out by shard, and sends each
 //! shard's to its [`leader`], which stamps and commits them. Both ends gather what is waiting into
 //! one batch ([`queue`]), so the cost of calls and log entries does not grow with the requests.
+//!
+//! Under load they gather for longer (`beat`), and past what the cluster can take, requests wait
+//! or are refused before they reach it (`gate`). Overdue alerts stop them for a while
+//! ([`precedence`]).
 
+mod beat;
+mod gate;
 pub mod gateway;
 pub mod leader;
+pub mod precedence;
 pub mod queue;
 
 use std::sync::Arc;

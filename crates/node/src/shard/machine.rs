@@ -33,8 +33,8 @@ use crate::{Compute, Node};
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
 const STATE_VERSION: u8 = 2;
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
-/// A larger batch is applied on a compute thread.
-const INLINE_BYTES_MAX: usize = 256 << 10;
+/// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
+const INLINE_BYTES_MAX: usize = 16 << 10;
 
 pub struct State {
     pub shard: Shard,
@@ -244,7 +244,7 @@ impl Machine for ShardMachine {
         let (settings, mut applied) = (self.charter.settings, Applied::default());
         match command {
             Command::Fixes { received_ms } => {
-                let threads = (payload.len() > INLINE_BYTES_MAX).then_some(&self.compute);
+                let threads = (payload.len() > INLINE_BYTES_MAX).then_some(&self.urgent);
                 applied.reply = self
                     .change(threads, move |state| state.ingest(&settings, payload, received_ms))
                     .await;

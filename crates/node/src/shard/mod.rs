@@ -34,9 +34,6 @@ pub enum Command {
     Advance { next: Slice, keep_from_ms: Millis },
 }
 
-/// The most fixes that wait at a shard's leader before it refuses more.
-const WAITING_FIXES_MAX: usize = 131_072;
-
 pub struct ShardCopy {
     pub replica: Arc<Replica>,
     pub machine: Arc<ShardMachine>,
@@ -50,7 +47,7 @@ impl ShardCopy {
         Self {
             replica,
             machine,
-            queue: Queue::new(WAITING_FIXES_MAX),
+            queue: crate::ingest::leader::queue(),
             snapshot: Default::default(),
         }
     }

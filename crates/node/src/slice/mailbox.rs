@@ -15,14 +15,11 @@ use convoy_replica::NodeId;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::layout::Layout;
 use crate::Node;
 use crate::rpc::{Call, Fault, Result, unavailable};
-
-/// A slice that has kept this node's threads busy for longer takes precedence over ingest.
-const STRAIN_AFTER: Duration = Duration::from_secs(4);
 
 /// Names an attempt. Later ones are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,8 +64,6 @@ pub struct Desk {
 pub struct Mailbox {
     /// By hedger.
     desks: Mutex<BTreeMap<Option<NodeId>, Desk>>,
-    /// When this node first heard of the slice in hand, until its events are out.
-    began: Mutex<Option<(Slice, Instant)>>,
 }
 
 pub fn superseded() -> Fault {
@@ -83,7 +78,6 @@ impl Mailbox {
             return Err(superseded());
         } else if in_hand < Some(run.slice) {
             desks.clear();
-            *self.began.lock() = Some((run.slice, Instant::now()));
         }
         let desk = desks.entry(run.hedger).or_insert_with(|| Desk { run, ..Desk::default() });
         if run > desk.run {
@@ -110,10 +104,6 @@ impl Mailbox {
         let desks = self.desks.lock();
         let desk = desks.get(&None).filter(|desk| desk.run.slice == slice)?;
         Some((desk.run, desk.layout.clone()?))
-    }
-
-    pub fn finish(&self) {
-        *self.began.lock() = None;
     }
 }
 
@@ -152,13 +142,5 @@ impl Node {
             delivery.unwrap_or_else(|_| Err(Fault::Unreachable(address.clone())))
         });
         try_join_all(calls).await.map(drop)
-    }
-
-    pub(crate) fn is_straining(&self) -> bool {
-        // An attempt that left this node out may have published the slice.
-        let published = self.meters.published.load(std::sync::atomic::Ordering::Relaxed);
-        let long = (self.mailbox.began.lock())
-            .is_some_and(|(slice, since)| slice > published && since.elapsed() > STRAIN_AFTER);
-        long && self.env.compute.is_saturated()
     }
 }

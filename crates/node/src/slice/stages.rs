@@ -220,14 +220,12 @@ impl Task {
 
     async fn assign(self, node: &Node) -> Result<()> {
         let Self { run, index: part, layout, .. } = self;
-        node.mailbox.finish();
         let letters = node.mailbox.with(run, |desk| desk.reducers.remove(&part))?.finish();
         node.post(run, Post::Assignments, part, letters, &layout.sources).await
     }
 
     async fn commit(self, node: &Node, destinations: Bytes) -> Result<Done> {
         let Self { run, index: shard, layout, .. } = self;
-        node.mailbox.finish();
         let assignments =
             node.mailbox.collect(run, Post::Assignments, shard, layout.owners.len())?;
         let draft = node.mailbox.with(run, |desk| desk.drafts.remove(&shard))?;
