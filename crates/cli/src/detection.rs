@@ -57,6 +57,13 @@ impl FileArgs {
     }
 }
 
+/// Reads a flag's instant. The reader's own advice would name flags that the command lacks.
+pub fn parse_time(text: &str) -> Result<convoy_core::Millis, &'static str> {
+    ReadOptions::default().parse_time(text).map_err(|_| {
+        "expected Unix seconds or milliseconds, or a time with its zone, such as 2026-06-01T08:00:00Z"
+    })
+}
+
 /// Checks a line of a file or an export.
 pub fn route_input(line: &RouteInputLine) -> Result<(Slice, RouteInput)> {
     let slice = line.slice.filter(|slice| (0..TIME_END_MS / 1_000).contains(slice));

@@ -15,7 +15,7 @@ const HTTP_NICENESS: i32 = 5;
 /// Calls and requests are light; the heavy work has threads of its own.
 const RUNTIME_THREADS_MAX: usize = 8;
 /// The Raft library reports every failed call, many times a second while a peer is down.
-const QUIET_LIBRARIES: &str = "openraft=off,raft_engine=warn";
+const QUIET_LIBRARIES: &str = "openraft=off";
 
 pub fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
     let parsed = EnvFilter::try_new(format!("{QUIET_LIBRARIES},{filter}"));

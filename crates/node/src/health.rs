@@ -27,8 +27,6 @@ const INTERVAL: Duration = Duration::from_millis(200);
 pub struct Meters {
     fixes: [AtomicU64; STATUSES.len()],
     pub calls: AtomicU64,
-    /// Bytes of archive written.
-    pub archived: Arc<AtomicU64>,
     /// 0 until it is known.
     pub published: AtomicI64,
     readings: Mutex<Readings>,
@@ -67,7 +65,7 @@ impl Meters {
 /// A counter's rate over a sliding window.
 struct Rate {
     window: Duration,
-    samples: VecDeque<(Instant, u64)>,
+    samples: VecDeque<(Instant, i64)>,
 }
 
 impl Rate {
@@ -75,8 +73,7 @@ impl Rate {
         Self { window: Duration::from_secs(seconds), samples: VecDeque::new() }
     }
 
-    fn per_s(&mut self, counter: &AtomicU64) -> f64 {
-        let count = counter.load(Relaxed);
+    fn per_s(&mut self, count: i64) -> f64 {
         self.samples.push_back((Instant::now(), count));
         while self.samples[0].0.elapsed() > self.window {
             self.samples.pop_front();
@@ -92,8 +89,8 @@ pub async fn watch(node: Arc<Node>) {
         let meters = &node.meters;
         let readings = Readings {
             gauges: (node.env.gauges)(),
-            saved_per_s: saved.per_s(&meters.fixes[0]),
-            archived_per_s: archived.per_s(&meters.archived),
+            saved_per_s: saved.per_s(meters.fixes[0].load(Relaxed) as i64),
+            archived_per_s: archived.per_s(node.host.store().growth_bytes()),
         };
         *meters.readings.lock() = readings;
         sleep(INTERVAL).await;

@@ -15,6 +15,7 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,7 @@ pub struct Store {
     /// Who holds each group now, as far as the node has been told.
     pub(crate) holders: Mutex<BTreeMap<GroupId, Members>>,
     pub(crate) losses: Losses,
+    pub(crate) growth: AtomicI64,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
 }
 
@@ -95,12 +97,19 @@ impl Store {
             manifests: Mutex::new(manifests),
             holders: Mutex::default(),
             losses: Losses::default(),
+            growth: AtomicI64::new(0),
             lock: Mutex::new(Some(lock)),
         })
     }
 
     pub fn node_id(&self) -> NodeId {
         self.node
+    }
+
+    /// The bytes of archive files that this node's checkpoints have added since the start, less those
+    /// that they have removed. Copies that move here or away do not count.
+    pub fn growth_bytes(&self) -> i64 {
+        self.growth.load(Ordering::Relaxed)
     }
 
     /// The folders that hold data which was found damaged.

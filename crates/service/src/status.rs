@@ -27,7 +27,7 @@ pub struct Health {
     pub cpu_s: f64,
     pub memory_bytes: u64,
     pub disk_free_bytes: u64,
-    /// How long the free space lasts at the present rate, if the data is growing.
+    /// How long the free space lasts at the last ten minutes' rate, if the history is growing.
     pub disk_days_left: Option<f64>,
     /// Calls made to other nodes.
     pub calls: u64,

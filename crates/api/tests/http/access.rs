@@ -23,24 +23,25 @@ async fn every_documented_route_asks_for_its_scope() {
     let (node, tokens) = with_tokens().await;
     let document = json(node.get("/v1/openapi.json"), 200).await;
     let paths = document["paths"].as_object().unwrap();
-    assert!(paths.len() >= 13);
+    assert!(paths.len() >= 26);
     for (path, operations) in paths {
-        // For no token, then ingest, read, dispatch and admin.
-        let allowed = match path.as_str() {
-            "/healthz" | "/readyz" => [true; 5],
-            "/v1/whoami" => [false, true, true, true, true],
-            "/v1/positions" | "/v1/osmand" | "/v1/traccar" => [false, true, false, false, true],
-            "/v1/destinations" => [false, false, false, true, true],
-            "/v1/admin" | "/v1/history" => [false, false, false, false, true],
-            _ => [false, false, true, true, true],
-        };
         for method in operations.as_object().unwrap().keys() {
+            // For no token, then ingest, read, dispatch and admin.
+            let allowed = match (path.split('/').take(3).last().unwrap(), method.as_str()) {
+                ("healthz" | "readyz", _) => [true; 5],
+                ("whoami", _) => [false, true, true, true, true],
+                ("positions" | "osmand" | "traccar", _) => [false, true, false, false, true],
+                ("admin" | "history" | "webhooks", _) => [false, false, false, false, true],
+                (_, "get") => [false, false, true, true, true],
+                _ => [false, false, false, true, true],
+            };
             let method: Method = method.to_uppercase().parse().unwrap();
             let callers = ["convoy_unknown"].into_iter().chain(tokens.iter().map(String::as_str));
             for (token, allowed) in callers.zip(allowed) {
                 let status = status(node.request(method.clone(), path).bearer_auth(token)).await;
                 assert_eq!(!matches!(status, 401 | 403), allowed, "{method} {path}: {status}");
-                assert!(!matches!(status, 404 | 405), "{method} {path}");
+                // No incident, zone or mute is named `{id}`.
+                assert!(status != 405 && (status != 404 || path.contains('{')), "{method} {path}");
             }
         }
     }

@@ -1,11 +1,13 @@
 //! A scripted service, served on a loopback port.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_api::{Access, ApiConfig};
 use convoy_core::*;
+use convoy_dispatch::Dispatch;
 use convoy_service::*;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -29,6 +31,9 @@ pub struct Script {
     pub slices: BTreeMap<Slice, Arc<SliceEvents>>,
     pub retained_from: Slice,
     pub orders: Vec<Order>,
+    pub is_follower: bool,
+    pub records: BTreeMap<String, Record>,
+    records_version: u64,
 }
 
 pub struct Fake {
@@ -53,8 +58,10 @@ impl Node {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let scheme = if tls.is_some() { "https" } else { "http" };
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
-        let extra = axum::Router::new().route("/", axum::routing::get(async || "console"));
-        let router = convoy_api::router(fake.clone(), config, extra);
+        let dispatch = Dispatch::new(fake.clone());
+        let config = ApiConfig { extra_openapi: Some(Dispatch::openapi()), ..config };
+        let router = convoy_api::router(fake.clone(), config, dispatch.routes());
+        tokio::spawn(dispatch.run());
         let stop = CancellationToken::new();
         tokio::spawn(convoy_api::serve(listener, router, tls, stop.clone().cancelled_owned()));
         Self { fake, url, stop }
@@ -116,7 +123,7 @@ impl Service for Fake {
     }
 
     fn is_coordinator(&self) -> bool {
-        true
+        !self.script.lock().is_follower
     }
 
     fn admit(&self) -> Result<()> {
@@ -188,19 +195,42 @@ impl Service for Fake {
         _: Millis,
         _: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        unreachable!("only the console asks for tracks")
+        Ok(Vec::new())
     }
 
     async fn sight(&self, _: Area, _: usize) -> Result<Sighting> {
         unreachable!("only the console asks for positions")
     }
 
-    async fn records(&self, _: &str, _: Option<&str>, _: usize) -> Result<Vec<Record>> {
-        unreachable!("only the console keeps records")
+    async fn records(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        let from = after.map_or(Bound::Included(prefix), Bound::Excluded);
+        let script = self.script.lock();
+        let records = script.records.range::<str, _>((from, Bound::Unbounded)).map(|it| it.1);
+        Ok(records.take_while(|it| it.key.starts_with(prefix)).take(limit).cloned().collect())
     }
 
-    async fn change_records(&self, _: Vec<RecordChange>) -> Result<()> {
-        unreachable!("only the console keeps records")
+    async fn change_records(&self, changes: Vec<RecordChange>) -> Result<()> {
+        let Script { records, records_version: version, .. } = &mut *self.script.lock();
+        let version_of = |key| records.get(key).map_or(0, |record| record.version);
+        if changes.iter().any(|it| it.if_version.is_some_and(|asked| asked != version_of(&it.key)))
+        {
+            return Err(ServiceError::Rejected("it has changed meanwhile".into()));
+        }
+        *version += 1;
+        for RecordChange { key, value, .. } in changes {
+            match value {
+                Some(value) => {
+                    records.insert(key.clone(), Record { key, version: *version, value })
+                }
+                None => records.remove(&key),
+            };
+        }
+        Ok(())
     }
 
     async fn normal_paths(&self, _: convoy_core::Point) -> Result<Vec<Vec<convoy_core::Point>>> {

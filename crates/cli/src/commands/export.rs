@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use convoy_client::{Client, ConnectArgs};
 use convoy_core::Millis;
 use convoy_core::time::TIME_END_MS;
-use convoy_formats::ReadOptions;
 use convoy_formats::write::{Columns, Format, Writer};
 use futures::TryStreamExt;
 
+use crate::detection::parse_time;
 use crate::process::StopSignals;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -35,12 +35,6 @@ pub struct Args {
     route_inputs: bool,
     #[command(flatten)]
     connect: ConnectArgs,
-}
-
-fn parse_time(text: &str) -> Result<Millis, String> {
-    ReadOptions::default().parse_time(text).map_err(|_| {
-        "expected Unix seconds or milliseconds, or a time with its zone, such as 2026-06-01T08:00:00Z".into()
-    })
 }
 
 #[tokio::main]

@@ -10,7 +10,6 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use convoy_client::{Clock, ConnectArgs, SendOptions, Sender};
 use convoy_core::{Millis, ReceivedBatch};
-use convoy_formats::ReadOptions;
 use convoy_formats::write::{Columns, Format, Writer};
 use convoy_traffic::{Live, Report, TrafficOptions, World};
 
@@ -26,7 +25,7 @@ pub struct Args {
     format: Option<Format>,
     /// The time of the file's first fix
     #[arg(long, value_name = "TIME", default_value = "2026-06-01T08:00:00Z")]
-    #[arg(value_parser = |text: &str| ReadOptions::default().parse_time(text))]
+    #[arg(value_parser = crate::detection::parse_time)]
     #[arg(conflicts_with = "urls")]
     start: Millis,
     /// How many seconds of traffic to make [default: the preset's; with --url, until Ctrl-C]

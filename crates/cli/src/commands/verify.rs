@@ -14,13 +14,13 @@ use anyhow::{Context, Result, bail, ensure};
 use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs};
 use convoy_core::time::rfc3339;
 use convoy_core::{Millis, Roster, Settings, Slice, Verdict};
-use convoy_formats::{ReadOptions, Replay};
+use convoy_formats::Replay;
 use convoy_reference::{Reference, Report};
 use convoy_service::ClusterStatus;
 use futures::TryStreamExt;
 use tokio::runtime::Runtime;
 
-use crate::detection;
+use crate::detection::{self, parse_time};
 
 /// One export is sized to hold about this many fixes.
 const STRETCH_FIXES: u64 = 20_000_000;
@@ -44,10 +44,6 @@ pub struct Args {
     /// Leave out route and pace events, whose check reads every fix since the cluster's first slice
     #[arg(long)]
     no_routes: bool,
-}
-
-fn parse_time(text: &str) -> Result<Millis, String> {
-    ReadOptions::default().parse_time(text)
 }
 
 /// Retention deleted fixes before they were read.

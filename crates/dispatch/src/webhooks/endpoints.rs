@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::StatusCode;
 use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
-use convoy_core::Slice;
 use convoy_service::wire::Cursor;
 use convoy_service::{Service, ServiceError};
 use reqwest::Url;
@@ -119,16 +118,12 @@ pub struct WebhookSecret {
     secret: String,
 }
 
-async fn published(service: &dyn Service) -> convoy_service::Result<Slice> {
-    Ok(service.feed(Some(Slice::MAX), Duration::ZERO).await?.published)
-}
-
 /// List the webhooks and their progress
 #[utoipa::path(get, path = "/v1/webhooks", operation_id = "webhooks", tag = "webhooks",
     responses((status = 200, description = "By name, without their secrets", body = Webhooks)))]
 pub async fn list(_: Allowed<scope::Admin>, dispatch: Shared) -> Result<Json<Webhooks>, ApiError> {
     let service = &*dispatch.service;
-    let (endpoints, published) = (all(service).await?, published(service).await?);
+    let (endpoints, published) = (all(service).await?, service.published().await?);
     let progress = store::all::<Progress>(service, runner::PROGRESS_PREFIX).await?;
     let webhooks = endpoints.into_iter().filter_map(|Stored { name, value, .. }| {
         let Progress { after, delivered, problem, lost_slices } =
@@ -164,7 +159,7 @@ pub async fn put(
     for zone in &endpoint.filter.zones {
         rules.zone(zone).ok_or_else(|| zones::unknown(zone))?;
     }
-    let now = Cursor::after_slice(published(service).await?);
+    let now = Cursor::after_slice(service.published().await?);
     if let Some(after) = new.after {
         if after.slice > now.slice {
             return Err(ServiceError::NotFound(format!("the feed ends at {now}")).into());

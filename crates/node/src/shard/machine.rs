@@ -8,7 +8,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -63,7 +62,6 @@ pub struct ShardMachine {
     urgent: Compute,
     /// The deferred work of the last slice that was folded in.
     settling: Mutex<Option<JoinHandle<()>>>,
-    archived: Arc<AtomicU64>,
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
     state: Arc<RwLock<State>>,
     pub progress: watch::Sender<Progress>,
@@ -156,7 +154,6 @@ impl ShardMachine {
             compute: node.env.compute.clone(),
             urgent: node.env.urgent.clone(),
             settling: Mutex::default(),
-            archived: node.meters.archived.clone(),
             checkpoint_turn: node.checkpoint_turn.clone(),
             progress: watch::Sender::new(state.progress()),
             state: Arc::new(RwLock::new(state)),
@@ -221,17 +218,11 @@ impl ShardMachine {
         let compute = self.compute.clone();
         *self.settling.lock() = Some(tokio::spawn(async move { compute.run(settle).await }));
 
-        let (make, compute, archived) = (make?, self.compute.clone(), self.archived.clone());
-        let write = move || {
-            let checkpoint = make();
-            let lengths = checkpoint.add_files.iter().map(|(_, bytes)| bytes.len() as u64);
-            archived.fetch_add(lengths.sum(), Relaxed);
-            checkpoint
-        };
+        let (make, compute) = (make?, self.compute.clone());
         let turn = self.checkpoint_turn.clone().lock_owned();
         let write_in_turn = async move {
             let _turn = turn.await;
-            compute.run(write).await
+            compute.run(make).await
         };
         Some(write_in_turn.boxed())
     }

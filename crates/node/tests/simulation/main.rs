@@ -6,6 +6,8 @@
 mod ahead;
 mod cluster;
 mod faults;
+mod history;
+mod late;
 mod losses;
 mod promises;
 mod roamers;

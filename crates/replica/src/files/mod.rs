@@ -9,7 +9,7 @@ mod repair;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -148,6 +148,11 @@ impl Files {
     /// Makes one of this replica's own checkpoints durable.
     pub(crate) async fn save(&self, meta: SnapshotMeta, checkpoint: Checkpoint) -> io::Result<()> {
         let (previous, folder) = (self.manifest(), self.0.folder.clone());
+        let listed = |name| previous.as_ref()?.files.get(name);
+        let removed =
+            checkpoint.remove_files.iter().filter_map(listed).map(|blob| blob.length as i64);
+        let added = checkpoint.add_files.iter().map(|(_, bytes)| bytes.len() as i64);
+        self.0.store.growth.fetch_add(added.sum::<i64>() - removed.sum::<i64>(), Relaxed);
         let manifest = self.0.store.write(move |disk| {
             let write = |name, bytes: Vec<u8>| {
                 let blob = Blob::describe(name, &bytes);

@@ -51,6 +51,7 @@ struct State {
     delay: std::ops::RangeInclusive<Duration>,
     full: bool,
     changes_left: Option<u32>,
+    opened: BTreeMap<String, usize>,
 }
 
 impl State {
@@ -98,6 +99,7 @@ impl SimDisk {
             delay: Duration::from_millis(1)..=Duration::from_millis(3),
             full: false,
             changes_left: None,
+            opened: BTreeMap::new(),
         })))
     }
 
@@ -169,6 +171,11 @@ impl SimDisk {
             .collect()
     }
 
+    /// The path and size of every file that has been opened since the last call.
+    pub fn take_opened(&self) -> BTreeMap<String, usize> {
+        std::mem::take(&mut self.0.lock().opened)
+    }
+
     /// # Panics
     /// If the file has no such byte.
     pub fn flip_bit(&self, path: &str, offset: usize) {
@@ -223,7 +230,9 @@ impl Disk for Mount {
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let content = self.look()?.names.get(path).ok_or(ErrorKind::NotFound)?.clone();
+        let mut state = self.look()?;
+        let content = state.names.get(path).ok_or(ErrorKind::NotFound)?.clone();
+        state.opened.insert(path.to_owned(), content.lock().bytes.len());
         Ok(Arc::new(File { mount: self.clone(), content }))
     }
 

@@ -1,0 +1,96 @@
+//! The routes that `convoy-dispatch` adds, and its webhooks, over the same scripted service.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderMap, StatusCode};
+use convoy_core::Kind;
+use parking_lot::Mutex;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fake::{FIRST, Node, started};
+use crate::{json, until};
+
+/// When each message came, and its ID.
+type Calls = Arc<Mutex<Vec<(Instant, String)>>>;
+
+/// A receiver that refuses its first message, asking for a second's rest.
+async fn receiver() -> (String, Calls) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, calls) = (format!("http://{}", listener.local_addr().unwrap()), Calls::default());
+    let seen = calls.clone();
+    let take = async move |headers: HeaderMap| {
+        let mut seen = seen.lock();
+        seen.push((Instant::now(), headers["webhook-id"].to_str().unwrap().to_owned()));
+        let status = if seen.len() == 1 { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK };
+        (status, [("retry-after", "1")])
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(take)).into_future());
+    (url, calls)
+}
+
+async fn add_webhook(node: &Node, url: &str) {
+    json(node.request(Method::PUT, "/v1/webhooks/pager").json(&json!({ "url": url })), 200).await;
+}
+
+/// The webhook, once it has delivered so many messages.
+async fn after_delivering(node: &Node, count: u64) -> Value {
+    loop {
+        let webhook = json(node.get("/v1/webhooks"), 200).await["webhooks"][0].take();
+        if webhook["delivered"].as_u64() >= Some(count) {
+            return webhook;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// It sets only a least wait, which a slow machine cannot break. Unasked, the wait is 0.1 s.
+#[tokio::test]
+async fn a_webhook_waits_as_long_as_its_receiver_asks() {
+    let (node, (url, calls)) = (Node::open().await, receiver().await);
+    add_webhook(&node, &url).await;
+    node.fake.publish(vec![started(FIRST, "a", Kind::Convoy)]);
+    assert_eq!(after_delivering(&node, 1).await["problem"], Value::Null);
+    let [(refused, id), (repeated, same_id)] = &calls.lock().clone()[..] else { panic!() };
+    assert_eq!(id, same_id);
+    assert!(*repeated - *refused >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn a_webhook_counts_the_slices_that_expired_undelivered_and_goes_on() {
+    let (node, (url, calls)) = (Node::open().await, receiver().await);
+    node.fake.script.lock().is_follower = true;
+    add_webhook(&node, &url).await;
+    for slice in FIRST..FIRST + 5 {
+        node.fake.publish(vec![started(slice, "a", Kind::Convoy)]);
+    }
+    node.fake.script.lock().retained_from = FIRST + 3;
+    node.fake.script.lock().is_follower = false;
+    until(|| calls.lock().len() == 3).await;
+    assert_eq!(after_delivering(&node, 2).await["lost_slices"], 3);
+    let ids: Vec<_> = calls.lock().iter().map(|(_, id)| id.clone()).collect();
+    assert_eq!(ids, [3, 3, 4].map(|later| format!("fake_{}_0", FIRST + later)));
+}
+
+#[tokio::test]
+async fn the_latest_50_000_actions_are_kept_and_no_others() {
+    let node = Node::open().await;
+    node.fake.publish(vec![started(FIRST, "a", Kind::Convoy)]);
+    let act = node.request(Method::POST, &format!("/v1/incidents/{FIRST}-a0/actions"));
+    for number in 1..=50_003 {
+        let action = json!({ "state": "acknowledged", "note": number.to_string() });
+        json(act.try_clone().unwrap().json(&action), 200).await;
+    }
+    let mut kept = Vec::new();
+    loop {
+        let path = format!("/v1/actions?after={}", kept.last().unwrap_or(&0));
+        let page = json(node.get(&path), 200).await;
+        let Some(actions) = page["actions"].as_array().filter(|it| !it.is_empty()) else { break };
+        assert!(actions.iter().all(|it| it["note"] == it["number"].to_string().as_str()));
+        kept.extend(actions.iter().map(|action| action["number"].as_u64().unwrap()));
+    }
+    assert!(kept.into_iter().eq(4..=50_003));
+    // The one more is the counter.
+    assert_eq!(node.fake.script.lock().records.len(), 50_001);
+}
