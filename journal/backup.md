@@ -52,4 +52,28 @@ hard-links its history.
 - It needs every node that holds a copy. A majority of each log would be enough, but a backup with a
   hole is harder to tell from one that failed.
 - It leaves the backup on the nodes' own disks. Moving it is the operator's step.
-- Nothing checks that the folders which are restored together come from one backup.
+
+## Checking a restore
+
+At first nothing checked that the folders were of one backup. Raft takes a folder from another time for a
+disk that is behind or ahead, log by log. In the simulation, three nodes with one stray folder elected a
+coordinator and carried on. Worse was a node that had joined after the backup and was not emptied: it
+taught the restored nodes its newer topology, and all three seeds ended with a failed assertion in Raft and
+77 slices overdue.
+
+| option | catches | misses |
+|---|---|---|
+| A command that compares the archives | whatever the operator shows it | everything, unless it is run. Not built |
+| Compare the slices of the logs after the start | folders from different slices | Raft has already overwritten the older copies by then. Not built |
+| Give each backup a cluster ID of its own | another backup, a node that was not restored, a later joiner | a folder that has run since an earlier restore of the same backup. And it can say only "no coordinator" |
+| Mark each folder, and start no copy until all holders show the same mark | the first two, by name | a later joiner, whom nobody asks |
+
+We built the last two, since each misses what the other catches. Calls between copies had to get the cluster's
+ID, which only calls between nodes carried. For the repeated restore, each folder draws a ticket when it is first
+opened, and a node that has started vouches only for the tickets that it saw. An empty folder passes, and
+`trust-disk` skips a silent machine, so a restore can still do without one archive. The mark is a note in the
+identity file, so the folder's format did not change.
+
+Not caught: a node that joined after the first of two restores of one backup, and is not emptied for the second.
+Backups from 0.2.0 have no mark. Restoring one node by itself into a running cluster used to work by accident, as
+a rolled-back disk, and is now refused.

@@ -67,6 +67,4 @@ It checks that no command applied anywhere is ever lost or replaced, and that re
   open after the replica has recovered from the old leader. Another voter would have to get that
   candidate's request more than a lease after confirming the old leader. We reasoned this out and
   have not seen it. With three voters, the confirming majority is everyone else, so it cannot happen.
-- A restart needs its copy's latest archive files. If one is damaged, and the copy is so old that retention
-  has deleted that file everywhere else, the node exits at each start until its folder is emptied.
 - Two nodes that swap addresses each look to their peers like a replaced disk.
