@@ -34,14 +34,6 @@ impl Gaps {
             _ => _ = self.0.insert(range.start, end),
         }
     }
-
-    /// The first whole `unit` that is free, from an address on.
-    pub fn next_whole(&self, from: usize, unit: usize) -> Option<Range<usize>> {
-        self.0.iter().find_map(|(&start, &end)| {
-            let start = start.max(from).next_multiple_of(unit);
-            (start + unit <= end).then_some(start..start + unit)
-        })
-    }
 }
 
 #[cfg(test)]
@@ -68,8 +60,6 @@ mod tests {
                     taken.push(start..start + length);
                 }
             }
-            let whole = is_free.chunks_exact(8).skip(1).position(|unit| !unit.contains(&false));
-            assert_eq!(gaps.next_whole(3, 8), whole.map(|at| at * 8 + 8..at * 8 + 16));
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Each slice needs much the same memory as the one before. By default mimalloc would return it
 //! after a second, and the next slice would wait for the system to clear and map it again. Returning
-//! small pieces also breaks up huge pages. So freed memory is kept, unless memory is short.
+//! small pieces also breaks up huge pages. So freed memory is kept through a cycle of
+//! checkpoints. What only a burst needed goes back after that, and all of it if memory is short.
 //!
 //! mimalloc spreads large blocks over all its address space, and would in time keep two thirds more
 //! than was ever in use. So on Linux a node takes those from a [`Pool`].
@@ -11,23 +12,29 @@
 
 mod gaps;
 mod pool;
+mod small;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_long;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use mimalloc::MiMalloc;
 
 use self::pool::{ALIGN_BYTES, Pool};
+use self::small::Small;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator(OnceLock::new());
 
-/// `mi_option_purge_delay`, which the bindings do not name.
+/// `mi_option_purge_delay` and `mi_option_minimal_purge_size`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
-const KEEP_MS: c_long = 3_600_000;
+const PURGE_KIB_MIN: mi_option_t = 44;
+/// So long that only the watch ever purges.
+const PURGE_DELAY_MS: c_long = 3_600_000;
+const HUGE_PAGE_KIB: c_long = 2_048;
+/// A little more than the minute in which a node does everything once.
+const KEEP: Duration = Duration::from_secs(70);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// Above this, mimalloc would set 4 MiB aside for each size and thread.
 const SMALL_BYTES_MAX: usize = 80 << 10;
@@ -55,13 +62,13 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let pooled = self.pool_for(layout).and_then(|pool| pool.take(layout.size()));
-        pooled.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        pooled.unwrap_or_else(|| unsafe { Small.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let Some(block) = self.pool_for(layout).and_then(|pool| pool.take(layout.size())) else {
-            return unsafe { MiMalloc.alloc_zeroed(layout) };
+            return unsafe { Small.alloc_zeroed(layout) };
         };
         unsafe { block.write_bytes(0, layout.size()) };
         block
@@ -71,7 +78,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         match self.pool_of(block, layout) {
             Some(pool) => unsafe { pool.put(block, layout.size()) },
-            None => unsafe { MiMalloc.dealloc(block, layout) },
+            None => unsafe { Small.dealloc(block, layout) },
         }
     }
 
@@ -79,7 +86,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, old: Layout, bytes: usize) -> *mut u8 {
         let new = unsafe { Layout::from_size_align_unchecked(bytes, old.align()) };
         match (self.pool_of(block, old), self.pool_for(new)) {
-            (None, None) => return unsafe { MiMalloc.realloc(block, old, bytes) },
+            (None, None) => return unsafe { Small.realloc(block, old, bytes) },
             (Some(pool), Some(_)) if unsafe { pool.resize(block, old.size(), bytes) } => {
                 return block;
             }
@@ -104,23 +111,31 @@ pub fn pool_large_blocks(bytes_max: u64) {
     }
 }
 
-/// Keeps freed memory for reuse, until the process holds nearly `bytes_max`.
+/// Keeps freed memory for reuse, for a while, or until the process holds nearly `bytes_max`.
 pub fn keep_freed_memory(bytes_max: u64) {
-    // SAFETY: it stores one aligned word, which other threads only read, and any value is valid.
-    unsafe { mi_option_set(PURGE_DELAY, KEEP_MS) };
+    set_option(PURGE_DELAY, PURGE_DELAY_MS);
     std::thread::spawn(move || {
+        let mut collected = Instant::now();
         loop {
             std::thread::sleep(WATCH_EVERY);
             let held = memory_stats::memory_stats().map_or(bytes_max, |m| m.physical_mem as u64);
-            if held > bytes_max / 16 * 15 {
+            let is_short = held > bytes_max / 16 * 15;
+            if is_short || collected.elapsed() > KEEP {
+                set_option(PURGE_KIB_MIN, if is_short { 0 } else { HUGE_PAGE_KIB });
                 // SAFETY: it has no precondition, and may be called from any thread.
                 unsafe { mi_collect(true) };
-                if let Some(pool) = ALLOCATOR.0.get() {
-                    pool.give_back();
-                }
+                collected = Instant::now();
+            }
+            if let Some(pool) = ALLOCATOR.0.get() {
+                pool.give_back(if is_short { Duration::ZERO } else { KEEP });
             }
         }
     });
+}
+
+fn set_option(option: mi_option_t, value: c_long) {
+    // SAFETY: it stores one aligned word, which other threads only read, and any value is valid.
+    unsafe { mi_option_set(option, value) };
 }
 
 #[cfg(test)]
@@ -132,6 +147,20 @@ mod tests {
         // SAFETY: it only reads the option.
         let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) };
         assert_eq!(delay_ms, 1_000, "no other option of mimalloc 3 has this default");
+    }
+
+    #[test]
+    fn the_other_option_is_the_least_purge() {
+        unsafe extern "C" {
+            safe fn mi_option_get_size(option: mi_option_t) -> usize;
+        }
+        assert_eq!(mi_option_get_size(PURGE_KIB_MIN), 0);
+        set_option(PURGE_KIB_MIN, HUGE_PAGE_KIB);
+        assert_eq!(
+            mi_option_get_size(PURGE_KIB_MIN),
+            2 << 20,
+            "no other late option is such a size"
+        );
     }
 
     #[test]
@@ -161,7 +190,7 @@ mod tests {
                 places[usize::from(pool.owns(block))] += usize::from(bytes > SMALL_BYTES_MAX);
             }
             if step % 16 == 0 {
-                pool.give_back();
+                pool.give_back(Duration::ZERO);
             }
         }
         assert!(places.iter().all(|&count| count > 0), "{places:?}");

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 #[cfg(target_os = "linux")]
 use rustix::mm::{Advice, madvise};
@@ -22,12 +23,38 @@ pub struct Pool {
     free: Mutex<Free>,
 }
 
-#[derive(Default)]
 struct Free {
     /// Its own nodes are small, so changing it never comes back to the pool.
     gaps: Gaps,
-    /// Nothing from this address on has been used.
-    untouched: usize,
+    /// The number of the huge page in which the pool starts.
+    first_page: usize,
+    /// For each huge page from there, when a block last left it, unless it has gone back since.
+    freed: Vec<Option<Instant>>,
+}
+
+impl Free {
+    fn put(&mut self, block: Range<usize>) {
+        let [first, last] = [block.start, block.end - 1].map(|at| self.page_of(at));
+        self.freed[first..=last].fill(Some(Instant::now()));
+        self.gaps.put(block);
+    }
+
+    fn page_of(&self, address: usize) -> usize {
+        address / HUGE_PAGE_BYTES - self.first_page
+    }
+
+    /// Takes the first huge page from a number on that has been wholly free for so long.
+    fn take_idle_page(&mut self, from: usize, idle: Duration) -> Option<(usize, Range<usize>)> {
+        let now = Instant::now();
+        (from..self.freed.len()).find_map(|number| {
+            self.freed[number].filter(|&freed| now - freed >= idle)?;
+            let start = (self.first_page + number) * HUGE_PAGE_BYTES;
+            // If part of it is in use, the time will be set again when that is freed.
+            self.freed[number] = None;
+            let page = start..start + HUGE_PAGE_BYTES;
+            self.gaps.take(page.clone()).then_some((number, page))
+        })
+    }
 }
 
 fn span(block: *mut u8, bytes: usize) -> Range<usize> {
@@ -49,7 +76,8 @@ impl Pool {
         // SAFETY: the advice is about our own mapping, and changes no contents.
         unsafe { madvise(start, bytes, Advice::LinuxHugepage) }.ok();
         let start = start.expose_provenance();
-        let mut free = Free { untouched: start, ..Free::default() };
+        let freed = vec![None; bytes / HUGE_PAGE_BYTES + 2];
+        let mut free = Free { gaps: Gaps::default(), first_page: start / HUGE_PAGE_BYTES, freed };
         free.gaps.put(start..start + bytes);
         Some(Self { addresses: start..start + bytes, free: Mutex::new(free) })
     }
@@ -64,16 +92,13 @@ impl Pool {
     }
 
     pub fn take(&self, bytes: usize) -> Option<*mut u8> {
-        let (bytes, mut free) = (bytes.next_multiple_of(ALIGN_BYTES), self.free());
-        let start = free.gaps.take_first(bytes)?;
-        free.untouched = free.untouched.max(start + bytes);
-        Some(pointer(start))
+        self.free().gaps.take_first(bytes.next_multiple_of(ALIGN_BYTES)).map(pointer)
     }
 
     /// # Safety
     /// The block must be this pool's, of that size, and no longer used.
     pub unsafe fn put(&self, block: *mut u8, bytes: usize) {
-        self.free().gaps.put(span(block, bytes));
+        self.free().put(span(block, bytes));
     }
 
     /// Changes a block's size where it lies, if there is room.
@@ -84,29 +109,42 @@ impl Pool {
         let (old_end, new_end) = (span(block, old_bytes).end, span(block, new_bytes).end);
         let mut free = self.free();
         if new_end < old_end {
-            free.gaps.put(new_end..old_end);
-        } else if new_end > old_end && !free.gaps.take(old_end..new_end) {
-            return false;
+            free.put(new_end..old_end);
         }
-        free.untouched = free.untouched.max(new_end);
-        true
+        new_end <= old_end || free.gaps.take(old_end..new_end)
     }
 
-    /// Returns each free huge page to the system. The lock is not held while that works.
-    pub fn give_back(&self) {
-        let mut from = self.addresses.start;
-        while let Some(page) = self.take_touched_page(from) {
+    /// Returns each huge page that has been free for so long to the system, and counts them. The
+    /// lock is not held while the system works.
+    pub fn give_back(&self, idle: Duration) -> usize {
+        let (mut from, mut count) = (0, 0);
+        loop {
+            let Some((number, page)) = self.free().take_idle_page(from, idle) else { return count };
             // SAFETY: the page is out of the gaps and in no block, so nothing reads it.
             #[cfg(target_os = "linux")]
             unsafe { madvise(pointer(page.start), page.len(), Advice::LinuxDontNeed) }.ok();
-            from = page.end;
             self.free().gaps.put(page);
+            (from, count) = (number + 1, count + 1);
         }
     }
+}
 
-    fn take_touched_page(&self, from: usize) -> Option<Range<usize>> {
-        let mut free = self.free();
-        let page = free.gaps.next_whole(from, HUGE_PAGE_BYTES)?;
-        (page.start < free.untouched && free.gaps.take(page.clone())).then_some(page)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_goes_back_once_and_only_when_all_of_it_has_been_idle() {
+        let pool = Pool::reserve(32 << 20).unwrap();
+        let start = pool.addresses.start;
+        pool.take(start.next_multiple_of(HUGE_PAGE_BYTES) - start + HUGE_PAGE_BYTES).unwrap();
+        let [large, small] = [5 << 20, 1 << 20].map(|bytes| pool.take(bytes).unwrap());
+        // SAFETY: each block is freed once, with its size, and never used.
+        unsafe { pool.put(large, 5 << 20) };
+        assert_eq!(pool.give_back(Duration::MAX), 0);
+        assert_eq!([(); 2].map(|()| pool.give_back(Duration::ZERO)), [2, 0]);
+        // SAFETY: as above.
+        unsafe { pool.put(small, 1 << 20) };
+        assert_eq!(pool.give_back(Duration::ZERO), 1);
     }
 }
