@@ -81,8 +81,13 @@ impl FixBatch {
     /// Each fix with its vehicle's ID, which is UTF-8.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Fix)> {
-        let mut rest = self.bytes.as_slice();
-        std::iter::from_fn(move || Self::read_row(&mut rest))
+        Self::rows_of(&self.bytes)
+    }
+
+    /// [`Self::iter`] for bytes that are known to be a batch.
+    #[inline]
+    pub fn rows_of(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], Fix)> {
+        std::iter::from_fn(move || Self::read_row(&mut bytes))
     }
 
     /// Deals the fixes out to `count` batches, keeping their order.

@@ -7,6 +7,7 @@ mod event;
 mod fix;
 pub mod geo;
 mod json;
+pub mod prefetch;
 mod roster;
 mod route_input;
 mod segment;

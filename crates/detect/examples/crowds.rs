@@ -96,8 +96,10 @@ fn attempt(fleet: &Local, segments: &[Segments], plan: &Plan, times: &mut Times)
 }
 
 fn time_slice(fleets: &[Local]) -> Vec<Times> {
-    let mut inputs: Vec<_> =
-        fleets.iter().map(|fleet| (fleet.segments(), fleet.plan(CORES), Times::default())).collect();
+    let mut inputs: Vec<_> = fleets
+        .iter()
+        .map(|fleet| (fleet.segments(), fleet.plan(CORES), Times::default()))
+        .collect();
     for _ in 0..RUNS {
         for (fleet, (segments, plan, times)) in fleets.iter().zip(&mut inputs) {
             attempt(fleet, segments, plan, times);

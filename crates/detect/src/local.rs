@@ -11,8 +11,8 @@ use rayon::prelude::*;
 
 use crate::cells::{self, Label, Plan};
 use crate::chain::{Reducer, Scope, Wanted};
-use crate::shard::prefetch::prefetch;
 use crate::{SHARDS_MAX, Segments, Shard, shard_of};
+use convoy_core::prefetch::prefetch;
 
 /// How many positions a plan is balanced on.
 const SAMPLE_POINTS: usize = 4096;

@@ -6,10 +6,9 @@
 
 use convoy_core::Settings;
 
-use super::buffer::Buffer;
 use super::is_chained;
 use super::sweep::{components, pairs};
-use super::tree::Tree;
+use super::tree::{Tree, item_of};
 use super::wire::Tagged;
 
 /// The number of a segment that is in no piece.
@@ -18,24 +17,22 @@ const NOISE: u32 = u32::MAX;
 pub struct Pieces {
     pub count: usize,
     /// Each segment's piece. Noise has a number beyond the count.
-    pub numbers: Buffer<u32>,
+    pub numbers: Vec<u32>,
     /// Whether each segment is a core. Empty where clusters are plain components.
     cores: Vec<bool>,
 }
 
 impl Pieces {
     pub fn find(settings: &Settings, segments: &[Tagged]) -> Self {
-        let mut numbers = Buffer::new(segments.len());
         if is_chained(settings) {
-            let count = components(settings.radius_m, segments, &mut numbers);
+            let (count, numbers) = components(settings.radius_m, segments);
             return Self { count, numbers, cores: Vec::new() };
         }
         let (cores, borders) = classify(settings, segments);
         let core_indexes = || (0..segments.len()).filter(|&index| cores[index]);
         let core_segments: Vec<_> = core_indexes().map(|index| segments[index]).collect();
-        let mut core_numbers = vec![0; core_segments.len()];
-        let count = components(settings.radius_m, &core_segments, &mut core_numbers);
-        numbers.fill(NOISE);
+        let (count, core_numbers) = components(settings.radius_m, &core_segments);
+        let mut numbers = vec![NOISE; segments.len()];
         core_indexes().zip(core_numbers).for_each(|(index, number)| numbers[index] = number);
         for (border, core) in borders.into_iter().enumerate() {
             if let Some(core) = core {
@@ -62,9 +59,8 @@ fn classify(settings: &Settings, segments: &[Tagged]) -> (Vec<bool>, Vec<Option<
 
     unsure.retain(|&index| !cores[index]);
     let searched = if unsure.is_empty() { &[] } else { segments };
-    let (mut items, mut near) = (Buffer::new(searched.len()), Vec::new());
-    let numbered = searched.iter().map(|tagged| &tagged.segment).zip(0..);
-    let mut tree = Tree::new(settings.radius_m, &mut items, numbered);
+    let items = searched.iter().zip(0..).map(|(tagged, id)| item_of(&tagged.segment, id));
+    let (mut tree, mut near) = (Tree::new(settings.radius_m, items.collect()), Vec::new());
     for &index in &unsure {
         tree.neighbours(&segments[index].segment, density, &mut near);
         cores[index] = near.len() == density;

@@ -3,7 +3,8 @@
 //! A row is at least one longest reach high, so a segment's neighbours are in its own row and the
 //! two beside it. The sort is two counting passes, over a grid that fits the segments' extent.
 
-use super::buffer::Buffer;
+use convoy_core::Point;
+
 use super::wire::Tagged;
 use super::{lat_span_e7, lon_span_e7};
 
@@ -14,8 +15,7 @@ const LINE_BITS: u32 = 18;
 const COLUMNS_A_REACH: i64 = 8;
 
 /// A segment's row, column and index.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(transparent)]
+#[derive(Clone, Copy)]
 pub struct Entry(u64);
 
 impl Entry {
@@ -37,7 +37,7 @@ impl Entry {
 
 pub struct Grid {
     /// In order of row, then column.
-    pub entries: Buffer<Entry>,
+    pub entries: Vec<Entry>,
     /// Where each row ends in `entries`.
     pub row_ends: Vec<u32>,
     reach_m: f64,
@@ -66,15 +66,15 @@ impl Grid {
 
         let mut row_ends = vec![0; row_of(height) as usize + 1];
         let mut column_ends = vec![0; (width >> column_shift) as usize + 1];
-        let mut entries = Buffer::new(segments.len());
-        for ((entry, start), index) in entries.iter_mut().zip(starts).zip(0..) {
+        let entry = |(index, start): (usize, Point)| {
             let row = row_of(u64::from(start.lat_e7.wrapping_sub(south) as u32));
             let column = u64::from(start.lon_e7.wrapping_sub(west) as u32) >> column_shift;
             row_ends[row as usize] += 1;
             column_ends[column as usize] += 1;
-            *entry = Entry((row << LINE_BITS | column) << INDEX_BITS | index);
-        }
-        let mut by_column = Buffer::new(segments.len());
+            Entry((row << LINE_BITS | column) << INDEX_BITS | index as u64)
+        };
+        let mut entries: Vec<_> = starts.enumerate().map(entry).collect();
+        let mut by_column = vec![Entry(0); segments.len()];
         deal(&entries, &mut by_column, &mut column_ends, Entry::column);
         deal(&by_column, &mut entries, &mut row_ends, Entry::row);
         Self { entries, row_ends, reach_m, column_shift }

@@ -14,7 +14,6 @@
 //! Messages pass only between nodes of one cluster, so a malformed one is a bug, and panics.
 
 mod block;
-mod buffer;
 mod dbscan;
 mod grid;
 mod halo;

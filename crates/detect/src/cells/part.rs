@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use convoy_core::Settings;
 
-use super::buffer::Buffer;
 use super::dbscan::Pieces;
 use super::stitch::{Boundary, Piece, Runs};
 use super::wire::{self, Parcel, Tagged};
@@ -14,11 +13,11 @@ use super::{Label, NO_LABEL, Plan, label_of};
 /// One part's clusters, waiting for the labels of those that cross its edges.
 pub struct Clustered {
     /// Each owned segment's piece, source by source.
-    numbers: Buffer<u32>,
+    numbers: Vec<u32>,
     /// How many of them each source sent.
     counts: Vec<usize>,
     /// Each piece's label.
-    labels: Buffer<Label>,
+    labels: Vec<Label>,
     /// The pieces in the boundary summary, whose labels are yet to come.
     open: Vec<u32>,
 }
@@ -36,23 +35,20 @@ pub fn cluster(
     let counts: Vec<usize> = parcels.iter().map(|parcel| parcel.owned_len()).collect();
     let owned: usize = counts.iter().sum();
     let ghosts: usize = parcels.iter().map(|parcel| parcel.ghosts.len()).sum();
-    let mut segments = Buffer::new(owned + ghosts);
-    let mut room = &mut *segments;
-    parcels.iter().flat_map(|parcel| &parcel.owned).for_each(|class| class.unpack(&mut room));
-    parcels.iter().for_each(|parcel| parcel.ghosts.unpack(&mut room));
+    let mut segments = Vec::with_capacity(owned + ghosts);
+    parcels.iter().flat_map(|parcel| &parcel.owned).for_each(|class| class.unpack(&mut segments));
+    parcels.iter().for_each(|parcel| parcel.ghosts.unpack(&mut segments));
 
     let found = Pieces::find(settings, &segments);
-    let mut pieces = Buffer::filled(found.count, Piece::EMPTY);
-    let pieces = &mut *pieces;
-    for (tagged, &number) in segments[..owned].iter().zip(&*found.numbers) {
+    let mut pieces = vec![Piece::EMPTY; found.count];
+    for (tagged, &number) in segments[..owned].iter().zip(&found.numbers) {
         if let Some(piece) = pieces.get_mut(number as usize) {
             piece.absorb(Piece { size: 1, key_min: tagged.tag });
         }
     }
-    let mut labels = Buffer::new(found.count);
-    labels.iter_mut().zip(&*pieces).for_each(|(label, &piece)| *label = label_of(settings, piece));
+    let mut labels: Vec<_> = pieces.iter().map(|&piece| label_of(settings, piece)).collect();
 
-    let (boundary, open) = summarise(settings, &parcels, &segments, &found, pieces, &mut labels);
+    let (boundary, open) = summarise(settings, &parcels, &segments, &found, &pieces, &mut labels);
     let summary = postcard::to_stdvec(&boundary).expect("a summary has only numbers");
     let mut numbers = found.numbers;
     numbers.truncate(owned);
@@ -109,13 +105,12 @@ impl Clustered {
     /// Takes this part's reply from [`super::stitch()`], and makes one message for each source.
     pub fn labels(self, stitched: &[u8]) -> Vec<Bytes> {
         let Self { mut numbers, counts, mut labels, open } = self;
-        let (numbers, labels) = (&mut *numbers, &mut *labels);
         let stitched = wire::decode_labels(stitched);
         assert_eq!(stitched.len(), open.len(), "the reply is to this part's summary");
         for (&number, label) in open.iter().zip(stitched) {
             labels[number as usize] = label;
         }
-        for number in &mut *numbers {
+        for number in &mut numbers {
             *number = labels.get(*number as usize).copied().unwrap_or(NO_LABEL);
         }
         let mut rest = &*numbers;

@@ -2,15 +2,14 @@
 
 use std::hint::select_unpredictable;
 
-pub struct Sets<'a> {
-    parents: &'a mut [u32],
+pub struct Sets {
+    parents: Vec<u32>,
 }
 
-impl<'a> Sets<'a> {
-    /// Makes one set for each element of `room`.
-    pub fn new(room: &'a mut [u32]) -> Self {
-        room.iter_mut().zip(0..).for_each(|(parent, member)| *parent = member);
-        Self { parents: room }
+impl Sets {
+    /// So many sets of one member each.
+    pub fn new(members: usize) -> Self {
+        Self { parents: (0..members as u32).collect() }
     }
 
     /// For some members in a row, a member of the same set, which is often its root.
@@ -45,8 +44,8 @@ impl<'a> Sets<'a> {
         a.min(b)
     }
 
-    /// Numbers the sets from 0, and leaves each member's number in the room. Gives the count.
-    pub fn number(self) -> usize {
+    /// Numbers the sets from 0, and gives their count and each member's number.
+    pub fn number(mut self) -> (usize, Vec<u32>) {
         let mut count = 0;
         for member in 0..self.parents.len() {
             // A parent comes before its child, so it holds its number already.
@@ -55,6 +54,6 @@ impl<'a> Sets<'a> {
             self.parents[member] = select_unpredictable(is_root, count, self.parents[parent]);
             count += u32::from(is_root);
         }
-        count as usize
+        (count as usize, self.parents)
     }
 }

@@ -14,8 +14,7 @@ use super::sets::Sets;
 use super::{Label, label_of, lat_span_e7};
 
 /// The segments of one cluster that one part owns.
-#[derive(Clone, Copy, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Piece {
     pub size: u32,
     pub key_min: u32,
@@ -89,8 +88,7 @@ pub fn stitch(settings: &Settings, boundaries: &[Bytes]) -> Vec<Bytes> {
         firsts.push(pieces.len() as u32);
         pieces.extend_from_slice(&boundary.pieces);
     }
-    let mut numbers = vec![0; pieces.len()];
-    let mut sets = Sets::new(&mut numbers);
+    let mut sets = Sets::new(pieces.len());
     for (owner, boundary) in boundaries.iter().enumerate() {
         for (&holder, exports) in &boundary.exports {
             let imports = &boundaries[holder as usize].imports[&(owner as u32)];
@@ -99,7 +97,8 @@ pub fn stitch(settings: &Settings, boundaries: &[Bytes]) -> Vec<Bytes> {
             });
         }
     }
-    let mut clusters = vec![Piece::EMPTY; sets.number()];
+    let (count, numbers) = sets.number();
+    let mut clusters = vec![Piece::EMPTY; count];
     for (&number, piece) in numbers.iter().zip(pieces) {
         clusters[number as usize].absorb(piece);
     }

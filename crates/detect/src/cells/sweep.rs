@@ -11,36 +11,40 @@ use convoy_core::geo::{LAT_E7_MAX, LON_E7_MAX};
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use super::block::{Block, Candidate, LANES_MAX, Reach, Stretch};
-use super::buffer::Buffer;
 use super::grid::{Entry, Grid};
 use super::lon_span_e7;
 use super::sets::Sets;
-use super::tree::Tree;
+use super::tree::{Tree, item_of};
 use super::wire::Tagged;
-use crate::shard::prefetch::prefetch;
+use convoy_core::prefetch::prefetch;
 
 /// A stretch is crowded if more segments than this are within reach of one place in it.
 const CANDIDATES_MAX: usize = 512;
+const PREFETCH_AHEAD: usize = 32;
 
-/// Puts the number of each segment's component into `numbers`, and gives the count of components.
-pub fn components(radius_m: f64, segments: &[Tagged], numbers: &mut [u32]) -> usize {
+/// The count of components, and the number of each segment's.
+pub fn components(radius_m: f64, segments: &[Tagged]) -> (usize, Vec<u32>) {
     if segments.is_empty() {
-        return 0;
+        return (0, Vec::new());
     }
     let grid = Grid::new(3.0 * radius_m, segments);
-    let (entries, mut room) = (&*grid.entries, Buffer::new(segments.len()));
-    let mut sets = Sets::new(&mut room);
+    let (entries, mut sets) = (&grid.entries, Sets::new(segments.len()));
     let left_over = sweep(radius_m, segments, &grid, &mut sets);
-    let count = left_over.iter().map(Range::len).sum();
-    let numbered =
-        left_over.into_iter().flatten().map(|id| (&segments[entries[id].index()].segment, id));
-    Tree::new(radius_m, &mut Buffer::new(count), numbered).connect(&mut sets);
+    let mut items = Vec::with_capacity(left_over.iter().map(Range::len).sum());
+    for ids in left_over {
+        items.extend(ids.map(|id| {
+            let ahead = entries.get(id + PREFETCH_AHEAD).map_or(0, |entry| entry.index());
+            prefetch(segments.as_ptr().wrapping_add(ahead));
+            item_of(&segments[entries[id].index()].segment, id as u32)
+        }));
+    }
+    Tree::new(radius_m, items).connect(&mut sets);
 
-    let count = sets.number();
-    for (entry, &number) in entries.iter().zip(&*room) {
+    let ((count, by_id), mut numbers) = (sets.number(), vec![0; segments.len()]);
+    for (entry, number) in entries.iter().zip(by_id) {
         numbers[entry.index()] = number;
     }
-    count
+    (count, numbers)
 }
 
 /// Calls `each` with the indexes of two neighbours, at most once a pair. It gives the indexes of
@@ -61,7 +65,7 @@ trait Visitor {
     fn visit<S: Simd>(&mut self, block: &Block<S>, stretches: [Stretch; 2]);
 }
 
-impl Visitor for Sets<'_> {
+impl Visitor for Sets {
     #[inline(always)]
     fn visit<S: Simd>(&mut self, block: &Block<S>, stretches: [Stretch; 2]) {
         let mut roots = block.roots(self);

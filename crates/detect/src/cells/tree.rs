@@ -23,7 +23,8 @@ const ROUNDING: f64 = 1e-12;
 pub type Item = [i32; 8];
 const ID: usize = 6;
 
-fn item_of(segment: &Segment, id: u32) -> Item {
+#[inline]
+pub fn item_of(segment: &Segment, id: u32) -> Item {
     let ([a, b], [a_slack, b_slack]) = (segment.ends, segment.slack.map(i32::from));
     [a.lat_e7, a.lon_e7, a_slack, b.lat_e7, b.lon_e7, b_slack, id as i32, 0]
 }
@@ -116,22 +117,14 @@ struct Node {
     length_m: f64,
 }
 
-pub struct Tree<'a> {
+pub struct Tree {
     radius_m: f64,
-    items: &'a mut [Item],
+    items: Vec<Item>,
     nodes: Vec<Node>,
 }
 
-impl<'a> Tree<'a> {
-    /// Takes a segment with its ID for each element of `items`.
-    pub fn new<'s>(
-        radius_m: f64,
-        items: &'a mut [Item],
-        segments: impl Iterator<Item = (&'s Segment, usize)>,
-    ) -> Self {
-        segments
-            .enumerate()
-            .for_each(|(at, (segment, id))| items[at] = item_of(segment, id as u32));
+impl Tree {
+    pub fn new(radius_m: f64, items: Vec<Item>) -> Self {
         let mut tree = Self { radius_m, items, nodes: Vec::new() };
         if !tree.items.is_empty() {
             tree.add_node(0..tree.items.len(), false);

@@ -11,7 +11,6 @@ use bitpacking::{BitPacker, BitPacker4x};
 use bytes::{Buf, Bytes};
 use convoy_core::{Point, Segment};
 
-use super::buffer::Sink;
 use super::{Label, NO_LABEL};
 
 const VERSION: u8 = 2;
@@ -25,8 +24,7 @@ const SEGMENT_BYTES: usize = 16;
 type Column = [i32; BLOCK_LEN];
 
 /// A segment with its key or, for a ghost, with the part that owns it.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
+#[derive(Clone, Copy)]
 pub struct Tagged {
     pub segment: Segment,
     pub tag: u32,
@@ -65,9 +63,9 @@ impl Series {
     }
 }
 
-fn put_block(values: &[i32], out: &mut Sink) {
+fn put_block(values: &[i32], out: &mut Vec<u8>) {
     if values.len() < PACKED_LEN_MIN {
-        return values.iter().for_each(|&value| out.put(&value.to_le_bytes()));
+        return values.iter().for_each(|&value| out.extend_from_slice(&value.to_le_bytes()));
     }
     let (mut least, mut excesses) = (i32::MAX, [0; BLOCK_LEN]);
     for &value in values {
@@ -79,9 +77,9 @@ fn put_block(values: &[i32], out: &mut Sink) {
     let (packer, mut packed) = (BitPacker4x::new(), [0; 4 * BLOCK_LEN]);
     let bits = packer.num_bits(&excesses);
     let length = packer.compress(&excesses, &mut packed, bits);
-    out.put(&least.to_le_bytes());
-    out.put(&[bits]);
-    out.put(&packed[..length]);
+    out.extend_from_slice(&least.to_le_bytes());
+    out.push(bits);
+    out.extend_from_slice(&packed[..length]);
 }
 
 fn get_block(bytes: &mut &[u8], values: &mut [i32]) {
@@ -100,12 +98,12 @@ struct Packer {
     columns: [Column; COLUMNS],
     len: usize,
     last_tag: u32,
-    bytes: Sink,
+    bytes: Vec<u8>,
 }
 
 impl Packer {
     fn new(expected: usize) -> Self {
-        let bytes = Sink::new(expected * SEGMENT_BYTES);
+        let bytes = Vec::with_capacity(expected * SEGMENT_BYTES);
         Self { columns: [[0; BLOCK_LEN]; COLUMNS], len: 0, last_tag: 0, bytes }
     }
 
@@ -141,15 +139,14 @@ impl Packed<'_> {
         self.len
     }
 
-    /// Fills the front of `room`, and takes that off it.
-    pub fn unpack(&self, room: &mut &mut [Tagged]) {
+    /// Appends the segments to `out`.
+    pub fn unpack(&self, out: &mut Vec<Tagged>) {
         let (mut bytes, mut columns, mut tag) = (self.bytes, [[0; BLOCK_LEN]; COLUMNS], 0u32);
-        let out = room.split_off_mut(..self.len).expect("room for every segment");
-        for out in out.chunks_mut(BLOCK_LEN) {
-            let rows = out.len();
+        for first in (0..self.len).step_by(BLOCK_LEN) {
+            let rows = BLOCK_LEN.min(self.len - first);
             columns.iter_mut().for_each(|column| get_block(&mut bytes, &mut column[..rows]));
             let [lat, lon, north, east, start_slack, end_slack, tag_steps] = &columns;
-            for (row, out) in (0..BLOCK_LEN).zip(out) {
+            out.extend((0..rows).map(|row| {
                 let start = Point { lat_e7: lat[row], lon_e7: lon[row] };
                 let end = Point {
                     lat_e7: lat[row].wrapping_add(north[row]),
@@ -157,11 +154,11 @@ impl Packed<'_> {
                 };
                 let slack = [start_slack[row] as u16, end_slack[row] as u16];
                 tag = tag.wrapping_add(tag_steps[row] as u32);
-                *out = Tagged {
+                Tagged {
                     segment: Segment { ends: [start, end], slack },
                     tag: self.tags.first + tag * self.tags.step.get(),
-                };
-            }
+                }
+            }));
         }
     }
 }
@@ -211,15 +208,15 @@ impl ParcelWriter {
         let mut trailer = vec![keys.first, keys.step.get()];
         for packer in [&mut calm, &mut lively, &mut ghosts] {
             packer.flush(packer.len % BLOCK_LEN);
-            trailer.extend([packer.len as u32, packer.bytes.as_ref().len() as u32]);
+            trailer.extend([packer.len as u32, packer.bytes.len() as u32]);
         }
         let mut bytes = calm.bytes;
-        bytes.put(lively.bytes.as_ref());
-        bytes.put(ghosts.bytes.as_ref());
-        bytes.put(&postcard::to_stdvec(&exports).expect("exports are numbers"));
-        trailer.into_iter().for_each(|number| bytes.put(&number.to_le_bytes()));
-        bytes.put(&[VERSION]);
-        Bytes::from_owner(bytes)
+        bytes.extend_from_slice(&lively.bytes);
+        bytes.extend_from_slice(&ghosts.bytes);
+        bytes.extend_from_slice(&postcard::to_stdvec(&exports).expect("exports are numbers"));
+        trailer.into_iter().for_each(|number| bytes.extend_from_slice(&number.to_le_bytes()));
+        bytes.push(VERSION);
+        bytes.into()
     }
 }
 
@@ -262,8 +259,8 @@ impl<'a> Parcel<'a> {
 
 /// The count, one bit for each label that is not [`NO_LABEL`], and those labels in blocks.
 pub fn encode_labels(labels: &[Label]) -> Bytes {
-    let mut bytes = Sink::new(3 * labels.len() + 4);
-    bytes.put(&(labels.len() as u32).to_le_bytes());
+    let mut bytes = Vec::with_capacity(3 * labels.len() + 4);
+    bytes.extend_from_slice(&(labels.len() as u32).to_le_bytes());
     let (mut present, mut count) = (vec![0; labels.len()], 0);
     for chunk in labels.chunks(64) {
         let mut bits = 0;
@@ -272,10 +269,10 @@ pub fn encode_labels(labels: &[Label]) -> Bytes {
             count += usize::from(label != NO_LABEL);
             bits |= u64::from(label != NO_LABEL) << bit;
         }
-        bytes.put(&bits.to_le_bytes());
+        bytes.extend_from_slice(&bits.to_le_bytes());
     }
     present[..count].chunks(BLOCK_LEN).for_each(|block| put_block(block, &mut bytes));
-    Bytes::from_owner(bytes)
+    bytes.into()
 }
 
 pub fn decode_labels(mut bytes: &[u8]) -> Vec<Label> {

@@ -13,8 +13,8 @@ use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
 use super::form::{Form, Stamped};
 use super::lanes::Lanes;
 use super::page::Place;
-use super::prefetch::prefetch;
 use crate::track::{self, Legs};
+use convoy_core::prefetch::prefetch;
 
 /// The most cache lines that are loaded ahead for one new fix.
 pub const INSERT_LINES: usize = 6;

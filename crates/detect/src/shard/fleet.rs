@@ -15,7 +15,7 @@ use super::fixes::{Fixes, INSERT_LINES, Rule, Shelf};
 use super::form::Stamped;
 use super::index::Index;
 use super::page::{PAGE_SLOTS, Page};
-use super::prefetch::{load_together, prefetch_slice};
+use convoy_core::prefetch::{load_together, prefetch_slice};
 
 pub type Slot = u32;
 

@@ -16,7 +16,6 @@ mod lanes;
 mod nominate;
 mod outcome;
 mod page;
-pub(crate) mod prefetch;
 mod segments;
 mod snapshot;
 

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use convoy_core::Segment;
 
 use super::history::{Changes, Mark, Past, set_bits};
-use super::prefetch::prefetch;
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{Candidate, Nominations, SAME_LABEL, Scope, Wanted, quiet_moving_max};
+use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
 const PREFETCH_AHEAD: usize = 16;

@@ -8,7 +8,7 @@ use super::Shard;
 use super::fleet::Slot;
 use super::history::set_bits;
 use super::lanes::Lanes;
-use super::prefetch::prefetch;
+use convoy_core::prefetch::prefetch;
 
 /// How many vehicles ahead memory is fetched.
 const PREFETCH_AHEAD: usize = 8;

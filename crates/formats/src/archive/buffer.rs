@@ -7,7 +7,7 @@
 use convoy_core::{Fix, Millis, VEHICLE_BYTES_MAX};
 
 use super::block::BlockEncoder;
-use super::names::{Key, prefix_key};
+use super::names::{Key, key_of};
 use super::part::Part;
 use super::track::Row;
 
@@ -15,8 +15,6 @@ const PART_ROWS: usize = 120_000;
 /// The low bits of a vehicle's number are its part.
 const PART_BITS: u32 = 6;
 const PARTS_MAX: usize = 1 << PART_BITS;
-/// About how many IDs are drawn to find each part's range.
-const SAMPLES_A_PART: usize = 64;
 
 /// Collects fixes and encodes them as one file.
 #[derive(Clone)]
@@ -36,10 +34,8 @@ impl Buffer {
     /// An empty buffer that will be fastest for fixes like this one's.
     pub fn successor(&self) -> Self {
         let count = self.len().div_ceil(PART_ROWS).clamp(1, PARTS_MAX);
-        let ids: usize = self.parts.iter().map(|part| part.names.len()).sum();
-        let step = (ids / (count * SAMPLES_A_PART)).max(1);
         let mut sample: Vec<Key> =
-            self.parts.iter().flat_map(|part| part.names.sample(step)).collect();
+            self.parts.iter().flat_map(|part| &part.names.sample).copied().collect();
         sample.sort_unstable();
         let mut bounds: Vec<Key> =
             (1..count).map(|part| sample[part * sample.len() / count]).collect();
@@ -59,7 +55,7 @@ impl Buffer {
     #[inline]
     pub fn number(&mut self, vehicle: &[u8]) -> u32 {
         assert!((1..=VEHICLE_BYTES_MAX).contains(&vehicle.len()), "the vehicle was not checked");
-        let key = prefix_key(vehicle);
+        let key = key_of(vehicle);
         let part = self.bounds.partition_point(|&bound| bound <= key);
         let number = self.parts[part].names.add(vehicle).checked_mul(PARTS_MAX as u32);
         number.expect("a part has fewer than 2^26 IDs") + part as u32

@@ -3,18 +3,31 @@
 //! Nothing is looked up, which would miss the cache twice for each fix. An ID may therefore have
 //! several numbers, which meet when the IDs are sorted.
 
-use convoy_core::Vehicle;
+use convoy_core::prefetch::prefetch;
 
-/// An ID of up to 15 bytes, which an IMEI is: its bytes from the top down, and its length in the
-/// lowest byte. So keys sort as their IDs do. A longer ID's key is its place in `Names::long_ids`,
-/// above [`LONG`].
+/// An ID's first 15 bytes from the top down, and how many those are in the lowest byte. So a later
+/// ID never has a lower key, and IDs as long as an IMEI have keys of their own.
 pub(super) type Key = u128;
-const LONG: u8 = 16;
+const KEY_BYTES_MAX: usize = 15;
+/// One ID in so many is kept as a sample.
+const SAMPLE_EVERY: u32 = 128;
 
 #[derive(Clone, Default)]
 pub(super) struct Names {
-    keys: Vec<Key>,
-    long_ids: Vec<Vehicle>,
+    /// Each ID, after a byte for its length.
+    bytes: Vec<u8>,
+    len: u32,
+    pub sample: Vec<Key>,
+}
+
+/// An ID, ready to be sorted.
+#[derive(Clone, Copy)]
+#[repr(C, packed(8))]
+pub(super) struct Name {
+    key: Key,
+    /// Where it is in `Names::bytes`.
+    at: u32,
+    pub number: u32,
 }
 
 /// Two loads that overlap cost less than a copy of unknown length.
@@ -34,65 +47,63 @@ fn short_key(id: &[u8]) -> Key {
     bytes | id.len() as Key
 }
 
-/// The key of an ID's first 15 bytes. A later ID never has a lower one.
 #[inline]
-pub(super) fn prefix_key(id: &[u8]) -> Key {
-    short_key(&id[..id.len().min(usize::from(LONG) - 1)])
+pub(super) fn key_of(id: &[u8]) -> Key {
+    short_key(&id[..id.len().min(KEY_BYTES_MAX)])
 }
 
 impl Names {
     pub fn len(&self) -> usize {
-        self.keys.len()
+        self.len as usize
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.keys.len() * 16 + self.long_ids.len() * 64
+        self.bytes.capacity() + size_of_val(&self.sample[..])
     }
 
     #[inline]
     pub fn add(&mut self, id: &[u8]) -> u32 {
-        let key = if id.len() < LONG.into() { short_key(id) } else { self.long_key(id) };
-        let number = u32::try_from(self.keys.len()).expect("a buffer has fewer than 2^32 IDs");
-        if self.keys.len() == self.keys.capacity() {
-            self.keys.reserve_exact(self.keys.len() / 4 + 16);
+        if self.len.is_multiple_of(SAMPLE_EVERY) {
+            self.sample.push(key_of(id));
         }
-        self.keys.push(key);
-        number
-    }
-
-    fn long_key(&mut self, id: &[u8]) -> Key {
-        self.long_ids.push(Vehicle::from_utf8(id).expect("the vehicle was checked"));
-        (self.long_ids.len() as Key - 1) << 8 | Key::from(LONG)
+        if self.bytes.len() + id.len() >= self.bytes.capacity() {
+            self.bytes.reserve_exact(self.bytes.len() / 8 + 256);
+        }
+        prefetch(self.bytes.as_ptr_range().end.wrapping_add(64));
+        self.bytes.push(id.len() as u8);
+        self.bytes.extend_from_slice(id);
+        self.len += 1;
+        self.len - 1
     }
 
     #[inline]
-    pub fn are_equal(&self, a: Key, b: Key) -> bool {
-        a == b || (a as u8 == LONG && self.id(a, &mut [0; 16]) == self.id(b, &mut [0; 16]))
+    fn id_at(&self, at: usize) -> &[u8] {
+        &self.bytes[at + 1..][..usize::from(self.bytes[at])]
     }
 
     #[inline]
-    pub fn id<'a>(&'a self, key: Key, scratch: &'a mut [u8; 16]) -> &'a [u8] {
-        if key as u8 == LONG {
-            return self.long_ids[(key >> 8) as usize].as_bytes();
-        }
-        *scratch = key.to_be_bytes();
-        &scratch[..usize::from(key as u8)]
+    pub fn id(&self, name: &Name) -> &[u8] {
+        self.id_at(name.at as usize)
     }
 
-    /// The [`prefix_key`] of one ID in so many.
-    pub fn sample(&self, step: usize) -> impl Iterator<Item = Key> {
-        self.keys.iter().step_by(step).map(|&key| prefix_key(self.id(key, &mut [0; 16])))
+    #[inline]
+    pub fn are_equal(&self, a: &Name, b: &Name) -> bool {
+        ({ a.key } == { b.key }) && self.id(a) == self.id(b)
     }
 
-    /// Every key and its number, in the order of the IDs.
-    pub fn sorted(&self) -> Vec<(Key, u32)> {
-        let mut order: Vec<(Key, u32)> = self.keys.iter().copied().zip(0..).collect();
-        if self.long_ids.is_empty() {
-            order.sort_unstable_by_key(|&(key, _)| key);
-        } else {
-            order.sort_unstable_by(|a, b| {
-                self.id(a.0, &mut [0; 16]).cmp(self.id(b.0, &mut [0; 16]))
-            });
+    /// Every name, in the order of the IDs.
+    pub fn sorted(&self) -> Vec<Name> {
+        let mut next = 0;
+        let name = |number| {
+            let (id, at) =
+                (self.id_at(next), next.try_into().expect("a part's IDs are below 4 GiB"));
+            next += 1 + id.len();
+            Name { key: key_of(id), at, number }
+        };
+        let mut order: Vec<Name> = (0..self.len).map(name).collect();
+        order.sort_unstable_by_key(|name| name.key);
+        for alike in order.chunk_by_mut(|a, b| { a.key } == { b.key }) {
+            alike.sort_unstable_by(|a, b| self.id(a).cmp(self.id(b)));
         }
         order
     }

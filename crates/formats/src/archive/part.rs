@@ -5,15 +5,17 @@
 
 use std::sync::Arc;
 
+use convoy_core::prefetch::prefetch;
 use convoy_core::{Millis, Point};
 
 use super::block::BlockEncoder;
 use super::names::Names;
 use super::track::Row;
 
-/// A chunk and its counts of references then just fit one of the allocator's sizes, 14 KiB.
-const CHUNK_ROWS: usize = 1015;
-const _: () = assert!(size_of::<Chunk>() + 2 * size_of::<usize>() <= 14 << 10);
+/// A chunk's rows then just fit one of the allocator's sizes, 14 KiB.
+const CHUNK_ROWS: usize = 1024;
+/// How many rows ahead memory is fetched. The processor cannot follow so many parts by itself.
+const PREFETCH_AHEAD: usize = 10;
 /// A packed row's times: how long after its chunk's base it was received, and, in the low bits, how
 /// long before that its fix was, plus `AHEAD_MS`.
 const LAG_BITS: u32 = 18;
@@ -23,20 +25,24 @@ const BACK_MS: Millis = 1_000;
 /// Marks a row whose times do not fit. Its `lat_e7` is then its place in `Chunk::wide`.
 const WIDE: u32 = u32::MAX;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
+#[repr(C, packed(2))]
 struct Packed {
     point: Point,
     times: u32,
+    /// The low half of the vehicle's number.
+    low: u16,
 }
 
+/// A packed row's point and times, and its place among the part's rows.
+type Placed = (Point, u32, u32);
+
 /// `high` and `motion` end with their last value that is not 0.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Chunk {
-    len: usize,
     base_ms: Millis,
-    rows: [Packed; CHUNK_ROWS],
-    /// The halves of the vehicles' numbers.
-    low: [u16; CHUNK_ROWS],
+    rows: Vec<Packed>,
+    /// The high halves of the vehicles' numbers.
     high: Vec<u16>,
     motion: Vec<u32>,
     wide: Vec<Row>,
@@ -46,7 +52,7 @@ struct Chunk {
 pub(super) struct Part {
     pub names: Names,
     full: Vec<Arc<Chunk>>,
-    open: Box<Chunk>,
+    open: Chunk,
 }
 
 impl Part {
@@ -54,7 +60,7 @@ impl Part {
     #[inline]
     pub fn push(&mut self, vehicle: u32, row: Row) {
         self.open.push(vehicle, row);
-        if self.open.len == CHUNK_ROWS {
+        if self.open.rows.len() == CHUNK_ROWS {
             self.close_chunk();
         }
     }
@@ -65,18 +71,18 @@ impl Part {
     }
 
     fn chunks(&self) -> impl Iterator<Item = &Chunk> {
-        self.full.iter().map(|chunk| &**chunk).chain([&*self.open])
+        self.full.iter().map(|chunk| &**chunk).chain([&self.open])
     }
 
     pub fn len(&self) -> usize {
-        self.full.len() * CHUNK_ROWS + self.open.len
+        self.full.len() * CHUNK_ROWS + self.open.rows.len()
     }
 
     /// About how much memory it holds.
     pub fn memory_bytes(&self) -> usize {
         let chunk_bytes = |chunk: &Chunk| {
             let extras = chunk.high.capacity() * 2 + chunk.motion.capacity() * 4;
-            size_of::<Chunk>() + extras + size_of_val(&chunk.wide[..])
+            chunk.rows.capacity() * size_of::<Packed>() + extras + size_of_val(&chunk.wide[..])
         };
         self.names.memory_bytes() + self.chunks().map(chunk_bytes).sum::<usize>()
     }
@@ -84,22 +90,22 @@ impl Part {
     /// Gives the encoder each vehicle's rows, in the order of the IDs.
     pub fn encode(&self, encoder: &mut BlockEncoder) {
         let (order, chunks) = (self.names.sorted(), Vec::from_iter(self.chunks()));
-        let (rows, ends) = self.rows_in(order.iter().map(|&(_, number)| number));
-        let unpack = |&(packed, place): &(Packed, u32)| {
-            chunks[place as usize / CHUNK_ROWS].row(place as usize % CHUNK_ROWS, packed)
+        let (rows, ends) = self.rows_in(order.iter().map(|name| name.number));
+        let unpack = |&(point, times, place): &Placed| {
+            chunks[place as usize / CHUNK_ROWS].row(place as usize % CHUNK_ROWS, point, times)
         };
-        let (mut start, mut scratch) = (0, [0; 16]);
-        for same in order.chunk_by(|a, b| self.names.are_equal(a.0, b.0)) {
-            let (key, number) = same[same.len() - 1];
-            let end = ends[number as usize] as usize;
+        let mut start = 0;
+        for same in order.chunk_by(|a, b| self.names.are_equal(a, b)) {
+            let last = &same[same.len() - 1];
+            let end = ends[last.number as usize] as usize;
             let track = rows[std::mem::replace(&mut start, end)..end].iter().map(unpack);
-            encoder.add_track(self.names.id(key, &mut scratch), track);
+            encoder.add_track(self.names.id(last), track);
         }
     }
 
     /// A counting sort: every row and its place, with the vehicles in `order`, and where each
     /// vehicle's rows end.
-    fn rows_in(&self, order: impl Iterator<Item = u32>) -> (Vec<(Packed, u32)>, Vec<u32>) {
+    fn rows_in(&self, order: impl Iterator<Item = u32>) -> (Vec<Placed>, Vec<u32>) {
         let mut next = vec![0u32; self.names.len()];
         self.chunks().flat_map(Chunk::vehicles).for_each(|number| next[number] += 1);
         let mut total = 0u32;
@@ -107,22 +113,15 @@ impl Part {
             let count = std::mem::replace(&mut next[number as usize], total);
             total = total.checked_add(count).expect("fewer than 2^32 fixes");
         }
-        let mut rows = vec![(Packed::default(), 0); total as usize];
+        let mut rows = vec![Placed::default(); total as usize];
         for (chunk, first) in self.chunks().zip((0..).step_by(CHUNK_ROWS)) {
-            for ((number, &packed), place) in chunk.vehicles().zip(&chunk.rows).zip(first..) {
+            for ((number, row), place) in chunk.vehicles().zip(&chunk.rows).zip(first..) {
                 let next = &mut next[number];
-                rows[*next as usize] = (packed, place);
+                rows[*next as usize] = (row.point, row.times, place);
                 *next += 1;
             }
         }
         (rows, next)
-    }
-}
-
-impl Default for Chunk {
-    fn default() -> Self {
-        let (rows, low) = ([Packed::default(); CHUNK_ROWS], [0; CHUNK_ROWS]);
-        Self { len: 0, base_ms: 0, rows, low, high: vec![], motion: vec![], wide: vec![] }
     }
 }
 
@@ -139,32 +138,33 @@ fn set_unless_zero<T: Copy + Default + PartialEq>(column: &mut Vec<T>, at: usize
 impl Chunk {
     #[inline]
     fn push(&mut self, vehicle: u32, row: Row) {
-        let at = self.len;
+        let at = self.rows.len();
         if at == 0 {
+            self.rows.reserve_exact(CHUNK_ROWS);
             self.base_ms = row.received_ms.wrapping_sub(BACK_MS);
         }
         let after_ms = row.received_ms.wrapping_sub(self.base_ms) as u64;
         let lag_ms = row.received_ms.wrapping_sub(row.time_ms).wrapping_add(AHEAD_MS) as u64;
-        self.rows[at] = if after_ms < u64::from(WIDE >> LAG_BITS) && lag_ms < 1 << LAG_BITS {
-            Packed { point: row.point, times: (after_ms << LAG_BITS | lag_ms) as u32 }
+        let (point, times) = if after_ms < u64::from(WIDE >> LAG_BITS) && lag_ms < 1 << LAG_BITS {
+            (row.point, (after_ms << LAG_BITS | lag_ms) as u32)
         } else {
             self.wide.push(row);
-            Packed { point: Point { lat_e7: self.wide.len() as i32 - 1, lon_e7: 0 }, times: WIDE }
+            (Point { lat_e7: self.wide.len() as i32 - 1, lon_e7: 0 }, WIDE)
         };
-        self.low[at] = vehicle as u16;
+        prefetch(self.rows.as_ptr().wrapping_add(at + PREFETCH_AHEAD));
+        self.rows.push(Packed { point, times, low: vehicle as u16 });
         set_unless_zero(&mut self.high, at, (vehicle >> 16) as u16);
         set_unless_zero(&mut self.motion, at, row.packed_motion());
-        self.len += 1;
     }
 
     #[inline]
     fn vehicles(&self) -> impl Iterator<Item = usize> {
         let high = |at| self.high.get(at).map_or(0, |&high| usize::from(high) << 16);
-        self.low[..self.len].iter().enumerate().map(move |(at, &low)| high(at) | usize::from(low))
+        self.rows.iter().enumerate().map(move |(at, row)| high(at) | usize::from(row.low))
     }
 
     #[inline]
-    fn row(&self, at: usize, Packed { point, times }: Packed) -> Row {
+    fn row(&self, at: usize, point: Point, times: u32) -> Row {
         if times == WIDE {
             return self.wide[point.lat_e7 as usize];
         }

@@ -93,12 +93,12 @@ impl State {
     /// Decides each fix. `received` is held between the last sealed close and the next, so that
     /// the export's times tell the same story as the log's order.
     fn ingest(&mut self, settings: &Settings, batch: Bytes, stamped_ms: Millis) -> Bytes {
-        let batch = FixBatch::from_bytes(batch.into()).expect("the leader has checked the batch");
         let sealed = self.shard.sealed();
         let received_ms =
             stamped_ms.clamp(settings.close_of(sealed), settings.close_of(sealed + 1) - 1);
-        let mut verdicts = Vec::with_capacity(batch.len());
-        let rows = batch.iter().map(|(vehicle, fix)| (vehicle, fix, received_ms));
+        let mut verdicts = Vec::with_capacity(batch.len() / 16);
+        // The leader has checked the batch.
+        let rows = FixBatch::rows_of(&batch).map(|(vehicle, fix)| (vehicle, fix, received_ms));
         self.shard.ingest_rows(rows, |vehicle, fix, verdict, memo| {
             if let Some(memo) = memo {
                 self.archive.push(vehicle, memo, fix, received_ms);
@@ -135,7 +135,9 @@ impl State {
         let archive = Bytes::from(encode(&(STATE_VERSION, &self.archive)));
         let (trips, shard) = (self.trips.clone(), self.shard.capture());
         move || {
-            let state = [encode(&(archive, Bytes::from(trips.save()))), shard.save()].concat();
+            let saved_trips = trips.save();
+            // A length and then the bytes are how a `Bytes` is encoded, and spare a copy.
+            let state = [encode(&(archive, saved_trips.len())), saved_trips, shard.save()].concat();
             // They would have to be copied if the next slice were folded in meanwhile.
             drop((trips, shard));
             let add_files = Vec::from_iter(file.map(|(name, buffer)| (name, buffer.encode())));
