@@ -187,18 +187,16 @@ impl Fleet {
         floor_ms: Millis,
     ) -> usize {
         let (slot, number) = (slot as usize, slot as usize / PAGE_SLOTS);
-        let page = &mut self.pages[number];
         let new = self.records[slot].shelf.admit(rule, fix, lead).unwrap_or_else(|| {
-            if page.is_untidy(12) {
-                let records = self.records.chunks_mut(PAGE_SLOTS).nth(number);
-                page.lay_out(records.expect("the slot exists"), rule, floor_ms);
+            if self.pages[number].is_untidy(12) {
+                self.lay_out_page(number, rule, floor_ms);
             }
             let new = rule.stamp(fix, lead, floor_ms);
-            page.make_room(&mut self.records[slot].shelf, rule, floor_ms, &[new]);
+            self.pages[number].make_room(&mut self.records[slot].shelf, rule, floor_ms, &[new]);
             new
         });
         let shelf = &mut self.records[slot].shelf;
-        shelf.insert(page.words_mut(shelf), rule, new)
+        shelf.insert(self.pages[number].words_mut(shelf), rule, new)
     }
 
     /// Stores fixes that are stamped from `floor_ms`, at times that the vehicle has none for.
@@ -213,11 +211,15 @@ impl Fleet {
     }
 
     /// Drops the expired fixes of the next so many slots, from the shelves that would soon be full.
-    /// In slot order that costs far less than when each one's next fix comes.
+    /// In slot order that costs far less than when each one's next fix comes. It also lays out the
+    /// pages that it enters, if that would free a little memory.
     pub fn sweep(&mut self, rule: &Rule, floor_ms: Millis, count: usize) {
         let slots = self.swept..self.records.len().min(self.swept + count);
         self.swept = slots.end;
         for slot in slots {
+            if slot.is_multiple_of(PAGE_SLOTS) && self.pages[slot / PAGE_SLOTS].is_untidy(64) {
+                self.lay_out_page(slot / PAGE_SLOTS, rule, floor_ms);
+            }
             if slot + SWEEP_AHEAD < self.records.len() {
                 self.prefetch_fixes((slot + SWEEP_AHEAD) as Slot);
             }
@@ -229,9 +231,12 @@ impl Fleet {
     }
 
     pub fn lay_out(&mut self, rule: &Rule, floor_ms: Millis) {
-        for (records, page) in self.records.chunks_mut(PAGE_SLOTS).zip(&mut self.pages) {
-            page.lay_out(records, rule, floor_ms);
-        }
+        (0..self.pages.len()).for_each(|number| self.lay_out_page(number, rule, floor_ms));
+    }
+
+    fn lay_out_page(&mut self, number: usize, rule: &Rule, floor_ms: Millis) {
+        let records = self.records.chunks_mut(PAGE_SLOTS).nth(number).expect("it has slots");
+        self.pages[number].lay_out(records, rule, floor_ms);
     }
 
     /// Frees the slots that have no fix from `floor_ms` on, unless `is_needed` says otherwise.

@@ -84,12 +84,14 @@ impl Shard {
         }
     }
 
-    /// Loads a small shard into the cache, if so many fixes are coming that they would touch most of
-    /// it anyway. Memory is ten times as fast in sequence as at random.
-    pub(crate) fn expect_fixes(&self, count: usize) {
+    /// Gets ready for many fixes at once, by making room for them first. And it loads a small shard
+    /// into the cache, if they would touch most of it anyway: memory is ten times as fast in
+    /// sequence as at random.
+    pub(crate) fn expect_fixes(&mut self, count: usize) {
         if count * 2 >= self.fleet.records.len() && self.fleet.memory_bytes() <= CACHE_BYTES {
             self.fleet.prefetch_whole();
         }
+        self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);
     }
 
     #[inline]

@@ -96,7 +96,7 @@ impl Page {
     /// Whether over one part in so many is unused, and that is enough to pay for a layout.
     #[inline]
     pub fn is_untidy(&self, parts: usize) -> bool {
-        (self.left_words * parts > self.placed_words && self.left_words > BLOCK_WORDS)
+        (self.left_words * parts > self.placed_words && self.left_words > BLOCK_WORDS / 4)
             || self.blocks.len() > usize::from(u16::MAX / 2)
     }
 
