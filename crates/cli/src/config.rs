@@ -71,7 +71,8 @@ pub struct Common {
     /// The memory at which a node refuses positions, such as 6GiB
     #[arg(long, env = "CONVOY_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// How long a peer may be silent before calls to it fail [default: 300]
+    /// How long a peer may be silent before calls to it fail and it loses its leads [default: 300,
+    /// or 1 for each founding node if that is more]
     #[arg(long, env = "CONVOY_SILENCE_MS", value_name = "MS")]
     pub silence_ms: Option<u64>,
     /// Which lines to log, such as warn or info,convoy_net=debug [default: info]
@@ -173,7 +174,7 @@ impl Common {
     }
 
     pub fn timing(&self) -> Timing {
-        let default = Timing::default();
+        let default = Timing::for_cluster(self.founding_nodes.unwrap_or(1));
         Timing {
             silence: self.silence_ms.map_or(default.silence, Duration::from_millis),
             ..default

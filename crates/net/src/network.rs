@@ -32,15 +32,28 @@ pub struct Timing {
     pub silence: Duration,
     /// A connection with no call for this long is closed.
     pub idle: Duration,
+    /// The least time between two probes of a peer that is down.
+    pub probe_gap: Duration,
 }
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(300), idle: Duration::from_secs(120) }
+        Self::for_cluster(1)
     }
 }
 
 impl Timing {
+    /// Every node may turn to the same peer at once, as to a seed or a new coordinator. So in a
+    /// large cluster, that peer gets longer to answer, and about 500 probes a second from all.
+    pub fn for_cluster(nodes: usize) -> Self {
+        let crowd = Duration::from_millis(nodes as u64);
+        Self {
+            silence: crowd.max(Duration::from_millis(300)),
+            idle: Duration::from_secs(120),
+            probe_gap: 2 * crowd,
+        }
+    }
+
     pub(crate) fn tick(&self) -> Duration {
         (self.silence / TICKS_PER_SILENCE).max(Duration::from_millis(1))
     }

@@ -225,7 +225,7 @@ impl Peer {
     async fn probe(&self) {
         let tick = self.shared.timing.tick();
         let mut attempts = FuturesUnordered::new();
-        let mut starts = interval(tick * TICKS_PER_PROBE);
+        let mut starts = interval(self.shared.timing.probe_gap.max(tick * TICKS_PER_PROBE));
         starts.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let wanted = |down: &Down| down.wanted_at.elapsed() < tick * UNWANTED_TICKS_MAX;
         while self.state.lock().down.as_ref().is_some_and(wanted) {

@@ -130,6 +130,27 @@ async fn a_cut_in_either_direction_fails_calls_until_it_heals() {
 }
 
 #[tokio::test]
+async fn a_member_of_a_crowd_seldom_probes() {
+    let probe_gap = Timing::for_cluster(1_000_000).probe_gap;
+    let (a, _) = node(None, Timing { probe_gap, ..Timing::default() });
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, mut knocks) = (door.local_addr().unwrap().to_string(), 0);
+    let slam = async {
+        while door.accept().await.is_ok() {
+            knocks += 1;
+        }
+    };
+    let call = async {
+        for _ in 0..20 {
+            assert!(ask(&a, &address, "").await.is_err());
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! { () = slam => {} () = call => {} }
+    assert_eq!(knocks, 2, "the first call, and one probe");
+}
+
+#[tokio::test]
 async fn a_silence_shows_before_calls_fail_and_ends_with_the_first_answer() {
     let patient = Timing { silence: Duration::from_secs(1), ..Timing::default() };
     let ((a, _), (b, _)) = (node(None, patient), node(None, patient));

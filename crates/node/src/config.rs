@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
 use convoy_core::{Millis, Settings};
@@ -25,6 +26,8 @@ pub struct NodeConfig {
     pub founding: Founding,
     /// Above this, the node refuses fixes.
     pub memory_bytes_max: u64,
+    /// How long a leader may be silent before it is replaced.
+    pub silence: Duration,
 }
 
 /// What is fixed when a cluster is founded.

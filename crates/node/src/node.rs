@@ -77,10 +77,11 @@ impl Node {
         config.seeds.dedup();
         let store = Store::open(env.disk.clone(), env.fresh_id)?;
         let view = founding::recall(&store, &config)?;
+        let timing = Timing::with_silence(config.silence);
         let node = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             id: store.node_id(),
-            host: Host::new(store, config.address.clone(), env.network.clone(), Timing::default()),
+            host: Host::new(store, config.address.clone(), env.network.clone(), timing),
             config,
             env,
             view: watch::Sender::new(view.map(Arc::new)),

@@ -97,12 +97,14 @@ pub struct Timing {
     pub stagger: Duration,
 }
 
+impl Timing {
+    pub fn with_silence(silence: Duration) -> Self {
+        Self { heartbeat: silence / 5, silence, stagger: silence / 15 }
+    }
+}
+
 impl Default for Timing {
     fn default() -> Self {
-        Self {
-            heartbeat: Duration::from_millis(60),
-            silence: Duration::from_millis(300),
-            stagger: Duration::from_millis(20),
-        }
+        Self::with_silence(Duration::from_millis(300))
     }
 }

@@ -86,6 +86,7 @@ fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
     let (common, address) = (&options.common, options.address()?);
     let seeds = common.seeds.clone().unwrap_or_else(|| vec![address.clone()]);
     Ok(NodeConfig {
+        silence: common.timing().silence,
         address,
         url: options.url()?,
         machine: common.machine()?,

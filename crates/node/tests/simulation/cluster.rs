@@ -102,6 +102,7 @@ impl Cluster {
                 clock_speed: CLOCK_SPEED,
             },
             memory_bytes_max: u64::MAX,
+            silence: convoy_net::Timing::default().silence,
         };
         let (began, error_ms, full) =
             (self.began, server.clock_error_ms.clone(), server.disk_nearly_full.clone());
