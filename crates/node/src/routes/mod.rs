@@ -1,7 +1,7 @@
 //! Route and pace alerts in the cluster.
 //!
 //! A shard's trips are part of its replicated state. Its source assesses them before the close
-//! and revises that when it nominates. The coordinator publishes the sources' events. Everything else
+//! and revises that after the close. The coordinator publishes the sources' events. Everything else
 //! waits until the alerts are out: the change goes into the shard's log with the slice's outcome, and
 //! the slice's lesson into the control log with the entry that settles it. So a slice that runs again
 //! sees what it saw the first time, and no learning comes between a close and its alerts.

@@ -14,10 +14,11 @@ use convoy_service::{Charter, SliceStatus};
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
-use super::attempt::{Attempt, PATIENCE_FIRST};
-use super::hedge::{Adopt, Detected};
+use super::attempt::{Attempt, Detected};
+use super::hedge::{Adopt, Offer};
 use super::layout::Layout;
 use super::mailbox::Run;
+use super::survey::Findings;
 use super::suspicion::Suspicion;
 use super::{rehearsal, survey};
 use crate::Node;
@@ -44,13 +45,10 @@ struct Coordinator<'a> {
     charter: Arc<Charter>,
     term: u64,
     since: Instant,
-    suspicion: Suspicion,
     /// The slice that every shard is known to have advanced to.
     advanced: Option<Slice>,
     /// The failed attempts at the slice in hand.
     failures: u32,
-    /// Those of them that ran out of patience. Only they show that the work needs longer.
-    timeouts: u32,
     runs: u64,
     /// How long before a close the sources start on their segments.
     head_start: Duration,
@@ -75,10 +73,8 @@ pub async fn run(node: Arc<Node>) {
             charter,
             term: state.term,
             since: Instant::now(),
-            suspicion: Suspicion::default(),
             advanced: None,
             failures: 0,
-            timeouts: 0,
             runs: node.meters.calls.load(std::sync::atomic::Ordering::Relaxed),
             head_start: Duration::from_secs(1),
         };
@@ -107,11 +103,12 @@ async fn deposed(control: &ControlCopy, term: u64) {
 
 impl Coordinator<'_> {
     async fn drive(&mut self) {
+        let mut suspicion = Suspicion::default();
         loop {
-            let outcome = self.step().await;
+            let outcome = self.step(&mut suspicion).await;
             self.node.history.lock().trouble = outcome.as_ref().err().map(ToString::to_string);
             match outcome {
-                Ok(()) => (self.failures, self.timeouts) = (0, 0),
+                Ok(()) => self.failures = 0,
                 Err(fault) => {
                     self.failures += 1;
                     if self.failures.is_power_of_two() {
@@ -139,7 +136,7 @@ impl Coordinator<'_> {
     }
 
     /// Runs the next slice to its end, or skips empty ones.
-    async fn step(&mut self) -> Result<()> {
+    async fn step(&mut self, suspicion: &mut Suspicion) -> Result<()> {
         let (slice, published) = {
             let alerts = &self.control.machine.state.lock().alerts;
             (alerts.settled + 1, alerts.published)
@@ -152,7 +149,7 @@ impl Coordinator<'_> {
             sleep(early.min(Duration::from_millis(200))).await;
         }
         let view = self.node.view()?;
-        let avoid = self.avoided(&view.topology);
+        let avoid = self.avoided(&view.topology, suspicion);
         let findings = match survey::take(self.node, &view.topology, slice, &avoid).await {
             Ok(findings) if findings.all_at(slice) || self.advanced == Some(slice) => findings,
             Err(fault) if self.advanced == Some(slice) => return Err(fault),
@@ -165,78 +162,86 @@ impl Coordinator<'_> {
             self.advance_annexes(through + 1).await?;
             return self.control.propose(&Command::Skip { from: slice, through }, &[]).await;
         }
-        let publish = slice > published;
-        let lesson = if let Some(hedger) = findings.hedger.as_ref().filter(|_| publish) {
-            let Detected { run, layout, status, events } =
-                self.node.call(hedger, &Adopt(slice), Bytes::new()).await?;
-            self.failures = self.failures.max(1);
-            self.finish(run, layout, Some((status, events)), publish).await?
-        } else {
-            let layout = Arc::new(Layout::choose(&findings, &view.topology, &self.charter, slice));
-            if self.until_close(slice) > self.head_start / 2 {
-                rehearsal::call_understudies(self.node, slice, &layout);
-            }
-            let vehicles_a_part = findings.vehicles() / layout.owners.len();
-            self.head_start =
-                Duration::from_millis(300) + Duration::from_nanos(1_200 * vehicles_a_part as u64);
-            self.runs += 1;
-            let patience = PATIENCE_FIRST * (1 << (self.timeouts / 2).min(4));
-            let run = Run { slice, term: self.term, number: self.runs, hedger: None, patience };
-            self.node.mailbox.keep(run, |desk| desk.layout.replace(layout.clone()))?;
-            self.finish(run, layout, None, publish).await?
-        };
+        let lesson = self.attempt(slice, &findings, &view.topology, suspicion).await?;
         self.control.propose(&Command::Settle(slice), &lesson).await
     }
 
-    /// Runs an attempt to its end: from the start, or from what a hedge has `detected`. Returns the
+    /// Runs an attempt to its end: from the start, or from what a hedge has detected. Returns the
     /// slice's lesson.
-    async fn finish(
+    async fn attempt(
         &mut self,
-        run: Run,
-        layout: Arc<Layout>,
-        detected: Option<(SliceStatus, Bytes)>,
-        publish: bool,
+        slice: Slice,
+        findings: &Findings,
+        topology: &Topology,
+        suspicion: &mut Suspicion,
     ) -> Result<Bytes> {
-        let slice = run.slice;
-        let (now, until_close) = (Instant::now(), self.until_close(slice));
-        let overdue = since_close(&self.charter, slice, self.now_ms());
-        let next_close = now + self.until_close(slice + 1);
-        let mut attempt = Attempt {
-            node: self.node,
-            inputs: self.inputs(),
-            suspicion: &mut self.suspicion,
-            timeouts: &mut self.timeouts,
-            run,
-            layout: layout.clone(),
-            close: now + until_close,
-            status: SliceStatus::default(),
-        };
-        let events;
-        match detected {
-            Some(detected) => (attempt.status, events) = detected,
-            None => events = attempt.detect().await?,
-        }
-        if publish {
-            attempt.store().await?;
-            let began = Instant::now();
-            self.control.propose(&Command::Publish(slice), &events).await?;
-            attempt.note("publish", began);
-            let attempts = self.failures + 1;
-            let mut status = SliceStatus { slice, attempts, ..attempt.status.clone() };
-            status.close_to_alert_ms = (overdue + attempt.close.elapsed()).as_millis() as i64;
-            if attempts > 1 {
-                tracing::info!(?status, hedged = run.hedger.is_some(), "published after a failure");
+        let (node, inputs) = (self.node, self.inputs());
+        let is_out = slice <= *self.control.machine.published.borrow();
+        let mut attempt;
+        if let Some(hedger) = findings.hedger.as_ref().filter(|_| !is_out) {
+            let Offer { run, layout, detected } =
+                node.call(hedger, &Adopt(slice), Bytes::new()).await?;
+            self.failures = self.failures.max(1);
+            attempt = Attempt::new(node, suspicion, run, layout, inputs, Duration::ZERO);
+            attempt.start_storing()?;
+            self.publish(&mut attempt, detected).await?;
+        } else {
+            let (run, layout) = self.cast(slice, findings, topology)?;
+            attempt = Attempt::new(node, suspicion, run, layout, inputs, self.until_close(slice));
+            if is_out {
+                attempt.detect().await?;
             } else {
-                tracing::debug!(?status, "published");
+                attempt.start_storing()?;
+                let detected = attempt.detect().await?;
+                self.publish(&mut attempt, detected).await?;
             }
-            let mut history = self.node.history.lock();
-            history.layout = Some(layout);
-            if history.slices.len() == HISTORY_SLICES {
-                history.slices.pop_front();
-            }
-            history.slices.push_back(status);
         }
-        attempt.commit(next_close.saturating_duration_since(Instant::now()) / 8).await
+        attempt.commit(self.until_close(slice + 1) / 8).await
+    }
+
+    /// Names a new attempt, and decides who does what in it.
+    fn cast(
+        &mut self,
+        slice: Slice,
+        findings: &Findings,
+        topology: &Topology,
+    ) -> Result<(Run, Arc<Layout>)> {
+        let layout = Arc::new(Layout::choose(findings, topology, &self.charter, slice));
+        if self.until_close(slice) > self.head_start / 2 {
+            rehearsal::call_understudies(self.node, slice, &layout);
+        }
+        let vehicles_a_part = findings.vehicles() / layout.owners.len();
+        self.head_start =
+            Duration::from_millis(300) + Duration::from_nanos(1_200 * vehicles_a_part as u64);
+        self.runs += 1;
+        let patience = self.node.patience(slice);
+        let run = Run { slice, term: self.term, number: self.runs, hedger: None, patience };
+        self.node.mailbox.keep(run, |desk| desk.layout.replace(layout.clone()))?;
+        Ok((run, layout))
+    }
+
+    async fn publish(&self, attempt: &mut Attempt<'_>, detected: Detected) -> Result<()> {
+        let Detected { mut status, events } = detected;
+        attempt.stored().await?;
+        self.control.propose(&Command::Publish(status.slice), &events).await?;
+        attempt.progress.note("publish");
+        status.stages.append(&mut attempt.progress.laps);
+        status.attempts = self.failures + 1;
+        status.close_to_alert_ms =
+            since_close(&self.charter, status.slice, self.now_ms()).as_millis() as i64;
+        if status.attempts > 1 {
+            let hedged = attempt.run.hedger.is_some();
+            tracing::info!(?status, hedged, "published after a failure");
+        } else {
+            tracing::debug!(?status, "published");
+        }
+        let mut history = self.node.history.lock();
+        history.layout = Some(attempt.layout.clone());
+        if history.slices.len() == HISTORY_SLICES {
+            history.slices.pop_front();
+        }
+        history.slices.push_back(status);
+        Ok(())
     }
 
     /// Has every shard fold in what is settled. Each holds up its acknowledgements meanwhile, so
@@ -269,12 +274,12 @@ impl Coordinator<'_> {
     }
 
     /// The suspects, and the nodes that are silent or whose heartbeats have stopped.
-    fn avoided(&mut self, topology: &Topology) -> BTreeSet<Address> {
+    fn avoided(&self, topology: &Topology, suspicion: &mut Suspicion) -> BTreeSet<Address> {
         let reports = self.node.fresh_reports();
         let beating: BTreeSet<_> = reports.values().map(|report| &report.member.address).collect();
         let is_new = self.since.elapsed() < Duration::from_secs(3);
         let (up, down): (BTreeSet<_>, _) = (topology.nodes.values().map(|node| &node.address))
             .partition(|at| (is_new || beating.contains(at)) && !self.node.is_silent(at));
-        self.suspicion.avoided(&up).into_iter().chain(down.into_iter().cloned()).collect()
+        suspicion.avoided(&up).into_iter().chain(down.into_iter().cloned()).collect()
     }
 }

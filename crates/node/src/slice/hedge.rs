@@ -14,15 +14,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_net::Address;
-use convoy_service::{Service, SliceStatus};
+use convoy_service::Service;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::attempt::{Attempt, PATIENCE_FIRST, SMALL_CLUSTER_NODES_MAX};
+use super::attempt::{Attempt, Detected};
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
+use super::progress::SMALL_CLUSTER_NODES_MAX;
 use super::survey;
 use super::suspicion::Suspicion;
 use crate::Node;
@@ -40,16 +41,15 @@ const FALSE_ALARMS_A_SLICE_MAX: u32 = 2;
 
 /// What a hedge hands to the coordinator, which publishes it and commits the outcome.
 #[derive(Serialize, Deserialize)]
-pub struct Detected {
+pub struct Offer {
     pub run: Run,
     pub layout: Arc<Layout>,
-    pub status: SliceStatus,
-    pub events: Bytes,
+    pub detected: Detected,
 }
 
 /// This node's hedge, running or finished, until it is adopted or dropped.
 #[derive(Default)]
-pub struct Hedge(Mutex<Option<(Slice, oneshot::Receiver<Detected>)>>);
+pub struct Hedge(Mutex<Option<(Slice, oneshot::Receiver<Offer>)>>);
 
 impl Hedge {
     pub fn is_on_offer(&self, slice: Slice) -> bool {
@@ -68,9 +68,9 @@ pub struct Adopt(pub Slice);
 
 impl Call for Adopt {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
-    type Reply = Detected;
+    type Reply = Offer;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Detected> {
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Offer> {
         let offer = node.hedge.0.lock().take_if(|(slice, _)| *slice == self.0);
         offer.ok_or_else(superseded)?.1.await.map_err(|_| superseded())
     }
@@ -118,7 +118,7 @@ async fn watch(node: &Node, control: &ControlCopy, slice: Slice) {
             outcome = detect(node, control, slice, &silent) => Some(outcome),
         };
         match outcome {
-            Some(Ok(detected)) => return drop(sender.send(detected)),
+            Some(Ok(offer)) => return drop(sender.send(offer)),
             Some(Err(fault)) => {
                 tracing::info!(slice, %fault, "the hedge failed");
                 return node.hedge.withdraw();
@@ -168,7 +168,7 @@ async fn detect(
     control: &ControlCopy,
     slice: Slice,
     silent: &Address,
-) -> Result<Detected> {
+) -> Result<Offer> {
     let (view, charter) = (node.view()?, node.known_charter()?);
     let inputs = {
         let state = control.machine.state.lock();
@@ -182,17 +182,10 @@ async fn detect(
     }
     let (term, number) = (control.replica.state().term, node.meters.calls.load(Relaxed));
     let left = until_close(&charter, slice, node.now_ms());
-    let mut attempt = Attempt {
-        node,
-        inputs,
-        suspicion: &mut Suspicion::default(),
-        timeouts: &mut 0,
-        run: Run { slice, term, number, hedger: Some(node.id), patience: PATIENCE_FIRST },
-        layout: Arc::new(Layout::choose(&findings, &view.topology, &charter, slice)),
-        close: Instant::now() + left,
-        status: SliceStatus::default(),
-    };
-    attempt.note("survey", began);
-    let events = attempt.detect().await?;
-    Ok(Detected { run: attempt.run, layout: attempt.layout, status: attempt.status, events })
+    let run = Run { slice, term, number, hedger: Some(node.id), patience: node.patience(slice) };
+    let layout = Arc::new(Layout::choose(&findings, &view.topology, &charter, slice));
+    let (survey_ms, mut suspicion) = (began.elapsed().as_secs_f64() * 1e3, Suspicion::default());
+    let mut attempt = Attempt::new(node, &mut suspicion, run, layout.clone(), inputs, left);
+    attempt.progress.laps.push(("survey".into(), survey_ms));
+    Ok(Offer { run, layout, detected: attempt.detect().await? })
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::Slice;
 use convoy_detect::cells::Plan;
+use convoy_detect::chain::Scope;
 use convoy_net::Address;
 use convoy_replica::NodeId;
 use convoy_service::Charter;
@@ -58,6 +59,10 @@ impl Layout {
             owners: owners.iter().map(address).collect(),
             plan,
         }
+    }
+
+    pub fn scope(&self) -> Scope {
+        Scope::best(self.sources.len(), self.owners.len())
     }
 }
 

@@ -10,16 +10,16 @@ use convoy_core::Slice;
 use convoy_detect::Draft;
 use convoy_detect::cells::{Clustered, Routing};
 use convoy_detect::chain::Reducer;
-use convoy_net::{Address, Lane};
 use convoy_replica::NodeId;
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::layout::Layout;
-use crate::Node;
-use crate::rpc::{Call, Fault, Result, unavailable};
+use super::post::Post;
+use super::task::{Done, Stage};
+use crate::rpc::{Fault, Result, unavailable};
 
 /// Names an attempt. Later ones are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,36 +34,31 @@ pub struct Run {
     pub patience: Duration,
 }
 
-/// The kinds of data that pass between stages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Post {
-    Segments,
-    Labels,
-    Candidates,
-    Recalled,
-    Assignments,
-}
-
 #[derive(Default)]
 pub struct Desk {
     run: Run,
     pub layout: Option<Arc<Layout>>,
+    /// The steps that have begun. Each stops with its guard.
+    pub steps: BTreeMap<Stage, (CancellationToken, DropGuard)>,
+    pub outcomes: BTreeMap<Stage, Result<Vec<Done>>>,
     /// By kind and recipient, then by sender. Each is a shard or a part.
-    mail: BTreeMap<(Post, usize), BTreeMap<usize, Bytes>>,
+    pub mail: BTreeMap<(Post, usize), BTreeMap<usize, Bytes>>,
     /// By shard.
     pub routings: BTreeMap<usize, Routing>,
     pub drafts: BTreeMap<usize, Draft>,
     /// By part.
     pub clusters: BTreeMap<usize, Clustered>,
     pub reducers: BTreeMap<usize, Reducer>,
-    /// Chunks of events, each with its annex.
-    pub events: BTreeMap<usize, Vec<(usize, Bytes)>>,
+    pub has_deferred: BTreeMap<usize, bool>,
+    /// By round and part: chunks of events, each with its annex.
+    pub events: BTreeMap<(Post, usize), Vec<(usize, Bytes)>>,
 }
 
 #[derive(Default)]
 pub struct Mailbox {
     /// By hedger.
     desks: Mutex<BTreeMap<Option<NodeId>, Desk>>,
+    changed: Notify,
 }
 
 pub fn superseded() -> Fault {
@@ -78,25 +73,37 @@ impl Mailbox {
             return Err(superseded());
         } else if in_hand < Some(run.slice) {
             desks.clear();
+            self.changed.notify_waiters();
         }
         let desk = desks.entry(run.hedger).or_insert_with(|| Desk { run, ..Desk::default() });
         if run > desk.run {
             *desk = Desk { run, ..Desk::default() };
+            self.changed.notify_waiters();
         }
         (run == desk.run).then(|| work(desk)).flatten().ok_or_else(superseded)
     }
 
     /// Keeps something for a later stage.
     pub fn keep<T>(&self, run: Run, put: impl FnOnce(&mut Desk) -> T) -> Result<()> {
-        self.with(run, |desk| Some(put(desk))).map(drop)
+        self.with(run, |desk| Some(put(desk)))?;
+        self.changed.notify_waiters();
+        Ok(())
     }
 
-    /// A recipient's mail, in the senders' order. Every sender must have delivered.
-    pub fn collect(&self, run: Run, post: Post, to: usize, senders: usize) -> Result<Vec<Bytes>> {
-        self.with(run, |desk| {
-            let mail = desk.mail.remove(&(post, to)).filter(|mail| mail.len() == senders)?;
-            Some(mail.into_values().collect())
-        })
+    /// Waits until `take` finds what it needs.
+    pub async fn until<T>(&self, run: Run, take: impl Fn(&mut Desk) -> Option<T>) -> Result<T> {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = self.with(run, |desk| Some(take(desk)))? {
+                return Ok(found);
+            }
+            changed.await;
+        }
+    }
+
+    /// Waits for this node's share of a stage to end.
+    pub async fn outcome(&self, run: Run, stage: Stage) -> Result<Vec<Done>> {
+        self.until(run, |desk| desk.outcomes.get(&stage).cloned()).await?
     }
 
     /// The coordinator's latest attempt at a slice, if this node has a part in it.
@@ -104,43 +111,5 @@ impl Mailbox {
         let desks = self.desks.lock();
         let desk = desks.get(&None).filter(|desk| desk.run.slice == slice)?;
         Some((desk.run, desk.layout.clone()?))
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Deliver {
-    run: Run,
-    post: Post,
-    to: usize,
-    from: usize,
-}
-
-impl Call for Deliver {
-    const LANE: Lane = Lane::Slice;
-    type Reply = ();
-
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<()> {
-        let Self { run, post, to, from } = self;
-        node.mailbox.keep(run, |desk| desk.mail.entry((post, to)).or_default().insert(from, body))
-    }
-}
-
-impl Node {
-    /// Delivers one letter to each recipient.
-    pub(crate) async fn post(
-        &self,
-        run: Run,
-        post: Post,
-        from: usize,
-        letters: Vec<Bytes>,
-        recipients: &[Address],
-    ) -> Result<()> {
-        let letters = letters.into_iter().zip(recipients).enumerate();
-        let calls = letters.map(|(to, (letter, address))| async move {
-            let call = Deliver { run, post, to, from };
-            let delivery = timeout(2 * run.patience, self.call(address, &call, letter)).await;
-            delivery.unwrap_or_else(|_| Err(Fault::Unreachable(address.clone())))
-        });
-        try_join_all(calls).await.map(drop)
     }
 }

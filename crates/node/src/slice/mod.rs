@@ -3,8 +3,9 @@
 //! The [`coordinator`] makes one [`attempt`] after another until the slice is published. An
 //! attempt starts with a [`survey`], from which comes its [`layout`]: a source for each shard, and
 //! the owners of the cells, each with a share that suits its [`pace`]. Sources make a start before
-//! the close ([`rehearsal`]). Then come the [`stages`], whose data goes straight from node to
-//! node ([`mailbox`]).
+//! the close ([`rehearsal`]). Each node gets a [`task`] for each of the [`stages`], which starts
+//! when its letters have come, straight from other nodes ([`post`], [`mailbox`]). The coordinator
+//! follows their [`progress`], with a [`patience`] that grows as the slice gets later.
 //!
 //! Every stage is a pure function of sealed input, so a failure costs only another attempt, on the
 //! nodes that are not under [`suspicion`]. In a small cluster, that attempt starts as a [`hedge`],
@@ -16,7 +17,11 @@ pub mod hedge;
 pub mod layout;
 pub mod mailbox;
 pub mod pace;
+pub mod patience;
+pub mod post;
+pub mod progress;
 pub mod rehearsal;
 pub mod stages;
 pub mod survey;
 pub mod suspicion;
+pub mod task;

@@ -1,240 +1,288 @@
-//! The work that the coordinator asks of a node, one step of one stage at a time.
+//! What a node does in each [`Stage`], for all its shards or parts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_detect::cells;
+use convoy_core::Slice;
 use convoy_detect::chain::{Reducer, Scope, Wanted};
-use convoy_net::Address;
-use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use convoy_detect::{Segments, cells};
+use futures::future::{try_join, try_join_all};
+use tokio::time::{Instant, sleep};
 
 use super::layout::Layout;
-use super::mailbox::{Post, Run, superseded};
+use super::mailbox::{Run, superseded};
+use super::post::{Letter, Post};
 use super::rehearsal::{self, segments};
+use super::task::{Done, Stage};
 use crate::Node;
 use crate::cluster::topology::group_of;
-use crate::codec::{encode, entry};
+use crate::codec::{decode, encode, entry};
 use crate::control::annex;
 use crate::routes::{self, TripsOutcome};
-use crate::rpc::{Call, PATIENCE, Result};
+use crate::rpc::{PATIENCE, Result};
 use crate::shard::{Command, Propose, State};
 
-/// The stages, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
-    /// A source waits for the seal, and sends its segments to the owners.
-    Scatter,
-    /// An owner clusters its cell, and replies with the boundary.
-    Cluster,
-    /// An owner takes the stitched boundary, and sends the labels to the sources.
-    Label,
-    /// A source sends the vehicles that may be in a group to the owners, and replies with its
-    /// report on their trips.
-    Nominate,
-    /// An owner finds groups and IDs, and replies with the events and the blocks that it deferred.
-    Reduce,
-    /// If any were deferred, a source sends the owners the rest of their vehicles.
-    Recall,
-    /// An owner then decides those blocks, and replies with their events.
-    Resume,
-    /// With annexes, an owner has kept its events, and now commits them. It replies with the latest
-    /// slice that each annex then had whole.
-    Store,
-    /// An owner sends the changed IDs to the sources.
-    Assign,
-    /// A source commits the outcome to its shard's log.
-    Commit,
-}
-
-impl Layout {
-    /// The nodes that run a stage's steps.
-    pub fn workers(&self, stage: Stage) -> &[Address] {
-        match stage {
-            Stage::Scatter | Stage::Nominate | Stage::Recall | Stage::Commit => &self.sources,
-            Stage::Cluster
-            | Stage::Label
-            | Stage::Reduce
-            | Stage::Resume
-            | Stage::Store
-            | Stage::Assign => &self.owners,
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Task {
+/// One node's share of one stage.
+pub struct Step<'a> {
+    pub node: &'a Node,
     pub run: Run,
-    pub stage: Stage,
-    /// The shard or part.
-    pub index: usize,
     pub layout: Arc<Layout>,
+    /// Its shards or parts.
+    pub indices: Vec<usize>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Done {
-    /// The segments that an owner clustered, or the events that it found.
-    pub count: usize,
-    pub bytes: Bytes,
-    /// The blocks whose quiet vehicles an owner needs.
-    pub wanted: Bytes,
-}
-
-impl Call for Task {
-    const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
-    type Reply = Done;
-
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Done> {
-        node.mailbox.keep(self.run, |desk| desk.layout.replace(self.layout.clone()))?;
-        match self.stage {
-            Stage::Scatter => self.scatter(node).await?,
-            Stage::Cluster => return self.cluster(node).await,
-            Stage::Label => self.label(node, body).await?,
-            Stage::Nominate => return self.nominate(node).await,
-            Stage::Reduce => return self.reduce(node, Post::Candidates).await,
-            Stage::Recall => self.recall(node, body).await?,
-            Stage::Resume => return self.reduce(node, Post::Recalled).await,
-            Stage::Store => return self.store(node).await,
-            Stage::Assign => self.assign(node).await?,
-            Stage::Commit => return self.commit(node, body).await,
+impl Step<'_> {
+    pub async fn take(&self, stage: Stage, body: Bytes) -> Result<Vec<Done>> {
+        match stage {
+            Stage::Scatter => drop(self.each(|shard| self.scatter(shard)).await?),
+            Stage::Cluster => return self.each(|part| self.cluster(part)).await,
+            Stage::Report => return self.each(|shard| self.report(shard)).await,
+            Stage::Label => {
+                let stitched = self.indices.iter().zip(decode::<Vec<Bytes>>(&body));
+                let letters = stitched.map(|(&part, stitched)| self.label(part, stitched));
+                self.post(Post::Labels, try_join_all(letters).await?).await?;
+            }
+            Stage::Nominate => {
+                self.post(Post::Candidates, self.each(|shard| self.nominate(shard)).await?).await?;
+            }
+            Stage::Reduce => {
+                let reduced = self.each(|part| self.reduce(part)).await?;
+                let (done, wanted): (_, Vec<_>) = reduced.into_iter().unzip();
+                if self.layout.scope() == Scope::Restless {
+                    self.ask_for(wanted).await?;
+                }
+                return Ok(done);
+            }
+            Stage::Recall if self.layout.scope() == Scope::All => {}
+            Stage::Recall => self.recall().await?,
+            Stage::Resume => return self.each(|part| self.resume(part)).await,
+            Stage::Store => return self.store().await,
+            Stage::Assign => {
+                self.post(Post::Assignments, self.each(|part| self.assign(part)).await?).await?;
+            }
+            Stage::Commit => {
+                let (spread, destinations): (Duration, Vec<Bytes>) = decode(&body);
+                let orders = self.indices.iter().zip(destinations);
+                return try_join_all(orders.map(|(&shard, to)| self.commit(shard, spread, to)))
+                    .await;
+            }
         }
-        Ok(Done::default())
+        Ok(Vec::new())
     }
-}
 
-impl Task {
-    async fn scatter(self, node: &Node) -> Result<()> {
-        let Self { run, index: shard, layout, .. } = self;
+    async fn each<T, F: Future<Output = Result<T>>>(
+        &self,
+        work: impl Fn(usize) -> F,
+    ) -> Result<Vec<T>> {
+        try_join_all(self.indices.iter().copied().map(work)).await
+    }
+
+    /// Sends what each of this node's shards has made for each part, or the other way round.
+    async fn post(&self, post: Post, contents: Vec<Vec<Bytes>>) -> Result<()> {
+        let senders = self.indices.iter().copied().zip(contents);
+        let letters = senders.flat_map(|(from, contents)| Letter::each(from, contents));
+        self.send(post, letters.collect()).await
+    }
+
+    async fn send(&self, post: Post, letters: Vec<Letter>) -> Result<()> {
+        tracing::debug!(self.run.slice, self.run.number, ?post, "sending");
+        self.node.post(self.run, post, letters, self.layout.ends(post).1).await
+    }
+
+    /// Waits until a recipient has a letter from every sender, and returns them in that order.
+    async fn collect(&self, post: Post, to: usize) -> Result<Vec<Bytes>> {
+        let senders = self.layout.ends(post).0.len();
+        let letters = self.node.mailbox.until(self.run, |desk| {
+            desk.mail.get(&(post, to)).filter(|mail| mail.len() == senders)?;
+            Some(desk.mail.remove(&(post, to))?.into_values().collect())
+        });
+        let letters = letters.await;
+        tracing::debug!(self.run.slice, self.run.number, ?post, "collected");
+        letters
+    }
+
+    /// Works on a shard's state with the segments that it scattered.
+    async fn study<T: Send + 'static>(
+        &self,
+        shard: usize,
+        work: impl FnOnce(&State, &Segments) -> T + Send + 'static,
+    ) -> Result<T> {
+        let slice = self.run.slice;
+        let work = move |state: &State| {
+            let segments = state.segments.lock().clone().filter(|_| state.shard.next() == slice)?;
+            Some(work(state, &segments))
+        };
+        self.node.shard_copy(shard)?.machine.study(work).await.ok_or_else(superseded)
+    }
+
+    /// Segments are most of a slice's bytes, so each shard's leave as soon as they are ready.
+    async fn scatter(&self, shard: usize) -> Result<()> {
+        let (node, run, layout) = (self.node, self.run, self.layout.clone());
         let copy = node.shard_copy(shard)?;
         rehearsal::until_sealed(node, &copy, run).await?;
-        let machine = &copy.machine;
-        let (settings, shared) = (machine.charter.settings, layout.clone());
+        tracing::debug!(run.slice, run.number, "sealed");
+        let settings = copy.machine.charter.settings;
         let scatter = move |state: &State| {
-            let segments = segments(state, run.slice)?;
-            Result::Ok(cells::scatter(
-                &settings,
-                &shared.plan,
-                segments.segments(),
-                segments.keys(),
-            ))
+            let found = segments(state, run.slice)?;
+            Result::Ok(cells::scatter(&settings, &layout.plan, found.segments(), found.keys()))
         };
-        let (letters, routing) = machine.study(scatter).await?;
+        let (contents, routing) = copy.machine.study(scatter).await?;
         node.mailbox.keep(run, |desk| desk.routings.insert(shard, routing))?;
-        node.post(run, Post::Segments, shard, letters, &layout.owners).await
+        self.send(Post::Segments, Letter::each(shard, contents).collect()).await
     }
 
-    async fn cluster(self, node: &Node) -> Result<Done> {
-        let Self { run, index: part, layout, .. } = self;
+    async fn cluster(&self, part: usize) -> Result<Done> {
+        let (node, layout) = (self.node, self.layout.clone());
         let settings = node.known_charter()?.settings;
-        let inputs = node.mailbox.collect(run, Post::Segments, part, layout.sources.len())?;
+        let inputs = self.collect(Post::Segments, part).await?;
         let cluster = move || cells::cluster(&settings, &layout.plan, part, &inputs);
         let began = Instant::now();
         let (clustered, bytes) = node.env.compute.run(cluster).await;
         let count = clustered.owned();
         node.pace.record(count, began.elapsed());
-        node.mailbox.keep(run, |desk| desk.clusters.insert(part, clustered))?;
-        Ok(Done { count, bytes, ..Done::default() })
+        node.mailbox.keep(self.run, |desk| desk.clusters.insert(part, clustered))?;
+        Ok(Done { index: part, count, bytes })
     }
 
-    async fn label(self, node: &Node, stitched: Bytes) -> Result<()> {
-        let Self { run, index: part, layout, .. } = self;
-        let clustered = node.mailbox.with(run, |desk| desk.clusters.remove(&part))?;
-        let letters = node.env.compute.run(move || clustered.labels(&stitched)).await;
-        node.post(run, Post::Labels, part, letters, &layout.sources).await
+    async fn label(&self, part: usize, stitched: Bytes) -> Result<Vec<Bytes>> {
+        let clustered = self.node.mailbox.with(self.run, |desk| desk.clusters.remove(&part))?;
+        Ok(self.node.env.compute.run(move || clustered.labels(&stitched)).await)
     }
 
-    async fn nominate(self, node: &Node) -> Result<Done> {
-        let Self { run, index: shard, layout, .. } = self;
-        let parts = layout.owners.len();
-        let scope = Scope::best(layout.sources.len(), parts);
-        let replies = node.mailbox.collect(run, Post::Labels, shard, parts)?;
-        let routing = node.mailbox.with(run, |desk| desk.routings.remove(&shard))?;
+    async fn report(&self, shard: usize) -> Result<Done> {
+        let (node, run) = (self.node, self.run);
+        node.mailbox.outcome(run, Stage::Scatter).await?;
+        if self.layout.owners.contains(&self.layout.sources[shard]) {
+            node.mailbox.outcome(run, Stage::Cluster).await?;
+        }
         let knowledge = node.knowledge(run.slice).await?;
-        let nominate = move |state: &State| {
-            let segments =
-                state.segments.lock().clone().filter(|_| state.shard.next() == run.slice)?;
-            let report = routes::report(state, &segments, &knowledge);
-            let (letters, draft) =
-                state.shard.nominate(&segments, routing.gather(&replies), parts, scope);
-            Some((letters, draft, report))
-        };
-        let (letters, draft, report) =
-            node.shard_copy(shard)?.machine.study(nominate).await.ok_or_else(superseded)?;
-        node.mailbox.keep(run, |desk| desk.drafts.insert(shard, draft))?;
-        node.post(run, Post::Candidates, shard, letters, &layout.owners).await?;
-        Ok(Done { bytes: report, ..Done::default() })
+        let report =
+            move |state: &State, found: &Segments| routes::report(state, found, &knowledge);
+        Ok(Done { index: shard, count: 0, bytes: self.study(shard, report).await? })
     }
 
-    async fn reduce(self, node: &Node, post: Post) -> Result<Done> {
-        let Self { run, index: part, layout, .. } = self;
-        let (settings, shards) = (node.known_charter()?.settings, layout.sources.len());
-        let inputs = node.mailbox.collect(run, post, part, shards)?;
-        let mut reducer = match post {
-            Post::Recalled => node.mailbox.with(run, |desk| desk.reducers.remove(&part))?,
-            _ => Reducer::new(settings, run.slice, shards),
+    async fn nominate(&self, shard: usize) -> Result<Vec<Bytes>> {
+        let (parts, scope) = (self.layout.owners.len(), self.layout.scope());
+        let labels = self.collect(Post::Labels, shard).await?;
+        let routing = self.node.mailbox.with(self.run, |desk| desk.routings.remove(&shard))?;
+        let nominate = move |state: &State, found: &Segments| {
+            state.shard.nominate(found, routing.gather(&labels), parts, scope)
         };
-        let annexes = node.view()?.topology.annexes;
-        let reduce = move || {
+        let (contents, draft) = self.study(shard, nominate).await?;
+        self.node.mailbox.keep(self.run, |desk| desk.drafts.insert(shard, draft))?;
+        Ok(contents)
+    }
+
+    /// Also returns the blocks whose quiet vehicles the part wants.
+    async fn reduce(&self, part: usize) -> Result<(Done, Bytes)> {
+        let (settings, shards) = (self.node.known_charter()?.settings, self.layout.sources.len());
+        let reducer = Reducer::new(settings, self.run.slice, shards);
+        self.decide(part, Post::Candidates, reducer).await
+    }
+
+    /// Has a reducer decide the blocks in its letters.
+    async fn decide(&self, part: usize, post: Post, mut reducer: Reducer) -> Result<(Done, Bytes)> {
+        let inputs = self.collect(post, part).await?;
+        let annexes = self.node.view()?.topology.annexes;
+        let decide = move || {
             let (events, wanted) = reducer.reduce(&inputs);
-            let mut done = Done { count: events.len(), wanted: wanted.into(), ..Done::default() };
+            let mut done = Done { index: part, count: events.len(), bytes: Bytes::new() };
             let mut dealt = Vec::new();
             if annexes > 0 {
                 dealt = annex::deal(&events, annexes);
             } else if !events.is_empty() {
                 done.bytes = encode(&events).into();
             }
-            (done, dealt, reducer)
+            (done, Bytes::from(wanted), dealt, reducer)
         };
-        let (done, dealt, reducer) = node.env.compute.run(reduce).await;
-        node.mailbox.keep(run, |desk| {
-            desk.events.entry(part).or_default().extend(dealt);
+        let (done, wanted, dealt, reducer) = self.node.env.compute.run(decide).await;
+        self.node.mailbox.keep(self.run, |desk| {
+            desk.events.insert((post, part), dealt);
+            desk.has_deferred.insert(part, !wanted.is_empty());
             desk.reducers.insert(part, reducer)
         })?;
-        Ok(done)
+        Ok((done, wanted))
     }
 
-    async fn store(self, node: &Node) -> Result<Done> {
-        let Self { run, index: part, layout, .. } = self;
-        let dealt = node.mailbox.with(run, |desk| desk.events.remove(&part))?;
+    /// All of a node's shards need the same requests, so only the first is written to.
+    async fn ask_for(&self, wanted: Vec<Bytes>) -> Result<()> {
+        let mut letters = Vec::new();
+        for shards in self.layout.workers(Stage::Recall).into_values() {
+            let letter = |(&from, bytes)| Letter { from, to: shards[0], bytes };
+            letters.extend(self.indices.iter().zip(wanted.iter().cloned()).map(letter));
+        }
+        self.send(Post::Wanted, letters).await
+    }
+
+    /// Only the parts that wanted something get a letter.
+    async fn recall(&self) -> Result<()> {
+        let requests = self.collect(Post::Wanted, self.indices[0]).await?;
+        if requests.iter().all(Bytes::is_empty) {
+            return Ok(());
+        }
+        let (joined, parts) = (requests.concat(), requests.len());
+        let wanted = Arc::new(self.node.env.compute.run(move || Wanted::read(&joined)).await);
+        let recall = async |shard| {
+            let draft =
+                self.node.mailbox.with(self.run, |desk| desk.drafts.get(&shard).cloned())?;
+            let wanted = wanted.clone();
+            let recall = move |state: &State, found: &Segments| {
+                state.shard.recall(found, &draft, &wanted, parts)
+            };
+            Ok(Letter::each(shard, self.study(shard, recall).await?))
+        };
+        let letters = self.each(recall).await?.into_iter().flatten();
+        let letters = letters.filter(|letter| !requests[letter.to].is_empty()).collect();
+        self.send(Post::Recalled, letters).await
+    }
+
+    async fn resume(&self, part: usize) -> Result<Done> {
+        let (mailbox, run) = (&self.node.mailbox, self.run);
+        if !mailbox.until(run, |desk| desk.has_deferred.get(&part).copied()).await? {
+            mailbox.keep(run, |desk| desk.events.insert((Post::Recalled, part), Vec::new()))?;
+            return Ok(Done { index: part, ..Done::default() });
+        }
+        let reducer = mailbox.with(run, |desk| desk.reducers.remove(&part))?;
+        Ok(self.decide(part, Post::Recalled, reducer).await?.0)
+    }
+
+    /// Most events are found in the first round, and are stored during the second.
+    async fn store(&self) -> Result<Vec<Done>> {
+        let (first, second) =
+            (self.store_round(Post::Candidates), self.store_round(Post::Recalled));
+        let held = <[_; 2]>::from(try_join(first, second).await?);
+        Ok(held.map(|held| Done { bytes: encode(&held).into(), ..Done::default() }).into())
+    }
+
+    async fn store_round(&self, round: Post) -> Result<Vec<Slice>> {
+        let found =
+            |part| self.node.mailbox.until(self.run, move |it| it.events.remove(&(round, part)));
+        let dealt = self.each(found).await?.concat();
         let share = |annex| {
             let chunks = dealt.iter().filter(|(to, _)| *to == annex).map(|(_, chunk)| chunk);
             encode(&Vec::from_iter(chunks)).into()
         };
-        let command = annex::Command::Store { run, part, parts: layout.owners.len() };
-        let held = node.tell_annexes(command, share).await?;
-        Ok(Done { bytes: encode(&held).into(), ..Done::default() })
+        let part = 2 * self.indices[0] + usize::from(round == Post::Recalled);
+        let parts = 2 * self.layout.workers(Stage::Store).len();
+        self.node.tell_annexes(annex::Command::Store { run: self.run, part, parts }, share).await
     }
 
-    async fn recall(self, node: &Node, wanted: Bytes) -> Result<()> {
-        let Self { run, index: shard, layout, .. } = self;
-        let parts = layout.owners.len();
-        let draft = node.mailbox.with(run, |desk| desk.drafts.get(&shard).cloned())?;
-        let recall = move |state: &State| {
-            let segments =
-                state.segments.lock().clone().filter(|_| state.shard.next() == run.slice)?;
-            Some(state.shard.recall(&segments, &draft, &Wanted::read(&wanted), parts))
-        };
-        let letters = node.shard_copy(shard)?.machine.study(recall).await.ok_or_else(superseded)?;
-        node.post(run, Post::Recalled, shard, letters, &layout.owners).await
+    async fn assign(&self, part: usize) -> Result<Vec<Bytes>> {
+        Ok(self.node.mailbox.with(self.run, |desk| desk.reducers.remove(&part))?.finish())
     }
 
-    async fn assign(self, node: &Node) -> Result<()> {
-        let Self { run, index: part, layout, .. } = self;
-        let letters = node.mailbox.with(run, |desk| desk.reducers.remove(&part))?.finish();
-        node.post(run, Post::Assignments, part, letters, &layout.sources).await
-    }
-
-    async fn commit(self, node: &Node, destinations: Bytes) -> Result<Done> {
-        let Self { run, index: shard, layout, .. } = self;
-        let assignments =
-            node.mailbox.collect(run, Post::Assignments, shard, layout.owners.len())?;
+    async fn commit(&self, shard: usize, spread: Duration, destinations: Bytes) -> Result<Done> {
+        let (node, run) = (self.node, self.run);
         let draft = node.mailbox.with(run, |desk| desk.drafts.remove(&shard))?;
+        sleep(spread.mul_f64(shard as f64 / self.layout.sources.len() as f64)).await;
+        let assignments = self.collect(Post::Assignments, shard).await?;
         let (assessed, lesson) = routes::outcome(node, shard, run.slice).await?;
         let finish =
             move || entry(&TripsOutcome { assessed, destinations }, &draft.finish(&assignments));
         let outcome = node.env.compute.run(finish).await;
         let stage = Propose { shard, command: Command::Stage(run.slice) };
-        node.call_group(group_of(shard), &stage, outcome, PATIENCE).await?;
-        Ok(Done { bytes: lesson, ..Done::default() })
+        node.call_group(group_of(shard), &stage, outcome, PATIENCE.max(run.patience)).await?;
+        Ok(Done { index: shard, count: 0, bytes: lesson })
     }
 }

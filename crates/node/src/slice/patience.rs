@@ -1,0 +1,67 @@
+//! How long an attempt bears with a node before it is given up.
+//!
+//! A fresh slice is quick to start again, so one machine's failure costs little. But when many
+//! machines are slow, each new attempt meets another that falters, and adds to the load. So the
+//! later a slice is, the more its attempts put up with. Every node can tell that from its clock,
+//! and a new coordinator needs no history.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_core::Slice;
+use convoy_service::Service;
+use tokio::time::{Instant, sleep};
+
+use crate::Node;
+use crate::clock::since_close;
+use crate::rpc::{Fault, Result, Tagged};
+
+/// How long a step may lag in an attempt that starts on time.
+pub const FIRST: Duration = Duration::from_millis(600);
+const MOST: Duration = Duration::from_secs(10);
+/// Until a slice is this late, a call that gets no answer ends the attempt.
+const STRICT_FOR: Duration = Duration::from_secs(1);
+/// The longest that a dead node can hold up a late slice.
+const GRACE_MAX: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+impl Node {
+    fn overdue(&self, slice: Slice) -> Duration {
+        let overdue = |charter: std::sync::Arc<_>| since_close(&charter, slice, self.now_ms());
+        self.known_charter().map_or(Duration::ZERO, overdue)
+    }
+
+    /// How long a step may lag in an attempt that starts now.
+    pub(super) fn patience(&self, slice: Slice) -> Duration {
+        self.overdue(slice).clamp(FIRST, MOST)
+    }
+
+    /// How long a node that stops answering now is waited for.
+    pub(super) fn grace(&self, slice: Slice) -> Duration {
+        self.overdue(slice).saturating_sub(STRICT_FOR).min(GRACE_MAX)
+    }
+
+    /// Makes a call that is part of an attempt, and repeats it while the slice's grace lasts.
+    pub(super) async fn insist<C: Tagged>(
+        &self,
+        slice: Slice,
+        to: &str,
+        call: &C,
+        body: Bytes,
+    ) -> Result<C::Reply> {
+        let mut deadline = None;
+        loop {
+            let asked = Instant::now();
+            let outcome = self.call(to, call, body.clone()).await;
+            if !matches!(&outcome, Err(Fault::Unreachable(silent)) if silent == to) {
+                return outcome;
+            }
+            // A call that lasted this long was taken, so the silence is a new one.
+            deadline.take_if(|_| asked.elapsed() > GRACE_MAX);
+            if Instant::now() >= *deadline.get_or_insert(Instant::now() + self.grace(slice)) {
+                return outcome;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
