@@ -238,6 +238,10 @@ impl Node {
         call: &C,
         body: &Bytes,
     ) -> Result<C::Reply> {
+        // The network promises only that such a call fails soon, and an election may end sooner.
+        if self.env.network.silence(address) == Duration::MAX {
+            return Err(Fault::Unreachable(address.into()));
+        }
         match self.call(address, call, body.clone()).await {
             Err(Fault::Elsewhere(Some(leader))) if silent.contains(&leader) => {
                 let relayed = self.call_via(address, leader, call, body.clone()).await;

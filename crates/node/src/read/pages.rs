@@ -139,15 +139,32 @@ impl Call for ReadFeed {
 }
 
 impl Node {
-    /// Reads a log's state: from this node's own copy if it can.
+    /// Reads a log's state: from this node's own copy if it can. A copy that is only waiting for an
+    /// election is often ready before a call to the old leader has failed.
     pub(crate) async fn ask_nearest<C: Tagged + Copy>(
         self: &Arc<Self>,
         group: GroupId,
         call: C,
     ) -> Result<C::Reply> {
-        match call.serve(self, Bytes::new()).await {
-            Err(Fault::Elsewhere(_)) => self.ask(group, &call).await,
-            answer => answer,
+        let here = async || match call.serve(self, Bytes::new()).await {
+            Err(Fault::Elsewhere(_)) => None,
+            answer => Some(answer),
+        };
+        if let Some(answer) = here().await {
+            return answer;
+        }
+        let here_later = async {
+            loop {
+                self.replica(group)?.changed().await;
+                if let Some(answer) = here().await {
+                    return Some(answer);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.ask(group, &call) => answer,
+            Some(answer) = here_later => answer,
         }
     }
 }
