@@ -1,11 +1,12 @@
 //! A node's own condition: its meters, and the pressures that make it refuse fixes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use convoy_core::Verdict;
+use convoy_replica::GroupId;
 use convoy_service::{Health, LostFile};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -21,6 +22,8 @@ const DISK_RESERVE_BYTES: u64 = 1 << 30;
 const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
 /// One that is further behind than this would hold up a slice or a handover.
 const DISK_DELAY_PROMPT: Duration = Duration::from_millis(250);
+/// A handover leaves all copies of a group without a leader at once, but for less than this.
+const LEADERLESS_MAX: Duration = Duration::from_millis(400);
 const INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub struct Meters {
     readings: Mutex<Readings>,
     /// How long the last wait for the disk took, and when the present one began.
     disk_waits: Mutex<(Duration, Option<Instant>)>,
+    /// When each copy was last seen to have a leader.
+    led: Mutex<BTreeMap<GroupId, Instant>>,
     /// Why this node is not in touch with the coordinator.
     pub isolation: Mutex<Option<String>>,
     pub lost_files: Mutex<Vec<LostFile>>,
@@ -93,6 +98,7 @@ pub async fn watch(node: Arc<Node>) {
             archived_per_s: archived.per_s(node.host.store().growth_bytes()),
         };
         *meters.readings.lock() = readings;
+        node.note_leaders();
         sleep(INTERVAL).await;
     }
 }
@@ -142,6 +148,18 @@ impl Node {
         self.clock_offset_ms().abs() > TOLERANCE_MS
     }
 
+    fn note_leaders(&self) {
+        let Ok(view) = self.view() else { return };
+        let is_led = |group: &_| self.replica(*group).is_some_and(|it| it.state().leader.is_some());
+        let led = view.topology.held_by(self.id).map(|(group, _)| group).filter(is_led);
+        let seen: Vec<_> = led.map(|group| (group, Instant::now())).collect();
+        self.meters.led.lock().extend(seen);
+    }
+
+    fn was_just_led(&self, group: GroupId) -> bool {
+        self.meters.led.lock().get(&group).is_some_and(|at| at.elapsed() < LEADERLESS_MAX)
+    }
+
     /// What keeps this node from being ready.
     fn obstacles(&self) -> Vec<String> {
         let mut obstacles = crate::cluster::losses::obstacles(self);
@@ -166,7 +184,7 @@ impl Node {
             let state = self.replica(group).map(|replica| replica.state()).unwrap_or_default();
             if state.recovering {
                 recovering.push(view.topology.name(group));
-            } else if !state.current || state.leader.is_none() {
+            } else if !state.current || (state.leader.is_none() && !self.was_just_led(group)) {
                 behind.push(view.topology.name(group));
             } else if state.leading && self.agreed_wall_ms(&state.voters).is_none() {
                 timeless.push(view.topology.name(group));
