@@ -6,6 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_replica::sim::{DiskImage, SimDisk};
 use convoy_service::{ClusterStatus, Order, Service, ServiceError};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{CLOCK_SPEED, Cluster, PLAIN_SEEDS, SHARDS};
@@ -82,22 +85,28 @@ fn a_machine_that_falls_silent_at_a_close_delays_alerts_by_under_a_second() {
     assert_alerts_within(&summaries, 1_000);
 }
 
-/// Whichever machine it is, the coordinator's or not. On this network an attempt takes a third of a
-/// second, so one that began only when the machine was given up would end after 0.8 s.
+/// Whichever machine it is, the coordinator's or not. On this network an attempt takes a quarter of
+/// a second, and the machine is lost as the last stages end, or while the cells are stitched.
 #[test]
 fn a_slice_that_loses_a_machine_midway_is_finished_by_a_hedge() {
+    // Storing takes three more round trips, and reading one.
+    lose_a_machine_midway(200, [750, 750 + 4 * 30]);
+    // Here the hedge stores before the machine is given up, and a simulated call waits 300 ms anew.
+    lose_a_machine_midway(120, [650, 650 + 4 * 30 + 300]);
+}
+
+fn lose_a_machine_midway(after_ms: i64, limits_ms: [i64; 2]) {
     let summaries = tell(3, async |cluster, seed| {
         cluster.net.set_delay(seconds(0.015)..=seconds(0.015));
-        until_close(cluster, 200).await;
+        until_close(cluster, after_ms).await;
         cluster.net.isolate(&cluster.servers[seed as usize % 3].address);
         sleep(seconds(1.0)).await;
         cluster.net.set_delay(seconds(0.001)..=seconds(0.002));
         cluster.net.heal();
     });
     let (plain, with_annexes) = summaries.split_at(PLAIN_SEEDS as usize);
-    assert_alerts_within(plain, 750);
-    // Storing takes three more round trips, and reading one.
-    assert_alerts_within(with_annexes, 750 + 4 * 30);
+    assert_alerts_within(plain, limits_ms[0]);
+    assert_alerts_within(with_annexes, limits_ms[1]);
 }
 
 #[test]
@@ -311,6 +320,29 @@ fn the_alerts_resume_after_each_spell_of_late_answers() {
             assert!(cluster.until("there is a status", |_| true).await.lag_slices <= 1);
         }
     });
+}
+
+/// As in a large cluster under overload, where some call always goes unanswered for a moment. No
+/// attempt fits between two such silences, and there are too many to leave their nodes out.
+#[test]
+fn alerts_keep_coming_while_links_keep_falling_silent() {
+    let summaries = tell(8, async |cluster, seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        cluster.net.set_delay(seconds(0.02)..=seconds(0.04));
+        for _ in 0..60 {
+            for _ in 0..3 {
+                let [from, to] = [(); 2].map(|()| cluster.servers.choose(&mut random).unwrap());
+                cluster.net.cut(&from.address, &to.address);
+            }
+            sleep(seconds(0.4)).await;
+            cluster.net.heal();
+            sleep(seconds(0.1)).await;
+        }
+        cluster.net.set_delay(seconds(0.001)..=seconds(0.002));
+    });
+    let waits: Vec<_> = summaries.iter().map(|summary| summary.slowest_alert_ms).collect();
+    println!("slowest alerts: {waits:?} ms");
+    assert!(waits.iter().all(|&wait_ms| wait_ms <= 10_000), "slowest alerts: {waits:?} ms");
 }
 
 #[test]
