@@ -184,10 +184,12 @@ pub async fn fetch(node: &Arc<Node>, call: ReadFeed) -> Result<FeedPage> {
     if through == after {
         return Ok(FeedPage { slices: Vec::new(), through, published });
     }
+    tracing::debug!(through, "fetching");
     let is_live = after + 1 == published;
     let threads = if is_live { &node.env.compute } else { &node.env.background };
     let shares = node.view()?.topology.annex_groups().map(async |group| {
         let share = node.ask_nearest(group, ReadShare { group, after, through }).await?;
+        tracing::debug!(through, group, "fetched a share");
         Result::Ok(unpack(threads, share).await)
     });
     let ((own, _), shares) = tokio::join!(biased; unpack(threads, share), try_join_all(shares));
@@ -198,6 +200,7 @@ pub async fn fetch(node: &Arc<Node>, call: ReadFeed) -> Result<FeedPage> {
     } else {
         threads.run(move || merge(shares.into_iter().flatten().chain(own), through)).await
     };
+    tracing::debug!(through, "merged");
     Ok(FeedPage { slices: slices.into_iter().map(Arc::new).collect(), through, published })
 }
 

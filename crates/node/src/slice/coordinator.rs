@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, RouteInput, Slice};
 use convoy_net::Address;
+use convoy_replica::ReplicaState;
 use convoy_service::{Charter, SliceStatus};
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -18,6 +19,7 @@ use super::attempt::{Attempt, Detected};
 use super::hedge::{Adopt, Offer};
 use super::layout::Layout;
 use super::mailbox::Run;
+use super::patience::until_lost;
 use super::survey::Findings;
 use super::suspicion::Suspicion;
 use super::{rehearsal, survey};
@@ -88,17 +90,8 @@ pub async fn run(node: Arc<Node>) {
 
 /// A leader that is only out of touch for a moment, as on a busy machine, keeps its attempt going.
 async fn deposed(control: &ControlCopy, term: u64) {
-    loop {
-        let changed = control.replica.changed();
-        let state = control.replica.state();
-        if state.term != term {
-            return;
-        } else if state.leading {
-            changed.await;
-        } else if tokio::time::timeout(Duration::from_secs(1), changed).await.is_err() {
-            return;
-        }
-    }
+    let hold = |state: ReplicaState| (state.term == term).then_some(state.leading);
+    until_lost(&control.replica, Duration::from_secs(1), hold).await;
 }
 
 impl Coordinator<'_> {

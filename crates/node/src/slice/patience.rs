@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Slice;
+use convoy_replica::{Replica, ReplicaState};
 use convoy_service::Service;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Node;
 use crate::clock::since_close;
@@ -24,6 +25,29 @@ const STRICT_FOR: Duration = Duration::from_secs(1);
 /// The longest that a dead node can hold up a late slice.
 const GRACE_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Returns when a replica has lost something that the caller needs. `hold` says whether it has it
+/// now, or `None` if it is gone for good. A lapse counts as a loss once it has lasted `patience`.
+pub async fn until_lost(
+    replica: &Replica,
+    patience: Duration,
+    hold: impl Fn(ReplicaState) -> Option<bool>,
+) {
+    let mut deadline = None;
+    loop {
+        let changed = replica.changed();
+        let Some(holds) = hold(replica.state()) else { return };
+        if holds {
+            deadline = None;
+            changed.await;
+        } else if timeout_at(*deadline.get_or_insert(Instant::now() + patience), changed)
+            .await
+            .is_err()
+        {
+            return;
+        }
+    }
+}
 
 impl Node {
     fn overdue(&self, slice: Slice) -> Duration {

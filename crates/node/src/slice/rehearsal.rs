@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_detect::Segments;
-use convoy_replica::Replica;
+use convoy_replica::{Replica, ReplicaState};
 use convoy_service::Service;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
+use super::patience::until_lost;
 use crate::clock::until_close;
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
 use crate::shard::{ShardCopy, ShardMachine, State};
@@ -58,22 +59,9 @@ async fn sealed(machine: &ShardMachine, slice: Slice) {
 /// Returns if a copy cannot expect the seal: it has moved to another node, or has heard from no
 /// leader for `patience`, which an election would have ended.
 async fn stranded(replica: &Replica, patience: Duration) -> Fault {
-    let mut deadline = None;
-    loop {
-        let changed = replica.changed();
-        let state = replica.state();
-        if !state.current {
-            return unavailable("a source no longer has its copy");
-        } else if state.leader.is_some() {
-            deadline = None;
-            changed.await;
-        } else if timeout_at(*deadline.get_or_insert(Instant::now() + patience), changed)
-            .await
-            .is_err()
-        {
-            return unavailable("a source has no leader");
-        }
-    }
+    let hold = |state: ReplicaState| state.current.then_some(state.leader.is_some());
+    until_lost(replica, patience, hold).await;
+    unavailable("a source no longer has its copy, or that has no leader")
 }
 
 /// A source's part. Work that has not started by the seal is dropped.
