@@ -51,9 +51,9 @@ pub fn run(args: &Args) -> Result<()> {
                 let alerts: Vec<_> =
                     alerts.iter().map(|a| (since(a.0), &a.1.explanation)).collect();
                 let stuck = trip.stuck_ms.map(|span_ms| span_ms.map(since));
-                let Trip { vehicle, origin, until_ms, from_ms, .. } = &trip;
+                let Trip { vehicle, origin, until_ms, from_ms, upset, .. } = &trip;
                 println!(
-                    "{seed} {vehicle} {origin} {from_ms} {} s: {planted:?} stuck {stuck:?} {alerts:?}",
+                    "{seed} {vehicle} {origin} {from_ms} {} s: {planted:?} {upset:?} stuck {stuck:?} {alerts:?}",
                     since(*until_ms)
                 );
             }

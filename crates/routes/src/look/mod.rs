@@ -2,10 +2,11 @@
 //!
 //! The usual look needs only the segment's end, and the one route that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
-//! fetches the vehicle's real fixes. `tracker` judges those, `path` the way and `pace` the time, and
-//! `alert` speaks.
+//! fetches the vehicle's real fixes. `tracker` judges those, `path` and `closure` the way and `pace` the
+//! time, and `alert` speaks.
 
 mod alert;
+mod closure;
 mod pace;
 mod path;
 mod tracker;
@@ -18,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::alert::Ending;
 pub(crate) use self::tracker::Sighting;
-use crate::conditions::{Conditions, Stretch, Votes, heading};
+use crate::conditions::{Conditions, Stretch, Votes, heading, tide};
 use crate::knowledge::{Knowledge, Report, round_slices};
 use crate::line;
 use crate::model::{DELIVERY_M, Model, PLACE_M, Place};
@@ -57,6 +58,8 @@ pub(crate) struct Scene<'a> {
     model: &'a Model,
     conditions: &'a Conditions,
     recording_odds: u64,
+    /// One look in so many at a vehicle that is on time counts it, for all of them.
+    sample_looks: u32,
     batch: &'a Batch,
     /// The length of the view that the latest look asked for, if it did.
     viewed: Cell<Option<u32>>,
@@ -80,6 +83,7 @@ impl<'a> Scene<'a> {
             model: knowledge.model(),
             conditions: &knowledge.conditions,
             recording_odds: knowledge.recording_odds(),
+            sample_looks: tide::sample_looks(knowledge.census().travelling),
             batch,
             viewed: Cell::new(None),
         }

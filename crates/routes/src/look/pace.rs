@@ -2,11 +2,13 @@
 //!
 //! Two cumulative sums (Page, 1954) add up the time lost against the slowest usual pace and gained
 //! against the quickest, and never fall below zero. So a slow ten minutes shows as clearly late in
-//! a long trip as early in a short one, and a red light is soon paid back.
+//! a long trip as early in a short one, and a red light is soon paid back. Where a whole area is slow, the
+//! usual range stretches with its tide.
 
 use super::alert::{Ending, Pacing};
 use super::path::Progress;
 use super::{Look, Move};
+use crate::conditions::tide::{self, LATE_FACTOR};
 use crate::conditions::{Stretch, Trouble, Votes};
 use crate::model::{Usual, YARD_M};
 use crate::trips::state::flag;
@@ -17,8 +19,8 @@ pub(super) const STILL_S_MAX: u16 = 60;
 const MARGIN: f32 = 1.08;
 /// A move is credited with at most this multiple of its time, as where others often wait.
 const CREDIT_MAX: f32 = 2.5;
-/// On losing this much time, a vehicle testifies for its whole district.
-const LATE_S: u16 = 60;
+/// A vehicle is running late once it has lost this much beyond [`LATE_FACTOR`].
+const LATE_S: f32 = 20.0;
 
 /// What differs between being slow and being fast.
 struct Side {
@@ -60,12 +62,8 @@ impl<'a> Look<'a> {
         }
         if left != entered && !had_voted {
             self.clear(left, is_usual);
-            if let Some(progress) = &progress {
+            if progress.is_some() {
                 self.clear(left.from(self.state.origin), is_usual);
-                // Keeping to a pace that is known to be slow at this hour does not show clear roads.
-                if !progress.route.times.is_slow_hour(start_ms) {
-                    self.clear(Stretch::district(step.from), is_usual);
-                }
             }
         }
     }
@@ -98,22 +96,33 @@ impl<'a> Look<'a> {
         let took_s = f32::from(progress.span_s);
         let to_s = line.at(progress.to_m).time_s;
         let shape_s = (to_s - line.at(progress.from_m).time_s).min(CREDIT_MAX * took_s);
-        let lost_s = took_s - shape_s * usual.most * MARGIN;
+        let plain = progress.route.times.at_any_hour().unwrap_or(usual);
+        let typical = (plain.least * plain.most).sqrt();
+        let mut lost_s = took_s - shape_s * usual.most * MARGIN;
+        let is_behind = lost_s > 0.0 || self.state.lost_s > 0;
+        let tide =
+            is_behind.then(|| self.scene.conditions.tide(step.to, self.scene.now_ms)).flatten();
+        if let Some(tide) = tide {
+            lost_s = lost_s.min(took_s - shape_s * plain.most * tide);
+        }
         let gained_s = shape_s * usual.least / MARGIN - took_s;
-        let (was_late, state) = (self.state.lost_s >= LATE_S, &mut self.state);
+        let state = &mut self.state;
         (state.lost_s, state.gained_s) = (add(state.lost_s, lost_s), add(state.gained_s, gained_s));
-        if state.lost_s == 0 && state.gained_s == 0 {
-            (state.odd_s, state.odd_usual_s) = (0, 0);
-            if state.has(flag::PACE_ALERT) {
+        (state.odd_s, state.odd_usual_s) =
+            (add(state.odd_s, took_s), add(state.odd_usual_s, shape_s));
+        let (odd_s, typical_s) = (f32::from(state.odd_s), f32::from(state.odd_usual_s) * typical);
+        let late_s = odd_s - typical_s * LATE_FACTOR;
+        let is_late = late_s >= LATE_S && took_s > shape_s * typical * MARGIN;
+        state.set(flag::HELD_UP, state.has(flag::HELD_UP) || is_late && tide.is_some());
+        self.be_counted(step, is_late.then(|| odd_s / typical_s.max(1.0)));
+        if self.state.lost_s == 0 && self.state.gained_s == 0 {
+            if late_s <= 0.0 {
+                (self.state.odd_s, self.state.odd_usual_s) = (0, 0);
+            }
+            if self.state.has(flag::PACE_ALERT) {
                 self.end_pace_alert(Ending::Usual);
             }
             return [true; 2];
-        }
-        (state.odd_s, state.odd_usual_s) =
-            (add(state.odd_s, took_s), add(state.odd_usual_s, shape_s));
-        let [left, entered] = [step.from, step.to].map(Stretch::district);
-        if state.lost_s >= LATE_S && lost_s > 0.0 && (!was_late || left != entered) {
-            self.vote(entered, Votes::of(Trouble::Slow, 1));
         }
         let pacing = Pacing { usual, to_here_s: to_s };
         let usual_mps = (progress.to_m - progress.from_m) / (shape_s * usual.most).max(1.0);
@@ -123,6 +132,20 @@ impl<'a> Look<'a> {
             self.state.lost_s < SLOW.witness_s && lost_s <= 0.0,
             self.state.gained_s < FAST.witness_s && gained_s <= 0.0,
         ]
+    }
+
+    /// Has the vehicle counted for the tide of its area: always if it is late, and else now and then.
+    fn be_counted(&mut self, step: &Move, late_by: Option<f32>) {
+        let turn = (self.hash >> 32).wrapping_add(self.scene.round as u64);
+        let is_sampled = turn.is_multiple_of(self.scene.sample_looks.into());
+        let (stretch, votes) = match late_by {
+            // One jam is no tide.
+            Some(_) if self.is_shared(step.stretches[1], Trouble::Slow) => return,
+            Some(factor) => tide::count(step.to, factor, 1),
+            None if is_sampled => tide::count(step.to, 1.0, self.scene.sample_looks),
+            None => return,
+        };
+        self.vote(stretch, votes);
     }
 
     /// Acts on one sum, which has just grown by `more_s`. Returns what is left of it.
@@ -146,13 +169,7 @@ impl<'a> Look<'a> {
         if is_open {
             return sum_s.min(side.alert_s);
         }
-        let districts = [step.from, step.to].map(Stretch::district);
-        if step
-            .stretches
-            .iter()
-            .chain(&districts)
-            .any(|&stretch| self.is_shared(stretch, side.trouble))
-        {
+        if step.stretches.iter().any(|&stretch| self.is_shared(stretch, side.trouble)) {
             self.state
                 .set(flag::HELD_UP, self.state.has(flag::HELD_UP) || side.trouble == Trouble::Slow);
             return side.witness_s;
@@ -179,7 +196,7 @@ impl<'a> Look<'a> {
     pub(super) fn queue(&mut self, may_start: bool) -> bool {
         let stretch = self.stretch();
         if may_start || self.scene.conditions.get(stretch, self.scene.now_ms).is_some() {
-            self.vote(stretch, Votes { standing: 1, ..Votes::default() });
+            self.vote(stretch, Votes { heads: 1, ..Votes::default() });
         }
         if may_start {
             self.testify(stretch, Trouble::Slow, 0.0);

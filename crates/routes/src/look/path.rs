@@ -3,15 +3,15 @@
 //! It follows one route, its *guide*, so the usual look is one short search. When the guide stops
 //! fitting, the routes that fit the path so far are those that stayed with the guide up to there,
 //! which the model already knows; the busiest that fits the new position takes over. If none does,
-//! the vehicle is a suspect, and at the next look it is astray: with an alert, unless others went
-//! the same way or too few trips say otherwise.
+//! the vehicle is a suspect, and at the next look it is astray: with an alert, unless too few trips
+//! say otherwise or `closure` excuses it.
 
-use convoy_core::{Fix, Point};
+use convoy_core::Point;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::alert::{Ending, Straying};
+use super::closure::Exit;
 use super::{Look, Move};
-use crate::conditions::{STRAY_VOTES, Stretch, Trouble, Votes, heading};
 use crate::line::{self, Pass, Spot, Window};
 use crate::model::{DELIVERY_M, Place, Route};
 use crate::trips::state::flag;
@@ -27,6 +27,8 @@ const LINGER_LOOKS: u16 = 3;
 const LINGER_M: f32 = 250.0;
 /// At most so many of a suspect's fixes are measured at one look.
 const WITNESS_FIXES: usize = 8;
+/// How far noise and reckoning can set a vehicle back on its guide.
+const BEHIND_M: f32 = 100.0;
 /// How far a reckoned position can have run ahead of the truth.
 const OVERSHOOT_M: f32 = 900.0;
 /// A vehicle that is further along a winding route than this speed allows has cut across.
@@ -42,10 +44,6 @@ const ENDING_TRIPS: f32 = 10.0;
 const ENDING_SHARE: f32 = 0.95;
 /// How far a route must go on to count as going on.
 const ONWARD_M: f32 = 500.0;
-/// The points past a suspect's exit that it has avoided.
-const AVOIDED_M: [f32; 3] = [600.0, 950.0, 1_300.0];
-/// For so many looks, an excuse is withdrawn if other traffic gets through.
-const DOUBT_LOOKS: u16 = 6;
 /// So many moves in a row along a route end an episode.
 const REJOIN_LOOKS: u16 = 5;
 
@@ -133,6 +131,7 @@ impl<'a> Look<'a> {
         let bound_for =
             self.destination.map_or(0, |to| xxh3_64(bytemuck::bytes_of(&to)) as u16 | 1);
         if self.state.has(flag::ASTRAY) {
+            self.mark_way();
             self.seek_return(origin, spot, step);
             return None;
         }
@@ -143,7 +142,7 @@ impl<'a> Look<'a> {
         {
             let to_m = route.normal_m.min(from_m + 2.0 * step.length_m + 300.0);
             let window =
-                Window { from_m: from_m - 100.0, expected_m: from_m + step.length_m, to_m };
+                Window { from_m: from_m - BEHIND_M, expected_m: from_m + step.length_m, to_m };
             if let Some(pass) = route.line.locate(spot, window, CORRIDOR_M) {
                 let to_m = pass.along_m.max(from_m);
                 self.state.set_along_m(to_m);
@@ -159,13 +158,23 @@ impl<'a> Look<'a> {
         self.state.unplaced_s = span_s;
         let candidates = self.candidates(origin);
         let ends = [line::spot(origin.zero, step.from), spot];
-        if let Some((candidate, pass)) = best_fit(&candidates, ends, step.length_m) {
-            let was_placed = std::mem::take(&mut self.state.streak) == 0 && self.state.guide != 0;
+        // A suspect that only crosses a route is not back on it.
+        let fit = best_fit(&candidates, ends, step.length_m)
+            .filter(|_| self.state.streak == 0 || !self.is_off_by_now(origin, &candidates));
+        if let Some((candidate, pass)) = fit {
+            let streak = std::mem::take(&mut self.state.streak);
+            let was_placed = streak == 0 && self.state.guide != 0;
+            if streak >= 2 && self.state.has(flag::HELD_UP) {
+                self.state.set(flag::REJOINED, true);
+                self.warn_oncoming(&Exit { origin, route: candidate.route, along_m: pass.along_m });
+            }
             let (route, from_m) = (candidate.route, candidate.base_m);
             let to_m = pass.along_m.max(from_m);
             self.set_guide(candidate.index, route, to_m);
             (self.state.bound_for, self.state.unplaced_s) = (bound_for, 0);
-            return was_placed.then_some(Progress { route, from_m, to_m, span_s });
+            // A vehicle that is behind where it has been has turned round, which is no matter of pace.
+            let is_onward = pass.along_m + BEHIND_M >= from_m;
+            return (was_placed && is_onward).then_some(Progress { route, from_m, to_m, span_s });
         }
         self.suspect(origin, &candidates, spot);
         None
@@ -182,6 +191,13 @@ impl<'a> Look<'a> {
     fn set_guide(&mut self, index: usize, route: &Route, along_m: f32) {
         (self.state.guide, self.state.guide_index) = (route.id, index as u16);
         self.state.set_along_m(along_m);
+    }
+
+    /// Takes a route that does not fit the path so far.
+    fn cross_to(&mut self, index: usize, route: &Route, pass: Pass) {
+        self.state.set(flag::REJOINED, true);
+        (self.state.streak, self.state.unplaced_s) = (0, 0);
+        self.set_guide(index, route, pass.along_m);
     }
 
     /// The routes with a normal part, and a normal way to the declared destination if there is one.
@@ -256,27 +272,29 @@ impl<'a> Look<'a> {
         both_off.map(|two| two[0].max(two[1])).reduce(f32::max)
     }
 
+    /// Whether its latest fix, which may be past the slice's end, is on none of its routes.
+    fn is_off_by_now(&self, origin: &Place, candidates: &[Candidate]) -> bool {
+        let spot = self.fixes().last().map(|fix| line::spot(origin.zero, fix.point));
+        spot.is_some_and(|spot| distance_m(candidates, spot) > CORRIDOR_M)
+    }
+
     /// Deals with a vehicle whose position is on none of its routes.
     fn suspect(&mut self, origin: &'a Place, candidates: &[Candidate], spot: Spot) {
-        let [.., _, latest] = self.fixes() else { return };
-        let is_off =
-            |fix: &Fix| distance_m(candidates, line::spot(origin.zero, fix.point)) > CORRIDOR_M;
+        if self.fixes().len() < 2 {
+            return;
+        }
         let borne_out_m = self.borne_out_m(origin, candidates);
-        if self.state.streak == 0 && borne_out_m.is_none() && !is_off(latest) {
+        if self.state.streak == 0
+            && borne_out_m.is_none()
+            && !self.is_off_by_now(origin, candidates)
+        {
             return;
         }
         let Some(busiest) = candidates.first() else { return self.give_up() };
-        let avoided = self.avoided(origin, busiest);
+        let exit = Exit { origin, route: busiest.route, along_m: busiest.base_m };
         self.state.streak = self.state.streak.saturating_add(1);
         if self.state.streak == 1 {
-            for stretch in avoided {
-                self.vote(stretch, Votes::of(Trouble::Avoided, 1));
-                self.vote(
-                    stretch.from(self.state.origin),
-                    Votes::of(Trouble::Avoided, STRAY_VOTES),
-                );
-            }
-            return;
+            return self.leave_by(&exit);
         }
         let Some(off_m) = borne_out_m.map(|off_m| off_m.max(distance_m(candidates, spot))) else {
             return;
@@ -296,42 +314,27 @@ impl<'a> Look<'a> {
             && let Some((index, route, pass)) = on_other
         {
             // Too few trips have come this way to say that none goes on by that route.
-            self.state.set(flag::REJOINED, true);
-            self.state.streak = 0;
-            self.state.unplaced_s = 0;
-            return self.set_guide(index, route, pass.along_m);
+            return self.cross_to(index, route, pass);
         }
         if !self.is_scorable(origin) || trips < EVIDENCE_TRIPS {
             return self.give_up();
         }
-        let is_shared =
-            |stretch| self.scene.conditions.is_shared(stretch, Trouble::Avoided, self.scene.now_ms);
-        if !avoided.iter().any(|&s| is_shared(s) || is_shared(s.from(self.state.origin))) {
-            self.raise_route(&Straying {
-                off_m,
-                routes: candidates.iter().filter(|c| c.route.is_established()).count().max(1),
-                trips,
-                on_another_route: on_other.is_some(),
-            });
-        } else if self.state.streak < DOUBT_LOOKS {
+        if self.is_excused(&exit) {
+            self.mark_way();
+            if let Some((index, route, pass)) = on_other {
+                self.cross_to(index, route, pass);
+            }
             return;
         }
+        self.raise_route(&Straying {
+            off_m,
+            routes: candidates.iter().filter(|c| c.route.is_established()).count().max(1),
+            trips,
+            on_another_route: on_other.is_some(),
+        });
+        self.mark_way();
         self.state.set(flag::ASTRAY, true);
         (self.state.guide, self.state.streak) = (0, 0);
-    }
-
-    /// The stretches that a suspect should have driven next.
-    fn avoided(&self, origin: &Place, busiest: &Candidate) -> Vec<Stretch> {
-        let stretch = |ahead_m: f32| {
-            // A heading is taken over about one look's drive, as a passing vehicle's is.
-            let [from, to] =
-                [ahead_m - 350.0, ahead_m].map(|m| busiest.route.line.at(busiest.base_m + m).spot);
-            Stretch::new(line::point(origin.zero, to), heading([to[0] - from[0], to[1] - from[1]]))
-        };
-        let mut stretches = AVOIDED_M.map(stretch).to_vec();
-        stretches.sort_unstable();
-        stretches.dedup();
-        stretches
     }
 
     /// Scores a declared trip with no history of its own as if it had started at the place that it
@@ -366,6 +369,11 @@ impl<'a> Look<'a> {
         if let Some(pass) = onward.filter(|pass| pass.along_m - from_m >= 0.5 * step.length_m) {
             self.state.set_along_m(pass.along_m);
             self.state.streak += 1;
+            if self.state.streak == 2
+                && let Some((_, guide)) = self.guide(origin)
+            {
+                self.warn_oncoming(&Exit { origin, route: guide, along_m: from_m });
+            }
             if self.state.streak >= REJOIN_LOOKS {
                 self.state.streak = 0;
                 self.state.flags = self.state.flags & !flag::ASTRAY | flag::REJOINED;

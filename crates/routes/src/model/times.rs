@@ -82,8 +82,13 @@ impl Times {
         hours_s.into_iter().filter(|&then_s| then_s > 0).map(f32::from)
     }
 
-    pub fn is_slow_hour(&self, start_ms: Millis) -> bool {
+    fn is_slow_hour(&self, start_ms: Millis) -> bool {
         self.hours_s(start_ms).any(|then_s| then_s > self.median_s * ORDINARY)
+    }
+
+    /// The usual range, before any hour widens it.
+    pub fn at_any_hour(&self) -> Option<Usual> {
+        self.usual
     }
 
     /// The usual range for a trip that started at an instant.

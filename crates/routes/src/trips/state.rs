@@ -67,9 +67,9 @@ pub(crate) mod flag {
     pub const VOTED: u16 = 1 << 2;
     pub const TRAVELLING: u16 = 1 << 3;
     pub const RECORDING: u16 = 1 << 4;
-    /// It met a delay that everyone shared.
+    /// It met a delay or a closure that others shared.
     pub const HELD_UP: u16 = 1 << 5;
-    /// It has left its routes, with an alert or an excuse.
+    /// It has left its routes, and been reported.
     pub const ASTRAY: u16 = 1 << 6;
     /// It has been astray on this trip, so its past says nothing of its destination.
     pub const REJOINED: u16 = 1 << 7;

@@ -73,22 +73,74 @@ fn a_truck_that_stays_when_the_jam_clears_is_a_halt() {
     assert_eq!(world.alerts(), ["x pace.started halt"]);
 }
 
+/// Six yards, each of which sends a truck down its own road every five minutes. After fifteen rounds
+/// so many of the yards' trucks are slow, for so many rounds.
+fn quiet_roads(slow_yards: u8, rounds: u8) -> World {
+    let mut world = World::new();
+    for round in 0..15 + rounds {
+        for yard in 0..6 {
+            let share = if round >= 15 && yard < slow_yards { 0.55 } else { 1.0 };
+            let north_m = 800.0 * f64::from(yard);
+            let drive = Drive::from([0.0, north_m]).at_speed(share * SPEED_MPS, &[[8e3, north_m]]);
+            world.send_many(1, &drive);
+            world.now_s += 50.0 - HEADWAY_S;
+        }
+    }
+    world
+}
+
 #[test]
 fn a_rush_hour_on_many_quiet_roads_of_a_district() {
-    let yards: Vec<_> = (0..6).map(|yard| [0.0, 800.0 * f64::from(yard)]).collect();
-    let drive =
-        |yard: [f64; 2], speed_mps| Drive::from(yard).at_speed(speed_mps, &[[8e3, yard[1]]]);
-    let alerts_if_slow = |slow_yards: usize| {
-        let mut world = World::new();
-        for round in 0..17 {
-            for (at, &yard) in yards.iter().enumerate() {
-                let is_slow = round >= 15 && at < slow_yards;
-                world.send_many(1, &drive(yard, if is_slow { 0.55 } else { 1.0 } * SPEED_MPS));
-                world.now_s += 50.0 - HEADWAY_S;
-            }
-        }
-        world.alerts().len()
-    };
-    assert!(alerts_if_slow(6) <= 3);
-    assert_eq!(alerts_if_slow(1), 2, "slow trucks among others at their usual pace");
+    assert!(quiet_roads(6, 2).alerts().len() <= 3);
+    assert_eq!(quiet_roads(1, 2).alerts().len(), 2, "slow trucks among others at their usual pace");
+}
+
+#[test]
+fn a_rush_hour_hides_neither_a_halt_nor_a_truck_that_is_slower_still() {
+    let mut world = quiet_roads(6, 14);
+    world.now_s -= 3_000.0;
+    let in_the_rush = |drive: Drive, east_m| drive.at_speed(0.55 * SPEED_MPS, &[[east_m, 0.0]]);
+    world.send("crawls", Drive::new().at_speed(0.3 * SPEED_MPS, &[[8e3, 0.0]]));
+    world.send("halts", in_the_rush(in_the_rush(Drive::new(), 5e3).wait(500.0), 8e3));
+    let mut alerts = world.alerts();
+    alerts.retain(|line| !line.starts_with('t'));
+    assert_eq!(alerts, ["crawls pace.started slow", "halts pace.started halt"]);
+}
+
+/// The same way, from its end back to the depot.
+fn homeward(way: &[[f64; 2]]) -> Drive {
+    let back: Vec<_> = way.iter().rev().copied().chain([[0.0; 2]]).collect();
+    Drive::from(back[0]).via(&back[1..])
+}
+
+/// The alerts of a truck that sets out so long after another took the detour.
+fn alerts_after_a_detour(drive: Drive, later_s: f64) -> Vec<String> {
+    let mut world = World::with_history();
+    world.send_many(20, &homeward(ROAD));
+    world.now_s += 1_200.0;
+    world.send("first", Drive::new().via(DETOUR));
+    world.now_s += later_s;
+    world.send("x", drive);
+    let mut alerts = world.alerts();
+    assert_eq!(alerts.remove(0), "first route.started detour");
+    alerts
+}
+
+#[test]
+fn on_a_quiet_road_one_alert_stands_for_a_closure_in_both_directions() {
+    for drive in [Drive::new().via(DETOUR), homeward(DETOUR)] {
+        assert_eq!(alerts_after_a_detour(drive.clone(), 1_500.0), [""; 0]);
+        assert_eq!(alerts_after_a_detour(drive, 4_000.0), ["x route.started detour"]);
+    }
+}
+
+#[test]
+fn a_hijacker_cannot_hide_behind_another_trucks_detour() {
+    let follows = Drive::new().via(&DETOUR[..2]);
+    let leaves = follows.clone().via(&[[3e3, -3e3], [5e3, -3e3]]).via(&DETOUR[3..]);
+    assert_eq!(alerts_after_a_detour(leaves, 600.0), ["x route.started detour"]);
+    let halts = follows.clone().wait(400.0).via(&DETOUR[2..]);
+    assert_eq!(alerts_after_a_detour(halts, 600.0), ["x pace.started halt"]);
+    let lingers = follows.via(&[DETOUR[2], DETOUR[1]].repeat(6)).via(&DETOUR[2..]);
+    assert_eq!(alerts_after_a_detour(lingers, 600.0), ["x route.started detour"]);
 }

@@ -81,6 +81,12 @@ fn turning_back_and_driving_past_the_destination_are_alerts() {
 }
 
 #[test]
+fn backing_up_a_little_is_not_slowness() {
+    let drive = Drive::new().via(&[[4e3, 0.0]]).at_speed(5.0, &[[3.2e3, 0.0]]).via(ROAD);
+    assert_eq!(story_of(drive), [""; 0]);
+}
+
+#[test]
 fn a_brief_call_at_the_destination_ends_the_trip() {
     assert_eq!(story_of(Drive::new().via(ROAD).wait(130.0).via(&[[8e3, 6e3]])), [""; 0]);
 }

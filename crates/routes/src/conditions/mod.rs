@@ -4,7 +4,9 @@
 //! of road concerned, once, and one that passes there as usual votes against. A stretch is listed
 //! only while the votes for it lead, so a lone slow truck leaves no trace on a busy road, and the
 //! table grows with the trouble, not with the fleet. Votes are sums, which any order gives alike.
-//! A rush hour slows roads that are each too quiet to show it, so whole districts get votes too.
+//! A rush hour slows roads that are each too quiet to show it, which is the job of `tide`.
+
+pub(crate) mod tide;
 
 use convoy_core::geo::{METRES_PER_E7, cos_lat};
 use convoy_core::{Millis, Point};
@@ -13,9 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::PlaceId;
 
+/// The sides of a stretch's square, and of one that marks a way round.
+const MARK_E7: i32 = CELL_E7 / 2;
 const CELL_E7: i32 = (700.0 / METRES_PER_E7) as i32;
-/// A district is 2^19 of a point's units across: about 6 km from south to north.
-const DISTRICT_SHIFT: u32 = 19;
+/// Marks a square as part of a way round, in any direction.
+const BYPASS: u64 = 1 << 49;
 /// The lead that makes a trouble everyone's: a vehicle's own vote, and two more.
 const SHARED_LEAD: i32 = 3;
 /// The lead is capped, so that a few ordinary passes clear a road again.
@@ -23,10 +27,14 @@ const LEAD_MAX: i32 = 8;
 /// A vehicle that strays outweighs so many from its origin that do not: a new way out of a place
 /// need not take most of its traffic.
 pub(crate) const STRAY_VOTES: i32 = 6;
+/// One earlier stray is a witness until more than so many from its origin have got through.
+const PASSED_MAX: i32 = 1;
 /// So many vehicles standing on one stretch are a queue.
 const QUEUE_VEHICLES: u32 = 5;
 /// A stretch is forgotten this long after the last vote for it.
 const MEMORY_MS: Millis = 25 * 60_000;
+/// A closure lasts longer than a jam, and it may be long until the next vehicle comes.
+const AVOIDED_MEMORY_MS: Millis = 40 * 60_000;
 const STRETCHES_MAX: usize = 1 << 17;
 
 /// One direction of travel in one square of the map, for all traffic or for one origin's.
@@ -41,19 +49,22 @@ pub(crate) fn heading([east, north]: [f32; 2]) -> u8 {
     if east.abs() >= north.abs() { 2 * u8::from(east < 0.0) } else { 1 + 2 * u8::from(north < 0.0) }
 }
 
+/// A square's row and column, with two bits to spare below them.
+fn square(point: Point, side_e7: i32) -> u64 {
+    let row = point.lat_e7.div_euclid(side_e7);
+    let squeeze = cos_lat(f64::from(row) * f64::from(side_e7)) / f64::from(side_e7);
+    let column = ((f64::from(point.lon_e7) + 1.8e9) * squeeze) as u64;
+    u64::from(row as u16) << 20 | column << 2
+}
+
 impl Stretch {
     pub fn new(point: Point, heading: u8) -> Self {
-        let row = point.lat_e7.div_euclid(CELL_E7);
-        let squeeze = cos_lat(f64::from(row) * f64::from(CELL_E7)) / f64::from(CELL_E7);
-        let column = ((f64::from(point.lon_e7) + 1.8e9) * squeeze) as u64;
-        Self { square: u64::from(row as u16) << 20 | column << 2 | u64::from(heading), origin: 0 }
+        Self { square: square(point, CELL_E7) | u64::from(heading), origin: 0 }
     }
 
-    /// Every road of the district around a point.
-    pub fn district(point: Point) -> Self {
-        let [row, column] =
-            [point.lat_e7, point.lon_e7].map(|e7| u64::from((e7 >> DISTRICT_SHIFT) as u16));
-        Self { square: 1 << 40 | row << 16 | column, origin: 0 }
+    /// The square of a point, as part of a way round that a vehicle was reported for.
+    pub fn bypass(point: Point) -> Self {
+        Self { square: BYPASS | square(point, MARK_E7), origin: 0 }
     }
 
     pub fn from(self, origin: PlaceId) -> Self {
@@ -73,7 +84,8 @@ pub(crate) enum Trouble {
 pub(crate) struct Votes {
     /// By [`Trouble`]: those for, less those against.
     pub lead: [i32; 3],
-    pub standing: u32,
+    /// The vehicles that stand on a stretch, or that are counted in an area.
+    pub heads: u32,
     /// The stretch's usual speed, by which vehicles with no route of their own can vote.
     pub usual_mps: u8,
 }
@@ -92,7 +104,7 @@ pub(crate) fn tally(votes: &mut Vec<(Stretch, Votes)>) {
     votes.dedup_by(|(stretch, more), (kept, sum)| {
         if stretch == kept {
             sum.lead = [0, 1, 2].map(|at| sum.lead[at] + more.lead[at]);
-            sum.standing += more.standing;
+            sum.heads += more.heads;
             sum.usual_mps = sum.usual_mps.max(more.usual_mps);
         }
         stretch == kept
@@ -103,8 +115,8 @@ pub(crate) fn tally(votes: &mut Vec<(Stretch, Votes)>) {
 pub(crate) struct Condition {
     lead: [u8; 3],
     pub usual_mps: u8,
-    /// The vehicles counted standing in the latest two rounds of looks.
-    standing: [u16; 2],
+    /// The vehicles counted in the latest two rounds of looks.
+    heads: [u16; 2],
     round: i64,
     heard_ms: Millis,
 }
@@ -114,9 +126,23 @@ impl Condition {
         self.lead[trouble as usize] > 0
     }
 
+    fn is_remembered(&self, now_ms: Millis) -> bool {
+        let is_avoided = self.is_suspected(Trouble::Avoided);
+        now_ms - self.heard_ms <= if is_avoided { AVOIDED_MEMORY_MS } else { MEMORY_MS }
+    }
+
+    fn count(&mut self, more: u32, round: i64) {
+        let [now, before] = match round - self.round {
+            0 => self.heads,
+            1 => [0, self.heads[0]],
+            _ => [0, 0],
+        };
+        let more = more.try_into().unwrap_or(u16::MAX);
+        (self.heads, self.round) = ([now.saturating_add(more), before], round);
+    }
+
     fn has_queue(&self, round: i64) -> bool {
-        round - self.round <= 1
-            && u32::from(self.standing[0].max(self.standing[1])) >= QUEUE_VEHICLES
+        round - self.round <= 1 && u32::from(self.heads[0].max(self.heads[1])) >= QUEUE_VEHICLES
     }
 }
 
@@ -131,7 +157,7 @@ fn weight(stretch: Stretch) -> i32 {
 
 impl Conditions {
     pub fn get(&self, stretch: Stretch, now_ms: Millis) -> Option<&Condition> {
-        self.stretches.get(&stretch).filter(|condition| now_ms - condition.heard_ms <= MEMORY_MS)
+        self.stretches.get(&stretch).filter(|condition| condition.is_remembered(now_ms))
     }
 
     /// Whether enough vehicles have had the trouble there for it to be no news.
@@ -141,6 +167,15 @@ impl Conditions {
         i32::from(lead) > (SHARED_LEAD - 1) * weight(stretch)
     }
 
+    /// Whether, besides the vehicle that asks, one from its origin has avoided the stretch, and hardly
+    /// any has passed it since.
+    pub fn was_avoided(&self, stretch: Stretch, now_ms: Millis) -> bool {
+        let lead = self
+            .get(stretch, now_ms)
+            .map_or(0, |condition| condition.lead[Trouble::Avoided as usize]);
+        i32::from(lead) >= 2 * STRAY_VOTES - PASSED_MAX
+    }
+
     pub fn has_queue(&self, stretch: Stretch, now_ms: Millis, round: i64) -> bool {
         self.get(stretch, now_ms).is_some_and(|condition| condition.has_queue(round))
     }
@@ -148,35 +183,37 @@ impl Conditions {
     /// Takes a slice's tallied votes. In one round, every vehicle is looked at once.
     pub fn learn(&mut self, votes: &[(Stretch, Votes)], now_ms: Millis, round: i64) {
         self.stretches.retain(|_, condition| {
-            now_ms - condition.heard_ms <= MEMORY_MS
+            condition.is_remembered(now_ms)
                 && (condition.lead != [0; 3] || round - condition.round <= 1)
         });
+        self.turn_tides(now_ms, round);
         for (stretch, votes) in votes {
-            let is_for = votes.standing > 0 || votes.lead.iter().any(|&lead| lead > 0);
-            if !self.stretches.contains_key(stretch)
-                && (!is_for || self.stretches.len() >= STRETCHES_MAX)
-            {
-                continue;
+            for stretch in std::iter::once(*stretch).chain(tide::wider(*stretch)) {
+                self.add(stretch, votes, now_ms, round);
             }
-            let condition = self.stretches.entry(*stretch).or_default();
-            for (lead, more) in condition.lead.iter_mut().zip(votes.lead) {
-                *lead = (i32::from(*lead) + more).clamp(0, LEAD_MAX * weight(*stretch)) as u8;
-            }
-            if is_for {
-                condition.heard_ms = now_ms;
-            }
-            if votes.usual_mps > 0 {
-                condition.usual_mps = votes.usual_mps;
-            }
-            if votes.standing > 0 {
-                let [now, before] = match round - condition.round {
-                    0 => condition.standing,
-                    1 => [0, condition.standing[0]],
-                    _ => [0, 0],
-                };
-                let more = votes.standing.try_into().unwrap_or(u16::MAX);
-                (condition.standing, condition.round) = ([now.saturating_add(more), before], round);
-            }
+        }
+    }
+
+    fn add(&mut self, stretch: Stretch, votes: &Votes, now_ms: Millis, round: i64) {
+        let is_for = votes.heads > 0 || votes.lead.iter().any(|&lead| lead > 0);
+        // Marked ways leave room for the rest.
+        let room = if stretch.square & BYPASS != 0 { STRETCHES_MAX / 2 } else { STRETCHES_MAX };
+        if !self.stretches.contains_key(&stretch) && (!is_for || self.stretches.len() >= room) {
+            return;
+        }
+        let condition = self.stretches.entry(stretch).or_default();
+        for (lead, more) in condition.lead.iter_mut().zip(votes.lead).filter(|(_, more)| *more != 0)
+        {
+            *lead = (i32::from(*lead) + more).clamp(0, LEAD_MAX * weight(stretch)) as u8;
+        }
+        if is_for {
+            condition.heard_ms = now_ms;
+        }
+        if votes.usual_mps > 0 {
+            condition.usual_mps = votes.usual_mps;
+        }
+        if votes.heads > 0 {
+            condition.count(votes.heads, round);
         }
     }
 }
