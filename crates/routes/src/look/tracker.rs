@@ -3,8 +3,9 @@
 //! A stuck tracker repeats its last coordinates to the bit, but so does a sound one that pins its
 //! position whenever the vehicle stands. So each tracker is watched while it is parked. On the road,
 //! repeated coordinates from one that jittered there are no position at all, just as silence is.
+//! From one that pins, they are a stop unless it ran into them without braking.
 
-use convoy_core::{Fix, Point, Segment};
+use convoy_core::{Fix, Millis, Point, Segment};
 use convoy_detect::track;
 
 use super::{DEPARTURE_M, Look, MOVE_M, Scene};
@@ -22,6 +23,8 @@ const LEAP_M: f64 = 1_000.0;
 /// A vehicle that comes to rest drives its last leg at under this share of its speed before.
 const BRAKED_SHARE: f64 = 0.7;
 const CREEP_MPS: f64 = 5.0;
+/// A longer leg than this can hide a vehicle's braking.
+const BRAKING_LEG_MS: Millis = 20_000;
 /// A fix this near the line between its neighbours has been smoothed.
 const SMOOTH_M: f32 = 0.3;
 
@@ -77,9 +80,9 @@ fn speed_mps(from: &Fix, to: &Fix) -> f64 {
     1e3 * from.point.distance_m(to.point) / (to.time_ms - from.time_ms) as f64
 }
 
-/// Whether raw fixes run at full speed into the coordinates that they then repeat. A tracker that
-/// smooths its fixes may be expected to pin them too.
-fn stops_dead(fixes: &[Fix], frozen: Point) -> bool {
+/// Whether raw fixes run at full speed into the coordinates that they then repeat, by a leg of at
+/// most so long. A tracker that smooths its fixes may be expected to pin them too.
+fn stops_dead(fixes: &[Fix], frozen: Point, leg_ms_max: Millis) -> bool {
     let live = fixes.iter().position(|fix| fix.point == frozen).map_or(0, |at| at + 1);
     let [first, .., before, last] = &fixes[..live] else { return false };
     let is_smoothed = fixes[..live].windows(3).all(|three| {
@@ -87,7 +90,9 @@ fn stops_dead(fixes: &[Fix], frozen: Point) -> bool {
         let spans_ms = [1, 2].map(|at| (three[at].time_ms - three[0].time_ms) as f32);
         line::distance_m(b, line::between(a, c, spans_ms[0] / spans_ms[1])) < SMOOTH_M
     });
-    !is_smoothed && speed_mps(before, last) > CREEP_MPS.max(BRAKED_SHARE * speed_mps(first, before))
+    !is_smoothed
+        && last.time_ms - before.time_ms <= leg_ms_max
+        && speed_mps(before, last) > CREEP_MPS.max(BRAKED_SHARE * speed_mps(first, before))
 }
 
 impl Look<'_> {
@@ -99,6 +104,8 @@ impl Look<'_> {
             // It may come unstuck on any of its routes, and its trail would teach a road that is none.
             self.state.set(flag::REJOINED, true);
             self.drop_trail();
+            // From now on its repeats are not a stop, until it has moved again.
+            self.state.set(flag::PINS, false);
             return None;
         }
         if is_parked && sighting.is_short && is_near(sighting.point, self.state.anchor()) {
@@ -126,8 +133,10 @@ impl Look<'_> {
     fn is_stuck(&self, at: usize, sighting: Sighting) -> bool {
         let state = &self.state;
         let matters = state.origin != 0 || state.has(flag::RECORDING);
-        if !matters || state.has(flag::PINS) || state.still_s >= STANDING_S {
+        if !matters || state.still_s >= STANDING_S {
             false
+        } else if state.has(flag::PINS) {
+            sighting.is_frozen && stops_dead(self.fixes(), sighting.point, BRAKING_LEG_MS)
         } else if !sighting.is_frozen {
             // Positions drawn between a stuck fix and a live one are neither here nor there.
             state.missed_s > 0
@@ -136,7 +145,7 @@ impl Look<'_> {
             // If it has not been seen parked, its way of stopping decides, once.
             state.has(flag::JITTERS)
                 || state.missed_s > 0
-                || stops_dead(self.fixes(), sighting.point)
+                || stops_dead(self.fixes(), sighting.point, Millis::MAX)
         }
     }
 

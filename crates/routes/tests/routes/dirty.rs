@@ -89,6 +89,19 @@ fn a_tracker_that_pins_its_position_when_standing_still_shows_a_halt() {
 }
 
 #[test]
+fn a_tracker_that_pins_is_stuck_if_it_shows_no_braking_and_reports_often_enough_to_show_it() {
+    let mut world = World::with_history();
+    for interval_s in [1.0, 5.0, 15.0, 30.0] {
+        world.interval_s = interval_s;
+        let fixes = world.send(&format!("x{interval_s}"), Drive::new().via(ROAD));
+        freeze(fixes, 0, 90);
+        freeze(fixes, 300, 500);
+        world.traffic(3, ROAD);
+    }
+    assert_eq!(world.alerts(), ["x30 pace.started halt"]);
+}
+
+#[test]
 fn a_gap_raises_nothing() {
     assert_quiet(&[70_000, 200_000, 400_000], |span_ms, fixes, _| {
         // It starts just before the corner, so dead reckoning runs off the road.
