@@ -93,9 +93,9 @@ fn a_tracker_that_pins_is_stuck_if_it_shows_no_braking_and_reports_often_enough_
     let mut world = World::with_history();
     for interval_s in [1.0, 5.0, 15.0, 30.0] {
         world.interval_s = interval_s;
-        let fixes = world.send(&format!("x{interval_s}"), Drive::new().via(ROAD));
-        freeze(fixes, 0, 90);
-        freeze(fixes, 300, 500);
+        let fixes = world.send(&format!("x{interval_s}"), Drive::new().wait(300.0).via(ROAD));
+        freeze(fixes, 0, 390);
+        freeze(fixes, 600, 500);
         world.traffic(3, ROAD);
     }
     assert_eq!(world.alerts(), ["x30 pace.started halt"]);
