@@ -12,6 +12,9 @@ use crate::{DateOrder, ReadOptions};
 
 /// Numbers from here up are milliseconds. It is 1973 in milliseconds, and 5138 in seconds.
 pub(crate) const MILLISECONDS_FROM: i64 = 100_000_000_000;
+/// The years 2000 to 2099 as `YYYYMMDDhhmmss`. As milliseconds, they would lie six centuries ahead.
+const RUN_TOGETHER_FROM: i64 = 20_000_000_000_000;
+const RUN_TOGETHER_UNTIL: i64 = 21_000_000_000_000;
 /// The years 2000 to 2099 as a spreadsheet counts days, in thousandths. With more places than a
 /// count of milliseconds needs, such a number is hardly a time on the first day of 1970.
 const DAY_COUNTS_FROM: i64 = 36_526_000;
@@ -55,7 +58,14 @@ pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFa
             return Err(TimeFault::Rounded);
         }
         Some(time_ms) if time_ms < MILLISECONDS_FROM * 1000 => time_ms,
-        Some(_) => decimal::parse(text, 0).ok_or(TimeFault::Unreadable)?,
+        Some(_) => match decimal::parse(text, 0).ok_or(TimeFault::Unreadable)? {
+            RUN_TOGETHER_FROM..RUN_TOGETHER_UNTIL
+                if let Ok(local) = DateTime::strptime("%Y%m%d%H%M%S", text) =>
+            {
+                in_zone(local, options.time_zone.as_ref())?
+            }
+            time_ms => time_ms,
+        },
         None => parse_calendar(text, options)?,
     };
     in_range(time_ms)
@@ -68,6 +78,7 @@ pub(crate) fn take_unix(text: &mut &[u8]) -> Option<Millis> {
     let (high @ 100_000.., 8) = decimal::take_digits(text)? else { return None };
     let (low, count @ ..8) = decimal::take_digits(text)? else { return None };
     match high * decimal::POWERS[count] + low {
+        RUN_TOGETHER_FROM.. => None,
         time_ms @ MILLISECONDS_FROM.. => in_range(time_ms).ok(),
         seconds => Some(seconds * 1000 + decimal::take_fraction::<3>(text)?)
             .filter(|&time_ms| time_ms < MILLISECONDS_FROM * 1000),

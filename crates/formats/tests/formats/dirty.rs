@@ -111,6 +111,7 @@ fn times_that_cannot_be() {
         ("2026-02-30T08:00:00Z", "is not Unix seconds"),
         ("2026-06-01", "is not Unix seconds"),
         ("2026-06-01 12:00:00", "--time-zone"),
+        ("20260601120000", "--time-zone"),
         ("01/06/2026 12:00:00Z", "--date-order"),
         ("46174.50001157", "count of days"),
     ] {
@@ -133,6 +134,7 @@ fn times_in_each_form() {
         let options =
             ReadOptions { time_zone: ReadOptions::parse_zone(zone).ok(), ..plain.clone() };
         assert_time("2026-06-01 14:00:00", &options, NOON_MS);
+        assert_time("20260601140000", &options, NOON_MS);
         assert_time("2026-06-01T12:00:00Z", &options, NOON_MS);
         let repeated = options.parse_time("2026-10-25 02:30:00");
         assert_eq!(repeated.is_err(), zone == "Europe/Warsaw");
