@@ -138,6 +138,12 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Whether retention has spared every fix received from an instant on.
+    pub fn retains(&self, from_ms: Millis) -> bool {
+        self.retained_from <= self.charter.first_slice
+            || self.charter.settings.start_of(self.retained_from) <= from_ms
+    }
+
     /// Every file that some node has found lost, once.
     pub fn lost_files(&self) -> Vec<&LostFile> {
         let all = self.nodes.iter().flat_map(|node| &node.health.lost_files);

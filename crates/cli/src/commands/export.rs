@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use convoy_client::{Client, ConnectArgs};
 use convoy_core::Millis;
-use convoy_core::time::TIME_END_MS;
+use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_formats::write::{Columns, Format, Writer};
 use futures::TryStreamExt;
 
@@ -98,5 +98,11 @@ async fn export(
     }
     writer.finish()?;
     eprintln!("exported {count} fixes");
+    // The export is done, and must not fail or wait for want of a coordinator.
+    let status = client.clone().with_patience(Duration::ZERO).status().await;
+    if let Some(status) = status.ok().filter(|status| !status.retains(window.start)) {
+        let kept = rfc3339(status.charter.settings.start_of(status.retained_from));
+        eprintln!("retention has deleted fixes that were received before {kept}");
+    }
     Ok(())
 }

@@ -67,7 +67,7 @@ fn window(args: &Args, status: &ClusterStatus) -> Result<(Slice, Slice)> {
     let (settings, oldest) = (status.charter.settings, status.charter.first_slice);
     let end = |slice| rfc3339(settings.end_of(slice));
     let earliest = (status.retained_from..)
-        .find(|&slice| retains(status, Reference::warm_up_from_ms(&settings, slice)))
+        .find(|&slice| status.retains(Reference::warm_up_from_ms(&settings, slice)))
         .map_or(oldest, |slice| slice.max(oldest));
     let first = args.from.map_or(earliest, |ms| settings.slice_of(ms - 1).max(oldest));
     let last = args.until.map_or(Slice::MAX, |ms| settings.slice_of(ms) - 1).min(status.published);
@@ -83,12 +83,6 @@ fn window(args: &Args, status: &ClusterStatus) -> Result<(Slice, Slice)> {
         end(last)
     );
     Ok((first, last))
-}
-
-/// Whether the cluster still has every fix received from an instant on.
-fn retains(status: &ClusterStatus, from_ms: Millis) -> bool {
-    status.retained_from <= status.charter.first_slice
-        || status.charter.settings.start_of(status.retained_from) <= from_ms
 }
 
 /// Why route and pace events are not compared, if the cluster has them and they are not.
@@ -211,7 +205,7 @@ impl Cluster {
             self.client.move_on();
             outcome = self.runtime.block_on(download());
         }
-        ensure!(retains(&self.runtime.block_on(self.client.status())?, from_ms), Overtaken);
+        ensure!(self.runtime.block_on(self.client.status())?.retains(from_ms), Overtaken);
         outcome
     }
 }

@@ -36,12 +36,12 @@ function webhookRow({ name, url, filter, lag_slices, delivered, problem, lost_sl
       ? chip(behind, "warn")
       : chip("Up to date", "good");
   const sends = [
-    ...filter.kinds,
+    ...(filter.kinds.length ? filter.kinds : ["convoy", "route", "pace"]),
     ...filter.types,
     ...filter.zones.map((zone) => `in ${zone}`),
   ].join(", ");
   return tableRow([
-    [name, h("div", "quiet", url), h("div", "quiet", sends || "everything")],
+    [name, h("div", "quiet", url), h("div", "quiet", sends)],
     [
       state,
       lost_slices > 0 && chip(`${plural(lost_slices, "slice")} lost to retention`, "bad"),
