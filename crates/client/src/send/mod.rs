@@ -6,6 +6,7 @@
 
 mod nodes;
 mod tally;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +18,13 @@ use convoy_service::{IngestAnswer, RefusalStatus};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder, header};
+use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::nodes::Nodes;
 pub use self::tally::SendTally;
+use self::window::Window;
 use crate::{Client, ClientError};
 
 const WAITING_BYTES_MAX: u32 = 512 << 20;
@@ -74,6 +76,7 @@ struct Shared {
     nodes: Arc<Nodes>,
     options: SendOptions,
     in_flight: Semaphore,
+    window: Window,
     tally: Mutex<SendTally>,
     /// The first answer that no retry can mend, such as a wrong token.
     failure: Mutex<Option<ClientError>>,
@@ -102,6 +105,7 @@ impl Sender {
             nodes: Arc::new(Nodes::new(client)),
             options,
             in_flight: Semaphore::new(options.in_flight as usize),
+            window: Window::new(options.in_flight as usize),
             tally: Mutex::default(),
             failure: Mutex::default(),
             observe: Box::new(observe),
@@ -183,7 +187,7 @@ impl Shared {
         let _turn = self.in_flight.acquire().await;
         let (mut node, mut failures, mut pause) = (self.nodes.next(), 0, PAUSE_MIN);
         while !fixes.is_empty() {
-            let wait = match self.hedged(node, fixes).await {
+            let wait = match self.attempt(node, fixes).await {
                 Ok(answer) => {
                     *fixes = self.settle(fixes, &answer);
                     (self.observe)(Receipt { due, saved: answer.saved, settled: fixes.is_empty() });
@@ -208,6 +212,19 @@ impl Shared {
             node = self.nodes.after(node).unwrap_or((node + 1) % self.nodes.count());
         }
         Ok(())
+    }
+
+    async fn attempt(&self, node: usize, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
+        let place = self.window.place().await;
+        let answer = self.hedged(node, fixes).await;
+        match &answer {
+            Ok(_) => self.window.answered(),
+            Err(ClientError::Unavailable {
+                status: Some(StatusCode::TOO_MANY_REQUESTS), ..
+            }) => self.window.refused(place),
+            Err(_) => {}
+        }
+        answer
     }
 
     /// Posts to a node, and also to another if that one has fallen silent. The first answer wins.
