@@ -18,6 +18,7 @@ use crate::clock::Reading;
 use crate::cluster::heartbeat::Reports;
 use crate::cluster::hosting::Copies;
 use crate::cluster::peers::Peers;
+use crate::cluster::strain::Strain;
 use crate::cluster::topology::View;
 use crate::cluster::{backup, founding, heartbeat, hosting, leadership, peers, steward};
 use crate::health::Meters;
@@ -47,6 +48,7 @@ pub struct Node {
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
     pub(crate) gateway: OnceLock<Gateway>,
+    pub(crate) strain: Mutex<Strain>,
     pub(crate) precedence: Mutex<Precedence>,
     pub(crate) mailbox: Mailbox,
     pub(crate) hedge: Hedge,
@@ -90,6 +92,7 @@ impl Node {
             leaders: Mutex::default(),
             coordinator_clock: Mutex::default(),
             gateway: OnceLock::new(),
+            strain: Mutex::default(),
             precedence: Mutex::default(),
             mailbox: Mailbox::default(),
             hedge: Hedge::default(),

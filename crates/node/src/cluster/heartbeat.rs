@@ -16,7 +16,6 @@ use super::founding::Hello;
 use super::topology::{CONTROL, Member, Topology, View};
 use crate::Node;
 use crate::clock::{Reading, since_close};
-use crate::ingest::precedence;
 use crate::rpc::{Call, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -142,7 +141,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         topology_version: view.topology.version,
         postmark,
         health: node.own_health(),
-        is_busy: precedence::is_busy(node),
+        is_busy: node.env.compute.is_busy() || node.has_backlog(),
         copies,
     }
 }

@@ -48,6 +48,10 @@ impl Node {
         self.copies.lock().shards.get(&shard).cloned().ok_or(Fault::Elsewhere(None))
     }
 
+    pub(crate) fn shard_copies(&self) -> Vec<Arc<ShardCopy>> {
+        self.copies.lock().shards.values().cloned().collect()
+    }
+
     pub(crate) fn annex_copy(&self, group: GroupId) -> Result<Arc<AnnexCopy>> {
         self.copies.lock().annexes.get(&group).cloned().ok_or(Fault::Elsewhere(None))
     }

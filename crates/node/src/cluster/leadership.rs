@@ -50,6 +50,7 @@ impl Node {
 pub async fn run(node: Arc<Node>) {
     loop {
         sleep(INTERVAL).await;
+        node.note_strain();
         hand_over_misplaced(&node).await;
     }
 }
@@ -86,10 +87,17 @@ fn better_leader(
         return None;
     }
     let steady = if fit { STEADY } else { Duration::ZERO };
-    let preferred = placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id);
-    let mut voters =
-        preferred.filter(|id| state.voters.get(id).is_some_and(|at| !node.is_silent(at)));
-    voters.find(|id| node.peers.able_to_lead(*id, group).is_some_and(|since| since >= steady))
+    let is_able = |id: &NodeId| {
+        state.voters.get(id).is_some_and(|at| !node.is_silent(at))
+            && node.peers.able_to_lead(*id, group).is_some_and(|since| since >= steady)
+    };
+    let is_outpaced = node.strain.lock().is_outpaced()
+        && state.voters.keys().filter(|id| **id != node.id).all(is_able);
+    if is_outpaced {
+        node.strain.lock().note_relief();
+    }
+    let keeps_rank = fit && !is_outpaced;
+    placement.wanted.iter().copied().take_while(|id| !keeps_rank || *id != node.id).find(is_able)
 }
 
 /// Whenever this replica leads, makes the group's voters the wanted ones.

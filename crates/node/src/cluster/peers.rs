@@ -42,7 +42,7 @@ pub struct Vitals {
     wall_ms: Millis,
     pressure: Option<String>,
     fit_to_lead: bool,
-    /// Its disk is prompt, and it is not reloading any copy.
+    /// Its disk is prompt, it is not reloading any copy, and it keeps up with its logs.
     is_at_ease: bool,
     /// The groups in which it has caught up.
     current: Vec<GroupId>,
@@ -53,12 +53,13 @@ impl Call for Pulse {
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vitals> {
         let replicas = node.replicas().into_iter();
+        let is_uneasy = node.strain.lock().is_uneasy();
         Ok(Vitals {
             id: node.id,
             wall_ms: node.wall_ms(),
             pressure: node.pressure().map(String::from),
             fit_to_lead: node.is_fit_to_lead(),
-            is_at_ease: node.disk_is_prompt() && node.has_caught_up(),
+            is_at_ease: node.disk_is_prompt() && node.has_caught_up() && !is_uneasy,
             current: replicas
                 .filter(|(_, copy)| copy.state().current)
                 .map(|(group, _)| group)

@@ -9,22 +9,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::Node;
-
 /// Ingest goes on for this long after a close, and for as much of each [`ROUND`] after that. So
 /// neither a backlog of slices nor one that never ends can starve it.
 const GRACE: Duration = Duration::from_secs(3);
 const ROUND: Duration = Duration::from_secs(10);
 /// Spans the gaps between stages, and those between heartbeats.
 const BUSY_FOR: Duration = Duration::from_millis(1_500);
-/// A copy with more entries to apply is behind, and will be late to see a seal.
-const BACKLOG_MAX: u64 = 8;
-
-/// Whether the node has work in hand that would go faster without ingest.
-pub fn is_busy(node: &Node) -> bool {
-    node.env.compute.is_busy()
-        || node.replicas().iter().any(|(_, replica)| replica.backlog() > BACKLOG_MAX)
-}
 
 /// The coordinator's part.
 #[derive(Default)]
