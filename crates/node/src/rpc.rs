@@ -140,6 +140,7 @@ calls! {
     51 => routes::inputs::AddInputs,
     52 => routes::inputs::ReadInputs,
     53 => routes::ReadPaths,
+    54 => routes::pupil::TeachPart,
 }
 
 fn refuse(cause: &str) -> Bytes {

@@ -46,6 +46,9 @@ pub struct Applied {
 #[derive(Default)]
 pub struct Checkpoint {
     pub state: Vec<u8>,
+    /// More of a large state, for [`Files::read_part`]. Each is made once the one before it is on
+    /// disk, so they never take much memory, and the log's fsyncs never queue behind much.
+    pub parts: Vec<BoxFuture<'static, Vec<u8>>>,
     /// Immutable files. A name is made of ASCII letters, digits, `.`, `-` and `_`, and means the
     /// same bytes on every replica.
     pub add_files: Vec<(String, Vec<u8>)>,

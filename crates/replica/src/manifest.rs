@@ -15,6 +15,7 @@ use crate::raft::SnapshotMeta;
 use crate::sealed::{self, damage};
 
 const MANIFEST: &str = "manifest";
+const PART_PREFIX: &str = "state-";
 const NAME_BYTES_MAX: usize = 200;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +28,15 @@ pub(crate) struct Blob {
 impl Blob {
     pub fn describe(name: String, bytes: &[u8]) -> Self {
         Self { name, length: bytes.len() as u64, checksum: xxh3_64(bytes) }
+    }
+
+    pub fn part_name(number: usize) -> String {
+        format!("{PART_PREFIX}{number}")
+    }
+
+    /// Whether it is a part of the state. Unlike an archive file, no peer can be expected to have it.
+    pub fn is_part(&self) -> bool {
+        self.name.starts_with(PART_PREFIX)
     }
 
     pub fn file_name(&self) -> String {
@@ -70,6 +80,7 @@ impl Blob {
 pub(crate) struct Manifest {
     pub meta: SnapshotMeta,
     pub state: Blob,
+    /// The archive files, and the parts of the state.
     pub files: BTreeMap<String, Blob>,
 }
 
@@ -78,8 +89,13 @@ impl Manifest {
         self.files.values().chain([&self.state])
     }
 
+    pub fn archive(&self) -> impl Iterator<Item = &Blob> {
+        self.files.values().filter(|blob| !blob.is_part())
+    }
+
+    /// Whether a blob is one of its archive files.
     pub fn lists(&self, blob: &Blob) -> bool {
-        self.files.get(&blob.name) == Some(blob)
+        !blob.is_part() && self.files.get(&blob.name) == Some(blob)
     }
 
     /// The index of the last entry that the checkpoint covers.
@@ -103,7 +119,9 @@ impl Manifest {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
-        manifest.state.read(disk, folder)?;
+        for blob in manifest.blobs().filter(|blob| !manifest.lists(blob)) {
+            blob.read(disk, folder)?;
+        }
         // A process that was killed may have left the manifest's name unsynced.
         disk.sync_folder(folder)?;
         Ok(Some(manifest))

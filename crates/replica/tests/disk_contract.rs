@@ -83,7 +83,7 @@ impl Machine for Text {
         let state = self.0.lock().clone();
         let reply = state.clone().into();
         let add_files = vec![(state.len().to_string(), state.clone())];
-        let checkpoint = async { Checkpoint { state, add_files, remove_files: vec![] } };
+        let checkpoint = async { Checkpoint { state, add_files, ..Checkpoint::default() } };
         Applied { reply, checkpoint: (command == ".").then(|| Box::pin(checkpoint) as _) }
     }
 

@@ -3,23 +3,25 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const VERSION: u8 = 2;
+/// A shard's trips and their outcomes.
+pub(crate) const TRIPS: u8 = 2;
+pub(crate) const KNOWLEDGE: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
-    #[error("the route data is not in format {VERSION}")]
-    Version,
+    #[error("the route data is not in format {0}")]
+    Version(u8),
     #[error("the route data is damaged: {0}")]
     Damaged(#[from] postcard::Error),
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![VERSION]).expect("a vector takes any length")
+pub(crate) fn encode(version: u8, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![version]).expect("a vector takes any length")
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+pub(crate) fn decode<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, FormatError> {
     match bytes {
-        [VERSION, rest @ ..] => Ok(postcard::from_bytes(rest)?),
-        _ => Err(FormatError::Version),
+        [found, rest @ ..] if *found == version => Ok(postcard::from_bytes(rest)?),
+        _ => Err(FormatError::Version(version)),
     }
 }

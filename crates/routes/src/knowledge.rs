@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use convoy_core::{Millis, Point, RouteInput, Settings, Slice, TripEvent};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conditions::{self, Conditions, Stretch, Votes};
 use crate::format::{self, FormatError};
-use crate::model::Model;
+use crate::model::{Model, format2};
 use crate::trail::{Journey, Trail};
 
 /// Every vehicle is looked at this often, rounded up to whole slices.
 pub(crate) const LOOK_MS: Millis = 30_000;
-/// About so many vehicles record their trips at once. In a larger fleet they are a sample.
-const RECORDERS: u64 = 1 << 17;
-/// The most journeys that one slice teaches.
-const JOURNEYS_MAX: usize = 1_024;
+/// The most that one slice teaches. 2M vehicles finish about 10,000 trips of 30 points in 10 s.
+const JOURNEYS_MAX: usize = 1 << 14;
+const POINTS_MAX: usize = 1 << 19;
+const VOTES_MAX: usize = 1 << 16;
+/// How much of the model's memory is saved in one part.
+const PART_BYTES: usize = 8 << 20;
 
 /// How many slices it takes to look at every vehicle once.
 pub(crate) fn round_slices(settings: &Settings) -> i64 {
@@ -92,11 +95,25 @@ impl Lesson {
         }
     }
 
-    /// Brings it into the one form that does not depend on the order of its parts.
+    /// Brings it into the one form that does not depend on the order of its parts. Each bound keeps
+    /// the start of a fixed order, so a part that is cut short loses nothing that the whole keeps.
     pub(crate) fn settle(&mut self) {
         self.journeys.sort_unstable_by_key(|journey| journey.vehicle);
         self.journeys.truncate(JOURNEYS_MAX);
+        let mut points = 0;
+        self.journeys.retain(|journey| {
+            let before = points;
+            points += journey.trail.points();
+            before < POINTS_MAX
+        });
         conditions::tally(&mut self.votes);
+        if self.votes.len() > VOTES_MAX {
+            // By a hash, so that no part of the map is always the one left out.
+            let hash = |stretch: &Stretch| xxh3_64(&format::encode(format::KNOWLEDGE, stretch));
+            self.votes.sort_by_cached_key(|(stretch, _)| hash(stretch));
+            self.votes.truncate(VOTES_MAX);
+            conditions::tally(&mut self.votes);
+        }
     }
 }
 
@@ -132,11 +149,6 @@ impl Knowledge {
         self.censuses.iter().fold(Census::default(), Census::plus)
     }
 
-    /// Out of 2^32, how many of the trips that start now are recorded.
-    pub(crate) fn recording_odds(&self) -> u64 {
-        (RECORDERS << 32) / self.census().vehicles.max(RECORDERS)
-    }
-
     /// Takes a slice's lesson. Slices come in order; those in which every shard was idle may be
     /// left out.
     pub fn learn(&mut self, slice: Slice, lesson: &Lesson) {
@@ -160,11 +172,74 @@ impl Knowledge {
         }
     }
 
-    pub fn save(&self) -> Vec<u8> {
-        format::encode(self)
+    /// In how many parts the model's places are saved. No part is large.
+    pub fn parts(&self) -> usize {
+        self.model.bytes().div_ceil(PART_BYTES)
     }
 
-    pub fn load(bytes: &[u8]) -> Result<Self, FormatError> {
-        format::decode(bytes)
+    /// All but the parts.
+    pub fn save_head(&self) -> Vec<u8> {
+        format::encode(format::KNOWLEDGE, &(self, self.parts()))
+    }
+
+    pub fn save_part(&self, number: usize) -> Vec<u8> {
+        format::encode(format::KNOWLEDGE, &self.model.part(number, self.parts()))
+    }
+
+    /// Returns knowledge that is not whole until so many parts have been loaded into it.
+    pub fn load_head(bytes: &[u8]) -> Result<(Self, usize), FormatError> {
+        format::decode(format::KNOWLEDGE, bytes)
+    }
+
+    pub fn load_part(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
+        let places: Vec<_> = format::decode(format::KNOWLEDGE, bytes)?;
+        let model = Arc::make_mut(&mut self.model);
+        places.into_iter().for_each(|(id, place)| model.insert(id, place));
+        Ok(())
+    }
+}
+
+/// The knowledge in a checkpoint of release 0.2.0.
+#[derive(Deserialize)]
+pub struct Format2Knowledge(Settings, format2::Model, Conditions, Vec<Census>);
+
+impl From<Format2Knowledge> for Knowledge {
+    fn from(Format2Knowledge(settings, model, conditions, censuses): Format2Knowledge) -> Self {
+        Self { settings, model: Arc::new(model.into()), conditions: conditions.into(), censuses }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::conditions::Trouble;
+
+    /// The lesson of a slice in which every vehicle ends a trip and votes, merged from some shards.
+    fn lesson(vehicles: u64, shards: usize) -> Lesson {
+        let mut parts = vec![Lesson::default(); shards];
+        for number in 0..vehicles {
+            let vehicle = xxh3_64(&number.to_le_bytes());
+            let point = |step: i64| Point { lat_e7: step as i32 * 30_000, lon_e7: 0 };
+            let steps = if vehicle.is_multiple_of(16) { 600 } else { 2 };
+            let points: Vec<_> = (0..steps).map(|step| (step * 30_000, point(step))).collect();
+            let trail = Trail::through(&points).unwrap();
+            let part = &mut parts[(vehicle >> 8) as usize % shards];
+            part.journeys.push(Journey { vehicle, trail, held_up: false, stayed: true });
+            for origin in [number, number / 2, number + vehicles, number + 2 * vehicles] {
+                let stretch = Stretch::new(point(0), 0).from(origin as u32);
+                part.votes.push((stretch, Votes::of(Trouble::Slow, 1)));
+            }
+        }
+        parts.iter_mut().for_each(Lesson::settle);
+        Lesson::merge(parts)
+    }
+
+    #[test]
+    fn a_lesson_stops_growing_with_the_fleet_and_is_cut_alike_for_any_shards() {
+        let bytes = |lesson: &Lesson| format::encode(format::KNOWLEDGE, lesson).len();
+        let (full, overfull) = (lesson(25_000, 1), lesson(75_000, 1));
+        assert_eq!((full.votes.len(), overfull.votes.len()), (VOTES_MAX, VOTES_MAX));
+        assert!(bytes(&overfull) < bytes(&full) * 21 / 20 && bytes(&overfull) < 5 << 20);
+        assert!(overfull == lesson(75_000, 2) && overfull == lesson(75_000, 50));
     }
 }

@@ -21,10 +21,11 @@ mod line;
 pub mod local;
 mod look;
 mod model;
+mod quota;
 mod trail;
 mod trips;
 
 pub use format::FormatError;
-pub use knowledge::{Census, Knowledge, Lesson, merge_events};
+pub use knowledge::{Census, Format2Knowledge, Knowledge, Lesson, merge_events};
 pub use model::{MODEL_BYTES_MAX, Model};
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

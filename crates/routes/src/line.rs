@@ -1,4 +1,7 @@
 //! Paths as polylines in metres east and north of their origin, with a time at each waypoint.
+//!
+//! Lines are most of the model, so a waypoint is kept in eight bytes, in units that suit its line:
+//! under half a metre and a fiftieth of a second for a trip of 15 km and 20 minutes.
 
 use convoy_core::Point;
 use convoy_core::geo::{METRES_PER_E7, cos_lat, wrap_lon};
@@ -9,6 +12,10 @@ pub(crate) type Spot = [f32; 2];
 
 /// Where a path passes a spot twice, a metre of unexpected progress weighs this much distance.
 const PROGRESS_WEIGHT: f32 = 0.2;
+/// A thinned line is this near the whole one, in space and in time, and gains no longer legs.
+const THIN_M: f32 = 20.0;
+const THIN_S: f32 = 8.0;
+const THIN_LEG_M: f32 = 1_200.0;
 
 pub(crate) fn spot(zero: Point, point: Point) -> Spot {
     zero.offset_m(point).map(|metres| metres as f32)
@@ -28,6 +35,11 @@ pub(crate) fn point(zero: Point, [east, north]: Spot) -> Point {
 pub(crate) fn distance_m(a: Spot, b: Spot) -> f32 {
     let (east, north) = (a[0] - b[0], a[1] - b[1]);
     (east * east + north * north).sqrt()
+}
+
+pub(crate) fn is_within(a: Spot, b: Spot, distance_m: f32) -> bool {
+    let (east, north) = (a[0] - b[0], a[1] - b[1]);
+    east * east + north * north <= distance_m * distance_m
 }
 
 pub(crate) fn between(a: Spot, b: Spot, share: f32) -> Spot {
@@ -55,17 +67,27 @@ pub(crate) fn simplify(spots: &[Spot], ends: [usize; 2], tolerance_m: f32, kept:
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Waypoint {
     pub spot: Spot,
     pub along_m: f32,
     pub time_s: f32,
 }
 
+/// A waypoint in its line's units.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Knot {
+    spot: [i16; 2],
+    along: u16,
+    time: u16,
+}
+
 /// At least two waypoints.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Line {
-    pub waypoints: Vec<Waypoint>,
+    knots: Box<[Knot]>,
+    unit_m: f32,
+    unit_s: f32,
 }
 
 /// The part of a line to search, and where on it the answer is expected.
@@ -74,6 +96,10 @@ pub(crate) struct Window {
     pub from_m: f32,
     pub expected_m: f32,
     pub to_m: f32,
+}
+
+impl Window {
+    pub const WHOLE: Self = Self { from_m: 0.0, expected_m: 0.0, to_m: f32::INFINITY };
 }
 
 /// Where a line passes a spot.
@@ -85,28 +111,89 @@ pub(crate) struct Pass {
 
 impl Line {
     pub fn new(timed: impl Iterator<Item = (Spot, f32)>) -> Option<Self> {
-        let mut waypoints: Vec<Waypoint> = Vec::new();
+        let mut waypoints: Vec<Waypoint> = Vec::with_capacity(timed.size_hint().1.unwrap_or(0));
         for (spot, time_s) in timed {
             let along_m = waypoints.last().map_or(0.0, |w| w.along_m + distance_m(w.spot, spot));
             waypoints.push(Waypoint { spot, along_m, time_s });
         }
-        waypoints.shrink_to_fit();
-        (waypoints.len() >= 2).then_some(Self { waypoints })
+        let [first, .., last] = waypoints[..] else { return None };
+        // No spot is further from the zero than this.
+        let unit_m = (distance_m(first.spot, [0.0; 2]) + last.along_m).max(1.0) / 32_000.0;
+        let units = |metres: f32| (metres / unit_m + 0.5f32.copysign(metres)) as i16;
+        let knot = |w: &Waypoint| Knot {
+            spot: w.spot.map(units),
+            along: units(w.along_m) as u16,
+            time: 0,
+        };
+        let mut line = Self { knots: waypoints.iter().map(knot).collect(), unit_m, unit_s: 0.0 };
+        line.retime(waypoints.iter().map(|waypoint| waypoint.time_s));
+        Some(line)
     }
 
-    pub fn end(&self) -> &Waypoint {
-        &self.waypoints[self.waypoints.len() - 1]
+    /// Gives each waypoint a new time.
+    pub fn retime(&mut self, times_s: impl Iterator<Item = f32> + Clone) {
+        self.unit_s = times_s.clone().fold(1.0, f32::max) / 65_000.0;
+        for (knot, time_s) in self.knots.iter_mut().zip(times_s) {
+            knot.time = (time_s / self.unit_s + 0.5) as u16;
+        }
+    }
+
+    /// The memory that its waypoints take.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.knots)
+    }
+
+    #[inline]
+    fn unpack(&self, knot: &Knot) -> Waypoint {
+        Waypoint {
+            spot: knot.spot.map(|units| f32::from(units) * self.unit_m),
+            along_m: f32::from(knot.along) * self.unit_m,
+            time_s: f32::from(knot.time) * self.unit_s,
+        }
+    }
+
+    pub fn waypoints(&self) -> impl ExactSizeIterator<Item = Waypoint> + Clone {
+        self.knots.iter().map(|knot| self.unpack(knot))
+    }
+
+    pub fn waypoint(&self, at: usize) -> Waypoint {
+        self.unpack(&self.knots[at])
+    }
+
+    pub fn end(&self) -> Waypoint {
+        self.waypoint(self.knots.len() - 1)
     }
 
     /// The index of the leg that holds a distance along the line, or of the nearer end's leg.
     fn leg_at(&self, along_m: f32) -> usize {
-        self.waypoints[1..self.waypoints.len() - 1].partition_point(|w| w.along_m <= along_m)
+        let along = (along_m / self.unit_m) as u16;
+        self.knots[1..self.knots.len() - 1].partition_point(|knot| knot.along <= along)
+    }
+
+    /// The line without the waypoints that say little of its path or its pace.
+    pub fn thinned(&self) -> Self {
+        let all: Vec<_> = self.waypoints().collect();
+        let spans = |from: usize, to: usize| {
+            let (a, b) = (all[from], all[to]);
+            let is_implied = |w: &Waypoint| {
+                let share = (w.along_m - a.along_m) / (b.along_m - a.along_m).max(1.0);
+                distance_m(w.spot, between(a.spot, b.spot, share)) <= THIN_M
+                    && (a.time_s + (b.time_s - a.time_s) * share - w.time_s).abs() <= THIN_S
+            };
+            b.along_m - a.along_m <= THIN_LEG_M && all[from + 1..to].iter().all(is_implied)
+        };
+        let next = |&from: &usize| {
+            let later = (from + 2..all.len()).take_while(|&to| spans(from, to)).last();
+            later.or(Some(from + 1).filter(|&to| to < all.len()))
+        };
+        let kept = std::iter::successors(Some(0), next).map(|at| (all[at].spot, all[at].time_s));
+        Self::new(kept).expect("both ends are kept")
     }
 
     /// The line at a distance along it, kept within its ends.
     pub fn at(&self, along_m: f32) -> Waypoint {
         let leg = self.leg_at(along_m);
-        let (a, b) = (self.waypoints[leg], self.waypoints[leg + 1]);
+        let (a, b) = (self.waypoint(leg), self.waypoint(leg + 1));
         let share = ((along_m - a.along_m) / (b.along_m - a.along_m).max(1.0)).clamp(0.0, 1.0);
         let time_s = a.time_s + (b.time_s - a.time_s) * share;
         Waypoint { spot: between(a.spot, b.spot, share), along_m, time_s }
@@ -114,8 +201,8 @@ impl Line {
 
     /// The rest of the line from a distance along it, timed from there.
     pub fn after(&self, along_m: f32) -> Option<Self> {
-        let (start, later) = (self.at(along_m), &self.waypoints[self.leg_at(along_m) + 1..]);
-        Self::new(std::iter::once(&start).chain(later).map(|w| (w.spot, w.time_s - start.time_s)))
+        let (start, later) = (self.at(along_m), self.waypoints().skip(self.leg_at(along_m) + 1));
+        Self::new(std::iter::once(start).chain(later).map(|w| (w.spot, w.time_s - start.time_s)))
     }
 
     /// Calls `each` with the nearest pass of every leg in the window that may be within the
@@ -128,13 +215,13 @@ impl Line {
         mut each: impl FnMut(Pass) -> f32,
     ) {
         let mut clear_m = window.from_m;
-        for leg in self.waypoints[self.leg_at(window.from_m)..].windows(2) {
-            let (a, b) = (&leg[0], &leg[1]);
+        for leg in self.knots[self.leg_at(window.from_m)..].windows(2) {
+            if f32::from(leg[1].along) * self.unit_m < clear_m {
+                continue;
+            }
+            let (a, b) = (self.unpack(&leg[0]), self.unpack(&leg[1]));
             if a.along_m > window.to_m {
                 break;
-            }
-            if b.along_m < clear_m {
-                continue;
             }
             let length_m = (b.along_m - a.along_m).max(1.0);
             let along_m = a.along_m + nearest_share(a.spot, b.spot, to) * length_m;
@@ -191,8 +278,9 @@ impl Line {
             };
             other.locate(spot, window, tolerance_m)
         };
-        for waypoint in &self.waypoints {
-            let in_yard = waypoint.along_m.min(self.end().along_m - waypoint.along_m) <= yard_m;
+        let length_m = self.end().along_m;
+        for waypoint in self.waypoints() {
+            let in_yard = waypoint.along_m.min(length_m - waypoint.along_m) <= yard_m;
             match find(waypoint.spot, other_m, waypoint.along_m - own_m) {
                 Some(pass) => other_m = other_m.max(pass.along_m),
                 None if in_yard => {}

@@ -102,7 +102,15 @@ impl Trail {
 
     pub fn extend(&mut self, steps: &[Step]) {
         self.last = steps.iter().fold(self.last, |mark, &step| mark.after(step));
+        if self.steps.spare_capacity_mut().len() < steps.len() {
+            // A million trails that doubled would waste a third of their room.
+            self.steps.reserve_exact(steps.len().max(8 + self.steps.len() / 8));
+        }
         self.steps.extend_from_slice(steps);
+    }
+
+    pub fn points(&self) -> usize {
+        1 + self.steps.len()
     }
 
     pub fn marks(&self) -> impl Iterator<Item = Mark> {

@@ -119,7 +119,8 @@ impl AnnexMachine {
         let mut state = self.state.lock().clone();
         let file_away = move || {
             let (add_files, remove_files) = state.alerts.file_away(retained_from - 1);
-            (Checkpoint { state: encode(&(STATE_VERSION, &state)), add_files, remove_files }, state)
+            let saved = encode(&(STATE_VERSION, &state));
+            (Checkpoint { state: saved, parts: Vec::new(), add_files, remove_files }, state)
         };
         let (checkpoint, state) = self.compute.run(file_away).await;
         *self.state.lock() = state;

@@ -12,8 +12,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_replica::{Applied, Checkpoint, Files, Machine, Replica};
+use convoy_routes::{Format2Knowledge, Knowledge};
 use convoy_service::ServiceError;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -22,12 +24,14 @@ use self::alerts::{AlertLog, Keeper, Shelf};
 use self::records::{ChangeRecords, Records};
 use crate::cluster::topology::Topology;
 use crate::codec::{decode, decode_stored, encode, entry, split_entry};
-use crate::routes::school::{School, learned};
+use crate::routes::school::{self, Learning, School};
 use crate::rpc::Result;
 use crate::{Compute, Node};
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 4;
+const STATE_VERSION: u8 = 5;
+/// That of release 0.2.0, which has the whole route model in it.
+const WHOLE_STATE_VERSION: u8 = 4;
 
 /// An entry of the control log. One that does not follow from the state changes nothing, so each
 /// is safe to repeat.
@@ -137,46 +141,58 @@ impl ControlMachine {
         self.settled.send_replace(state.alerts.settled);
     }
 
-    /// Learns the slice's lesson beside the state, and then settles the slice with it.
-    async fn settle(&self, slice: Slice, lesson: &Bytes) {
-        let (knowledge, lesson) = {
-            let mut state = self.state.lock();
-            if (state.alerts.settled + 1, state.alerts.published) != (slice, slice) {
-                return;
-            }
-            if !lesson.is_empty() {
-                state.school.pending = lesson.clone();
-            }
-            (state.school.knowledge.clone(), state.school.pending.clone())
-        };
-        let knowledge = self.compute.run(move || learned(knowledge, slice, &lesson)).await;
-        let outdated = {
-            let mut state = self.state.lock();
+    /// The knowledge for the first slice that is not settled.
+    pub fn knowledge(&self) -> Learning {
+        self.state.lock().school.knowledge.clone()
+    }
+
+    /// Settles the slice, and starts to learn its lesson.
+    async fn settle(&self, slice: Slice, lesson: Bytes) {
+        // A copy that is catching up must not pile up lessons.
+        let knowledge = self.knowledge().get().await;
+        let mut state = self.state.lock();
+        if (state.alerts.settled + 1, state.alerts.published) == (slice, slice) {
             state.alerts.settle(slice);
-            state.school.settle(slice, knowledge)
-        };
-        self.compute.run(move || drop(outdated)).await;
+            state.school.settle(slice, knowledge, lesson, self.compute.clone());
+        }
     }
 
     /// Moves the recent alerts to files, on a copy, so that readers never wait for it.
-    async fn checkpoint(&self) -> Checkpoint {
+    async fn checkpoint(&self) -> BoxFuture<'static, Checkpoint> {
         let mut state = self.state.lock().clone();
-        let (alerts, inputs, checkpoint) = (self.compute)
-            .run(move || {
-                let (mut add_files, mut remove_files) =
-                    state.alerts.file_away(state.horizon().unwrap_or(Slice::MIN));
-                let (file, expired) = state.school.inputs.file_away(state.alerts.retained_from());
-                add_files.extend(file);
-                remove_files.extend(expired);
-                let checkpoint =
-                    Checkpoint { state: encode(&(STATE_VERSION, &state)), add_files, remove_files };
-                (state.alerts, state.school.inputs, checkpoint)
-            })
-            .await;
+        let file_away = move || {
+            let (mut add_files, mut remove_files) =
+                state.alerts.file_away(state.horizon().unwrap_or(Slice::MIN));
+            let (file, expired) = state.school.inputs.file_away(state.alerts.retained_from());
+            add_files.extend(file);
+            remove_files.extend(expired);
+            (state, add_files, remove_files)
+        };
+        let (mut filed, add_files, remove_files) = self.compute.run(file_away).await;
         let mut state = self.state.lock();
-        (state.alerts, state.school.inputs) = (alerts, inputs);
-        checkpoint
+        (state.alerts, state.school.inputs) = (filed.alerts.clone(), filed.school.inputs.clone());
+        let compute = self.compute.clone();
+        let save = async move {
+            let knowledge = filed.school.knowledge.clone().get().await;
+            let parts = school::save_parts(&knowledge, &compute);
+            filed.school.forget_lessons();
+            let save = move || encode(&(STATE_VERSION, &filed, Bytes::from(knowledge.save_head())));
+            Checkpoint { state: compute.run(save).await, parts, add_files, remove_files }
+        };
+        save.boxed()
     }
+}
+
+/// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
+fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
+    if saved.first() == Some(&WHOLE_STATE_VERSION) {
+        let (topology, alerts, records, knowledge, school): (_, _, _, Format2Knowledge, _) =
+            decode_stored(WHOLE_STATE_VERSION, saved)?;
+        return Ok((State { topology, alerts, records, school }, knowledge.into(), 0));
+    }
+    let (state, head): (State, Bytes) = decode_stored(STATE_VERSION, saved)?;
+    let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
+    Ok((state, knowledge, parts))
 }
 
 impl Keeper for ControlMachine {
@@ -194,8 +210,11 @@ impl Machine for ControlMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
         let (mut reply, due) = (Ok(()), matches!(command, Command::Settle(_)));
-        if let Command::Settle(slice) = command {
-            self.settle(slice, &payload).await;
+        let mut declared = 0;
+        match command {
+            Command::Settle(slice) => self.settle(slice, payload.clone()).await,
+            Command::RouteInputs => declared = self.knowledge().get().await.census().declared,
+            _ => {}
         }
         let due = {
             let mut state = self.state.lock();
@@ -206,21 +225,22 @@ impl Machine for ControlMachine {
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),
                 Command::Records(changes) => reply = state.records.change(changes),
-                Command::RouteInputs => {
-                    let declared = state.school.knowledge.census().declared;
-                    reply = state.school.inputs.push(&payload, declared);
-                }
+                Command::RouteInputs => reply = state.school.inputs.push(&payload, declared),
             }
             due && state.alerts.is_due_for_filing()
         };
         self.announce();
-        let checkpoint =
-            if due { Some(std::future::ready(self.checkpoint().await).boxed()) } else { None };
+        let checkpoint = if due { Some(self.checkpoint().await) } else { None };
         Applied { reply: encode(&reply).into(), checkpoint }
     }
 
-    async fn restore(&self, state: Bytes, _: Files) -> io::Result<()> {
-        let state = self.compute.run(move || decode_stored(STATE_VERSION, &state)).await?;
+    async fn restore(&self, saved: Bytes, files: Files) -> io::Result<()> {
+        let (mut state, mut knowledge, parts) = self.compute.run(move || load(&saved)).await?;
+        for number in 0..parts {
+            let part = files.read_part(number).await?;
+            knowledge = school::load_part(knowledge, part, &self.compute).await?;
+        }
+        state.school.knowledge = knowledge.into();
         *self.state.lock() = state;
         self.announce();
         Ok(())

@@ -118,7 +118,7 @@ impl Call for ReadPaths {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
         let control = node.control_copy()?;
         require_current(&control.replica)?;
-        let knowledge = control.machine.state.lock().school.knowledge.clone();
+        let knowledge = control.machine.knowledge().get().await;
         Ok(knowledge.model().normal_paths(self.0, node.now_ms()))
     }
 }

@@ -1,19 +1,21 @@
 //! The knowledge that a source scores with.
 //!
 //! A node with a copy of the control log has it there. Any other node that holds shards learns each
-//! settled lesson as it comes, so that it is ready when it becomes a source.
+//! settled lesson as it comes, so that it is ready when it becomes a source. One that is too far
+//! behind fetches the whole knowledge part by part, from a version that its teacher sets aside.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Slice;
+use convoy_net::Address;
 use convoy_routes::Knowledge;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::school::{Update, learned};
+use super::school::{Learning, learned, load_part};
 use crate::Node;
 use crate::cluster::topology::CONTROL;
 use crate::control::ControlCopy;
@@ -23,14 +25,29 @@ use crate::slice::mailbox::superseded;
 /// How long a copy of the control log gets to apply what its leader has.
 const LAG: Duration = Duration::from_millis(150);
 const INTERVAL: Duration = Duration::from_millis(500);
-/// How long the whole model may take to arrive.
+/// How long the lessons, or a part of the model, may take to arrive.
 const FETCH_PATIENCE: Duration = Duration::from_secs(30);
+/// A version is set aside until nobody has asked for it for so long.
+const LOAN: Duration = Duration::from_secs(15);
 
-/// The latest knowledge fetched, and the slice that it is for.
 #[derive(Default)]
-pub struct Pupil(Arc<Mutex<Option<(Slice, Knowledge)>>>);
+pub struct Pupil {
+    /// The latest knowledge fetched, and the slice that it is for.
+    held: Arc<Mutex<Option<(Slice, Knowledge)>>>,
+    /// The one version that other nodes may fetch from here, and when one last did.
+    lent: parking_lot::Mutex<Option<(Slice, Knowledge, Instant)>>,
+}
+
+/// What brings a node's knowledge up to date.
+#[derive(Serialize, Deserialize)]
+pub enum Update {
+    Lessons(Vec<(Slice, Bytes)>),
+    /// All but the parts, and the node that has those.
+    Head(Bytes, Address),
+}
 
 /// Asks for what leads from the knowledge for slice `has` to that for `wants`, or for a later one.
+/// The whole knowledge may be for an earlier one.
 #[derive(Serialize, Deserialize)]
 pub struct Teach {
     has: Option<Slice>,
@@ -52,32 +69,70 @@ impl Call for Teach {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
         let control = node.control_copy()?;
         reach(&control, self.wants).await?;
-        let (slice, lessons, knowledge) = {
+        let (slice, learning) = {
             let state = control.machine.state.lock();
-            let lessons = self.has.and_then(|has| state.school.lessons_from(has));
-            (state.alerts.settled + 1, lessons, state.school.knowledge.clone())
+            let slice = state.alerts.settled + 1;
+            if let Some(lessons) = self.has.and_then(|has| state.school.lessons_from(has)) {
+                return Ok((slice, Update::Lessons(lessons)));
+            }
+            // The version that is set aside is of use for as long as its lessons are kept.
+            let is_outdated =
+                |lent: &mut (Slice, _, _)| state.school.lessons_from(lent.0).is_none();
+            node.pupil.lent.lock().take_if(is_outdated);
+            (slice, state.school.knowledge.clone())
         };
-        let update = match lessons {
-            Some(lessons) => Update::Lessons(lessons),
-            None => Update::Whole(node.env.background.run(move || knowledge.save()).await.into()),
-        };
-        Ok((slice, update))
+        let latest = (slice, learning.get().await, Instant::now());
+        let (slice, knowledge, _) = node.pupil.lent.lock().get_or_insert(latest).clone();
+        let head = node.env.background.run(move || knowledge.save_head()).await;
+        Ok((slice, Update::Head(head.into(), node.config.address.clone())))
     }
+}
+
+/// Asks for a part of the knowledge for a slice, from the node that sent its head.
+#[derive(Serialize, Deserialize)]
+pub struct TeachPart(Slice, usize);
+
+impl Call for TeachPart {
+    const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
+    type Reply = Bytes;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bytes> {
+        let knowledge = match &mut *node.pupil.lent.lock() {
+            Some((slice, knowledge, asked)) if *slice == self.0 => {
+                *asked = Instant::now();
+                knowledge.clone()
+            }
+            _ => return Err(unavailable("that version of the route model is gone")),
+        };
+        Ok(node.env.compute.run(move || knowledge.save_part(self.1)).await.into())
+    }
+}
+
+/// A copy's knowledge, and the slice that it is for.
+fn latest(control: &ControlCopy) -> (Slice, Learning) {
+    let state = control.machine.state.lock();
+    (state.alerts.settled + 1, state.school.knowledge.clone())
 }
 
 impl Node {
     /// The knowledge from every slice before one.
     pub(crate) async fn knowledge(&self, slice: Slice) -> Result<Knowledge> {
-        if let Ok(control) = self.control_copy()
-            && reach(&control, slice).await.is_ok()
+        let control = self.control_copy().ok();
+        if let Some(control) = &control
+            && reach(control, slice).await.is_ok()
         {
-            let state = control.machine.state.lock();
-            let is_for_it = state.alerts.settled + 1 == slice;
-            return is_for_it.then(|| state.school.knowledge.clone()).ok_or_else(superseded);
+            let (is_for, learning) = latest(control);
+            return if is_for == slice { Ok(learning.get().await) } else { Err(superseded()) };
         }
         // The fetch outlives an attempt that gives up on it, so that the next one gains by it.
         let (node, (sender, receiver)) = (self.shared(), tokio::sync::oneshot::channel());
-        let mut held = self.pupil.0.clone().lock_owned().await;
+        let mut held = self.pupil.held.clone().lock_owned().await;
+        // A copy that only lags needs a lesson or two, and not a second model.
+        if let Some((has, learning)) = control.as_deref().map(latest)
+            && has > held.as_ref().map_or(1, |(slice, _)| *slice)
+        {
+            *held = Some((has, learning.get().await));
+        }
         self.spawn(async move { drop(sender.send(catch_up(&node, &mut held, slice).await)) });
         receiver.await.map_err(|_| superseded())?
     }
@@ -88,34 +143,54 @@ async fn catch_up(
     held: &mut Option<(Slice, Knowledge)>,
     wants: Slice,
 ) -> Result<Knowledge> {
-    let has = held.as_ref().map(|(slice, _)| *slice);
-    if has < Some(wants) {
+    loop {
+        let has = match held {
+            Some((has, knowledge)) if *has == wants => return Ok(knowledge.clone()),
+            Some((has, _)) if *has > wants => return Err(superseded()),
+            _ => held.as_ref().map(|(has, _)| *has),
+        };
         let call = Teach { has, wants };
         let (slice, update) = node.call_group(CONTROL, &call, Bytes::new(), FETCH_PATIENCE).await?;
         let before = held.take().map(|(_, knowledge)| knowledge);
-        let apply = move || match (update, before) {
-            (Update::Whole(bytes), _) => Knowledge::load(&bytes).map_err(unavailable),
-            (Update::Lessons(lessons), Some(before)) => {
-                Ok(lessons.iter().fold(before, |known, (at, lesson)| learned(known, *at, lesson)))
+        let knowledge = match update {
+            Update::Lessons(lessons) => {
+                let mut knowledge = before.ok_or_else(|| unavailable("lessons came too soon"))?;
+                for (at, lesson) in lessons {
+                    knowledge = node.env.compute.run(move || learned(knowledge, at, &lesson)).await;
+                }
+                knowledge
             }
-            (Update::Lessons(_), None) => Err(unavailable("lessons came with nothing to add to")),
+            Update::Head(head, teacher) => {
+                drop(before);
+                fetch(node, slice, &head, &teacher).await?
+            }
         };
-        *held = Some((slice, node.env.compute.run(apply).await?));
+        *held = Some((slice, knowledge));
     }
-    let current = held.as_ref().filter(|(slice, _)| *slice == wants);
-    current.map(|(_, knowledge)| knowledge.clone()).ok_or_else(superseded)
+}
+
+async fn fetch(node: &Node, slice: Slice, head: &[u8], teacher: &str) -> Result<Knowledge> {
+    let (mut knowledge, parts) = Knowledge::load_head(head).map_err(unavailable)?;
+    for number in 0..parts {
+        let call = TeachPart(slice, number);
+        let part = timeout(FETCH_PATIENCE, node.call(teacher, &call, Bytes::new())).await;
+        let part = part.map_err(unavailable)??;
+        knowledge = load_part(knowledge, part, &node.env.compute).await.map_err(unavailable)?;
+    }
+    Ok(knowledge)
 }
 
 /// Keeps the knowledge level with this node's shards.
 pub async fn run(node: Arc<Node>) {
     loop {
         sleep(INTERVAL).await;
+        node.pupil.lent.lock().take_if(|(.., asked)| asked.elapsed() > LOAN);
         let shards = node.view().map_or(0, |view| view.topology.shard_count());
         let copies = (0..shards).filter_map(|shard| node.shard_copy(shard).ok());
         let next = copies.map(|copy| copy.machine.progress.borrow().next).max();
         match next.filter(|_| node.control_copy().is_err()) {
             Some(next) => drop(node.knowledge(next).await),
-            None => *node.pupil.0.lock().await = None,
+            None => *node.pupil.held.lock().await = None,
         }
     }
 }

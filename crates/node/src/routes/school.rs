@@ -1,24 +1,41 @@
 //! What the control log knows of routes: the knowledge for the first slice that is not settled, and
 //! the latest lessons, by which other nodes bring theirs up to date.
+//!
+//! A lesson is learned beside the log, and in place unless a checkpoint or a pupil still reads the
+//! version before. The model is saved and sent in parts, so it is never in memory twice.
 
 use std::collections::VecDeque;
+use std::io;
 
 use bytes::Bytes;
 use convoy_core::{Settings, Slice};
 use convoy_routes::Knowledge;
 use convoy_service::RouteStatus;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, ready};
 use serde::{Deserialize, Serialize};
 
 use super::inputs::Inputs;
+use crate::Compute;
 use crate::codec::decode;
 
 /// A node that is further behind than this is sent the whole knowledge.
 const LESSONS_KEPT: usize = 18;
 
-#[derive(Clone, Serialize, Deserialize)]
+/// Knowledge that may still be taking in its last lesson.
+#[derive(Clone)]
+pub struct Learning {
+    knowledge: Shared<BoxFuture<'static, Knowledge>>,
+    /// What status shows until then.
+    before: RouteStatus,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct School {
-    pub knowledge: Knowledge,
-    /// The lesson of the slice that is published but not settled.
+    /// A checkpoint saves it apart.
+    #[serde(skip)]
+    pub knowledge: Learning,
+    /// A lesson that release 0.2.0 published with a slice that is not settled.
     pub pending: Bytes,
     /// Every lesson from slice `lessons_from` on.
     lessons: VecDeque<(Slice, Bytes)>,
@@ -26,46 +43,85 @@ pub struct School {
     pub inputs: Inputs,
 }
 
-/// What brings a node's knowledge up to date.
-#[derive(Serialize, Deserialize)]
-pub enum Update {
-    Lessons(Vec<(Slice, Bytes)>),
-    Whole(Bytes),
-}
-
-/// Until the charter is known.
-impl Default for School {
-    fn default() -> Self {
-        Self::new(Settings::default(), 0)
-    }
-}
-
 pub fn learned(mut knowledge: Knowledge, slice: Slice, lesson: &[u8]) -> Knowledge {
     knowledge.learn(slice, &decode(lesson));
     knowledge
 }
 
+/// The work of saving each part, which starts when it is awaited.
+pub fn save_parts(knowledge: &Knowledge, compute: &Compute) -> Vec<BoxFuture<'static, Vec<u8>>> {
+    let save = |number| {
+        let (knowledge, compute) = (knowledge.clone(), compute.clone());
+        async move { compute.run(move || knowledge.save_part(number)).await }.boxed()
+    };
+    (0..knowledge.parts()).map(save).collect()
+}
+
+pub async fn load_part(
+    mut knowledge: Knowledge,
+    part: Bytes,
+    compute: &Compute,
+) -> io::Result<Knowledge> {
+    let load = move || knowledge.load_part(&part).map(|()| knowledge);
+    compute.run(load).await.map_err(io::Error::other)
+}
+
+fn status(knowledge: &Knowledge) -> RouteStatus {
+    let (census, model) = (knowledge.census(), knowledge.model());
+    RouteStatus {
+        trips: census.travelling,
+        scorable_share: census.scorable as f64 / census.travelling.max(1) as f64,
+        places: model.places() as u64,
+        model_bytes: model.bytes() as u64,
+        inputs_waiting: 0,
+    }
+}
+
+impl Learning {
+    pub async fn get(self) -> Knowledge {
+        self.knowledge.await
+    }
+}
+
+impl From<Knowledge> for Learning {
+    fn from(knowledge: Knowledge) -> Self {
+        Self { before: status(&knowledge), knowledge: ready(knowledge).boxed().shared() }
+    }
+}
+
+/// Until the charter is known.
+impl Default for Learning {
+    fn default() -> Self {
+        Knowledge::new(Settings::default()).into()
+    }
+}
+
 impl School {
     pub fn new(settings: Settings, first: Slice) -> Self {
-        Self {
-            knowledge: Knowledge::new(settings),
-            pending: Bytes::new(),
-            lessons: VecDeque::new(),
-            lessons_from: first,
-            inputs: Inputs::default(),
-        }
+        Self { knowledge: Knowledge::new(settings).into(), lessons_from: first, ..Self::default() }
     }
 
-    /// Moves on to `knowledge`, which has learned the pending lesson. Returns the version before.
-    pub fn settle(&mut self, slice: Slice, knowledge: Knowledge) -> Knowledge {
-        self.lessons.push_back((slice, std::mem::take(&mut self.pending)));
+    /// Moves on from a slice's `knowledge` to that which has learned its lesson.
+    pub fn settle(&mut self, slice: Slice, knowledge: Knowledge, lesson: Bytes, compute: Compute) {
+        let pending = std::mem::take(&mut self.pending);
+        let lesson = if lesson.is_empty() { pending } else { lesson };
+        self.lessons.push_back((slice, lesson.clone()));
         if self.lessons.len() > LESSONS_KEPT
             && let Some((oldest, _)) = self.lessons.pop_front()
         {
             self.lessons_from = oldest + 1;
         }
         self.inputs.turn(slice + 1);
-        std::mem::replace(&mut self.knowledge, knowledge)
+        let before = status(&knowledge);
+        let learn = async move { compute.run(move || learned(knowledge, slice, &lesson)).await };
+        self.knowledge = Learning { knowledge: learn.boxed().shared(), before };
+        tokio::spawn(self.knowledge.clone().get().map(drop));
+    }
+
+    /// A checkpoint does without them: they only spare other nodes a longer fetch.
+    pub fn forget_lessons(&mut self) {
+        self.lessons_from = self.lessons.back().map_or(self.lessons_from, |(last, _)| last + 1);
+        self.lessons.clear();
     }
 
     /// The lessons from a slice on, if they are all kept.
@@ -75,13 +131,8 @@ impl School {
     }
 
     pub fn status(&self) -> RouteStatus {
-        let (census, model) = (self.knowledge.census(), self.knowledge.model());
-        RouteStatus {
-            trips: census.travelling,
-            scorable_share: census.scorable as f64 / census.travelling.max(1) as f64,
-            places: model.places() as u64,
-            model_bytes: model.bytes() as u64,
-            inputs_waiting: self.inputs.waiting() as u64,
-        }
+        let Learning { knowledge, before } = &self.knowledge;
+        let status = knowledge.peek().map_or_else(|| before.clone(), status);
+        RouteStatus { inputs_waiting: self.inputs.waiting() as u64, ..status }
     }
 }

@@ -141,7 +141,7 @@ impl State {
             // They would have to be copied if the next slice were folded in meanwhile.
             drop((trips, shard));
             let add_files = Vec::from_iter(file.map(|(name, buffer)| (name, buffer.encode())));
-            Checkpoint { state, add_files, remove_files }
+            Checkpoint { state, parts: Vec::new(), add_files, remove_files }
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::disk::offload;
 use crate::manifest::{Blob, Manifest};
 use crate::raft::SnapshotMeta;
 use crate::wire::Caller;
-use crate::{Checkpoint, Store};
+use crate::{Checkpoint, Disk, Store};
 
 const POLL: Duration = Duration::from_millis(10);
 /// How long a read waits for a file that a checkpoint under way may be about to add.
@@ -80,6 +80,14 @@ impl Files {
         }
     }
 
+    /// Reads one of [`Checkpoint::parts`], while the machine is being restored.
+    pub async fn read_part(&self, number: usize) -> io::Result<Bytes> {
+        let name = Blob::part_name(number);
+        let blob = self.manifest().and_then(|manifest| manifest.files.get(&name).cloned());
+        self.read_blob(&blob.ok_or_else(|| io::Error::other(format!("{name} is not listed")))?)
+            .await
+    }
+
     pub(crate) async fn open(store: Arc<Store>, caller: Caller) -> io::Result<Self> {
         let folder = store.folder(caller.group);
         let (path, manifest) = (folder.clone(), store.manifest(caller.group));
@@ -91,7 +99,7 @@ impl Files {
             {
                 disk.remove(&format!("{path}/{draft}"))?;
             }
-            let listed = manifest.iter().flat_map(|manifest| manifest.files.values());
+            let listed = manifest.iter().flat_map(|manifest| manifest.archive());
             Ok(listed.filter(|blob| !present.contains(&blob.file_name())).cloned().collect())
         });
         let missing = Mutex::new(missing.await?);
@@ -147,27 +155,33 @@ impl Files {
 
     /// Makes one of this replica's own checkpoints durable.
     pub(crate) async fn save(&self, meta: SnapshotMeta, checkpoint: Checkpoint) -> io::Result<()> {
-        let (previous, folder) = (self.manifest(), self.0.folder.clone());
-        let listed = |name| previous.as_ref()?.files.get(name);
-        let removed =
-            checkpoint.remove_files.iter().filter_map(listed).map(|blob| blob.length as i64);
+        let mut files = self.manifest().map(|previous| previous.files.clone()).unwrap_or_default();
+        files.retain(|_, blob| !blob.is_part());
+        let removed = checkpoint.remove_files.iter().filter_map(|name| files.get(name));
+        let removed = removed.map(|blob| blob.length as i64);
         let added = checkpoint.add_files.iter().map(|(_, bytes)| bytes.len() as i64);
         self.0.store.growth.fetch_add(added.sum::<i64>() - removed.sum::<i64>(), Relaxed);
-        let manifest = self.0.store.write(move |disk| {
-            let write = |name, bytes: Vec<u8>| {
-                let blob = Blob::describe(name, &bytes);
-                blob.write(disk, &folder, &bytes).map(|()| blob)
-            };
-            let mut files = previous.map(|manifest| manifest.files.clone()).unwrap_or_default();
-            for (name, bytes) in checkpoint.add_files {
-                files.insert(name.clone(), write(name, bytes)?);
-            }
-            for name in &checkpoint.remove_files {
-                files.remove(name);
-            }
-            Ok(Manifest { meta, state: write("state".to_owned(), checkpoint.state)?, files })
-        });
-        self.adopt(Arc::new(manifest.await?)).await
+        for (name, bytes) in checkpoint.add_files {
+            files.insert(name.clone(), self.write(name, bytes).await?);
+        }
+        for name in &checkpoint.remove_files {
+            files.remove(name);
+        }
+        let state = self.write("state".to_owned(), checkpoint.state).await?;
+        for (number, part) in checkpoint.parts.into_iter().enumerate() {
+            let blob = self.write(Blob::part_name(number), part.await).await?;
+            files.insert(blob.name.clone(), blob);
+        }
+        self.adopt(Arc::new(Manifest { meta, state, files })).await
+    }
+
+    async fn write(&self, name: String, bytes: Vec<u8>) -> io::Result<Blob> {
+        let folder = self.0.folder.clone();
+        let write = move |disk: &dyn Disk| {
+            let blob = Blob::describe(name, &bytes);
+            blob.write(disk, &folder, &bytes).map(|()| blob)
+        };
+        self.0.store.write(write).await
     }
 
     /// Makes `manifest`, whose blobs are on disk, the replica's checkpoint.

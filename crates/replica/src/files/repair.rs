@@ -44,7 +44,7 @@ impl Files {
         folders.insert(0, self.0.folder.clone());
 
         let own = self.manifest();
-        for blob in manifest.files.values().chain(with_state.then_some(&manifest.state)) {
+        for blob in manifest.blobs().filter(|blob| with_state || manifest.lists(blob)) {
             if pulled.contains(blob) || own.as_ref().is_some_and(|own| own.lists(blob)) {
                 continue;
             }
@@ -166,7 +166,7 @@ impl Files {
                 continue;
             }
             if let (true, Some(manifest)) = (unread.is_empty(), self.manifest()) {
-                unread = manifest.files.values().cloned().collect();
+                unread = manifest.archive().cloned().collect();
                 // A node that restarts often must not always begin with the same files.
                 let first = manifest.index() as usize % unread.len().max(1);
                 unread.rotate_left(first);

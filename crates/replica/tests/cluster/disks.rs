@@ -177,7 +177,7 @@ fn one_dead_and_one_restarted_wait_for_the_operator() {
 
 #[test]
 fn damage_to_anything_but_the_archive_makes_a_new_node() {
-    for part in ["identity", "wal/", "manifest", "state."] {
+    for part in ["identity", "wal/", "manifest", "state.", "state-1."] {
         each_seed(async |seed| {
             let cluster = Cluster::found(seed, 3, 3).await;
             cluster.write(510).await;

@@ -8,10 +8,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_replica::{Applied, Checkpoint, Files, Machine};
 use futures::FutureExt;
+use futures::future::ready;
 use parking_lot::Mutex;
 
 pub const COMMANDS_PER_FILE: usize = 25;
 pub const FILE_BYTES: usize = 4_000;
+const PART_BYTES: usize = 3_200;
 
 /// Every command that any replica of a group has ever applied, acknowledged or not.
 #[derive(Default)]
@@ -67,8 +69,11 @@ impl Machine for Ledger {
             let (commands, number) = (self.commands.lock().clone(), position / COMMANDS_PER_FILE);
             async move {
                 tokio::time::sleep(Duration::from_millis(20)).await;
+                let words: Vec<_> = commands.iter().flat_map(|word| word.to_le_bytes()).collect();
+                let parts = words.chunks(PART_BYTES).map(|part| ready(part.to_vec()).boxed());
                 Checkpoint {
-                    state: commands.iter().flat_map(|command| command.to_le_bytes()).collect(),
+                    state: parts.len().to_le_bytes().repeat(2),
+                    parts: parts.collect(),
                     add_files: vec![(file_name(number), file_bytes(&commands, number))],
                     // The first file expires, as old parts of an archive do.
                     remove_files: Vec::from_iter((number == 3).then(|| file_name(0))),
@@ -79,9 +84,13 @@ impl Machine for Ledger {
         Applied { reply: position.to_le_bytes().to_vec().into(), checkpoint }
     }
 
-    async fn restore(&self, state: Bytes, _: Files) -> io::Result<()> {
+    async fn restore(&self, state: Bytes, files: Files) -> io::Result<()> {
+        let mut words = Vec::new();
+        for number in 0..usize::from_le_bytes(state.as_chunks().0[0]) {
+            words.extend(files.read_part(number).await?);
+        }
         self.commands.lock().clear();
-        for word in state.as_chunks().0 {
+        for word in words.as_chunks().0 {
             self.push(u64::from_le_bytes(*word));
         }
         Ok(())

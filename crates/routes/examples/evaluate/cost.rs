@@ -81,12 +81,7 @@ impl Costs {
             timed(&mut self.merge, || (merge_events(events), Lesson::merge(lessons)));
         self.lesson_bytes += postcard::to_stdvec(&lesson).map_or(0, |bytes| bytes.len());
         self.events += events.len();
-        // A node keeps the version before, so that a slice can run again.
-        timed(&mut self.learn, || {
-            let before = scorer.knowledge.clone();
-            scorer.knowledge.learn(slice, &lesson);
-            drop(before);
-        });
+        timed(&mut self.learn, || scorer.knowledge.learn(slice, &lesson));
         Vec::new()
     }
 

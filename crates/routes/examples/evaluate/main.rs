@@ -11,6 +11,10 @@ mod tally;
 
 use clap::Parser;
 
+/// A node's allocator, so that `cost` measures what a node would take.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 enum Command {
     /// Accuracy on the generator's traffic, learning as it goes

@@ -15,7 +15,6 @@ use std::cell::{Cell, OnceCell};
 
 use convoy_core::{Fix, Millis, Point, Settings, Slice};
 use convoy_detect::track;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::alert::Ending;
 pub(crate) use self::tracker::Sighting;
@@ -23,6 +22,7 @@ use crate::conditions::{Conditions, Stretch, Votes, heading, tide};
 use crate::knowledge::{Knowledge, Report, round_slices};
 use crate::line;
 use crate::model::{DELIVERY_M, Model, PLACE_M, Place};
+use crate::quota::Quota;
 use crate::trail::{Journey, Mark, Step, Trail};
 use crate::trips::state::{State, flag};
 use crate::trips::{Batch, Episodes, Fleet, Note};
@@ -40,11 +40,6 @@ const HALT_S_MAX: u16 = 3_600;
 const SILENCE_S: u16 = 300;
 /// So many arrivals make a place anyone's destination.
 const PUBLIC_ARRIVALS: f32 = 8.0;
-/// A place with so many departures needs only a trickle more.
-const RICH_DEPARTURES: f32 = 500.0;
-/// A district is 2^18 of a point's units across: about 3 km.
-const DISTRICT_SHIFT: u32 = 18;
-const TURN_MS: Millis = 6 * 3_600_000;
 
 /// What all the looks of one shard and slice share.
 pub(crate) struct Scene<'a> {
@@ -57,9 +52,9 @@ pub(crate) struct Scene<'a> {
     fleet: &'a dyn Fleet,
     model: &'a Model,
     conditions: &'a Conditions,
-    recording_odds: u64,
     /// One look in so many at a vehicle that is on time counts it, for all of them.
     sample_looks: u32,
+    quota: Quota,
     batch: &'a Batch,
     /// The length of the view that the latest look asked for, if it did.
     viewed: Cell<Option<u32>>,
@@ -82,8 +77,8 @@ impl<'a> Scene<'a> {
             fleet,
             model: knowledge.model(),
             conditions: &knowledge.conditions,
-            recording_odds: knowledge.recording_odds(),
             sample_looks: tide::sample_looks(knowledge.census().travelling),
+            quota: Quota::new(knowledge.census(), slice, settings.end_of(slice)),
             batch,
             viewed: Cell::new(None),
         }
@@ -244,10 +239,13 @@ impl<'a> Look<'a> {
         self.state.streak = 0;
         self.state.departed_s = (left_ms / 1_000) as u32;
         let origin = scene.model.place_at(anchor, scene.now_ms);
-        let guiding = origin.map(|(id, place)| place.guide_for(id, self.destination));
+        let guiding = origin
+            .filter(|_| scene.quota.scores)
+            .map(|(id, place)| place.guide_for(id, self.destination));
         let guiding =
             guiding.filter(|(_, place)| place.routes.iter().any(|route| route.normal_m > 0.0));
-        let records = self.should_record(origin.map(|(_, place)| place), has_rested);
+        let records =
+            scene.quota.records(self.hash, anchor, origin.map(|(_, place)| place), has_rested);
         if (guiding.is_some() || records) && self.has_leapt(moved_m) {
             return;
         }
@@ -265,24 +263,6 @@ impl<'a> Look<'a> {
             self.notes.push(Note::TrailStarted(trail));
             self.state.set(flag::RECORDING, true);
         }
-    }
-
-    /// In a fleet too large to record whole, districts take turns, since a few trips from every
-    /// place would teach nothing. A place that can be scored also keeps a trickle between turns.
-    fn should_record(&self, origin: Option<&Place>, has_rested: bool) -> bool {
-        // A vehicle first seen on the move may be anywhere on its way.
-        if self.scene.recording_odds < 1 << 32 && !has_rested && origin.is_none() {
-            return false;
-        }
-        let draw = |of: &[u8], seed: i64| xxh3_64_with_seed(of, seed as u64) >> 32;
-        let (odds, anchor) = (self.scene.recording_odds, self.state.anchor());
-        let own = draw(&self.hash.to_le_bytes(), self.scene.slice);
-        let district =
-            [anchor.lat_e7, anchor.lon_e7].map(|e7| (e7 >> DISTRICT_SHIFT).to_le_bytes());
-        let has_turn = draw(district.as_flattened(), self.scene.now_ms / TURN_MS) < odds;
-        let is_rich = origin.is_some_and(|place| place.departures >= RICH_DEPARTURES);
-        has_turn && !is_rich
-            || origin.is_some_and(|place| is_rich || place.regular) && own < odds / 4
     }
 
     fn drop_trail(&mut self) {

@@ -3,6 +3,7 @@
 //! It is a function of the journeys that it has learned and their order. Places are shared between
 //! versions and copied on write, so a version costs little more than what has changed since.
 
+pub(crate) mod format2;
 mod place;
 mod times;
 mod wayside;
@@ -21,8 +22,10 @@ pub(crate) use self::times::Usual;
 use crate::line;
 use crate::trail::Journey;
 
-/// Past this size, the model forgets its least visited places.
-pub const MODEL_BYTES_MAX: usize = 64 << 20;
+/// Past this size, the model forgets stray routes, and then its least visited places.
+pub const MODEL_BYTES_MAX: usize = 768 << 20;
+/// Past this size it learns from thinned trips, which saves a fifth and blurs their pace a little.
+const THIN_BYTES: usize = 64 << 20;
 /// A stop this near a place's centre is at that place.
 pub(crate) const PLACE_M: f32 = 300.0;
 /// A stop this near a declared destination is at it.
@@ -38,12 +41,16 @@ const ROW_E7: i32 = (2.0 * PLACE_M as f64 / METRES_PER_E7) as i32 + 1;
 /// Even, and never 0. The next odd number stands for the place's [`Place::wayside`].
 pub(crate) type PlaceId = u32;
 
+/// Serialising it leaves out its places, which are saved in [parts](Model::part).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Model {
+    #[serde(skip)]
     places: FxHashMap<PlaceId, Arc<Place>>,
     /// The row and longitude of each place's zero.
+    #[serde(skip)]
     index: Arc<BTreeSet<(i32, i64, PlaceId)>>,
     last_id: PlaceId,
+    #[serde(skip)]
     bytes: usize,
 }
 
@@ -59,6 +66,18 @@ impl Model {
 
     pub fn places(&self) -> usize {
         self.places.len()
+    }
+
+    /// One of `count` shares of its places.
+    pub(crate) fn part(&self, number: usize, count: usize) -> Vec<(PlaceId, &Place)> {
+        let places = self.places.iter().filter(|(id, _)| **id as usize / 2 % count == number);
+        places.map(|(id, place)| (*id, place.as_ref())).collect()
+    }
+
+    pub(crate) fn insert(&mut self, id: PlaceId, place: Place) {
+        self.bytes += place.bytes();
+        Arc::make_mut(&mut self.index).insert(index_key(place.zero, id));
+        self.places.insert(id, Arc::new(place));
     }
 
     pub(crate) fn place(&self, id: PlaceId) -> Option<&Place> {
@@ -96,7 +115,7 @@ impl Model {
         let mut routes: Vec<_> = place.routes.iter().filter(|route| route.is_normal()).collect();
         routes.sort_by(|a, b| b.trips.total_cmp(&a.trips));
         let path = |route: &Route| {
-            route.line.waypoints.iter().map(|w| line::point(place.zero, w.spot)).collect()
+            route.line.waypoints().map(|w| line::point(place.zero, w.spot)).collect()
         };
         routes.into_iter().map(path).collect()
     }
@@ -111,18 +130,17 @@ impl Model {
         if self.is_lending() {
             self.lend(&trip, journey, now_ms);
         }
+        let thins = self.bytes > THIN_BYTES;
         self.visit(trail.first.point, now_ms, |origin| {
             if let Some(trip) = trail.line(origin.zero) {
-                origin.learn_departure(&trip, journey);
+                origin.learn_departure(&if thins { trip.thinned() } else { trip }, journey);
             }
         });
         self.visit(trail.last.point, now_ms, |destination| {
             destination.arrivals += 1.0;
             destination.has_stays |= journey.stayed;
         });
-        if self.bytes > MODEL_BYTES_MAX {
-            self.shrink_to(MODEL_BYTES_MAX / 8 * 7, now_ms.div_euclid(DAY_MS));
-        }
+        self.fit(MODEL_BYTES_MAX, now_ms.div_euclid(DAY_MS));
     }
 
     /// Changes the place that a stop is at, making it if need be.
@@ -153,20 +171,26 @@ impl Model {
         while self.last_id == 0 || self.places.contains_key(&self.last_id) {
             self.last_id = self.last_id.wrapping_add(2);
         }
-        self.bytes += place.bytes();
-        Arc::make_mut(&mut self.index).insert(index_key(place.zero, self.last_id));
-        self.places.insert(self.last_id, Arc::new(place));
+        self.insert(self.last_id, place);
         self.last_id
     }
 
-    /// Forgets the places with the fewest visits for their size, oldest first.
-    fn shrink_to(&mut self, bytes: usize, day: i64) {
+    /// If it is too large, forgets all stray routes, and then the places with the fewest visits for
+    /// their size, oldest first, until an eighth of the room is free.
+    fn fit(&mut self, bytes_max: usize, day: i64) {
+        if self.bytes <= bytes_max {
+            return;
+        }
+        let untidy = self.places.iter().filter(|(_, place)| place.has_strays());
+        for id in Vec::from_iter(untidy.map(|(id, _)| *id)) {
+            self.change(id, Place::forget_strays);
+        }
         let worth = |place: &Place| place.visits(day) / (place.routes.len() + 1) as f32;
         let mut ranked: Vec<_> =
             self.places.iter().map(|(id, place)| (worth(place), *id)).collect();
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         for (_, id) in ranked {
-            if self.bytes <= bytes {
+            if self.bytes <= bytes_max / 8 * 7 {
                 break;
             }
             let place = self.places.remove(&id).expect("it was just listed");
@@ -185,9 +209,13 @@ mod tests {
         Point { lat_e7: 100_000_000 + number / 1_000 * 400_000, lon_e7: number % 1_000 * 100_000 }
     }
 
-    fn journey(from: Point) -> Journey {
-        let north = |step: i32| Point { lat_e7: from.lat_e7 + step * 30_000, ..from };
-        let points: Vec<_> = (0..8).map(|step| (i64::from(step) * 30_000, north(step))).collect();
+    /// A trip north, and so far east at each step.
+    fn journey(from: Point, east_e7: i32) -> Journey {
+        let point = |step: i32| Point {
+            lat_e7: from.lat_e7 + step * 30_000,
+            lon_e7: from.lon_e7 + step * east_e7,
+        };
+        let points: Vec<_> = (0..8).map(|step| (i64::from(step) * 30_000, point(step))).collect();
         Journey {
             vehicle: 0,
             trail: Trail::through(&points).unwrap(),
@@ -197,16 +225,40 @@ mod tests {
     }
 
     #[test]
-    fn a_full_model_forgets_rare_places_and_keeps_busy_ones() {
+    fn a_full_model_forgets_strays_and_rare_places_and_keeps_busy_ones() {
+        const ROOM: usize = 2 << 20;
         let mut model = Model::default();
-        (0..15).for_each(|_| model.learn(&journey(origin(0)), 0));
-        for number in 1..110_000 {
-            model.learn(&journey(origin(number)), 0);
-            assert!(model.bytes() <= MODEL_BYTES_MAX);
+        (0..15).for_each(|_| model.learn(&journey(origin(0), 0), 0));
+        model.learn(&journey(origin(0), -30_000), 0);
+        let routes = |model: &Model| model.place_at(origin(0), 0).unwrap().1.routes.len();
+        assert_eq!(routes(&model), 2);
+        for number in 1..5_000 {
+            model.learn(&journey(origin(number), 0), 0);
+            model.fit(ROOM, 0);
+            assert!(model.bytes() <= ROOM);
         }
         assert!(model.can_score(origin(0), 0));
+        assert_eq!(routes(&model), 1);
         assert!(model.place_at(origin(1), 0).is_none());
         assert_eq!(model.bytes(), model.places.values().map(|place| place.bytes()).sum::<usize>());
         assert_eq!(model.index.len(), model.places());
+    }
+
+    #[test]
+    fn a_large_model_is_the_sum_of_its_parts_and_scores_from_thinned_trips() {
+        let mut model = Model::default();
+        let mut numbers = 1..;
+        while model.bytes() <= THIN_BYTES {
+            model.learn(&journey(origin(numbers.next().unwrap()), 0), 0);
+        }
+        (0..15).for_each(|_| model.learn(&journey(origin(0), 0), 0));
+        assert!(model.can_score(origin(0), 0));
+        assert_eq!(model.normal_paths(origin(0), 0)[0].len(), 4);
+
+        let mut copy = Model { last_id: model.last_id, ..Model::default() };
+        for (id, place) in (0..9).flat_map(|number| model.part(number, 9)) {
+            copy.insert(id, place.clone());
+        }
+        assert!(copy == model);
     }
 }

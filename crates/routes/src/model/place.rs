@@ -36,6 +36,9 @@ const TRIPS_MAX: f32 = 1_024.0;
 /// What a day leaves of a count: half after four weeks.
 const DAILY_DECAY: f32 = 0.975;
 const FORGOTTEN_TRIPS: f32 = 0.25;
+/// About what the allocator, and the model's tables, add.
+const ROUTE_SLACK_BYTES: usize = 40;
+const PLACE_SLACK_BYTES: usize = 96;
 pub(super) const DAY_MS: Millis = 86_400_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +48,7 @@ pub(crate) struct Route {
     pub trips: f32,
     /// How far along it is normal.
     pub normal_m: f32,
-    pub line: Arc<Line>,
+    pub line: Line,
     pub times: Times,
     /// The mean of its trips' ends.
     pub end: Spot,
@@ -72,7 +75,7 @@ pub(crate) struct Place {
     pub has_stays: bool,
     /// The day to which the counts have aged.
     pub day: i64,
-    last_id: u16,
+    pub(super) last_id: u16,
     /// The same place as it would be if every trip that passed it had started here.
     pub wayside: Option<Arc<Place>>,
     /// The departures that went the way of passing trips.
@@ -90,28 +93,44 @@ impl Route {
         self.is_normal() && self.trips >= NORMAL_TRIPS
     }
 
+    fn is_stray(&self) -> bool {
+        self.trips <= 1.0 && !self.is_normal()
+    }
+
     pub fn ends_near(&self, spot: Spot) -> bool {
-        line::distance_m(self.end, spot) <= PLACE_M + 100.0
+        line::is_within(self.end, spot, PLACE_M + 100.0)
     }
 
     /// Learns a trip's times if it kept to most of this route. Returns whether it kept to all of it.
     fn time_by(&mut self, trip: &Line, journey: &Journey) -> bool {
-        let mut times_s = Vec::new();
+        let length_m = self.line.end().along_m;
+        // Most routes of a place go elsewhere, which one waypoint shows.
+        let far = self.line.waypoints().find(|w| w.along_m >= TIMED_SHARE * length_m);
+        if far.is_some_and(|far| {
+            length_m - far.along_m > YARD_M
+                && trip.locate(far.spot, Window::WHOLE, SAME_ROUTE_M).is_none()
+        }) {
+            return false;
+        }
+        let mut times_s = Vec::with_capacity(self.line.waypoints().len());
         let reached_m = self.line.shadow(trip, SAME_ROUTE_M, YARD_M, |along_m| {
             times_s.push((along_m, trip.at(along_m).time_s));
         });
-        let length_m = self.line.end().along_m;
         if reached_m < length_m {
             // Near where the two part, the trip's times are no longer this route's.
             let parted_m = times_s.last().map_or(0.0, |last| last.0) - SAME_ROUTE_M;
             times_s.retain(|(along_m, _)| *along_m <= parted_m);
         }
         if times_s.len() >= 2
-            && self.line.waypoints[times_s.len() - 1].along_m >= TIMED_SHARE * length_m
+            && self.line.waypoint(times_s.len() - 1).along_m >= TIMED_SHARE * length_m
         {
             let times_s: Vec<_> = times_s.into_iter().map(|(_, time_s)| time_s).collect();
-            let shape = Arc::make_mut(&mut self.line);
-            self.times.learn(shape, &times_s, journey.trail.first.time_ms, journey.held_up);
+            self.times.learn(
+                &mut self.line,
+                &times_s,
+                journey.trail.first.time_ms,
+                journey.held_up,
+            );
         }
         reached_m >= length_m
     }
@@ -142,11 +161,14 @@ impl Place {
     /// The memory that it takes, with its share of the model's tables.
     pub(super) fn bytes(&self) -> usize {
         let route_bytes = |route: &Route| {
-            let lists = 16 * route.line.waypoints.len() + 4 * route.together_m.len();
-            256 + lists + route.times.bytes()
+            let lists = route.line.bytes() + size_of_val(&*route.together_m) + route.times.bytes();
+            size_of::<Route>() + lists + ROUTE_SLACK_BYTES
         };
         let wayside = self.wayside.as_ref().map_or(0, |wayside| wayside.bytes());
-        176 + wayside + self.routes.iter().map(route_bytes).sum::<usize>()
+        size_of::<Self>()
+            + PLACE_SLACK_BYTES
+            + wayside
+            + self.routes.iter().map(route_bytes).sum::<usize>()
     }
 
     /// What ageing leaves of a count by a day.
@@ -167,8 +189,7 @@ impl Place {
     pub(super) fn regular_trips_to(&self, destination: Point) -> f32 {
         let (goal, mut trips) = (line::spot(self.zero, destination), [0.0; 2]);
         for route in &self.routes {
-            let whole = Window { from_m: 0.0, expected_m: 0.0, to_m: f32::INFINITY };
-            if let Some(pass) = route.line.locate(goal, whole, DELIVERY_M) {
+            if let Some(pass) = route.line.locate(goal, Window::WHOLE, DELIVERY_M) {
                 trips[usize::from(pass.along_m <= route.normal_m + DELIVERY_M)] += route.trips;
             }
         }
@@ -210,6 +231,20 @@ impl Place {
         }
     }
 
+    /// Whether any of its routes is a lone trip's, beside ways that are well known.
+    pub(super) fn has_strays(&self) -> bool {
+        self.regular && self.routes.iter().any(Route::is_stray)
+    }
+
+    pub(super) fn forget_strays(&mut self) {
+        while let Some(at) = self.routes.iter().position(Route::is_stray) {
+            self.remove(at);
+        }
+        self.routes.shrink_to_fit();
+        self.routes.iter_mut().for_each(|route| route.together_m.shrink_to_fit());
+        self.review();
+    }
+
     /// The trips that kept to at least half of one.
     pub(super) fn company(&self, trip: &Line) -> f32 {
         let keeps = |route: &&Route| {
@@ -227,7 +262,7 @@ impl Place {
             }
         }
         let at = taken.unwrap_or_else(|| {
-            let at = self.add(trip);
+            let at = self.add(trip.clone());
             self.routes[at].time_by(trip, journey);
             at
         });
@@ -238,25 +273,27 @@ impl Place {
         self.review();
     }
 
-    fn add(&mut self, trip: &Line) -> usize {
+    fn add(&mut self, trip: Line) -> usize {
         if self.routes.len() == ROUTES_MAX {
             let trips = |at: &usize| self.routes[*at].trips;
             self.remove((0..ROUTES_MAX).min_by(|a, b| trips(a).total_cmp(&trips(b))).unwrap_or(0));
         }
         let mut together_m = Vec::with_capacity(self.routes.len() + 1);
         for route in &mut self.routes {
-            route.together_m.push(route.line.shadow(trip, TOGETHER_M, YARD_M, |_| {}));
+            route.together_m.reserve_exact(1);
+            route.together_m.push(route.line.shadow(&trip, TOGETHER_M, YARD_M, |_| {}));
             together_m.push(trip.shadow(&route.line, TOGETHER_M, YARD_M, |_| {}));
         }
         together_m.push(trip.end().along_m);
         self.last_id = self.last_id.checked_add(1).unwrap_or(1);
+        self.routes.reserve_exact(1);
         self.routes.push(Route {
             id: self.last_id,
             trips: 0.0,
             normal_m: 0.0,
-            line: Arc::new(trip.clone()),
             times: Times::default(),
             end: trip.end().spot,
+            line: trip,
             pair_trips: 0.0,
             has_stays: false,
             together_m,
@@ -277,13 +314,15 @@ impl Place {
         if route.trips >= lacking {
             return length_m;
         }
-        let mut company: Vec<_> = route.together_m.iter().zip(&self.routes).collect();
-        company.sort_by(|a, b| b.0.total_cmp(a.0));
-        let last_needed = company.into_iter().find(|(_, other)| {
-            lacking -= other.trips;
-            lacking <= 0.0
-        });
-        match last_needed.map_or(0.0, |(together_m, _)| *together_m) {
+        // A few routes nearly always suffice, so they are picked one by one, the longest together first.
+        let mut reach_m = f32::INFINITY;
+        while lacking > 0.0 && reach_m > 0.0 {
+            let shorter = route.together_m.iter().copied().filter(|&m| m < reach_m);
+            reach_m = shorter.fold(0.0, f32::max);
+            let company = route.together_m.iter().zip(&self.routes).filter(|(m, _)| **m == reach_m);
+            company.for_each(|(_, other)| lacking -= other.trips);
+        }
+        match reach_m {
             // Routes count as together until they are well apart, which is past their fork.
             reach_m if reach_m < length_m => (reach_m - TOGETHER_M).max(0.0),
             _ => length_m,

@@ -242,7 +242,7 @@ impl Trips {
         }
         let added = newcomers.iter().map(|(hash, _)| *hash).collect();
         let (slice, changes) = (assessment.slice, changes.into());
-        format::encode(&Outcome { slice, added, changes, removed, notes })
+        format::encode(format::TRIPS, &Outcome { slice, added, changes, removed, notes })
     }
 }
 

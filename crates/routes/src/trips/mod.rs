@@ -138,7 +138,7 @@ impl Trips {
     /// # Panics
     /// If the outcome did not come from an equal state: a copy must stop rather than diverge.
     pub fn advance(&mut self, outcome: &[u8]) {
-        let outcome: Outcome = format::decode(outcome).expect("an outcome is whole");
+        let outcome: Outcome = format::decode(format::TRIPS, outcome).expect("an outcome is whole");
         let batch = self.batch_of(outcome.slice);
         let batch = &mut self.batches[batch];
         if batch.states.capacity() < batch.states.len() + outcome.added.len() {
@@ -152,6 +152,9 @@ impl Trips {
         }
         for (index, note) in outcome.notes {
             batch.take_note(batch.states[index as usize].0, note);
+        }
+        if batch.trails.len() < batch.trails.capacity() / 4 {
+            batch.trails.shrink_to(2 * batch.trails.len());
         }
         if !outcome.removed.is_empty() {
             let (mut removed, mut index) = (outcome.removed.iter().peekable(), 0);
@@ -168,11 +171,11 @@ impl Trips {
     }
 
     pub fn save(&self) -> Vec<u8> {
-        format::encode(self)
+        format::encode(format::TRIPS, self)
     }
 
     pub fn load(bytes: &[u8]) -> Result<Self, FormatError> {
-        format::decode(bytes)
+        format::decode(format::TRIPS, bytes)
     }
 }
 

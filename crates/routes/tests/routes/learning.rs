@@ -1,7 +1,5 @@
 //! What the model takes for normal.
 
-use convoy_routes::Knowledge;
-
 use crate::run;
 use crate::world::{DETOUR, Drive, ROAD, SPEED_MPS, World};
 
@@ -98,7 +96,14 @@ fn past_trips_seed_another_model_whatever_their_age() {
     world.send("x", Drive::new().via(DETOUR));
     world.send("y", Drive::new().at_speed(5.0, ROAD));
     assert_eq!(world.alerts(), ["x route.started detour", "y pace.started slow"]);
-    assert!(Knowledge::load(&world.scorer.knowledge.save()[..100]).is_err());
+    assert!(
+        world
+            .scorer
+            .knowledge
+            .clone()
+            .load_part(&world.scorer.knowledge.save_part(0)[..100])
+            .is_err()
+    );
 }
 
 /// Trucks of no interest pass a stop at 2 km, where one trip has ended and so many have started.

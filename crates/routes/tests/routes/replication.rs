@@ -114,7 +114,10 @@ fn shards_early_starts_and_restarts_change_nothing() {
             lessons.push(fresh.1);
         }
         if slice % 50 == 0 {
-            scorer.knowledge = Knowledge::load(&scorer.knowledge.save()).unwrap();
+            let (mut loaded, parts) = Knowledge::load_head(&scorer.knowledge.save_head()).unwrap();
+            (0..parts)
+                .for_each(|part| loaded.load_part(&scorer.knowledge.save_part(part)).unwrap());
+            scorer.knowledge = loaded;
         }
         scorer.knowledge.learn(slice, &Lesson::merge(lessons));
         merge_events(events)

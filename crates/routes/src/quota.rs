@@ -1,0 +1,101 @@
+//! Which trips are recorded and scored, so that what the fleet teaches and raises has a bound.
+//!
+//! The model and its lessons are shared by all, and so must not grow with the fleet. Every choice
+//! here follows from the latest census and from hashes, and is the same however the fleet is sharded.
+
+use convoy_core::{Millis, Point, Slice};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::knowledge::Census;
+use crate::model::Place;
+
+/// Up to this size, a fleet records whatever may teach the model anything.
+const SMALL_FLEET: u64 = 1 << 17;
+/// Up to this size, the whole map learns at once. The model has room for about such a fleet's routes.
+const WHOLE_FLEET: u64 = 2_200_000;
+/// A larger one cannot be covered whole, and needs its machines more. The larger it is, the fewer of
+/// its vehicles record, down to so many.
+const RECORDERS_MIN: u64 = 1 << 18;
+/// While so many trips are being scored, no other is begun.
+const SCORED_MAX: u64 = 1 << 21;
+/// A place with so many departures needs only a trickle more.
+const RICH_DEPARTURES: f32 = 500.0;
+/// In a fleet that is not small, so does a regular one with so many for each normal route.
+const RICH_ROUTE_TRIPS: f32 = 10.0;
+/// A trickle is one trip in so many.
+const TRICKLE: u64 = 4;
+/// A district is 2^18 of a point's units across: about 3 km.
+const DISTRICT_SHIFT: u32 = 18;
+const TURN_MS: Millis = 6 * 3_600_000;
+
+pub(crate) struct Quota {
+    is_small: bool,
+    /// Out of 2^32, how many districts have their turn at recording.
+    odds: u64,
+    /// Whether a trip that starts now may be scored.
+    pub scores: bool,
+    slice: Slice,
+    turn: i64,
+}
+
+fn draw(of: &[u8], seed: i64) -> u64 {
+    xxh3_64_with_seed(of, seed as u64) >> 32
+}
+
+impl Quota {
+    pub fn new(census: Census, slice: Slice, now_ms: Millis) -> Self {
+        let fleet = census.vehicles.max(WHOLE_FLEET);
+        let recorders = (WHOLE_FLEET * WHOLE_FLEET / fleet).max(RECORDERS_MIN);
+        Self {
+            is_small: census.vehicles <= SMALL_FLEET,
+            odds: (recorders << 32) / fleet,
+            scores: census.scorable < SCORED_MAX,
+            slice,
+            turn: now_ms / TURN_MS,
+        }
+    }
+
+    /// Whether to record a vehicle's trip from a point, which may be at a known place.
+    ///
+    /// In a fleet too large to record whole, districts take turns, since a few trips from every
+    /// place would teach nothing. A place that can be scored also keeps a trickle between turns.
+    pub fn records(&self, vehicle: u64, from: Point, origin: Option<&Place>, rested: bool) -> bool {
+        // A vehicle first seen on the move may be anywhere on its way.
+        if !self.is_small && !rested && origin.is_none() {
+            return false;
+        }
+        let district = [from.lat_e7, from.lon_e7].map(|e7| (e7 >> DISTRICT_SHIFT).to_le_bytes());
+        let has_turn = draw(district.as_flattened(), self.turn) < self.odds;
+        let is_rich = origin.is_some_and(|place| self.is_rich(place));
+        let trickles = is_rich || origin.is_some_and(|place| place.regular);
+        has_turn && !is_rich
+            || trickles && draw(&vehicle.to_le_bytes(), self.slice) < self.odds / TRICKLE
+    }
+
+    fn is_rich(&self, place: &Place) -> bool {
+        let routes = || place.routes.iter().filter(|route| route.is_normal()).count() as f32;
+        place.departures >= RICH_DEPARTURES
+            || !self.is_small && place.regular && place.departures >= RICH_ROUTE_TRIPS * routes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of a fleet's vehicles would record, judged by a sample from all over the map.
+    fn recorders(vehicles: u64) -> u64 {
+        let quota = Quota::new(Census { vehicles, ..Census::default() }, 0, 0);
+        let from = |n: i32| Point { lat_e7: n / 300 * 300_000, lon_e7: n % 300 * 300_000 };
+        let sample = (0..100_000).filter(|&n| quota.records(n as u64, from(n), None, true));
+        sample.count() as u64 * vehicles / 100_000
+    }
+
+    #[test]
+    fn two_million_vehicles_all_record_and_no_larger_fleet_records_more() {
+        assert_eq!(recorders(2_000_000), 2_000_000);
+        for vehicles in [2_500_000, 8_000_000, 20_000_000, 100_000_000] {
+            assert!((200_000..=WHOLE_FLEET).contains(&recorders(vehicles)), "{vehicles}");
+        }
+    }
+}
