@@ -246,3 +246,29 @@ impl Machine for ControlMachine {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+
+    use super::*;
+
+    /// That release was taught 30 trips of 3.8 km from one place: half east, and half east and north.
+    /// It also saw one that halted after 900 m.
+    #[test]
+    fn the_route_model_of_release_0_2_0_is_converted() {
+        let path = "/../cli/tests/releases/0.2.0/node/data/group-0-0/state.fbe6b02c33edfb22";
+        let saved = std::fs::read(env!("CARGO_MANIFEST_DIR").to_owned() + path).unwrap();
+        let (state, knowledge, parts) = load(&saved).unwrap();
+        assert_eq!((state.alerts.settled, parts), (173_569_008, 0));
+
+        let (origin, now_ms) = (Point::from_degrees(1.0, 1.0), 1_735_690_000_000);
+        assert!(knowledge.model().can_score(origin, now_ms));
+        let paths = knowledge.model().normal_paths(origin, now_ms);
+        assert_eq!(paths.len(), 3);
+        for (lat, lon) in [(1.0, 1.0345), (1.0236, 1.0108), (1.0, 1.0081)] {
+            let end = Point::from_degrees(lat, lon);
+            assert!(paths.iter().any(|path| path[path.len() - 1].distance_m(end) < 20.0));
+        }
+    }
+}
