@@ -18,13 +18,17 @@ An older lost file showed only in a log line. An export that met it broke off af
 | The same on the operator's order, when no copy runs | The copies start from different checkpoints, and replay outcomes that were worked out with the fixes. We could not show that they end alike. Not built |
 | Set the whole folder aside, as for a damaged log | Takes the node's other copies down too, which their majorities may need. Not built |
 | Put the recent fixes in the checkpoint | They are most of the state, and would be written again every minute. It would only move the damage. Not built |
-| **Give up that one copy's log and checkpoint, if its group has a leader without it** | Built |
+| **Give up that one copy's log and checkpoint, if its group works without it** | Built |
 
 Giving up is as safe as a rolled-back disk, which [recovery](restart-recovery.md) already covers: the vote and the end
 of the forgotten log are kept, and a leader that a majority has just confirmed holds all that was committed. The
 copy's other archive files stay, since some may be the last good ones. A running copy that gets such a checkpoint from
 its leader only stops, because that leader's majority may have counted on it. It starts again 10 s later, and the check
 is made then.
+
+Our first version asked only for that confirmation. Reading it again, we saw that a copy which has just given up
+confirms its leader too, while it holds nothing. So a second copy could follow it, and leave the log on one disk. A test
+showed that it did, on 2 of its 8 seeds. Now a majority must also be current.
 
 ## Saying so
 

@@ -73,7 +73,8 @@ impl Host {
     /// The caller checks the whole blob.
     async fn chunk(&self, group: GroupId, blob: Blob, offset: u64) -> Result<Bytes, Refusal> {
         // It has left the group, so its lack of a file does not show that the file is lost.
-        if self.store.manifest(group).is_none() && self.store.knowledge(group).forgotten.is_some() {
+        let is_absent = self.replica(group).is_none() && self.store.manifest(group).is_none();
+        if is_absent && self.store.knowledge(group).forgotten.is_some() {
             return Err(Refusal::NotRunning);
         }
         let path = blob.path(&self.store.folder(group)).map_err(|_| Refusal::Unreadable)?;

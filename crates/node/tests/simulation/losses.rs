@@ -210,3 +210,40 @@ fn copies_that_all_need_a_lost_file_say_so_and_go_on_once_it_is_put_back() {
         promises::check(&cluster, clients).await;
     });
 }
+
+/// The first to give up answers its leader while it holds nothing, and so seems to make a majority.
+#[test]
+fn only_one_copy_at_a_time_gives_up_its_log_for_a_lost_file() {
+    run_all(0..8, async |seed| {
+        let (cluster, clients) = under_traffic(seed, 3).await;
+        let leader = cluster.heal().await.replicas.remove(1).leader.unwrap();
+        let leader = cluster.servers.iter().position(|server| server.address == leader).unwrap();
+        let (first, second) = ((leader + 1) % 3, (leader + 2) % 3);
+        let has_its_log = |server: usize| {
+            cluster.servers[server].disk.files().contains_key("data/group-1-0/manifest")
+        };
+        let lost = archive(&cluster, leader).pop().unwrap();
+        let disk = cluster.servers[leader].disk.mount();
+        disk.link(&lost, "spare").unwrap();
+        damage_everywhere(&cluster, &lost);
+        cluster.crash(first);
+        cluster.start(first).await;
+        while has_its_log(first) {
+            sleep(seconds(0.001)).await;
+        }
+        // It is slow to take the leader's checkpoint, as it would be with a long history.
+        cluster.servers[first].disk.set_delay(seconds(0.2)..=seconds(0.2));
+        sleep(seconds(10.0 + seed as f64)).await;
+        cluster.crash(second);
+        cluster.start(second).await;
+        for _ in 0..6_000 {
+            sleep(seconds(0.01)).await;
+            assert!(has_its_log(second) || has_its_log(first));
+        }
+
+        cluster.servers[first].disk.set_delay(seconds(0.001)..=seconds(0.003));
+        disk.rename("spare", &lost).unwrap();
+        sleep(seconds(15.0)).await;
+        promises::check(&cluster, clients).await;
+    });
+}

@@ -2,10 +2,10 @@
 //!
 //! A lost file fails when it is read, and is sought again now and then, since an operator may put it
 //! back. It keeps nothing else from working, unless a checkpoint cannot be restored without it. If
-//! the group has a leader all the same, the replica gives that checkpoint up, and starts again from
+//! the group works without this replica, it gives that checkpoint up, and starts again from
 //! the leader's, which soon needs newer files. If not, there is no right way on, and it waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::Files;
 use crate::manifest::Blob;
 use crate::recovery::Report;
-use crate::wire::Request;
+use crate::wire::{Progress, Request};
 use crate::{GroupId, Store};
 
 const SEEK_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -63,7 +63,7 @@ impl Files {
         loop {
             tries += 1;
             let error = match self.read(name).await {
-                Err(error) if is_lost(&error) && self.is_led_by_another().await => {
+                Err(error) if is_lost(&error) && self.group_does_without().await => {
                     tracing::warn!(group, name, "giving up a checkpoint that needs a lost file");
                     self.0.given_up.store(true, Relaxed);
                     return Err(error);
@@ -89,15 +89,20 @@ impl Files {
         self.0.given_up.load(Relaxed)
     }
 
-    /// Whether a majority confirms a peer as leader, which then has all that was ever committed.
-    async fn is_led_by_another(&self) -> bool {
+    /// Whether a majority confirms a peer as leader, which then has all that was ever committed, and
+    /// a majority is current. A copy that has itself given up would confirm, but holds nothing.
+    async fn group_does_without(&self) -> bool {
         let caller = &self.0.caller;
+        let (mut current, mut membership) = (BTreeSet::new(), None);
         for (node, address) in self.holders().iter().filter(|(node, _)| *node != caller.node) {
-            if let Ok(Report::Leads(_)) = caller.ask((*node, address), Request::Survey).await {
-                return true;
+            let progress = caller.ask::<Progress>((*node, address), Request::Progress).await;
+            current.extend(progress.is_ok_and(|progress| progress.current).then_some(*node));
+            if let Ok(Report::Leads(known)) = caller.ask((*node, address), Request::Survey).await {
+                membership = Some(known.membership);
             }
         }
-        false
+        let is_covered = |voters: &BTreeSet<_>| (voters & &current).len() > voters.len() / 2;
+        membership.is_some_and(|membership| membership.get_joint_config().iter().all(is_covered))
     }
 
     pub(super) fn note_lost(&self, blob: &Blob) {
