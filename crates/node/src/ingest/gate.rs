@@ -46,10 +46,16 @@ struct Flow {
 }
 
 impl Flow {
+    fn fade(&mut self) {
+        let since = std::mem::replace(&mut self.reckoned, Instant::now());
+        // That nothing is answered while the gate is shut says nothing of the cluster's pace.
+        let open_for = self.reckoned - since.max(self.shut_until);
+        self.answered_per_s *= (-open_for.div_duration_f64(MEMORY)).exp();
+    }
+
     /// The fixes that the cluster answers in so long.
     fn worth(&mut self, span: Duration) -> usize {
-        let since = std::mem::replace(&mut self.reckoned, Instant::now());
-        self.answered_per_s *= (-(self.reckoned - since).div_duration_f64(MEMORY)).exp();
+        self.fade();
         self.width_min.max((self.answered_per_s * span.as_secs_f64()) as usize)
     }
 
@@ -115,7 +121,9 @@ impl Gate {
 
     /// Lets nothing in for so long, or until the next such call.
     pub fn shut_for(&self, span: Duration) {
-        self.flow.lock().shut_until = Instant::now() + span;
+        let mut flow = self.flow.lock();
+        flow.fade();
+        flow.shut_until = Instant::now() + span;
     }
 
     /// Refuses a request that would wait too long.
@@ -253,6 +261,17 @@ mod tests {
         for seen in [cold, failover, stop] {
             assert_eq!(seen.refused_unread + seen.refused_read, 0, "{seen:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gate_is_as_wide_after_it_was_shut() {
+        let gate = Gate::new(1);
+        gate.enter(800_000).await.unwrap().answered();
+        let width = gate.flow.lock().worth(FLIGHT);
+        gate.shut_for(Duration::from_secs(5));
+        sleep(Duration::from_secs(4)).await;
+        gate.shut_for(Duration::ZERO);
+        assert_eq!(gate.flow.lock().worth(FLIGHT), width);
     }
 
     #[tokio::test(start_paused = true)]
