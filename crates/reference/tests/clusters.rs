@@ -1,5 +1,6 @@
 //! Clustering in cells gives the reference's clusters, whatever the plan. A failure names its seed.
 
+use bytes::Bytes;
 use convoy_core::{Point, Segment, Settings};
 use convoy_detect::cells::{self, Label, Plan};
 use rand::prelude::*;
@@ -49,6 +50,8 @@ fn add_patch(rng: &mut StdRng, origin: Point, radius_m: f64, segments: &mut Vec<
     }
 }
 
+type Sent = ((Vec<Bytes>, Vec<Bytes>), cells::Routing);
+
 impl Case {
     fn new(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
@@ -83,14 +86,51 @@ impl Case {
     }
 
     fn run(&self) -> Run {
+        self.run_from(None)
+    }
+
+    /// One source's messages, amendments and routing. With `wrong`, that share of what it first
+    /// sends is misplaced, missing or one too many.
+    fn send(&self, segments: &[Segment], keys: &[u32], wrong: Option<f64>) -> Sent {
+        let Self { settings, plan, .. } = self;
+        let Some(wrong) = wrong else {
+            let (first, routing) = cells::scatter(settings, plan, segments, keys);
+            return ((first, vec![Bytes::new(); plan.parts()]), routing);
+        };
+        let (rng, mut early) = (&mut StdRng::seed_from_u64(keys[0].into()), Vec::new());
+        for (&segment, &key) in segments.iter().zip(keys) {
+            let other = *self.segments.choose(rng).unwrap();
+            match rng.random_bool(wrong).then(|| rng.random_range(0..3)) {
+                None => early.push((segment, key)),
+                Some(0) => early.push((other, key)),
+                Some(1) => early.extend([(segment, key), (other, key + 1)]),
+                Some(_) => {}
+            }
+        }
+        let early: (Vec<_>, Vec<_>) = early.into_iter().unzip();
+        let (first, routing) = cells::scatter(settings, plan, &early.0, &early.1);
+        let (amendments, routing) =
+            cells::amend(settings, plan, &routing, (&early.0, &early.1), (segments, keys));
+        ((first, amendments), routing)
+    }
+
+    fn run_from(&self, wrong: Option<f64>) -> Run {
         let Self { settings, plan, .. } = self;
         let len = self.segments.len().div_ceil(self.shards).max(1);
-        let (sent, routings): (Vec<_>, Vec<_>) =
+        let ((sent, amendments), routings): ((Vec<_>, Vec<_>), Vec<_>) =
             (self.segments.chunks(len).zip(self.keys.chunks(len)))
-                .map(|(segments, keys)| cells::scatter(settings, plan, segments, keys))
+                .map(|(segments, keys)| self.send(segments, keys, wrong))
                 .unzip();
         let (parts, boundaries): (Vec<_>, Vec<_>) = (0..plan.parts())
-            .map(|part| cells::cluster(settings, plan, part, &column(&sent, part)))
+            .map(|part| {
+                cells::cluster_amended(
+                    settings,
+                    plan,
+                    part,
+                    &column(&sent, part),
+                    &column(&amendments, part),
+                )
+            })
             .unzip();
         let owned: Vec<_> = parts.iter().map(cells::Clustered::owned).collect();
         assert_eq!(owned.iter().sum::<usize>(), self.segments.len());
@@ -120,6 +160,14 @@ fn any_plan_gives_the_references_clusters() {
     seeds(1_000).into_par_iter().for_each(|seed| {
         let case = Case::new(seed);
         assert!(case.labels() == case.expected(), "seed {seed}");
+    });
+}
+
+#[test]
+fn an_amended_scatter_gives_the_references_clusters() {
+    seeds(1_000).into_par_iter().for_each(|seed| {
+        let (case, wrong) = (Case::new(seed), [0.0, 0.02, 0.3, 1.0][seed as usize % 4]);
+        assert!(case.run_from(Some(wrong)).labels == case.expected(), "seed {seed}");
     });
 }
 

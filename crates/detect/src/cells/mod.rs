@@ -13,6 +13,7 @@
 //!
 //! Messages pass only between nodes of one cluster, so a malformed one is a bug, and panics.
 
+mod amend;
 mod block;
 mod dbscan;
 mod grid;
@@ -26,7 +27,8 @@ mod sweep;
 mod tree;
 mod wire;
 
-pub use part::{Clustered, cluster};
+pub use amend::amend;
+pub use part::{Clustered, cluster, cluster_amended};
 pub use plan::{CellInfo, Plan};
 pub use scatter::{Routing, scatter};
 pub use stitch::stitch;

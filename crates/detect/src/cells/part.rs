@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use convoy_core::Settings;
 
+use super::amend;
 use super::dbscan::Pieces;
 use super::stitch::{Boundary, Piece, Runs};
 use super::wire::{self, Parcel, Tagged};
@@ -30,9 +31,25 @@ pub fn cluster(
     part: usize,
     inputs: &[Bytes],
 ) -> (Clustered, Bytes) {
+    cluster_amended(settings, plan, part, inputs, &vec![Bytes::new(); inputs.len()])
+}
+
+/// As [`cluster`], with what [`amend()`](super::amend()) has made of each source's message.
+pub fn cluster_amended(
+    settings: &Settings,
+    plan: &Plan,
+    part: usize,
+    inputs: &[Bytes],
+    amendments: &[Bytes],
+) -> (Clustered, Bytes) {
+    assert_eq!(inputs.len(), amendments.len(), "each source has one of each");
     assert!(part < plan.parts(), "the part is in the plan");
-    let parcels: Vec<Parcel> = inputs.iter().map(|bytes| Parcel::open(bytes)).collect();
-    let counts: Vec<usize> = parcels.iter().map(|parcel| parcel.owned_len()).collect();
+    let (mut parcels, mut counts) = (Vec::new(), Vec::<usize>::new());
+    for (first, amendment) in inputs.iter().zip(amendments) {
+        let sent = amend::open(first, amendment);
+        counts.push(sent.iter().map(Parcel::owned_len).sum());
+        parcels.extend(sent);
+    }
     let owned: usize = counts.iter().sum();
     let ghosts: usize = parcels.iter().map(|parcel| parcel.ghosts.len()).sum();
     let mut segments = Vec::with_capacity(owned + ghosts);

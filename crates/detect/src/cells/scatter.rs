@@ -13,10 +13,12 @@ const BATCH_LEN: usize = 512;
 /// Which part each of a source's segments went to.
 #[derive(Clone, Debug, Default)]
 pub struct Routing {
-    /// Each segment's part, twice, plus its class.
-    lanes: Vec<u16>,
-    /// For each part, where the labels of each class start in its reply.
-    starts: Vec<[usize; 2]>,
+    /// Each segment's part, twice, plus its class. The lanes of an amendment follow those.
+    pub(super) lanes: Vec<u16>,
+    /// How many segments each lane has. A part's reply has its lanes' labels in turn.
+    pub(super) sizes: Vec<usize>,
+    /// Each ghost's segment and holder, in the order of sending.
+    pub(super) ghosts: Vec<(usize, usize)>,
 }
 
 /// Makes one message for each part. A key is unique in the fleet, and below [`super::NO_LABEL`].
@@ -32,35 +34,38 @@ pub fn scatter(
     let writer =
         |cell: &CellInfo| ParcelWriter::new(series, (cell.share * segments.len() as f64) as usize);
     let mut parcels: Vec<_> = plan.cells().iter().map(writer).collect();
-    let mut lanes = vec![0; segments.len()];
+    let (mut lanes, mut ghosts) = (vec![0; segments.len()], Vec::new());
     let batches = segments.chunks(BATCH_LEN).zip(keys.chunks(BATCH_LEN));
-    for ((segments, keys), lanes) in batches.zip(lanes.chunks_mut(BATCH_LEN)) {
+    for (batch, ((segments, keys), lanes)) in batches.zip(lanes.chunks_mut(BATCH_LEN)).enumerate() {
         plan.find_owners(segments, lanes);
         for (lane, segment) in lanes.iter_mut().zip(segments) {
             *lane = 2 * *lane + wire::class_of(segment) as u16;
         }
-        for ((segment, &key), &lane) in segments.iter().zip(keys).zip(&*lanes) {
+        for (row, ((segment, &key), &lane)) in segments.iter().zip(keys).zip(&*lanes).enumerate() {
             let (owner, class) = (usize::from(lane / 2), usize::from(lane % 2));
             if !halos.is_interior(segment, owner) {
                 for part in halos.holders(segment, owner) {
                     parcels[owner].export_next(class, part);
                     parcels[part].haunt(segment, owner);
+                    ghosts.push((batch * BATCH_LEN + row, part));
                 }
             }
             parcels[owner].own(class, segment, key);
         }
     }
-    let starts = parcels.iter().map(|parcel| [0, parcel.calm()]).collect();
-    (parcels.into_iter().map(ParcelWriter::finish).collect(), Routing { lanes, starts })
+    let sizes = parcels.iter().flat_map(ParcelWriter::sizes).collect();
+    (parcels.into_iter().map(ParcelWriter::finish).collect(), Routing { lanes, sizes, ghosts })
 }
 
 impl Routing {
     /// Each segment's label, from every part's reply.
     pub fn gather(&self, replies: &[Bytes]) -> Vec<Label> {
         let replies: Vec<_> = replies.iter().map(|reply| wire::decode_labels(reply)).collect();
-        let mut lanes: Vec<_> = (replies.iter().zip(&self.starts))
-            .flat_map(|(labels, starts)| starts.map(|start| labels[start..].iter()))
-            .collect();
+        let mut rests: Vec<_> = replies.iter().map(Vec::as_slice).collect();
+        let labels = |(lane, &size): (usize, &usize)| {
+            rests[lane / 2 % replies.len()].split_off(..size).expect("a label a segment").iter()
+        };
+        let mut lanes: Vec<_> = self.sizes.iter().enumerate().map(labels).collect();
         let next = |&lane: &u16| *lanes[usize::from(lane)].next().expect("a label a segment");
         self.lanes.iter().map(next).collect()
     }

@@ -11,6 +11,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use bytes::{Buf, Bytes};
 use convoy_core::{Point, Segment};
 
+use super::amend::Struck;
 use super::{Label, NO_LABEL};
 
 const VERSION: u8 = 2;
@@ -132,16 +133,19 @@ pub struct Packed<'a> {
     len: usize,
     tags: Series,
     bytes: &'a [u8],
+    /// The places of those that are left out, in order.
+    struck: Vec<usize>,
 }
 
 impl Packed<'_> {
     pub fn len(&self) -> usize {
-        self.len
+        self.len - self.struck.len()
     }
 
     /// Appends the segments to `out`.
     pub fn unpack(&self, out: &mut Vec<Tagged>) {
         let (mut bytes, mut columns, mut tag) = (self.bytes, [[0; BLOCK_LEN]; COLUMNS], 0u32);
+        let base = out.len();
         for first in (0..self.len).step_by(BLOCK_LEN) {
             let rows = BLOCK_LEN.min(self.len - first);
             columns.iter_mut().for_each(|column| get_block(&mut bytes, &mut column[..rows]));
@@ -160,6 +164,11 @@ impl Packed<'_> {
                 }
             }));
         }
+        for (gone, &at) in self.struck.iter().enumerate() {
+            let end = self.struck.get(gone + 1).copied().unwrap_or(self.len);
+            out[base..].copy_within(at + 1..end, at - gone);
+        }
+        out.truncate(base + self.len());
     }
 }
 
@@ -196,9 +205,9 @@ impl ParcelWriter {
         self.ghosts.push(segment, owner as u32);
     }
 
-    /// How many of the owned segments are calm. Their labels come back first.
-    pub fn calm(&self) -> usize {
-        self.owned[0].len
+    /// How many segments of each class the part owns.
+    pub fn sizes(&self) -> [usize; 2] {
+        self.owned.each_ref().map(|class| class.len)
     }
 
     /// Both classes, the ghosts and the exports; then the keys' series, the first three sections'
@@ -236,7 +245,12 @@ impl<'a> Parcel<'a> {
         let keys = Series { first, step: step.try_into().expect("a step is not 0") };
         let mut section = |tags| {
             let (len, length) = (trailer.get_u32_le() as usize, trailer.get_u32_le() as usize);
-            Packed { len, tags, bytes: rest.split_off(..length).expect("a whole parcel") }
+            Packed {
+                len,
+                tags,
+                bytes: rest.split_off(..length).expect("a whole parcel"),
+                struck: Vec::new(),
+            }
         };
         Self {
             owned: [section(keys), section(keys)],
@@ -245,15 +259,23 @@ impl<'a> Parcel<'a> {
         }
     }
 
+    pub fn without(mut self, struck: Struck) -> Self {
+        [self.owned[0].struck, self.owned[1].struck, self.ghosts.struck] = struck;
+        self
+    }
+
     pub fn owned_len(&self) -> usize {
-        self.owned[0].len + self.owned[1].len
+        self.owned[0].len() + self.owned[1].len()
     }
 
     /// The index of an owned segment among both classes, and a part that has a ghost of it.
     pub fn exports(&self) -> impl Iterator<Item = (usize, u32)> {
         let exports: Vec<Export> = postcard::from_bytes(self.exports).expect("a list of exports");
-        let index = |place: usize| place % 2 * self.owned[0].len + place / 2;
-        exports.into_iter().map(move |(place, holder)| (index(place as usize), holder))
+        exports.into_iter().filter_map(|(place, holder)| {
+            let (class, at) = (place as usize % 2, place as usize / 2);
+            let gone = self.owned[class].struck.binary_search(&at).err()?;
+            Some((class * self.owned[0].len() + at - gone, holder))
+        })
     }
 }
 

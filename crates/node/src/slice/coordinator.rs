@@ -205,7 +205,7 @@ impl Coordinator<'_> {
         }
         let vehicles_a_part = findings.vehicles() / layout.owners.len();
         self.head_start =
-            Duration::from_millis(300) + Duration::from_nanos(1_200 * vehicles_a_part as u64);
+            Duration::from_millis(300) + Duration::from_nanos(2_000 * vehicles_a_part as u64);
         self.runs += 1;
         let patience = self.node.patience(slice);
         let run = Run { slice, term: self.term, number: self.runs, hedger: None, patience };

@@ -18,6 +18,7 @@ use crate::rpc::{Call, Fault, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Post {
     Segments,
+    Amendments,
     Labels,
     Candidates,
     Wanted,
@@ -29,7 +30,9 @@ impl Layout {
     /// Where a kind's senders are, and where its recipients.
     pub fn ends(&self, post: Post) -> (&[Address], &[Address]) {
         match post {
-            Post::Segments | Post::Candidates | Post::Recalled => (&self.sources, &self.owners),
+            Post::Segments | Post::Amendments | Post::Candidates | Post::Recalled => {
+                (&self.sources, &self.owners)
+            }
             Post::Labels | Post::Wanted | Post::Assignments => (&self.owners, &self.sources),
         }
     }

@@ -41,7 +41,7 @@ pub fn segments(state: &State, slice: Slice) -> Result<Arc<Segments>> {
 }
 
 async fn pass(node: &Node, machine: &ShardMachine, slice: Slice) -> Result<()> {
-    machine.progress.subscribe().wait_for(|progress| progress.next >= slice).await.ok();
+    begun(machine, slice).await;
     machine.study(move |state| segments(state, slice).map(drop)).await?;
     let Ok(knowledge) = node.knowledge(slice).await else { return Ok(()) };
     let assess = move |state: &State| {
@@ -49,6 +49,10 @@ async fn pass(node: &Node, machine: &ShardMachine, slice: Slice) -> Result<()> {
         Ok(())
     };
     machine.study(assess).await
+}
+
+async fn begun(machine: &ShardMachine, slice: Slice) {
+    machine.progress.subscribe().wait_for(|progress| progress.next >= slice).await.ok();
 }
 
 async fn sealed(machine: &ShardMachine, slice: Slice) {
@@ -62,6 +66,15 @@ async fn stranded(replica: &Replica, patience: Duration) -> Fault {
     let hold = |state: ReplicaState| state.current.then_some(state.leader.is_some());
     until_lost(replica, patience, hold).await;
     unavailable("a source no longer has its copy, or that has no leader")
+}
+
+/// Waits until a source has folded in the slice before.
+pub async fn until_begun(copy: &ShardCopy, run: Run) -> Result<()> {
+    tokio::select! {
+        biased;
+        () = begun(&copy.machine, run.slice) => Ok(()),
+        fault = stranded(&copy.replica, run.patience) => Err(fault),
+    }
 }
 
 /// A source's part. Work that has not started by the seal is dropped.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Slice;
+use convoy_detect::cells::Routing;
 use convoy_detect::chain::{Reducer, Scope, Wanted};
 use convoy_detect::{Segments, cells};
 use futures::future::{try_join, try_join_all};
@@ -21,7 +22,7 @@ use crate::codec::{decode, encode, entry};
 use crate::control::annex;
 use crate::routes::{self, TripsOutcome};
 use crate::rpc::{PATIENCE, Result};
-use crate::shard::{Command, Propose, State};
+use crate::shard::{Command, Propose, ShardCopy, State};
 
 /// One node's share of one stage.
 pub struct Step<'a> {
@@ -116,27 +117,55 @@ impl Step<'_> {
         self.node.shard_copy(shard)?.machine.study(work).await.ok_or_else(superseded)
     }
 
-    /// Segments are most of a slice's bytes, so each shard's leave as soon as they are ready.
+    /// Segments are most of a slice's bytes, so they leave at once, even before the close.
     async fn scatter(&self, shard: usize) -> Result<()> {
-        let (node, run, layout) = (self.node, self.run, self.layout.clone());
-        let copy = node.shard_copy(shard)?;
-        rehearsal::until_sealed(node, &copy, run).await?;
-        tracing::debug!(run.slice, run.number, "sealed");
+        let (run, layout, copy) = (self.run, self.layout.clone(), self.node.shard_copy(shard)?);
+        rehearsal::until_begun(&copy, run).await?;
         let settings = copy.machine.charter.settings;
         let scatter = move |state: &State| {
-            let found = segments(state, run.slice)?;
-            Result::Ok(cells::scatter(&settings, &layout.plan, found.segments(), found.keys()))
+            let sent = segments(state, run.slice)?;
+            let scattered = cells::scatter(&settings, &layout.plan, sent.segments(), sent.keys());
+            Result::Ok((scattered, (state.shard.sealed() < run.slice).then_some(sent)))
         };
-        let (contents, routing) = copy.machine.study(scatter).await?;
-        node.mailbox.keep(run, |desk| desk.routings.insert(shard, routing))?;
-        self.send(Post::Segments, Letter::each(shard, contents).collect()).await
+        let ((contents, routing), provisional) = copy.machine.study(scatter).await?;
+        let amend = async {
+            let (amendments, routing) = match provisional {
+                Some(sent) => self.amend(&copy, sent, routing).await?,
+                None => (vec![Bytes::new(); self.layout.owners.len()], routing),
+            };
+            self.node.mailbox.keep(run, |desk| desk.routings.insert(shard, routing))?;
+            self.send(Post::Amendments, Letter::each(shard, amendments).collect()).await
+        };
+        let send = self.send(Post::Segments, Letter::each(shard, contents).collect());
+        try_join(send, amend).await.map(drop)
+    }
+
+    /// Waits for the seal, and works out what has changed since the segments were `sent`.
+    async fn amend(
+        &self,
+        copy: &ShardCopy,
+        sent: Arc<Segments>,
+        routing: Routing,
+    ) -> Result<(Vec<Bytes>, Routing)> {
+        let (run, layout, settings) =
+            (self.run, self.layout.clone(), copy.machine.charter.settings);
+        rehearsal::until_sealed(self.node, copy, run).await?;
+        tracing::debug!(run.slice, run.number, "sealed");
+        let amend = move |state: &State| {
+            let sealed = segments(state, run.slice)?;
+            let [sent, wanted] = [&sent, &sealed].map(|of| (of.segments(), of.keys()));
+            Ok(cells::amend(&settings, &layout.plan, &routing, sent, wanted))
+        };
+        copy.machine.study(amend).await
     }
 
     async fn cluster(&self, part: usize) -> Result<Done> {
         let (node, layout) = (self.node, self.layout.clone());
         let settings = node.known_charter()?.settings;
         let inputs = self.collect(Post::Segments, part).await?;
-        let cluster = move || cells::cluster(&settings, &layout.plan, part, &inputs);
+        let amendments = self.collect(Post::Amendments, part).await?;
+        let cluster =
+            move || cells::cluster_amended(&settings, &layout.plan, part, &inputs, &amendments);
         let began = Instant::now();
         let (clustered, bytes) = node.env.compute.run(cluster).await;
         let count = clustered.owned();

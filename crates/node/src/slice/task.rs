@@ -21,7 +21,7 @@ use crate::rpc::{Call, Result};
 /// The stages. Each waits only for earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
-    /// A source waits for the seal, and sends its segments to the owners.
+    /// A source sends its segments to the owners, and after the seal what has changed.
     Scatter,
     /// An owner clusters its cell, and replies with the boundary.
     Cluster,
