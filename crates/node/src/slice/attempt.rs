@@ -23,7 +23,7 @@ use crate::{Node, routes};
 /// The stages that need nothing from the coordinator.
 const SELF_STARTING: [Stage; 7] = {
     use Stage::*;
-    [Scatter, Cluster, Report, Nominate, Reduce, Recall, Resume]
+    [Scatter, Cluster, Nominate, Reduce, Recall, Resume, Report]
 };
 
 /// What an attempt has found.
@@ -67,14 +67,10 @@ impl<'a> Attempt<'a> {
         let stitched = compute.run(move || cells::stitch(&settings, &contents(cells))).await;
         self.progress.note("stitch");
         self.progress.start(&[Stage::Label], |_, parts| encode(&pick(&stitched, parts)).into());
+        let mut reduced = self.progress.finish(Stage::Reduce).await?;
+        reduced.extend(self.progress.finish(Stage::Resume).await?);
         let reports = self.progress.finish(Stage::Report).await?;
-        let conclude = compute.run(move || routes::conclude(&contents(reports)));
-        let reduce = async {
-            let first = self.progress.finish(Stage::Reduce).await?;
-            Result::Ok([first, self.progress.finish(Stage::Resume).await?].concat())
-        };
-        let ((count, bytes), reduced) = tokio::join!(biased; conclude, reduce);
-        let mut reduced = reduced?;
+        let (count, bytes) = compute.run(move || routes::conclude(&contents(reports))).await;
         reduced.extend((count > 0).then(|| Done { count, bytes, ..Done::default() }));
         let status = SliceStatus {
             slice: self.run.slice,

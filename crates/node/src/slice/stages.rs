@@ -38,7 +38,6 @@ impl Step<'_> {
         match stage {
             Stage::Scatter => drop(self.each(|shard| self.scatter(shard)).await?),
             Stage::Cluster => return self.each(|part| self.cluster(part)).await,
-            Stage::Report => return self.each(|shard| self.report(shard)).await,
             Stage::Label => {
                 let stitched = self.indices.iter().zip(decode::<Vec<Bytes>>(&body));
                 let letters = stitched.map(|(&part, stitched)| self.label(part, stitched));
@@ -58,6 +57,7 @@ impl Step<'_> {
             Stage::Recall if self.layout.scope() == Scope::All => {}
             Stage::Recall => self.recall().await?,
             Stage::Resume => return self.each(|part| self.resume(part)).await,
+            Stage::Report => return self.each(|shard| self.report(shard)).await,
             Stage::Store => return self.store().await,
             Stage::Assign => {
                 self.post(Post::Assignments, self.each(|part| self.assign(part)).await?).await?;
@@ -179,18 +179,6 @@ impl Step<'_> {
         Ok(self.node.env.compute.run(move || clustered.labels(&stitched)).await)
     }
 
-    async fn report(&self, shard: usize) -> Result<Done> {
-        let (node, run) = (self.node, self.run);
-        node.mailbox.outcome(run, Stage::Scatter).await?;
-        if self.layout.owners.contains(&self.layout.sources[shard]) {
-            node.mailbox.outcome(run, Stage::Cluster).await?;
-        }
-        let knowledge = node.knowledge(run.slice).await?;
-        let report =
-            move |state: &State, found: &Segments| routes::report(state, found, &knowledge);
-        Ok(Done { index: shard, count: 0, bytes: self.study(shard, report).await? })
-    }
-
     async fn nominate(&self, shard: usize) -> Result<Vec<Bytes>> {
         let (parts, scope) = (self.layout.owners.len(), self.layout.scope());
         let labels = self.collect(Post::Labels, shard).await?;
@@ -274,6 +262,16 @@ impl Step<'_> {
         }
         let reducer = mailbox.with(run, |desk| desk.reducers.remove(&part))?;
         Ok(self.decide(part, Post::Recalled, reducer).await?.0)
+    }
+
+    async fn report(&self, shard: usize) -> Result<Done> {
+        let (node, run) = (self.node, self.run);
+        node.mailbox.outcome(run, Stage::Nominate).await?;
+        node.mailbox.outcome(run, Stage::Recall).await?;
+        let knowledge = node.knowledge(run.slice).await?;
+        let report =
+            move |state: &State, found: &Segments| routes::report(state, found, &knowledge);
+        Ok(Done { index: shard, count: 0, bytes: self.study(shard, report).await? })
     }
 
     /// Most events are found in the first round, and are stored during the second.

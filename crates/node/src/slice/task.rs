@@ -25,8 +25,6 @@ pub enum Stage {
     Scatter,
     /// An owner clusters its cell, and replies with the boundary.
     Cluster,
-    /// A source replies with its route and pace events, which it finds while the cells are stitched.
-    Report,
     /// An owner takes the stitched boundary, and sends the labels to the sources.
     Label,
     /// A source sends the vehicles that may be in a group to the owners.
@@ -37,6 +35,9 @@ pub enum Stage {
     Recall,
     /// An owner then decides those blocks.
     Resume,
+    /// A source replies with its route and pace events. It looks for them last, so that no other node
+    /// waits meanwhile.
+    Report,
     /// With annexes, an owner commits its events as it finds them, and replies with the latest slice
     /// that each annex then had whole. Without, they are in the replies to `Reduce` and `Resume`.
     Store,
@@ -51,7 +52,7 @@ impl Layout {
     pub fn workers(&self, stage: Stage) -> BTreeMap<&Address, Vec<usize>> {
         use Stage::*;
         let places = match stage {
-            Scatter | Report | Nominate | Recall | Commit => &self.sources,
+            Scatter | Nominate | Recall | Report | Commit => &self.sources,
             Cluster | Label | Reduce | Resume | Store | Assign => &self.owners,
         };
         let mut workers = BTreeMap::<_, Vec<_>>::new();
