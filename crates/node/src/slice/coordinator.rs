@@ -189,7 +189,10 @@ impl Coordinator<'_> {
                 self.publish(&mut attempt, detected).await?;
             }
         }
-        attempt.commit(self.until_close(slice + 1) / 8).await
+        let spread = self.until_close(slice + 1) / 8;
+        // Readers are fetching and rendering the alerts, on the threads that the commit needs.
+        sleep(spread / 3).await;
+        attempt.commit(spread).await
     }
 
     /// Names a new attempt, and decides who does what in it.
