@@ -239,11 +239,23 @@ impl Node {
         call: &C,
         body: &Bytes,
     ) -> Result<C::Reply> {
-        // The network promises only that such a call fails soon, and an election may end sooner.
-        if self.env.network.silence(address) == Duration::MAX {
-            return Err(Fault::Unreachable(address.into()));
-        }
-        match self.call(address, call, body.clone()).await {
+        // The network promises only that a call to a node that is down fails soon. An election may
+        // end sooner, so one that is begun during a silence is given up with the node.
+        let down = async {
+            while self.is_silent(address) {
+                if self.env.network.silence(address) == Duration::MAX {
+                    return Some(());
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            None
+        };
+        let reply = tokio::select! {
+            biased;
+            Some(()) = down => Err(Fault::Unreachable(address.into())),
+            reply = self.call(address, call, body.clone()) => reply,
+        };
+        match reply {
             Err(Fault::Elsewhere(Some(leader))) if silent.contains(&leader) => {
                 let relayed = self.call_via(address, leader, call, body.clone()).await;
                 // The holder has answered, whatever the leader did.

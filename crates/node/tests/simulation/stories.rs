@@ -89,13 +89,11 @@ fn a_machine_that_falls_silent_at_a_close_delays_alerts_by_under_a_second() {
 /// a second, and the machine is lost as the last stages end, or while the cells are stitched.
 #[test]
 fn a_slice_that_loses_a_machine_midway_is_finished_by_a_hedge() {
-    // Storing takes three more round trips, and reading one.
-    lose_a_machine_midway(200, [750, 750 + 4 * 30]);
-    // Here the hedge stores before the machine is given up, and a simulated call waits 300 ms anew.
-    lose_a_machine_midway(120, [650, 650 + 4 * 30 + 300]);
+    lose_a_machine_midway(200, 750);
+    lose_a_machine_midway(120, 650);
 }
 
-fn lose_a_machine_midway(after_ms: i64, limits_ms: [i64; 2]) {
+fn lose_a_machine_midway(after_ms: i64, limit_ms: i64) {
     let summaries = tell(3, async |cluster, seed| {
         cluster.net.set_delay(seconds(0.015)..=seconds(0.015));
         until_close(cluster, after_ms).await;
@@ -105,8 +103,9 @@ fn lose_a_machine_midway(after_ms: i64, limits_ms: [i64; 2]) {
         cluster.net.heal();
     });
     let (plain, with_annexes) = summaries.split_at(PLAIN_SEEDS as usize);
-    assert_alerts_within(plain, limits_ms[0]);
-    assert_alerts_within(with_annexes, limits_ms[1]);
+    assert_alerts_within(plain, limit_ms);
+    // Storing takes three more round trips, and reading one.
+    assert_alerts_within(with_annexes, limit_ms + 4 * 30);
 }
 
 #[test]
