@@ -1,7 +1,8 @@
 //! The alert log: each slice's events, whole, once, in slice order.
 //!
-//! The control log has one, and so has each [annex](super::annex). Recent slices are held in memory. Every few minutes they move to a file, beside another that
-//! holds the groups as they were before them, so any slice's groups are a short fold away.
+//! The control log has one, and so has each [annex](super::annex). Recent slices are held in memory.
+//! Every few minutes they move to a file, beside another that holds the groups as they were before
+//! them, so any slice's groups are a short fold away.
 
 use std::collections::VecDeque;
 
@@ -120,6 +121,12 @@ impl AlertLog {
         if from == self.settled + 1 && self.settled == self.published && through >= from {
             (self.published, self.settled) = (through, through);
         }
+    }
+
+    /// Wakes those who wait for a slice, if there is a new one. Returns the latest.
+    pub fn announce(&self, to: &watch::Sender<Slice>) -> Slice {
+        to.send_if_modified(|known| std::mem::replace(known, self.published) != self.published);
+        self.published
     }
 
     pub fn retained_from(&self) -> Slice {

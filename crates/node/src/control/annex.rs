@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::alerts::{AlertLog, Keeper, Shelf, pack};
+use super::change_aside;
 use crate::codec::{decode, decode_stored, encode, entry, split_entry};
 use crate::rpc::{Call, PATIENCE, Result};
 use crate::slice::mailbox::Run;
@@ -109,22 +110,17 @@ impl AnnexMachine {
     }
 
     fn announce(&self) -> Slice {
-        let published = self.state.lock().alerts.published;
-        self.published.send_if_modified(|known| std::mem::replace(known, published) != published);
-        published
+        self.state.lock().alerts.announce(&self.published)
     }
 
-    /// Moves the recent events to files, on a copy, so that readers never wait for it.
+    /// Moves the recent events to files.
     async fn checkpoint(&self, retained_from: Slice) -> Checkpoint {
-        let mut state = self.state.lock().clone();
-        let file_away = move || {
+        let file_away = move |state: &mut State| {
             let (add_files, remove_files) = state.alerts.file_away(retained_from - 1);
-            let saved = encode(&(STATE_VERSION, &state));
-            (Checkpoint { state: saved, parts: Vec::new(), add_files, remove_files }, state)
+            let state = encode(&(STATE_VERSION, state));
+            Checkpoint { state, add_files, remove_files, ..Checkpoint::default() }
         };
-        let (checkpoint, state) = self.compute.run(file_away).await;
-        *self.state.lock() = state;
-        checkpoint
+        change_aside(&self.compute, &self.state, file_away).await
     }
 }
 

@@ -135,9 +135,8 @@ impl ControlMachine {
         let Some(node) = self.node.upgrade() else { return };
         let state = self.state.lock();
         node.learn(&state.topology);
-        let published = state.alerts.published;
-        node.meters.published.fetch_max(published, Relaxed);
-        self.published.send_if_modified(|known| std::mem::replace(known, published) != published);
+        node.meters.published.fetch_max(state.alerts.published, Relaxed);
+        state.alerts.announce(&self.published);
         self.settled.send_replace(state.alerts.settled);
     }
 
@@ -157,20 +156,18 @@ impl ControlMachine {
         }
     }
 
-    /// Moves the recent alerts to files, on a copy, so that readers never wait for it.
+    /// Moves the recent alerts and inputs to files.
     async fn checkpoint(&self) -> BoxFuture<'static, Checkpoint> {
-        let mut state = self.state.lock().clone();
-        let file_away = move || {
+        let file_away = |state: &mut State| {
             let (mut add_files, mut remove_files) =
                 state.alerts.file_away(state.horizon().unwrap_or(Slice::MIN));
             let (file, expired) = state.school.inputs.file_away(state.alerts.retained_from());
             add_files.extend(file);
             remove_files.extend(expired);
-            (state, add_files, remove_files)
+            (state.clone(), add_files, remove_files)
         };
-        let (mut filed, add_files, remove_files) = self.compute.run(file_away).await;
-        let mut state = self.state.lock();
-        (state.alerts, state.school.inputs) = (filed.alerts.clone(), filed.school.inputs.clone());
+        let (mut filed, add_files, remove_files) =
+            change_aside(&self.compute, &self.state, file_away).await;
         let compute = self.compute.clone();
         let save = async move {
             let knowledge = filed.school.knowledge.clone().get().await;
@@ -181,6 +178,19 @@ impl ControlMachine {
         };
         save.boxed()
     }
+}
+
+/// Makes a long change to a copy of a log's state, so that readers never wait for it. Only the task
+/// that applies the log may call it, since any other change made meanwhile would be lost.
+async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
+    compute: &Compute,
+    state: &Mutex<S>,
+    change: impl FnOnce(&mut S) -> T + Send + 'static,
+) -> T {
+    let mut copy = state.lock().clone();
+    let (outcome, copy) = compute.run(move || (change(&mut copy), copy)).await;
+    *state.lock() = copy;
+    outcome
 }
 
 /// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
