@@ -10,7 +10,6 @@ use convoy_core::geo::{EARTH_RADIUS_M, METRES_PER_E7, cos_lat};
 use fearless_simd::prelude::*;
 
 use super::sets::Sets;
-use super::wire::Tagged;
 
 pub const LANES_MAX: usize = 16;
 const BATCH_LEN: usize = 64;
@@ -37,22 +36,14 @@ impl Reach {
 }
 
 /// A segment with its reach worked out, ready to be copied to every lane.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Candidate {
     pub segment: Segment,
-    /// Among the cell's segments.
-    pub index: u32,
     /// At each end, half the radius plus the slack, in 1e-7 degrees of latitude.
     halves_e7: [f32; 2],
 }
 
 impl Candidate {
-    /// [`Self::prepare`] must follow.
-    #[inline(always)]
-    pub fn new(&Tagged { segment, tag }: &Tagged) -> Self {
-        Self { segment, index: tag, halves_e7: [0.0; 2] }
-    }
-
     #[inline(always)]
     pub fn prepare(&mut self, reach: &Reach) {
         let half =
@@ -138,7 +129,7 @@ impl<'a, S: Simd> Block<'a, S> {
             || self.members[lane as usize].segment.is_neighbour(&other.segment, self.reach.radius_m)
     }
 
-    /// Calls `each` with the indexes of a member and of a later neighbour, for every such pair.
+    /// Calls `each` with the IDs of a member and of a later neighbour, for every such pair.
     #[inline(always)]
     pub fn list(&self, (others, first): Stretch, each: &mut impl FnMut(u32, u32)) {
         for (other, id) in others.iter().zip(first..) {
@@ -147,7 +138,7 @@ impl<'a, S: Simd> Block<'a, S> {
                 let lane = near.trailing_zeros();
                 near &= near - 1;
                 if self.first + lane < id && self.confirm(lane, sure, other) {
-                    each(self.members[lane as usize].index, other.index);
+                    each(self.first + lane, id);
                 }
             }
         }

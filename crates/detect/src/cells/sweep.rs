@@ -11,7 +11,7 @@ use convoy_core::geo::{LAT_E7_MAX, LON_E7_MAX};
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use super::block::{Block, Candidate, LANES_MAX, Reach, Stretch};
-use super::grid::{Band, Entry, Grid, Order};
+use super::grid::{Entry, Grid};
 use super::lon_span_e7;
 use super::sets::Sets;
 use super::tree::{Tree, item_of};
@@ -27,21 +27,22 @@ pub fn components(radius_m: f64, segments: &[Tagged]) -> (usize, Vec<u32>) {
     if segments.is_empty() {
         return (0, Vec::new());
     }
-    let mut sets = Sets::new(segments.len());
-    let Swept { indexes, left_over } = sweep(radius_m, segments, &mut sets);
+    let grid = Grid::new(3.0 * radius_m, segments);
+    let (entries, mut sets) = (&grid.entries, Sets::new(segments.len()));
+    let left_over = sweep(radius_m, segments, &grid, &mut sets);
     let mut items = Vec::with_capacity(left_over.iter().map(Range::len).sum());
     for ids in left_over {
         items.extend(ids.map(|id| {
-            let ahead = indexes.get(id + PREFETCH_AHEAD).map_or(0, |&index| index as usize);
+            let ahead = entries.get(id + PREFETCH_AHEAD).map_or(0, |entry| entry.index());
             prefetch(segments.as_ptr().wrapping_add(ahead));
-            item_of(&segments[indexes[id] as usize].segment, id as u32)
+            item_of(&segments[entries[id].index()].segment, id as u32)
         }));
     }
     Tree::new(radius_m, items).connect(&mut sets);
 
     let ((count, by_id), mut numbers) = (sets.number(), vec![0; segments.len()]);
-    for (index, number) in indexes.into_iter().zip(by_id) {
-        numbers[index as usize] = number;
+    for (entry, number) in entries.iter().zip(by_id) {
+        numbers[entry.index()] = number;
     }
     (count, numbers)
 }
@@ -52,9 +53,11 @@ pub fn pairs(radius_m: f64, segments: &[Tagged], mut each: impl FnMut(usize, usi
     if segments.is_empty() {
         return Vec::new();
     }
-    let mut lister = Lister(|a, b| each(a as usize, b as usize));
-    let Swept { indexes, left_over } = sweep(radius_m, segments, &mut lister);
-    left_over.into_iter().flatten().map(|id| indexes[id] as usize).collect()
+    let grid = Grid::new(3.0 * radius_m, segments);
+    let entries = &*grid.entries;
+    let mut lister = Lister(|a, b| each(entries[a as usize].index(), entries[b as usize].index()));
+    let left_over = sweep(radius_m, segments, &grid, &mut lister);
+    left_over.into_iter().flatten().map(|id| entries[id].index()).collect()
 }
 
 /// What becomes of a block and the segments within its reach.
@@ -83,43 +86,43 @@ impl<F: FnMut(u32, u32)> Visitor for Lister<F> {
     }
 }
 
-/// A segment's ID is its place in the grid's order.
-struct Swept {
-    /// Each ID's index among the segments.
-    indexes: Vec<u32>,
-    /// The IDs whose links to each other are left to the tree.
-    left_over: Vec<Range<usize>>,
-}
-
-/// Visits every block that is not crowded. No ID is left over twice.
-fn sweep(radius_m: f64, segments: &[Tagged], visitor: &mut impl Visitor) -> Swept {
-    let grid = Grid::new(3.0 * radius_m, segments);
-    let bands = grid.bands(segments);
+/// Visits every block that is not crowded, and gives the IDs that are left over, each once.
+fn sweep(
+    radius_m: f64,
+    segments: &[Tagged],
+    grid: &Grid,
+    visitor: &mut impl Visitor,
+) -> Vec<Range<usize>> {
     let mut sweep = Sweep {
+        segments,
         grid,
+        entries: &grid.entries,
+        prefetched: 0,
         reach: Reach::new(radius_m),
         seam_e7: (i64::from(LON_E7_MAX) - lon_span_e7(3.0 * radius_m, LAT_E7_MAX.into())) as u32,
-        indexes: Vec::with_capacity(segments.len()),
         left_over: Vec::new(),
     };
-    dispatch!(Level::new(), simd => sweep.run(simd, bands, visitor));
-    let Sweep { indexes, mut left_over, .. } = sweep;
-    left_over.sort_unstable_by_key(|ids| ids.start);
+    dispatch!(Level::new(), simd => sweep.run(simd, visitor));
+    sweep.left_over.sort_unstable_by_key(|ids| ids.start);
     let mut done = 0;
-    for ids in &mut left_over {
+    for ids in &mut sweep.left_over {
         *ids = ids.start.max(done)..ids.end.max(done);
         done = ids.end;
     }
-    Swept { indexes, left_over }
+    sweep.left_over
 }
 
-struct Sweep {
-    grid: Grid,
+/// A segment's ID is its place in the grid's order.
+struct Sweep<'a> {
+    segments: &'a [Tagged],
+    grid: &'a Grid,
+    entries: &'a [Entry],
+    /// The segments before this ID are on their way into the cache.
+    prefetched: usize,
     reach: Reach,
     /// From this longitude on, a neighbour may be across the antimeridian.
     seam_e7: u32,
-    indexes: Vec<u32>,
-    /// They may overlap.
+    /// The IDs whose links to each other are left to the tree. They may overlap.
     left_over: Vec<Range<usize>>,
 }
 
@@ -153,38 +156,36 @@ impl Row {
     }
 }
 
-impl Sweep {
+impl Sweep<'_> {
     #[inline(always)]
-    fn run<S: Simd>(&mut self, simd: S, bands: Vec<Band>, visitor: &mut impl Visitor) {
-        let (mut row, mut above, mut order) = (Row::default(), Row::default(), Order::default());
-        let last = bands.len();
-        for (band, number) in bands.into_iter().zip(1..) {
-            self.grid.sort(&band, &mut order);
-            // The last row has an empty one above it.
-            order.row_ends.extend((number == last).then_some(band.segments.len() as u32));
-            let mut first = 0;
-            for end in order.row_ends.iter().map(|&end| end as usize) {
-                std::mem::swap(&mut row, &mut above);
-                self.load(&mut above, &band.segments, &order.entries[first..end]);
-                if !row.candidates.is_empty() {
-                    self.visit_row(simd, &row, &above, visitor);
-                }
-                first = end;
+    fn run<S: Simd>(&mut self, simd: S, visitor: &mut impl Visitor) {
+        let (mut row, mut above) = (Row::default(), Row::default());
+        let mut first = 0;
+        for &end in self.grid.row_ends.iter().chain(self.grid.row_ends.last()) {
+            std::mem::swap(&mut row, &mut above);
+            self.load(&mut above, first..end as usize);
+            if !row.candidates.is_empty() {
+                self.visit_row(simd, &row, &above, visitor);
             }
+            first = end as usize;
         }
     }
 
     #[inline(always)]
-    fn load(&mut self, row: &mut Row, band: &[Tagged], entries: &[Entry]) {
-        row.first = self.indexes.len();
+    fn load(&mut self, row: &mut Row, ids: Range<usize>) {
+        let entries = &self.entries[ids.clone()];
+        self.prefetched = ids.end;
+        row.first = ids.start;
         row.columns.clear();
         row.columns.extend(entries.iter().map(|entry| entry.column()));
         row.columns.extend([u32::MAX; LANES_MAX]);
-        row.candidates.clear();
-        row.candidates.extend(entries.iter().map(|entry| Candidate::new(&band[entry.index()])));
-        self.indexes.extend(row.candidates.iter().map(|candidate| candidate.index));
+        row.candidates.resize(entries.len(), Candidate::default());
+        // This loop waits for memory, so it is kept short enough for many loads to be under way.
+        for (candidate, entry) in row.candidates.iter_mut().zip(entries) {
+            candidate.segment = self.segments[entry.index()].segment;
+        }
         let mut lat_e7_max = 0;
-        for (candidate, id) in row.candidates.iter_mut().zip(row.first..) {
+        for (candidate, id) in row.candidates.iter_mut().zip(ids) {
             candidate.prepare(&self.reach);
             let [start, end] = candidate.segment.ends;
             lat_e7_max = start.lat_e7.unsigned_abs().max(lat_e7_max);
@@ -212,6 +213,10 @@ impl Sweep {
                 self.left_over.push(above.first + over.start..above.first + over.end);
                 continue;
             }
+            for entry in self.entries.iter().skip(self.prefetched).take(S::f32s::LEN) {
+                prefetch(self.segments.as_ptr().wrapping_add(entry.index()));
+            }
+            self.prefetched += S::f32s::LEN;
             let block = Block::new(simd, &self.reach, row.stretch(start..end));
             visitor.visit(&block, [row.stretch(along), above.stretch(over)]);
         }
