@@ -117,6 +117,21 @@ struct Node {
     length_m: f64,
 }
 
+impl Node {
+    /// Which of two boxes to open, if they are not both leaves. Even a leaf is opened if it has
+    /// several sets and faces a single one. Else a crowd would be searched to its last leaf for the
+    /// sake of each leaf that has a passer-by among some of its members.
+    fn opens_before(&self, other: &Self) -> bool {
+        let is_mixed =
+            |leaf: &Self, facing: &Self| facing.whole && !leaf.whole && !leaf.bounds.is_point();
+        match (self.leaf, other.leaf) {
+            (true, _) => is_mixed(self, other),
+            (_, true) => !is_mixed(other, self),
+            _ => self.length_m >= other.length_m,
+        }
+    }
+}
+
 pub struct Tree {
     radius_m: f64,
     items: Vec<Item>,
@@ -174,6 +189,7 @@ impl Tree {
         let bounds = dispatch!(Level::new(), simd => Bounds::of(simd, &self.items[items.clone()]));
         let (axis, length_m) = bounds.longest(self.radius_m);
         let leaf = items.len() <= LEAF_LEN_MAX || bounds.is_point();
+        let whole = whole || items.len() == 1;
         self.nodes.push(Node { bounds, items, children: 0, whole, leaf, axis, length_m });
     }
 
@@ -240,8 +256,7 @@ impl Tree {
             Pairs::None => {}
             Pairs::Unknown if first.leaf && second.leaf => self.link_leaves(a, b, sets),
             Pairs::Unknown if !(first.whole && second.whole && self.probe(first, second)) => {
-                let open_first = second.leaf || (!first.leaf && first.length_m >= second.length_m);
-                let (opened, other) = if open_first { (a, b) } else { (b, a) };
+                let (opened, other) = if first.opens_before(second) { (a, b) } else { (b, a) };
                 let axis = self.nodes[opened].axis;
                 let high_first =
                     self.nodes[other].bounds.low[axis] > self.nodes[opened].bounds.low[axis];
