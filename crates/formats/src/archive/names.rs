@@ -5,8 +5,8 @@
 
 use convoy_core::prefetch::prefetch;
 
-/// An ID's first 15 bytes from the top down, and how many those are in the lowest byte. So a later
-/// ID never has a lower key, and IDs as long as an IMEI have keys of their own.
+/// An ID's first 15 bytes from the top down, and its length, up to 16, in the lowest byte. So a
+/// later ID never has a lower key, and IDs as long as an IMEI have keys of their own.
 pub(super) type Key = u128;
 const KEY_BYTES_MAX: usize = 15;
 /// One ID in so many is kept as a sample.
@@ -30,6 +30,14 @@ pub(super) struct Name {
     pub number: u32,
 }
 
+impl Name {
+    /// Whether the key holds all of the ID.
+    #[inline]
+    fn is_whole(&self) -> bool {
+        usize::from(self.key as u8) <= KEY_BYTES_MAX
+    }
+}
+
 /// Two loads that overlap cost less than a copy of unknown length.
 #[inline]
 fn short_key(id: &[u8]) -> Key {
@@ -49,7 +57,7 @@ fn short_key(id: &[u8]) -> Key {
 
 #[inline]
 pub(super) fn key_of(id: &[u8]) -> Key {
-    short_key(&id[..id.len().min(KEY_BYTES_MAX)])
+    short_key(&id[..id.len().min(KEY_BYTES_MAX)]) + Key::from(id.len() > KEY_BYTES_MAX)
 }
 
 impl Names {
@@ -81,14 +89,21 @@ impl Names {
         &self.bytes[at + 1..][..usize::from(self.bytes[at])]
     }
 
+    /// A short ID is read from its key, which spares a cache miss.
     #[inline]
-    pub fn id(&self, name: &Name) -> &[u8] {
+    pub fn id<'a>(&'a self, name: &Name, scratch: &'a mut [u8; 16]) -> &'a [u8] {
+        *scratch = name.key.to_be_bytes();
+        if name.is_whole() { &scratch[..usize::from(name.key as u8)] } else { self.id_of(name) }
+    }
+
+    #[inline]
+    fn id_of(&self, name: &Name) -> &[u8] {
         self.id_at(name.at as usize)
     }
 
     #[inline]
     pub fn are_equal(&self, a: &Name, b: &Name) -> bool {
-        ({ a.key } == { b.key }) && self.id(a) == self.id(b)
+        ({ a.key } == { b.key }) && (a.is_whole() || self.id_of(a) == self.id_of(b))
     }
 
     /// Every name, in the order of the IDs.
@@ -103,7 +118,7 @@ impl Names {
         let mut order: Vec<Name> = (0..self.len).map(name).collect();
         order.sort_unstable_by_key(|name| name.key);
         for alike in order.chunk_by_mut(|a, b| { a.key } == { b.key }) {
-            alike.sort_unstable_by(|a, b| self.id(a).cmp(self.id(b)));
+            alike.sort_unstable_by(|a, b| self.id_of(a).cmp(self.id_of(b)));
         }
         order
     }

@@ -94,12 +94,12 @@ impl Part {
         let unpack = |&(point, times, place): &Placed| {
             chunks[place as usize / CHUNK_ROWS].row(place as usize % CHUNK_ROWS, point, times)
         };
-        let mut start = 0;
+        let (mut start, mut scratch) = (0, [0; 16]);
         for same in order.chunk_by(|a, b| self.names.are_equal(a, b)) {
             let last = &same[same.len() - 1];
             let end = ends[last.number as usize] as usize;
             let track = rows[std::mem::replace(&mut start, end)..end].iter().map(unpack);
-            encoder.add_track(self.names.id(last), track);
+            encoder.add_track(self.names.id(last, &mut scratch), track);
         }
     }
 
