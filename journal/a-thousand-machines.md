@@ -14,14 +14,13 @@ We founded the cluster four times, and one of the four worked.
 
 ## Two faults of ours
 
-- Each node probed a peer that was down with a new connection every 100 ms. That is harmless from 30 machines, and
-  10,000 connections a second from 1,000. Nodes that share a machine had hidden it, since a refusal there costs little.
-  Probes are now 2 ms apart for each founding node.
+- Each node probed a peer that was down with a new connection every 100 ms. From 1,000 nodes that is up to
+  10,000 connections a second. Probes are now 2 ms apart for each founding node.
 - `--silence-ms` set when calls fail, but elections kept their own 300 ms. So in the second try it did nothing for the
   coordinator's seat. Elections now follow it, and its default grows by 1 ms for each founding node above 300.
 
-We expected those two to make one-core seeds work, and they did not. On the saturated seed, convoy had 19% of the core. The network's
-tunnel, which keeps two threads for each peer, had over 45%, and the host took a third away. While the control log has no leader,
+We expected those two to make one-core seeds work, and they did not. On the saturated seed, convoy had 19% of the core. The virtual
+machine's own processes, with its network tunnel, had over 45%, and the host took a third away. While the control log has no leader,
 every node also tries its three copies in turn, about twice a second each. We infer that this load keeps a small seed from ever
 catching up. Slowing those calls, or passing heartbeats through the annexes' nodes, would cut it; neither was built. The
 third try was not repeated with the two fixes.
@@ -36,7 +35,7 @@ third try was not repeated with the two fixes.
 | 2M | 4 | 154 | 70 | 74 | 106 | 59 | 97 | 23 | 590 | 612 |
 | 20M | 50 | 253 | 301 | 109 | 223 | 259 | | 78 | 1,232 | 1,981 |
 
-No node was busy: the median was under 0.1 cores. An empty slice took 290 ms, because the coordinator sent 200 tasks in
+No node was busy: the mean was under 0.1 cores. An empty slice took 290 ms, because the coordinator sent 200 tasks in
 each of two stages, and each carried the whole layout. At 20M the largest single part of the wait was delivery: one
 one-core node fetched 118,000 events from 16 annexes, and rendered 27 MiB.
 
