@@ -27,8 +27,6 @@ const LEAD_MAX: i32 = 8;
 /// A vehicle that strays outweighs so many from its origin that do not: a new way out of a place
 /// need not take most of its traffic.
 pub(crate) const STRAY_VOTES: i32 = 6;
-/// One earlier stray is a witness until more than so many from its origin have got through.
-const PASSED_MAX: i32 = 1;
 /// So many vehicles standing on one stretch are a queue.
 const QUEUE_VEHICLES: u32 = 5;
 /// A stretch is forgotten this long after the last vote for it.
@@ -167,13 +165,10 @@ impl Conditions {
         i32::from(lead) > (SHARED_LEAD - 1) * weight(stretch)
     }
 
-    /// Whether, besides the vehicle that asks, one from its origin has avoided the stretch, and hardly
-    /// any has passed it since.
+    /// Whether another vehicle than the one that asks has avoided the stretch, and none has passed since.
     pub fn was_avoided(&self, stretch: Stretch, now_ms: Millis) -> bool {
-        let lead = self
-            .get(stretch, now_ms)
-            .map_or(0, |condition| condition.lead[Trouble::Avoided as usize]);
-        i32::from(lead) >= 2 * STRAY_VOTES - PASSED_MAX
+        self.get(stretch, now_ms)
+            .is_some_and(|condition| condition.lead[Trouble::Avoided as usize] >= 2)
     }
 
     pub fn has_queue(&self, stretch: Stretch, now_ms: Millis, round: i64) -> bool {

@@ -40,6 +40,8 @@ pub(super) struct Straying {
     pub routes: usize,
     pub trips: f32,
     pub on_another_route: bool,
+    /// Whether it is the street that gives it away, and not its distance.
+    pub by_street: bool,
 }
 
 pub(super) struct Pacing {
@@ -74,7 +76,12 @@ impl Look<'_> {
             routes => format!("{routes} routes"),
         };
         let (off, trips) = (length(straying.off_m), count(straying.trips));
-        let mut explanation = format!("{off} off the {routes} seen in {trips} trips");
+        let how = if straying.by_street {
+            "on a street that is no part of"
+        } else {
+            &format!("{off} off")
+        };
+        let mut explanation = format!("{how} the {routes} seen in {trips} trips");
         if self.destination.is_some() {
             explanation += " to its declared destination";
         }

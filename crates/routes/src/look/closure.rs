@@ -1,8 +1,8 @@
 //! Has the vehicle left its route because the road is closed?
 //!
 //! Three vehicles that avoid a stretch close it, whichever way they go round. A quiet road has no
-//! three to spare, so one is enough for a vehicle that goes round by the very way for which that one
-//! was reported, in either direction. Only reported vehicles mark their way, so such an excuse always
+//! three to spare, so if nobody has got through since, one is enough for a vehicle that goes round by
+//! the very way for which that one was reported, in either direction. Only reported vehicles mark their way, so such an excuse always
 //! leads back to an alert. An excused vehicle stays a suspect: it is reported after all if it halts,
 //! leaves the marked way or stays away too long, or if others get through.
 
@@ -55,13 +55,10 @@ impl Look<'_> {
         }
     }
 
-    /// Back on a route, testifies to those who come from its far end that it missed the road behind.
+    /// Back on a route, testifies to those who come the other way that it missed the road behind.
     pub(super) fn warn_oncoming(&mut self, exit: &Exit) {
-        let end = line::point(exit.origin.zero, exit.route.end);
-        if let Some((far_end, _)) = self.scene.model.place_at(end, self.scene.now_ms) {
-            for stretch in exit.stretches(-1.0) {
-                self.vote(stretch.from(far_end), Votes::of(Trouble::Avoided, STRAY_VOTES));
-            }
+        for stretch in exit.stretches(-1.0) {
+            self.vote(stretch, Votes::of(Trouble::Avoided, 1));
         }
     }
 
@@ -102,9 +99,14 @@ impl Look<'_> {
         let is_closed = closed.count() >= avoided.len().min(2);
         // A way round may touch a route before it is over.
         let has_witness = self.state.has(flag::HELD_UP) && self.state.has(flag::REJOINED)
-            || avoided
-                .iter()
-                .any(|stretch| conditions.was_avoided(stretch.from(self.state.origin), now_ms));
+            || avoided.iter().any(|&stretch| {
+                conditions.was_avoided(stretch, now_ms)
+                    || conditions.is_shared(
+                        stretch.from(self.state.origin),
+                        Trouble::Avoided,
+                        now_ms,
+                    )
+            });
         let is_excused = self.state.streak <= EXCUSED_LOOKS_MAX
             && (is_closed || has_witness && self.is_on_marked_way());
         self.state.set(flag::HELD_UP, self.state.has(flag::HELD_UP) || is_excused);

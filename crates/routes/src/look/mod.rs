@@ -2,13 +2,14 @@
 //!
 //! The usual look needs only the segment's end, and the one route that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
-//! fetches the vehicle's real fixes. `tracker` judges those, `path` and `closure` the way and `pace` the
+//! fetches the vehicle's real fixes. `tracker` judges those, `path`, `streets` and `closure` the way and `pace` the
 //! time, and `alert` speaks.
 
 mod alert;
 mod closure;
 mod pace;
 mod path;
+mod streets;
 mod tracker;
 
 use std::cell::{Cell, OnceCell};

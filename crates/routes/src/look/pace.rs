@@ -7,7 +7,7 @@
 
 use super::alert::{Ending, Pacing};
 use super::path::Progress;
-use super::{Look, Move};
+use super::{DEPARTURE_M, Look, Move};
 use crate::conditions::tide::{self, LATE_FACTOR};
 use crate::conditions::{Stretch, Trouble, Votes};
 use crate::model::{Usual, YARD_M};
@@ -15,8 +15,12 @@ use crate::trips::state::flag;
 
 /// Only so much of one stop counts as time lost. A longer one is judged as a halt.
 pub(super) const STILL_S_MAX: u16 = 60;
-/// The sums run against the usual range widened by this factor.
+/// Time lost counts against the slow end of the usual range, widened by this factor.
 const MARGIN: f32 = 1.08;
+/// Much of a route's spread is waiting, and nobody waits for less than no time. So time gained counts
+/// against this share of the spread, but against no pace nearer to the typical one than this factor.
+const QUICK_SHARE: f32 = 0.75;
+const QUICK_FACTOR_MIN: f32 = 1.22;
 /// A move is credited with at most this multiple of its time, as where others often wait.
 const CREDIT_MAX: f32 = 2.5;
 /// A vehicle is running late once it has lost this much beyond [`LATE_FACTOR`].
@@ -105,7 +109,9 @@ impl<'a> Look<'a> {
         if let Some(tide) = tide {
             lost_s = lost_s.min(took_s - shape_s * plain.most * tide);
         }
-        let gained_s = shape_s * usual.least / MARGIN - took_s;
+        let spread = typical / plain.least;
+        let quick = (1.0 + QUICK_SHARE * (spread - 1.0)).max(QUICK_FACTOR_MIN);
+        let gained_s = shape_s * usual.least * spread / quick - took_s;
         let state = &mut self.state;
         (state.lost_s, state.gained_s) = (add(state.lost_s, lost_s), add(state.gained_s, gained_s));
         (state.odd_s, state.odd_usual_s) =
@@ -177,11 +183,18 @@ impl<'a> Look<'a> {
         if sum_s < side.alert_s || !self.origin().is_some_and(|origin| self.is_scorable(origin)) {
             return sum_s.min(side.alert_s);
         }
-        if self.fixes().is_empty() {
+        if self.fixes().is_empty() || self.jitters_at_a_stop() {
             return 0;
         }
         self.raise_pace(side.alert, pacing);
         side.alert_s
+    }
+
+    /// Whether it stands at a usual stop, where reckoning from a noisy tracker looks like crawling.
+    fn jitters_at_a_stop(&self) -> bool {
+        let [first, .., last] = self.fixes() else { return false };
+        first.point.distance_m(last.point) < f64::from(DEPARTURE_M)
+            && self.origin().is_some_and(|origin| self.is_at_usual_stop(origin))
     }
 
     fn is_shared(&self, stretch: Stretch, trouble: Trouble) -> bool {

@@ -11,13 +11,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::alert::{Ending, Straying};
 use super::closure::Exit;
+use super::streets::Street;
 use super::{Look, Move};
 use crate::line::{self, Pass, Spot, Window};
 use crate::model::{DELIVERY_M, Place, Route};
 use crate::trips::state::flag;
 
 /// A vehicle this near a route is on it.
-const CORRIDOR_M: f32 = 130.0;
+pub(super) const CORRIDOR_M: f32 = 130.0;
 /// Routes whose distances from a move differ by less are equally near.
 const TIE_M: f32 = 60.0;
 /// A vehicle this far from every route that fits is astray.
@@ -36,7 +37,7 @@ const BRISK_MPS: f32 = 30.0;
 /// A route that left the guide no further back than this still fits.
 const FORK_SLACK_M: f32 = 600.0;
 /// The fewest trips that must have gone on from here for a straying or a halt to be news.
-const EVIDENCE_TRIPS: f32 = 2.2;
+pub(super) const EVIDENCE_TRIPS: f32 = 2.2;
 /// The same, for crossing to another of the origin's routes.
 const SWITCH_TRIPS: f32 = 7.0;
 /// A way ends where so many trips did, and such a share of all that came.
@@ -158,13 +159,16 @@ impl<'a> Look<'a> {
         self.state.unplaced_s = span_s;
         let candidates = self.candidates(origin);
         let ends = [line::spot(origin.zero, step.from), spot];
+        let street = self.street(origin);
         // A suspect that only crosses a route is not back on it.
-        let fit = best_fit(&candidates, ends, step.length_m)
-            .filter(|_| self.state.streak == 0 || !self.is_off_by_now(origin, &candidates));
-        if let Some((candidate, pass)) = fit {
+        if street != Street::Unknown
+            && let Some((candidate, pass)) = best_fit(&candidates, ends, step.length_m)
+            && (self.state.streak == 0 || !self.is_off_by_now(origin, &candidates))
+        {
             let streak = std::mem::take(&mut self.state.streak);
             let was_placed = streak == 0 && self.state.guide != 0;
             if streak >= 2 && self.state.has(flag::HELD_UP) {
+                // It was excused, and has come round.
                 self.state.set(flag::REJOINED, true);
                 self.warn_oncoming(&Exit { origin, route: candidate.route, along_m: pass.along_m });
             }
@@ -176,7 +180,7 @@ impl<'a> Look<'a> {
             let is_onward = pass.along_m + BEHIND_M >= from_m;
             return (was_placed && is_onward).then_some(Progress { route, from_m, to_m, span_s });
         }
-        self.suspect(origin, &candidates, spot);
+        self.suspect(origin, &candidates, spot, street);
         None
     }
 
@@ -253,7 +257,8 @@ impl<'a> Look<'a> {
             && !self.is_at_declared()
             && let Some(origin) = self.origin()
         {
-            self.suspect(origin, &self.candidates(origin), line::spot(origin.zero, at));
+            let spot = line::spot(origin.zero, at);
+            self.suspect(origin, &self.candidates(origin), spot, self.street(origin));
         }
     }
 
@@ -279,11 +284,12 @@ impl<'a> Look<'a> {
     }
 
     /// Deals with a vehicle whose position is on none of its routes.
-    fn suspect(&mut self, origin: &'a Place, candidates: &[Candidate], spot: Spot) {
+    fn suspect(&mut self, origin: &'a Place, candidates: &[Candidate], spot: Spot, street: Street) {
         if self.fixes().len() < 2 {
             return;
         }
-        let borne_out_m = self.borne_out_m(origin, candidates);
+        let is_uncharted = street == Street::Unknown;
+        let borne_out_m = self.borne_out_m(origin, candidates).or(is_uncharted.then_some(0.0));
         if self.state.streak == 0
             && borne_out_m.is_none()
             && !self.is_off_by_now(origin, candidates)
@@ -299,13 +305,15 @@ impl<'a> Look<'a> {
         let Some(off_m) = borne_out_m.map(|off_m| off_m.max(distance_m(candidates, spot))) else {
             return;
         };
-        let on_other = self.busiest_at(origin, spot);
+        let on_other = self.busiest_at(origin, spot).filter(|_| !is_uncharted);
         let has_lingered = self.state.streak >= LINGER_LOOKS && on_other.is_none();
-        if off_m < if has_lingered { LINGER_M } else { ASTRAY_M } {
+        if !is_uncharted && off_m < if has_lingered { LINGER_M } else { ASTRAY_M } {
             return;
         }
         let mut trips = contrary_trips(candidates);
-        if trips < EVIDENCE_TRIPS && on_other.is_none() && self.state.has(flag::REGULAR_PAIR) {
+        if trips < EVIDENCE_TRIPS
+            && (is_uncharted || on_other.is_none() && self.state.has(flag::REGULAR_PAIR))
+        {
             // However it came here, no trip to its destination did.
             trips = self.routes(origin).map(|(_, route)| route.trips).sum();
         }
@@ -319,7 +327,7 @@ impl<'a> Look<'a> {
         if !self.is_scorable(origin) || trips < EVIDENCE_TRIPS {
             return self.give_up();
         }
-        if self.is_excused(&exit) {
+        if street == Street::Known || self.is_excused(&exit) {
             self.mark_way();
             if let Some((index, route, pass)) = on_other {
                 self.cross_to(index, route, pass);
@@ -331,6 +339,7 @@ impl<'a> Look<'a> {
             routes: candidates.iter().filter(|c| c.route.is_established()).count().max(1),
             trips,
             on_another_route: on_other.is_some(),
+            by_street: off_m < LINGER_M,
         });
         self.mark_way();
         self.state.set(flag::ASTRAY, true);

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::place::DAY_MS;
-pub(crate) use self::place::{Place, Route};
+pub(crate) use self::place::{Place, Route, SAME_ROUTE_M};
 pub(crate) use self::times::Usual;
 use crate::line;
 use crate::trail::Journey;

@@ -16,7 +16,7 @@ use crate::trail::Journey;
 
 const ROUTES_MAX: usize = 128;
 /// A trip took a route if each stays this near the other.
-const SAME_ROUTE_M: f32 = 200.0;
+pub(crate) const SAME_ROUTE_M: f32 = 200.0;
 /// A trip times every route that it keeps to for this share of the route's length.
 const TIMED_SHARE: f32 = 0.6;
 /// Two routes are together while they stay this near.

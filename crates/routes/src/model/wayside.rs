@@ -25,7 +25,7 @@ const ACCOMPANIED_SHARE: f32 = 0.25;
 const AMPLE_TRIPS: f32 = 20.0;
 
 impl Place {
-    fn is_on_the_way(&self) -> bool {
+    pub fn is_on_the_way(&self) -> bool {
         self.accompanied >= ACCOMPANIED_TRIPS.max(ACCOMPANIED_SHARE * self.departures)
     }
 

@@ -157,3 +157,52 @@ fn a_place_where_trackers_now_and_then_fall_silent_is_no_usual_stop() {
         assert_eq!(world.alerts(), alerts);
     }
 }
+
+/// The way from the stop with a loop to the north, from 4 km to 5 km.
+fn by_a_side_street(north_m: f64) -> Drive {
+    Drive::from(STOP).via(&[[4e3, 0.0], [4e3, north_m], [5e3, north_m], [5e3, 0.0]]).via(ROAD)
+}
+
+/// A stop that is passed by buses, whose trips end all along the road.
+fn world_with_buses() -> World {
+    let mut world = world_with_a_stop(0, ROAD);
+    for step in 0..36 {
+        let along_m = 3.5e3 + 500.0 * f64::from(step % 12);
+        let end = [along_m.min(8e3), (along_m - 8e3).max(0.0)];
+        world.traffic(1, &[[end[0], 0.0], end]);
+    }
+    world.send_many(3, &Drive::from(STOP).via(ROAD));
+    world.now_s += 1_800.0;
+    world
+}
+
+#[test]
+fn among_many_borrowed_routes_an_unknown_street_is_an_alert_though_it_is_near() {
+    for (mut world, alerts) in [(world_with_buses(), 1), (world_with_a_stop(2, ROAD), 0)] {
+        world.send("usual", Drive::from(STOP).via(ROAD));
+        world.send("x", by_a_side_street(225.0));
+        let mut events = world.events();
+        events.retain(|(_, event)| {
+            event.type_name() == "route.started" && !event.vehicle.starts_with('t')
+        });
+        assert_eq!(events.len(), alerts, "{events:?}");
+        assert!(
+            events
+                .iter()
+                .all(|(_, event)| event.vehicle == "x"
+                    && event.explanation.starts_with("on a street"))
+        );
+    }
+}
+
+#[test]
+fn among_many_borrowed_routes_one_detour_makes_no_known_street() {
+    let mut world = world_with_buses();
+    for name in ["first", "second"] {
+        world.send(name, by_a_side_street(900.0));
+        world.now_s += 3_600.0;
+    }
+    let mut alerts = world.alerts();
+    alerts.retain(|line| !line.starts_with('t'));
+    assert_eq!(alerts, ["first route.started detour", "second route.started detour"]);
+}
