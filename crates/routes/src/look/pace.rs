@@ -7,7 +7,7 @@
 
 use super::alert::{Ending, Pacing};
 use super::path::Progress;
-use super::{DEPARTURE_M, Look, Move};
+use super::{Look, MOVE_M, Move};
 use crate::conditions::tide::{self, LATE_FACTOR};
 use crate::conditions::{Stretch, Trouble, Votes};
 use crate::model::{Usual, YARD_M};
@@ -193,7 +193,7 @@ impl<'a> Look<'a> {
     /// Whether it stands at a usual stop, where reckoning from a noisy tracker looks like crawling.
     fn jitters_at_a_stop(&self) -> bool {
         let [first, .., last] = self.fixes() else { return false };
-        first.point.distance_m(last.point) < f64::from(DEPARTURE_M)
+        first.point.distance_m(last.point) < f64::from(MOVE_M)
             && self.origin().is_some_and(|origin| self.is_at_usual_stop(origin))
     }
 
