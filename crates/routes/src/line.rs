@@ -5,6 +5,7 @@
 
 use convoy_core::Point;
 use convoy_core::geo::{METRES_PER_E7, cos_lat, wrap_lon};
+use convoy_core::prefetch::prefetch_slice;
 use serde::{Deserialize, Serialize};
 
 /// Metres east and north of a frame's zero.
@@ -141,6 +142,11 @@ impl Line {
     /// The memory that its waypoints take.
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.knots)
+    }
+
+    /// Starts to load its waypoints, or the first of many.
+    pub fn prefetch(&self) {
+        prefetch_slice(&self.knots[..self.knots.len().min(48)]);
     }
 
     #[inline]

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use convoy_core::geo::{LON_E7_MAX, METRES_PER_E7, cos_lat};
+use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,17 @@ impl Model {
     pub(crate) fn place(&self, id: PlaceId) -> Option<&Place> {
         let place = self.places.get(&(id & !1))?;
         if id & 1 == 0 { Some(place) } else { place.wayside.as_deref() }
+    }
+
+    /// Starts to load some routes, each given by its place and index. A large model is far from the
+    /// processor, and a route is four dependent loads away. Taken in steps, those overlap.
+    pub(crate) fn prefetch(&self, routes: impl Iterator<Item = (PlaceId, usize)>) {
+        let places = routes.filter_map(|(id, index)| Some((&**self.places.get(&id)?, index)));
+        let places: Vec<_> = places.collect();
+        places.iter().for_each(|(place, _)| prefetch_slice(std::slice::from_ref(*place)));
+        let routes = || places.iter().filter_map(|(place, index)| place.routes.get(*index));
+        routes().for_each(|route| prefetch_slice(std::slice::from_ref(route)));
+        routes().for_each(|route| route.line.prefetch());
     }
 
     /// The most visited place that a stop is at.

@@ -256,6 +256,7 @@ impl Place {
     pub(super) fn learn(&mut self, trip: &Line, journey: &Journey) {
         self.departures += 1.0;
         let mut taken = None;
+        self.routes.iter().for_each(|route| route.line.prefetch());
         for (at, route) in self.routes.iter_mut().enumerate() {
             if route.time_by(trip, journey) && taken.is_none() && route.holds(trip) {
                 taken = Some(at);

@@ -17,6 +17,9 @@ use crate::knowledge::{Census, Knowledge, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
 use crate::trail::Journey;
 
+/// So many vehicles' routes are loaded together.
+const PREFETCH_STATES: usize = 64;
+
 /// A vehicle of the slice's batch that has a segment.
 #[derive(Clone, Copy)]
 struct Due {
@@ -101,6 +104,12 @@ impl Trips {
         let (mut order, mut declared) =
             (order.into_iter().peekable(), batch.declared.iter().peekable());
         for (index, &(hash, _)) in batch.states.iter().enumerate() {
+            if index.is_multiple_of(PREFETCH_STATES) {
+                let next =
+                    batch.states[index..].iter().take(PREFETCH_STATES).map(|(_, state)| state);
+                let guided = next.filter(|state| state.origin != 0);
+                knowledge.model().prefetch(guided.map(|s| (s.origin, s.guide_index.into())));
+            }
             while let Some((_, at)) = order.next_if(|(of, _)| *of < hash) {
                 assessment.welcome(&pass, &mut due[at as usize]);
             }
