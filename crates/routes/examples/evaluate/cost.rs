@@ -92,7 +92,7 @@ impl Costs {
         let saved: usize = scorer.shards.iter().map(|trips| trips.save().len()).sum();
         println!(
             "{minutes} min, a slice: assess {:.1} ms, revise {:.1} ms, outcome {:.1} ms, advance {:.1} ms, merge {:.1} ms, learn {:.1} ms, \
-             outcomes {outcome} B, lesson {lesson} B, {} events; model {} B, trips saved {saved} B; {:?}",
+             outcomes {outcome} B, lesson {lesson} B, {} events; model {} B, conditions {} B, trips saved {saved} B; {:?}",
             each(self.assess),
             each(self.revise),
             each(self.outcome),
@@ -101,6 +101,7 @@ impl Costs {
             each(self.learn),
             self.events / REPORT_SLICES as usize,
             scorer.knowledge.model().bytes(),
+            scorer.knowledge.save_head().len(),
             scorer.knowledge.census(),
         );
     }
