@@ -1,5 +1,7 @@
 //! What the model takes for normal.
 
+use convoy_routes::{Census, Lesson};
+
 use crate::run;
 use crate::world::{DETOUR, Drive, ROAD, SPEED_MPS, World};
 
@@ -205,4 +207,26 @@ fn among_many_borrowed_routes_one_detour_makes_no_known_street() {
     let mut alerts = world.alerts();
     alerts.retain(|line| !line.starts_with('t'));
     assert_eq!(alerts, ["first route.started detour", "second route.started detour"]);
+}
+
+#[test]
+fn no_trip_is_scored_beyond_the_bound() {
+    let alerts = |others: u64| {
+        let mut world = World::with_history();
+        world.now_s += 1_500.0;
+        world.send("x", Drive::new().via(DETOUR));
+        // A lesson with no journeys, votes or past trips. It counts a third of the fleet.
+        let census = Census { scorable: others / 3, ..Census::default() };
+        let lesson = postcard::to_stdvec(&(0u8, 0u8, census, 0u8)).unwrap();
+        let lesson: Lesson = postcard::from_bytes(&lesson).unwrap();
+        let tracks = world.tracks.iter().map(|(name, fixes)| (&name[..], &fixes[..]));
+        let events =
+            run::replay(run::in_order(tracks), &mut world.scorer, |scorer, slice, fleets| {
+                let events = scorer.score(slice, fleets);
+                scorer.knowledge.learn(slice, &lesson);
+                events
+            });
+        events.iter().filter(|(_, event)| event.reason == "detour").count()
+    };
+    assert_eq!([2_000_000, 2_200_000].map(alerts), [1, 0]);
 }
