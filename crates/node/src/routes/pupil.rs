@@ -83,7 +83,7 @@ impl Call for Teach {
         };
         let latest = (slice, learning.get().await, Instant::now());
         let (slice, knowledge, _) = node.pupil.lent.lock().get_or_insert(latest).clone();
-        let head = node.env.background.run(move || knowledge.save_head()).await;
+        let head = node.env.compute.run(move || knowledge.save_head()).await;
         Ok((slice, Update::Head(head.into(), node.config.address.clone())))
     }
 }
@@ -162,15 +162,16 @@ async fn catch_up(
             }
             Update::Head(head, teacher) => {
                 drop(before);
-                fetch(node, slice, &head, &teacher).await?
+                fetch(node, slice, head, &teacher).await?
             }
         };
         *held = Some((slice, knowledge));
     }
 }
 
-async fn fetch(node: &Node, slice: Slice, head: &[u8], teacher: &str) -> Result<Knowledge> {
-    let (mut knowledge, parts) = Knowledge::load_head(head).map_err(unavailable)?;
+async fn fetch(node: &Node, slice: Slice, head: Bytes, teacher: &str) -> Result<Knowledge> {
+    let loaded = node.env.compute.run(move || Knowledge::load_head(&head)).await;
+    let (mut knowledge, parts) = loaded.map_err(unavailable)?;
     for number in 0..parts {
         let call = TeachPart(slice, number);
         let part = timeout(FETCH_PATIENCE, node.call(teacher, &call, Bytes::new())).await;

@@ -33,7 +33,8 @@ const QUEUE_VEHICLES: u32 = 5;
 const MEMORY_MS: Millis = 25 * 60_000;
 /// A closure lasts longer than a jam, and it may be long until the next vehicle comes.
 const AVOIDED_MEMORY_MS: Millis = 40 * 60_000;
-const STRETCHES_MAX: usize = 1 << 17;
+/// A fleet of 2M lists over 100,000, and a full table would turn new jams away.
+const STRETCHES_MAX: usize = 1 << 20;
 
 /// One direction of travel in one square of the map, for all traffic or for one origin's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
