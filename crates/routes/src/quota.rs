@@ -21,7 +21,7 @@ const SCORED_MAX: u64 = 1 << 21;
 /// A place with so many departures needs only a trickle more.
 const RICH_DEPARTURES: f32 = 500.0;
 /// In a fleet that is not small, so does a regular one with so many for each normal route.
-const RICH_ROUTE_TRIPS: f32 = 10.0;
+const RICH_ROUTE_TRIPS: f32 = 30.0;
 /// A trickle is one trip in so many.
 const TRICKLE: u64 = 4;
 /// A district is 2^18 of a point's units across: about 3 km.
