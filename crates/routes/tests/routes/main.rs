@@ -6,4 +6,5 @@ mod learning;
 mod replication;
 mod run;
 mod stories;
+mod wild;
 mod world;
