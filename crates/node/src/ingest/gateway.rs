@@ -8,7 +8,7 @@ use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Verdict};
 use convoy_detect::shard_of;
 use convoy_service::{Ingested, ServiceError};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Append;
 use super::beat::{self, Beat};
@@ -79,7 +79,11 @@ async fn forward(node: Arc<Node>, shard: usize, outlet: Arc<Outlet>) {
         beat::until_next(beat, lead_ms, node.guessed_wall_ms())
     };
     loop {
-        outlet.queue.ripen(linger).await;
+        outlet.queue.until_filled().await;
+        match node.hush(STRETCHED_LEAD_MS) {
+            Some(wait) => sleep(wait).await,
+            None => outlet.queue.ripen(linger).await,
+        }
         let (load, caller, outlet) = (outlet.queue.take(), node.clone(), outlet.clone());
         node.spawn(async move {
             let (body, sent) = (Bytes::copy_from_slice(load.fixes.as_bytes()), Instant::now());

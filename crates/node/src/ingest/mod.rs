@@ -6,11 +6,12 @@
 //!
 //! Under load they gather for longer (`beat`), and past what the cluster can take, requests wait
 //! or are refused before they reach it (`gate`). Overdue alerts stop them for a while
-//! ([`precedence`]).
+//! ([`precedence`]). In a large cluster they also gather for longer around each close (`hush`).
 
 mod beat;
 mod gate;
 pub mod gateway;
+mod hush;
 pub mod leader;
 pub mod precedence;
 pub mod queue;

@@ -54,12 +54,16 @@ impl Queue {
         async { answer.await.unwrap_or(Err(Fault::Elsewhere(None))) }
     }
 
-    /// Waits until it is time to [`Self::take`] a load: at once if batches are sparse or there is
-    /// plenty, else for as long after its first batch as `linger` says, given the beat.
-    pub async fn ripen(&self, linger: impl FnOnce(Duration) -> Duration) {
+    pub async fn until_filled(&self) {
         while self.waiting.lock().callers.is_empty() {
             self.filled.notified().await;
         }
+    }
+
+    /// Waits until it is time to [`Self::take`] a load: at once if batches are sparse or there is
+    /// plenty, else for as long after its first batch as `linger` says, given the beat.
+    pub async fn ripen(&self, linger: impl FnOnce(Duration) -> Duration) {
+        self.until_filled().await;
         if !self.beat.lock().is_sparse() && self.waiting.lock().fixes.len() < FULL_FIXES {
             let beat = self.beat.lock().length();
             sleep(linger(beat)).await;
