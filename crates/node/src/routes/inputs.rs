@@ -168,3 +168,23 @@ impl Call for ReadInputs {
         Ok(page)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+
+    use super::*;
+
+    #[test]
+    fn the_same_past_trips_are_taken_once() {
+        let trips =
+            |time_ms| encode(&vec![RouteInput::PastTrip(vec![(time_ms, Point::default())])]);
+        let mut inputs = Inputs::default();
+        inputs.push(&trips(1), 0).unwrap();
+        inputs.turn(0);
+        for time_ms in [1, 2, 2] {
+            inputs.push(&trips(time_ms), 0).unwrap();
+        }
+        assert_eq!((inputs.current.len(), inputs.waiting()), (1, 1));
+    }
+}

@@ -152,7 +152,7 @@ impl Model {
             destination.arrivals += 1.0;
             destination.has_stays |= journey.stayed;
         });
-        self.fit(MODEL_BYTES_MAX, now_ms.div_euclid(DAY_MS));
+        self.fit(now_ms.div_euclid(DAY_MS));
     }
 
     /// Changes the place that a stop is at, making it if need be.
@@ -189,8 +189,8 @@ impl Model {
 
     /// If it is too large, forgets all stray routes, and then the places with the fewest visits for
     /// their size, oldest first, until an eighth of the room is free.
-    fn fit(&mut self, bytes_max: usize, day: i64) {
-        if self.bytes <= bytes_max {
+    fn fit(&mut self, day: i64) {
+        if self.bytes <= MODEL_BYTES_MAX {
             return;
         }
         let untidy = self.places.iter().filter(|(_, place)| place.has_strays());
@@ -202,7 +202,7 @@ impl Model {
             self.places.iter().map(|(id, place)| (worth(place), *id)).collect();
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         for (_, id) in ranked {
-            if self.bytes <= bytes_max / 8 * 7 {
+            if self.bytes <= MODEL_BYTES_MAX / 8 * 7 {
                 break;
             }
             let place = self.places.remove(&id).expect("it was just listed");
@@ -238,21 +238,22 @@ mod tests {
 
     #[test]
     fn a_full_model_forgets_strays_and_rare_places_and_keeps_busy_ones() {
-        const ROOM: usize = 2 << 20;
-        let mut model = Model::default();
+        // Most of the room counts as taken, so that the test needs little memory.
+        const TAKEN: usize = MODEL_BYTES_MAX / 8 * 7 - (1 << 20);
+        let mut model = Model { bytes: TAKEN, ..Model::default() };
         (0..15).for_each(|_| model.learn(&journey(origin(0), 0), 0));
         model.learn(&journey(origin(0), -30_000), 0);
         let routes = |model: &Model| model.place_at(origin(0), 0).unwrap().1.routes.len();
         assert_eq!(routes(&model), 2);
-        for number in 1..5_000 {
+        for number in 1..200_000 {
             model.learn(&journey(origin(number), 0), 0);
-            model.fit(ROOM, 0);
-            assert!(model.bytes() <= ROOM);
+            assert!(model.bytes() <= MODEL_BYTES_MAX);
         }
         assert!(model.can_score(origin(0), 0));
         assert_eq!(routes(&model), 1);
         assert!(model.place_at(origin(1), 0).is_none());
-        assert_eq!(model.bytes(), model.places.values().map(|place| place.bytes()).sum::<usize>());
+        let counted: usize = model.places.values().map(|place| place.bytes()).sum();
+        assert_eq!(model.bytes(), TAKEN + counted);
         assert_eq!(model.index.len(), model.places());
     }
 

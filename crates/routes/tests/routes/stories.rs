@@ -123,6 +123,22 @@ fn another_customers_road_is_an_alert_only_against_a_declared_destination() {
 }
 
 #[test]
+fn a_declared_destination_lapses_after_a_day() {
+    let mut world = World::new();
+    for _ in 0..15 {
+        world.traffic(1, ROAD);
+        world.traffic(1, SIDE_ROAD);
+    }
+    world.declare("sooner", Some(ROAD[1]));
+    world.declare("later", Some(ROAD[1]));
+    for (name, after_h) in [("sooner", 23.0), ("later", 2.0)] {
+        world.now_s += after_h * 3_600.0;
+        world.send(name, Drive::new().via(SIDE_ROAD));
+    }
+    assert_eq!(world.alerts(), ["sooner route.started detour"]);
+}
+
+#[test]
 fn a_scattered_yard_is_one_place_anywhere_on_the_map() {
     for (lat, lon) in [(0.0, 0.01), (-41.0, 180.0), (84.0, -179.9)] {
         let mut world = World::new();
