@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub founding: Founding,
     /// Above this, the node refuses fixes.
     pub memory_bytes_max: u64,
+    /// How many vehicles it can detect in time. With more, its shards take no new ones.
+    pub vehicles_max: usize,
     /// How long a leader may be silent before it is replaced.
     pub silence: Duration,
 }

@@ -207,6 +207,9 @@ impl Node {
         let mut problems = self.obstacles();
         let ready = problems.is_empty();
         problems.extend(self.pressure().map(String::from));
+        if self.shard_copies().iter().any(|copy| self.is_full(copy)) {
+            problems.push("it has as many vehicles as its cores can detect in time".into());
+        }
         if self.disk_is_slow() {
             problems.push(format!("the disk is {} s behind", self.disk_delay().as_secs()));
         }

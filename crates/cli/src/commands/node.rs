@@ -22,6 +22,8 @@ use crate::process::{self, StopSignals};
 
 /// A node that cannot hand over, as when its peers are stopping too, stops anyway.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(15);
+/// A slice of so many takes a slow core about 5 s.
+const VEHICLES_A_CORE: usize = 2_500_000;
 
 #[derive(clap::Args)]
 #[command(
@@ -100,6 +102,7 @@ fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
         },
         seeds,
         memory_bytes_max: common.memory_bytes(),
+        vehicles_max: VEHICLES_A_CORE * common.cores(),
     })
 }
 

@@ -151,9 +151,12 @@ async fn deal(gateway: &Gateway, fixes: FixBatch) -> convoy_service::Result<Inge
         },
         None => deal_many(&gateway.outlets, fixes, pass).await,
     };
-    let overdue = || ServiceError::Unavailable("a slice is being closed".into());
+    let put_off = || {
+        let cause = "a slice is being closed, or the cluster can take no more vehicles";
+        ServiceError::Unavailable(cause.into())
+    };
     Ok(Ingested {
-        retry_cause: cause.or_else(|| verdicts.contains(&Verdict::Retry).then(overdue)),
+        retry_cause: cause.or_else(|| verdicts.contains(&Verdict::Retry).then(put_off)),
         verdicts,
     })
 }

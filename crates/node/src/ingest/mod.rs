@@ -7,12 +7,14 @@
 //! Under load they gather for longer (`beat`), and past what the cluster can take, requests wait
 //! or are refused before they reach it (`gate`). Overdue alerts stop them for a while
 //! ([`precedence`]). In a large cluster they also gather for longer around each close (`hush`).
+//! The fleet has a limit too (`newcomers`).
 
 mod beat;
 mod gate;
 pub mod gateway;
 mod hush;
 pub mod leader;
+mod newcomers;
 pub mod precedence;
 pub mod queue;
 
@@ -44,6 +46,9 @@ impl Call for Append {
         let copy = node.shard_copy(self.shard)?;
         leader::admit(node, &copy)?;
         let batch = FixBatch::from_bytes(body.into()).map_err(unavailable)?;
+        if node.is_full(&copy) {
+            return newcomers::turn_away(&copy, batch).await;
+        }
         copy.queue.push(batch).await
     }
 }

@@ -18,6 +18,7 @@ const EPOCH_MS: Millis = 1_800_000_000_000;
 /// A slice lasts two seconds, so that a short run has checkpoints and whole lives of groups.
 pub const CLOCK_SPEED: u32 = 5;
 pub const SHARDS: usize = 4;
+pub const VEHICLES_MAX: usize = 20_000;
 /// The next two seeds have annexes, and so do two in every five from then on.
 pub const PLAIN_SEEDS: u64 = 6;
 
@@ -102,6 +103,7 @@ impl Cluster {
                 clock_speed: CLOCK_SPEED,
             },
             memory_bytes_max: u64::MAX,
+            vehicles_max: VEHICLES_MAX,
             silence: convoy_net::Timing::default().silence,
         };
         let (began, error_ms, full) =

@@ -6,6 +6,7 @@
 mod ahead;
 mod cluster;
 mod faults;
+mod full;
 mod history;
 mod late;
 mod losses;

@@ -1,0 +1,34 @@
+//! The limit on the fleet.
+//!
+//! Each vehicle costs time in every slice, however seldom it reports, and that cost falls due a
+//! whole lateness after its fixes are saved. No slowing of ingest can take it back. So a shard that
+//! has its share of what a node can detect in time takes fixes only from the vehicles that it holds.
+
+use convoy_core::{FixBatch, Verdict};
+
+use crate::Node;
+use crate::rpc::Result;
+use crate::shard::ShardCopy;
+
+impl Node {
+    /// A node is the source of one in three of the shards that it holds, or of all if it is alone.
+    pub(crate) fn is_full(&self, copy: &ShardCopy) -> bool {
+        let voters = copy.replica.state().voters.len().max(1);
+        let sources = self.shard_copies().len().div_ceil(voters);
+        copy.machine.progress.borrow().vehicles * sources >= self.config.vehicles_max
+    }
+}
+
+/// Saves the fixes of the shard's own vehicles, and tells the others to retry.
+pub async fn turn_away(copy: &ShardCopy, batch: FixBatch) -> Result<Vec<Verdict>> {
+    let holds = |state: &crate::shard::State| {
+        Vec::from_iter(batch.iter().map(|(vehicle, _)| state.shard.holds(vehicle)))
+    };
+    let is_held = copy.machine.peek(holds).await;
+    let mut rows = is_held.iter();
+    let held = batch.split(2, |_| usize::from(rows.next() == Some(&true))).swap_remove(1);
+    let verdicts = if held.is_empty() { Vec::new() } else { copy.queue.push(held).await? };
+    let mut verdicts = verdicts.into_iter();
+    let verdict = |is_held: bool| is_held.then(|| verdicts.next()).flatten();
+    Ok(is_held.into_iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect())
+}
