@@ -54,6 +54,46 @@ ended, and again after a fix for stuck trackers, which moved 23 errors to 22.
 | as recorded | 45% to 69% | 4.9% to 6.0% | 58 to 22 | 31 |
 | 30 s | 44% to 66% | 3.7% to 5.6% | 65 to 27 | 26 |
 
-The aim of half iBOAT's errors is still missed. Our false alarms alone are about half of its total. In
-plots of the tuning part they were buses that really took a rare way, and many misses were planted
-detours that lay along another normal road.
+The aim of half iBOAT's errors was still missed.
+
+## Judging by streets
+
+I had taken the false alarms for buses on rare ways, and the misses for detours along other normal roads.
+Plots with the real fixes showed the opposite. Nearly every false alarm was on streets that many trips
+drove, in a rare order. The misses were on no street at all, but never far from one, so the guide hopped
+from route to route. A corridor of 130 m cannot see either, so `look/streets.rs` compares the last two
+minutes of fixes with all of a place's routes, to 65 m and with their direction.
+
+Tuning summed two parts (35% to 50%, and 50% to 70% of the trips) and two planting seeds. iBOAT makes 77
+errors there as recorded, and 58 at 30 s.
+
+| step | as recorded | at 30 s | what it did elsewhere |
+|---|---|---|---|
+| before | 71 | 83 | |
+| crossing a route clears no suspect | 65 | 81 | |
+| a known street is no detour | 55 | 75 | |
+| an unknown street is one, at every place | 25 | 26 | 4% of the generator's trips flagged |
+| only at places on the way of others | 24 | 20 | 6% flagged in Andorra |
+| not if one route holds the whole view to 200 m; only once the guide is lost | 24 | 24 | 0.2% in Andorra |
+| at a second look, so that closures can excuse it; 12 routes; the known street must lead to the destination | 29 | 29 | 0.08% in Andorra |
+| a known street needs three trips, not one (chosen) | 27 | 35 | |
+
+The best Chicago figures were thus given up. A route is one real trip, and one that reported every 30 s
+cuts a hairpin by far more than 65 m. Without the destination clause, a truck bound for the wrong
+customer went unreported: declared detours in time fell from 94% to 88% in Andorra. And with one trip,
+one detour made a street normal. The planted detours are straight lines across blocks, which suits a
+rule about streets. It suits iBOAT's finest grid too, which misses none.
+
+**Fast trips.** A bus's spread is mostly waiting, which has no mirror on the quick side. Using three
+quarters of the spread there, with a floor in place of the margin, took fast trips found from 37% to
+52%, with no more trips flagged. An alert at 30 s gained, not 45 s, found 56%, but tripled the flagged
+trips among noisy trackers.
+
+The held-out part, scored once with a new planting seed under the old rules and the new:
+
+| sampling | found, undeclared | fast trips | flagged | errors, declared | iBOAT |
+|---|---|---|---|---|---|
+| as recorded | 70% to 75% | 48% to 61% | 6.0% to 5.2% | 24 to 14 | 32 |
+| 30 s | 65% to 71% | 43% to 56% | 5.6% to 4.9% | 30 to 15 | 27 |
+
+That is under half of iBOAT's errors as recorded, and two errors short of it at 30 s.

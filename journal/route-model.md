@@ -59,6 +59,7 @@ many roads sees a few trucks an hour, and the third witness comes too late. With
 and a vote for the whole district, it is 17%. Districts of 6, 12 and 23 km gave 17.6%, 17.2% and 17.1%,
 so size is not what is left. In one seed, 60 of the 94 remaining alerts came in the first twenty minutes,
 when trucks that left before the rush still drive at the usual pace and vote against.
+[Counting the late ones](route-shared-trouble.md) replaced the districts' votes.
 
 ## Late detours
 
