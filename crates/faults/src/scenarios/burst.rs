@@ -45,7 +45,10 @@ pub const LASTING: Bursts =
 
 const BATCH_ROWS: u64 = 4_000;
 const MEASURING: Duration = Duration::from_secs(5);
-const MEASURING_CLIENTS: usize = 12;
+/// Enough to fill the cores, however long a loaded cluster gathers its batches.
+const MEASURING_CLIENTS: usize = 48;
+/// Ingest has recovered when it saves so many batches in a row.
+const RECOVERED_BATCHES: usize = 12;
 const RECOVERY_MAX: Duration = Duration::from_secs(30);
 /// Bounds this program's own memory.
 const REQUESTS_MAX: usize = 4_000;
@@ -117,7 +120,7 @@ pub async fn bursts(lab: &mut Lab, bursts: Bursts) -> Result<()> {
         let ended = Instant::now();
         requests.join_all().await;
         eventually(PATIENCE, || async {
-            for _ in 0..MEASURING_CLIENTS {
+            for _ in 0..RECOVERED_BATCHES {
                 ensure!(flood.clone().offer().await == BATCH_ROWS, "rows are still refused");
             }
             Ok(())
