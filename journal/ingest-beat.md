@@ -39,3 +39,29 @@ with a steady stream of small requests still uses the beat, so its clients wait 
 
 We expected parsing to be the cost of ingest, and planned the binary body for it. HTTP and parsing
 were 2 to 4% of the profile.
+
+## Under load
+
+Eighteen nodes on four cores were full at 125,000 points/s, and storing fixes was 3% of that. The rest was messages. With many
+gateways, batches never stop coming, so each leader made 100 entries a second.
+
+A queue now times its own answers, and stretches its beat to 50, 100 or 200 ms while they are slow. A leader may rest for 2.5 times as long as
+a commit takes, and a gateway for as long as a call. That needs no signal between nodes, and only the ways to slow machines are stretched.
+
+We switched settings every 20 s in one run of 20M on 30 small machines. A second, small sender timed the acknowledgements. The first four
+spans had the heavy slices of the warm-up, so compare their waits only with each other.
+
+| span | setting | machines busy, mean and most | ack p50, p99 |
+|---|---|---|---|
+| 1, 7 | **stretched as above** | 66, 77%; 68, 77% | 52, 603 ms; 56, 305 ms |
+| 2, 8 | never stretched | 72, 90%; 68, 88% | 111, 936 ms; 72, 557 ms |
+| 3 | stretched, and leaders always on the 20 ms beat | 63, 78% | 72, 1,034 ms |
+| 6 | never stretched, and leaders on that beat | 62, 74% | 61, 535 ms |
+| 4 | leaders stretched three times as readily | 56, 70% | 179, 705 ms |
+| 5 | and gateways 2.5 times as readily | 52, 61% | 122, 345 ms |
+
+Stretching relieves the busiest machine, and that one sets every wait. More of it frees more CPU, but doubles the median. **The aim of a
+50 ms p99 at this size is far off** in every row: a request waits for the slowest of 60 shards, on machines that are two thirds busy.
+
+One call to each leader's node, in place of one to each shard, was not built. A node leads two shards, so it would halve the gateways' calls. Spans 4 and 5
+put a larger cut in those calls at 4 points of CPU, against 11 for the leaders' entries.

@@ -59,7 +59,7 @@ evenly, so the slowest machine sets the limit. Three machines also kept up with 
 
 ## Overload in a large cluster breaks the alerts' time
 
-This is the worst thing that these runs found, and it is not fixed. At 64M on 30 machines, and at 20M on 1,000 nodes,
+This is the worst thing that these runs found. [Overload](overload.md) has the cure. At 64M on 30 machines, and at 20M on 1,000 nodes,
 alerts fell 40 to 60 s behind. On three nodes, ten times the capacity leaves them within 3 s.
 
 In both, shards kept losing their leaders, and slices took several attempts. A successful one took only a few seconds. The one
