@@ -3,7 +3,7 @@
 //! Vehicles are the witnesses. One that is late, early or forced off its route votes for the stretch
 //! of road concerned, once, and one that passes there as usual votes against. A stretch is listed
 //! only while the votes for it lead, so a lone slow truck leaves no trace on a busy road, and the
-//! table grows with the trouble, not with the fleet. Votes are sums, which any order gives alike.
+//! table grows with the trouble and the area covered. Votes are sums, which any order gives alike.
 //! A rush hour slows roads that are each too quiet to show it, which is the job of `tide`.
 
 pub(crate) mod tide;

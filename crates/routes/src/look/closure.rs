@@ -1,10 +1,11 @@
 //! Has the vehicle left its route because the road is closed?
 //!
 //! Three vehicles that avoid a stretch close it, whichever way they go round. A quiet road has no
-//! three to spare, so if nobody has got through since, one is enough for a vehicle that goes round by
-//! the very way for which that one was reported, in either direction. Only reported vehicles mark their way, so such an excuse always
-//! leads back to an alert. An excused vehicle stays a suspect: it is reported after all if it halts,
-//! leaves the marked way or stays away too long, or if others get through.
+//! three to spare, so if nobody has got through since, one is enough for a vehicle that goes round
+//! by the very way for which that one was reported, in either direction. Only reported vehicles
+//! mark their way, so such an excuse always leads back to an alert. An excused vehicle stays a
+//! suspect: it is reported after all if it halts, leaves the marked way or stays away too long, or
+//! if others get through.
 
 use super::Look;
 use crate::conditions::{STRAY_VOTES, Stretch, Trouble, Votes, heading};

@@ -2,8 +2,8 @@
 //!
 //! The usual look needs only the segment's end, and the one route that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
-//! fetches the vehicle's real fixes. `tracker` judges those, `path`, `streets` and `closure` the way and `pace` the
-//! time, and `alert` speaks.
+//! fetches the vehicle's real fixes. `tracker` judges those, `path`, `streets` and `closure` the
+//! way and `pace` the time, and `alert` speaks.
 
 mod alert;
 mod closure;

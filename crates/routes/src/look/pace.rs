@@ -2,8 +2,8 @@
 //!
 //! Two cumulative sums (Page, 1954) add up the time lost against the slowest usual pace and gained
 //! against the quickest, and never fall below zero. So a slow ten minutes shows as clearly late in
-//! a long trip as early in a short one, and a red light is soon paid back. Where a whole area is slow, the
-//! usual range stretches with its tide.
+//! a long trip as early in a short one, and a red light is soon paid back. Where a whole area is
+//! slow, the usual range stretches with its tide.
 
 use super::alert::{Ending, Pacing};
 use super::path::Progress;

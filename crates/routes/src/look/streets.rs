@@ -21,8 +21,6 @@ const UNKNOWN_M: f32 = 400.0;
 /// A street is known if less than this share of the view is on one that few trips have driven.
 const RARE_SHARE: f32 = 0.6;
 
-const WHOLE: Window = Window { from_m: 0.0, expected_m: 0.0, to_m: f32::INFINITY };
-
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Street {
     /// Three trips have driven it, and on to the declared destination if there is one.
@@ -34,7 +32,7 @@ pub(super) enum Street {
 
 fn drives(route: &Route, from: Spot, to: Spot, within_m: f32) -> bool {
     let length_m = line::distance_m(from, to);
-    route.line.locate(from, WHOLE, within_m).is_some_and(|start| {
+    route.line.locate(from, Window::WHOLE, within_m).is_some_and(|start| {
         let [from_m, expected_m, to_m] =
             [0.6, 1.0, 2.0].map(|share| start.along_m + share * length_m);
         route.line.locate(to, Window { from_m, expected_m, to_m }, within_m).is_some()
@@ -74,12 +72,14 @@ impl Look<'_> {
         if undriven_m(&routes, 0.0, STREET_M, &track) >= UNKNOWN_M {
             // A route drawn from sparse fixes cuts the bends of a winding road.
             let holds = |route: &&Route| {
-                track.iter().all(|&spot| route.line.locate(spot, WHOLE, SAME_ROUTE_M).is_some())
+                track
+                    .iter()
+                    .all(|&spot| route.line.locate(spot, Window::WHOLE, SAME_ROUTE_M).is_some())
             };
             return if routes.iter().any(holds) { Street::Unclear } else { Street::Unknown };
         }
         if let Some(goal) = self.destination.map(|to| line::spot(origin.zero, to)) {
-            routes.retain(|route| route.line.locate(goal, WHOLE, DELIVERY_M).is_some());
+            routes.retain(|route| route.line.locate(goal, Window::WHOLE, DELIVERY_M).is_some());
         }
         let length_m = track.windows(2).map(|leg| line::distance_m(leg[0], leg[1])).sum::<f32>();
         if undriven_m(&routes, EVIDENCE_TRIPS, CORRIDOR_M, &track) < RARE_SHARE * length_m {
