@@ -59,14 +59,7 @@ first slice, and clusters only the window. That is slow on an old cluster, and i
 has passed the first slice. Saving the state with each day's archive would lift both limits, and is not
 built.
 
-## What does not scale
+## What did not scale
 
-The generated fleet of 2M has hundreds of thousands of routes, and 64 MiB holds well under a tenth of
-them. Recording a random 6% of trips would teach nothing for hours, so districts take turns instead, and
-one in twenty trips can be scored after two hours. Covering the whole fleet needs a model that is
-sharded by origin, and the control log's checkpoint could not hold it. Each node that holds shards also
-fetches every lesson from the control log, which is work in proportion to the node count for its voters.
-
-A denser model was considered and not built. After two hours the share is set by the recorders, 6.5% of
-the fleet, as much as by the model. Recording more would also read more views, each of which must be
-checked again after the close.
+This design held 64 MiB and recorded 131,000 vehicles at a time, which covered 5% of a fleet of 2M. Its lesson
+also went through the log before the alerts. [Covering two million](route-coverage.md) changed all three.
