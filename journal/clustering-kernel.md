@@ -40,7 +40,7 @@ alone, without slack.
 - **That the allocator would keep the pages.** With 2.2 s of rest between runs, clearing pages was about a
   quarter of the profile, and mimalloc's purge delay did not change that share (the profile includes
   start-up). A small pool of arrays, with prefetching and dense piece numbers, took a rested run from
-  112 to 90 ns a segment.
+  112 to 90 ns a segment. The pool went again once the allocator [kept memory](memory.md#every-block-was-padded).
 - **That higher densities could use the tree alone.** One query a segment took 4,200 ns a segment at
   density 5. Counting with the sweep takes 380.
 

@@ -151,9 +151,11 @@ waiting for a core, on a clock that closes one a second, so the backlog never cl
   show the loss never ran. The answers show it alone: a fix that was `saved` is later `late`, or its rival is saved
   too. The checker now looks for that first, even in a run that breaks off. The mutant must break `Durable` again.
 - **The narrow halo** was caught with eight seeds of eight. Its one panic has not come back, in those runs or in 100
-  simulation seeds with the bug planted, 48 of which differed from the reference. Our guess is the bug itself: it makes
-  groups depend on the cells, so a slice that is run again can contradict its published events, which a roster
-  does not survive. The script now keeps the logs.
+  simulation seeds with the bug planted, 48 of which differed from the reference. The likely cause is the bug itself: it makes
+  groups depend on the cells, so two attempts at a slice can differ. We later forced that in one process, publishing one
+  attempt's events and giving half the shards another's outcome. With the narrow halo, 8 seeds of 40 panicked: seven
+  with "a changed group has started" and one with "a group has members". None did with the narrow halo and one attempt,
+  and none with the true halo, where the two attempts were equal in every slice. The script now keeps the logs.
 
 ## The third audit, for 0.2.0
 

@@ -88,6 +88,37 @@ We did not try jemalloc, or the C library's allocator for the large blocks. Buil
 The pool's size is its peak, so shards now make their checkpoints one at a time.
 [Eight million vehicles](eight-million.md) has the result on small machines.
 
+## Every block was padded
+
+A node at 8M still held 607 bytes a vehicle, against a limit of 600. We sampled the stacks of live allocations, and at 3M found
+about 700 MiB in small blocks, for which mimalloc was resident at 866. Reading mimalloc's own page headers out of a
+running node showed why: **the 56 KiB blocks of fixes were in its class of 64 KiB.** The Rust binding always uses the calls for
+aligned blocks, and mimalloc 3.3 adds a few bytes to most of those. A size that we had chosen to fit was the worst
+possible. Layouts that need only a word's alignment now use the plain calls, and a test holds the two sizes.
+
+| change | bytes a vehicle at 8M, estimated from the samples |
+|---|---|
+| no padding | 20 |
+| Clustering kept up to 128 MiB of arrays of its own between slices, from before the allocator kept memory. Without them it takes as long: 125 ms against 124 | up to 16 |
+| The archive's buffer keeps an ID at its own length, not in 16 bytes | 11 with the generator's IDs; about 3 with IMEIs |
+| The sweep lays a page out again once a 64th is unused, not a 12th | about 5 |
+| A checkpoint copies the trips once less | none, unless that is the peak |
+| Huge pages that have been free for 70 s go back to the system. Before, a backlog's memory stayed for good | none in a calm run |
+
+Two clusters of three nodes ran side by side on a quiet machine, with two pinned cores a node, TLS and fsync. This is one run,
+50 s after a warm-up of 290 s, of `convoy bench --preset peak --vehicles 8000000 --seed 5`:
+
+| | most resident, MiB | bytes a vehicle | points/s a core |
+|---|---|---|---|
+| before, `a67d613` | 4,463 to 4,493 | 589 | 323,000 |
+| after, `d8e3b01` | 4,067 to 4,104 | **538** | 327,000 |
+
+The route model was still empty. It can grow to 768 MiB on each copy of the control log, which is 100 bytes a vehicle more.
+
+What remains, in bytes a vehicle: fixes 145, records 66, the archive's open rows 60, trips 58, labels 24, and about 40 of segments
+and looks while a slice is in hand. We weighed 48-byte records, and archive rows as differences. Each would save
+under 20, the first at the price of records that span two cache lines. We built neither.
+
 ## Ingest
 
 Rows used to go through in runs of 32: fetch the index for all, then the records, then the fixes, then

@@ -106,7 +106,8 @@ six minutes, and then a second generator added the crowd:
 
 We expected pairing to remove the noise, and it did not. A crowd cannot make a slice 22% faster, and a jam of
 5,000 cannot cost more than one of 50,000. So one set of machines drifts by a quarter in five minutes. The first
-row is over the aim of 20%, and we cannot tell whether that is the crowd. It was 0% in the first runs.
+row is over the aim of 20%, and we cannot tell whether that is the crowd. It was 0% in the first runs, and
+[timing the work alone](crowds.md) later gave 2%.
 
 Acknowledgements had a p99 of 48 to 68 ms in these eight runs. They ran at the same time, two to a load machine.
 
