@@ -1,6 +1,6 @@
 //! Threads for long CPU work, so that it never holds up heartbeats or acknowledgements.
 //!
-//! Work waits for a [`Turn`] before it takes any lock. So a lock is held only while its work
+//! Detection waits for a [`Turn`] before it takes any lock. So a lock is held only while its work
 //! runs, and work whose caller has given up never starts.
 
 use std::sync::Arc;

@@ -177,19 +177,16 @@ impl ShardMachine {
         turn.run(move || work(&state)).await
     }
 
-    /// Changes the state, on one of `threads` if the work is long.
+    /// Changes the state, on an urgent thread if the work is long. It takes the lock before the
+    /// thread, or shards that are being studied would keep every thread from the others.
     async fn change<T: Send + 'static>(
         &self,
-        threads: Option<&Compute>,
+        is_long: bool,
         work: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> T {
-        let turn = OptionFuture::from(threads.map(Compute::turn)).await;
         let mut state = self.state.clone().write_owned().await;
         let work = move || (work(&mut state), state.progress());
-        let (result, progress) = match turn {
-            Some(turn) => turn.run(work).await,
-            None => work(),
-        };
+        let (result, progress) = if is_long { self.urgent.run(work).await } else { work() };
         self.progress.send_if_modified(|known| {
             let before = std::mem::replace(known, progress);
             (before.sealed, before.next) != (progress.sealed, progress.next)
@@ -216,7 +213,7 @@ impl ShardMachine {
         let advance = move |state: &mut State| {
             (state.advance(next), is_due.then(|| state.capture(keep_from_ms)))
         };
-        let (settle, make) = self.change(Some(&self.urgent), advance).await;
+        let (settle, make) = self.change(true, advance).await;
         let compute = self.compute.clone();
         *self.settling.lock() = Some(tokio::spawn(async move { compute.run(settle).await }));
 
@@ -237,18 +234,20 @@ impl Machine for ShardMachine {
         let (settings, mut applied) = (self.charter.settings, Applied::default());
         match command {
             Command::Fixes { received_ms } => {
-                let threads = (payload.len() > INLINE_BYTES_MAX).then_some(&self.urgent);
+                let is_long = payload.len() > INLINE_BYTES_MAX;
                 applied.reply = self
-                    .change(threads, move |state| state.ingest(&settings, payload, received_ms))
+                    .change(is_long, move |state| state.ingest(&settings, payload, received_ms))
                     .await;
             }
             Command::Seal(through) => {
-                self.change(None, move |state| state.shard.seal(through.max(state.shard.sealed())))
-                    .await;
+                self.change(false, move |state| {
+                    state.shard.seal(through.max(state.shard.sealed()))
+                })
+                .await;
             }
             Command::Stage(slice) if slice == self.progress.borrow().next => {
                 // The first counts, so nothing that arrives after the slice is settled can matter.
-                self.change(None, move |state| _ = state.staged.get_or_insert(payload)).await;
+                self.change(false, move |state| _ = state.staged.get_or_insert(payload)).await;
             }
             Command::Stage(_) => {}
             Command::Advance { next, keep_from_ms } => {
@@ -278,8 +277,7 @@ impl Machine for ShardMachine {
             };
             shard = self.compute.run(reload).await?;
         }
-        self.change(Some(&self.compute), move |state| *state = State::new(shard, trips, archive))
-            .await;
+        self.change(true, move |state| *state = State::new(shard, trips, archive)).await;
         Ok(())
     }
 }
