@@ -35,7 +35,7 @@ Publishing took 120 ms before the annexes, and delivery 450 to 900 ms before pag
 each slice, yet the slice takes 0.9 s at the coordinator. Each of eight stages waits for the slowest of 30
 machines, and six of them send a letter between every source and every owner: 3,600 in all, each time. Letting
 a stage start when its own letters have come, and sending one letter to a node in place of one to a part, are
-the next things to try. Neither was built.
+the next things to try. [Both were built later](dataflow.md), and showed that this diagnosis was mostly wrong.
 
 ## The load that holds
 

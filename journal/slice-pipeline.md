@@ -16,7 +16,7 @@ also the members that went silent. This was found on paper before anything was b
 three-shuffle version has no figures. It also left cell owners with geometry only: no names, digests
 or IDs travel with a segment.
 
-**Barriers driven by the coordinator.** Each stage is one call to each worker, and data goes straight
+**Barriers driven by the coordinator**, until [dataflow](dataflow.md) replaced them. Each stage is one call to each worker, and data goes straight
 between workers. A free-running dataflow would overlap stages, but with barriers the coordinator
 always knows whom it is waiting for, which is what hedging needs. Each exchange is all-to-all, so the
 barrier is there anyway.
