@@ -95,7 +95,7 @@ pub struct Env {
     pub compute: Compute,
     /// Runs readers' work, with what CPU is left.
     pub background: Compute,
-    /// The ID to take if the disk has none.
+    /// A number that no earlier start has had. It is the ID to take if the disk has none.
     pub fresh_id: NodeId,
 }
 

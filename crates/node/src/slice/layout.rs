@@ -30,6 +30,8 @@ pub struct Layout {
     pub plan: Plan,
     /// By shard.
     pub sources: Vec<Address>,
+    /// By shard: the life of its source that was surveyed.
+    pub lives: Vec<u64>,
     /// By part. A part's owner clusters its cell, and later reduces a share of the candidates.
     pub owners: Vec<Address>,
     /// Shards, each with the node that would replace its source. Only the coordinator needs them.
@@ -56,6 +58,7 @@ impl Layout {
         Self {
             understudies: sources.iter().copied().enumerate().filter_map(understudy).collect(),
             sources: sources.iter().map(address).collect(),
+            lives: sources.iter().map(|id| findings.lives[id]).collect(),
             owners: owners.iter().map(address).collect(),
             plan,
         }

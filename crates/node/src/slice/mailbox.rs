@@ -21,7 +21,7 @@ use super::post::Post;
 use super::task::{Done, Stage};
 use crate::rpc::{Fault, Result, unavailable};
 
-/// Names an attempt. Later ones are greater.
+/// Names an attempt. Later ones are greater. Annexes store it, so its fields are a disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Run {
     pub slice: Slice,

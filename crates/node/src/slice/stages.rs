@@ -119,6 +119,10 @@ impl Step<'_> {
 
     /// Segments are most of a slice's bytes, so they leave at once, even before the close.
     async fn scatter(&self, shard: usize) -> Result<()> {
+        // Before a restart this node may have sent other segments, which the owners would keep.
+        if self.layout.lives[shard] != self.node.env.fresh_id {
+            return Err(superseded());
+        }
         let (run, layout, copy) = (self.run, self.layout.clone(), self.node.shard_copy(shard)?);
         rehearsal::until_begun(&copy, run).await?;
         let settings = copy.machine.charter.settings;

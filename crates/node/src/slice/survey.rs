@@ -37,6 +37,7 @@ pub struct Survey {
 /// How a node stands.
 #[derive(Serialize, Deserialize)]
 pub struct Outlook {
+    life: u64,
     copies: Vec<Standpoint>,
     caught_up: bool,
     segments_per_s: Option<f64>,
@@ -89,6 +90,7 @@ impl Call for Survey {
                 look.await
             });
         Ok(Outlook {
+            life: node.env.fresh_id,
             copies: join_all(looks).await,
             caught_up: node.has_caught_up(),
             segments_per_s: node.pace.segments_per_s(),
@@ -109,6 +111,8 @@ pub struct Findings {
     /// How fast a core clusters, on the nodes that know.
     pub segments_per_s: BTreeMap<NodeId, f64>,
     pub hedger: Option<Address>,
+    /// For each node, a number that changes whenever it restarts.
+    pub lives: BTreeMap<NodeId, u64>,
 }
 
 /// Surveys every holder but those to `avoid`, which are asked only if a shard needs them.
@@ -169,6 +173,7 @@ impl Findings {
         if !outlook.caught_up || !behind.is_empty() {
             self.loading.insert(id);
         }
+        self.lives.insert(id, outlook.life);
         self.segments_per_s.extend(outlook.segments_per_s.map(|rate| (id, rate)));
         let has_any = !ready.is_empty();
         ready.into_iter().for_each(|copy| self.copies[copy.shard].push((id, copy)));
