@@ -11,6 +11,7 @@ mod history;
 mod late;
 mod losses;
 mod promises;
+mod repeats;
 mod roamers;
 mod runner;
 mod stories;
