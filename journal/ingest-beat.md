@@ -63,5 +63,10 @@ spans had the heavy slices of the warm-up, so compare their waits only with each
 Stretching relieves the busiest machine, and that one sets every wait. More of it frees more CPU, but doubles the median. **The aim of a
 50 ms p99 at this size is far off** in every row: a request waits for the slowest of 60 shards, on machines that are two thirds busy.
 
+It has a small price on three machines at 2M. Ten such clusters switched it on and off every 20 s, for 40 s each way. At the gateways, 1.4% of
+20,000 requests took over 64 ms with it, and 0.9% without. The two slowest clusters made the difference. A filter four times as slow
+gave 1.0%, and is the next thing to try under overload. Against 0.2.0, on three clusters whose sender was steady, the p99 went from 61, 77 and 60 ms to
+67, 87 and 71. That was in the first heavy slices of a run, and with other changes too.
+
 One call to each leader's node, in place of one to each shard, was not built. A node leads two shards, so it would halve the gateways' calls. Spans 4 and 5
 put a larger cut in those calls at 4 points of CPU, against 11 for the leaders' entries.

@@ -36,6 +36,10 @@ backlog yields after each entry.
 The next run had 283 changes, alerts within 6.0 s, and 310,000 to 480,000 points/s in all but one of its middle 5 s spans. It was
 offered only 1M points/s, by a sender that kept no queue of its own, so not all of that gain is the code's.
 
+That move brought a bug. A batch took its thread first, and then waited for its shard's lock. So two followers that detection was reading
+stopped the node's leaders too, and at 8M on three local nodes the p99 of acknowledgements rose from 86 to 445 ms. A batch now takes the lock first.
+The runs below were all made before that was mended.
+
 ## 3. Detection needs the machines for a while
 
 Ingest has the more urgent threads, and an overloaded cluster never runs out of it. So the coordinator shuts all
