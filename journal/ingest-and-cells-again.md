@@ -44,6 +44,18 @@ The bands looked certain. On the busy machine, 24 cells took 30% less time than 
 But we think that other programs were taking the last-level cache there, and that a quiet machine keeps a cell in it. The quiet one
 also had AVX2 and not AVX-512. The patch may be worth another try where machines are shared.
 
+## A thread that waited for a lock
+
+Those runs showed something else: at 8M, acknowledgements had a p99 of 445 ms, where 0.2.0 beside it had 86. Batches over
+16 KiB had been moved to the urgent threads, and took a thread before their shard's lock. While detection read two shards, their
+batches kept both threads idle, and no other shard could store a fix. A change now takes the lock first. That cannot
+deadlock, since nothing that has an urgent thread waits for anything.
+
+| one run each, before groups form | before: p99, max | after |
+|---|---|---|
+| 8M, side by side on a quiet machine | 390, 533 ms | **116, 233 ms** |
+| 4M in six shards, in turn on a busy one | 520, 812 ms | **39, 104 ms** |
+
 ## Not built
 
 Only a design that skips the shelf can gain much: keeping new fixes in the record, or in a log, and merging them in

@@ -113,7 +113,11 @@ Two clusters of three nodes ran side by side on a quiet machine, with two pinned
 | before, `a67d613` | 4,463 to 4,493 | 589 | 323,000 |
 | after, `d8e3b01` | 4,067 to 4,104 | **538** | 327,000 |
 
-The route model was still empty. It can grow to 768 MiB on each copy of the control log, which is 100 bytes a vehicle more.
+A second such run, with seed 6, set 0.2.0 against `4efe5f0`, which also sends segments before the close. They held 586 and **547**
+bytes a vehicle at most, and did 325,000 and 321,000 points/s a core.
+
+The route model was still empty in both runs. It can grow to 768 MiB on each copy of the control log, which is 100 bytes a
+vehicle more, and would be over the limit.
 
 What remains, in bytes a vehicle: fixes 145, records 66, the archive's open rows 60, trips 58, labels 24, and about 40 of segments
 and looks while a slice is in hand. We weighed 48-byte records, and archive rows as differences. Each would save
