@@ -2,12 +2,23 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_core::{Fix, FixBatch, Point};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::runner::run_all;
-use crate::traffic::Clients;
+use crate::traffic::{Clients, deliver};
 use crate::{promises, seconds};
+
+/// A third of some vehicles end a long silence, which gives them segments in the slices before.
+fn wakers(round: usize, time_ms: i64) -> FixBatch {
+    let mut batch = FixBatch::default();
+    for vehicle in (0..60).skip(round % 3).step_by(3) {
+        let point = Point { lat_e7: 400_000_000 + 100_000 * vehicle, lon_e7: 1 };
+        batch.push(format!("waker{vehicle}").as_bytes(), &Fix::new(time_ms, point)).unwrap();
+    }
+    batch
+}
 
 /// One shard's clocks are all slow, so its source sends segments and then waits long for the seal.
 /// The slice is late by then, and its attempt outlasts a quick restart.
@@ -28,12 +39,21 @@ fn a_source_that_restarts_before_the_seal_changes_no_answer() {
                 .iter()
                 .for_each(|&it| cluster.servers[it].clock_error_ms.store(error_ms, Relaxed))
         };
-        set_clocks(-2_500);
-        for &holder in holders.iter().cycle().take(12) {
+        set_clocks(-5_000);
+        for (round, &holder) in holders.iter().cycle().take(12).enumerate() {
             sleep(seconds(2.3)).await;
             cluster.crash(holder);
-            sleep(seconds(0.05)).await;
+            // The repeated task must find it caught up, and aware that the slice is late.
+            cluster.servers[holder].clock_error_ms.store(0, Relaxed);
+            control.iter().for_each(|from| cluster.net.cut(from, &cluster.servers[holder].address));
             cluster.start(holder).await;
+            let (record, fixes) =
+                (clients.record.clone(), wakers(round, cluster.now_ms() - 30_000));
+            tokio::spawn(deliver(cluster.clone(), record, fixes, seed));
+            sleep(seconds(1.0)).await;
+            cluster.net.heal();
+            sleep(seconds(0.2)).await;
+            set_clocks(-5_000);
         }
         set_clocks(0);
         promises::check(&cluster, clients).await

@@ -126,7 +126,7 @@ async fn create_record(node: Arc<Node>, record: Arc<Mutex<Record>>, key: String)
     record.lock().creations.push((key, outcome));
 }
 
-async fn deliver(
+pub async fn deliver(
     cluster: Arc<Cluster>,
     record: Arc<Mutex<Record>>,
     mut batch: FixBatch,
