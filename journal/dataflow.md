@@ -115,6 +115,22 @@ a machine which really dies during a late slice is waited for up to 2 s longer.
 A story of the simulation cuts three random links among eight nodes for 0.4 s of every 0.5. The slowest alerts of its eight seeds took 1.4 to 4.8 s. With the patience
 fixed and no repeats, they took 1.9 to 13.3 s.
 
+## A wrong answer that repeating made possible
+
+A reading of the code, and no test, found that two of these changes clashed. A source sends provisional segments, and restarts. The
+repeated task then starts afresh, and sends other segments with no amendment. The owners have already taken the first ones, so their labels go to
+the wrong vehicles, or the source panics. Over 2,000 seeds of random faults had missed it: the slice must be late and unsealed, the source must own no cell,
+and it must catch up within 2 s.
+
+| cure | verdict |
+|---|---|
+| a repeated task only joins work that is under way | The first call may never have arrived, which is the case that repeating is for. |
+| refuse a repeat that is older than the process | Needs no new state, but a call that is long under way defeats it. |
+| **the layout names the life of each source that was surveyed** | Built. It is exact, and costs about ten bytes a shard. |
+
+Its story, `repeats.rs`, passed without the cure in its first five forms. It needed the node to be cut off until it had caught up, and to know that the slice was late.
+Even then no segment had changed over the restart, and new vehicles gave none. With vehicles that end a long silence, all eight seeds fail without the cure.
+
 ## What the simulation found
 
 Faster slices moved the stories' faults to new moments, which showed three old flaws:
