@@ -49,19 +49,23 @@ const MEASURING: Duration = Duration::from_secs(5);
 const MEASURING_CLIENTS: usize = 48;
 /// Ingest has recovered when it saves so many batches in a row.
 const RECOVERED_BATCHES: usize = 12;
-const RECOVERY_MAX: Duration = Duration::from_secs(30);
+pub const RECOVERY_MAX: Duration = Duration::from_secs(30);
 /// Bounds this program's own memory.
 const REQUESTS_MAX: usize = 4_000;
 
 /// Parked vehicles, too far apart to group, that report as often as they are asked to.
 #[derive(Clone)]
-struct Flood {
+pub struct Flood {
     recorder: Arc<Recorder>,
     vehicles: u64,
     rows_made: Arc<AtomicU64>,
 }
 
 impl Flood {
+    pub fn new(lab: &Lab, vehicles: u64) -> Self {
+        Self { recorder: lab.recorder.clone(), vehicles, rows_made: Arc::default() }
+    }
+
     /// Sends a batch once, and returns how many rows were saved.
     async fn offer(self) -> u64 {
         let (first, now_ms) =
@@ -76,7 +80,7 @@ impl Flood {
     }
 
     /// Rows saved a second, for clients that wait for each answer.
-    async fn capacity(&self) -> f64 {
+    pub async fn capacity(&self) -> f64 {
         let (started, mut clients, mut saved) = (Instant::now(), JoinSet::new(), 0);
         (0..MEASURING_CLIENTS).for_each(|_| drop(clients.spawn(self.clone().offer())));
         while let Some(rows) = clients.join_next().await {
@@ -89,7 +93,7 @@ impl Flood {
     }
 
     /// Sends at a rate, whatever the answers. Returns the requests under way, and the rate reached.
-    async fn burst(&self, rows_a_s: f64, length: Duration) -> (JoinSet<u64>, f64) {
+    pub async fn burst(&self, rows_a_s: f64, length: Duration) -> (JoinSet<u64>, f64) {
         let (started, mut requests, mut sent) = (Instant::now(), JoinSet::new(), 0.0);
         let (mut due, gap) = (started, Duration::from_secs_f64(BATCH_ROWS as f64 / rows_a_s));
         while started.elapsed() < length {
@@ -103,14 +107,21 @@ impl Flood {
         }
         (requests, sent / started.elapsed().as_secs_f64())
     }
+
+    /// Waits until nothing is refused.
+    pub async fn recovered(&self) -> Result<()> {
+        eventually(PATIENCE, || async {
+            for _ in 0..RECOVERED_BATCHES {
+                ensure!(self.clone().offer().await == BATCH_ROWS, "rows are still refused");
+            }
+            Ok(())
+        })
+        .await
+    }
 }
 
 pub async fn bursts(lab: &mut Lab, bursts: Bursts) -> Result<()> {
-    let flood = Flood {
-        recorder: lab.recorder.clone(),
-        vehicles: bursts.vehicles,
-        rows_made: Arc::default(),
-    };
+    let flood = Flood::new(lab, bursts.vehicles);
     let capacity = flood.capacity().await;
     ensure!(capacity > 0.0, "the cluster saves nothing");
     for times in bursts.times {
@@ -119,13 +130,7 @@ pub async fn bursts(lab: &mut Lab, bursts: Bursts) -> Result<()> {
         let (requests, reached) = flood.burst(times * capacity, bursts.length).await;
         let ended = Instant::now();
         requests.join_all().await;
-        eventually(PATIENCE, || async {
-            for _ in 0..RECOVERED_BATCHES {
-                ensure!(flood.clone().offer().await == BATCH_ROWS, "rows are still refused");
-            }
-            Ok(())
-        })
-        .await?;
+        flood.recovered().await?;
         lab.healthy().await?;
         let took = ended.elapsed();
         let refused = lab.recorder.figures.lock().count(Said::Retry) - refused;

@@ -4,9 +4,11 @@
 mod burst;
 mod disks;
 mod full_load;
+mod many_nodes;
 mod members;
 mod routes;
 mod strikes;
+mod swamped;
 
 use anyhow::Result;
 use convoy_traffic::TrafficOptions;
@@ -80,6 +82,8 @@ pub fn all() -> Vec<Scenario> {
         scenario("full-load", full_load::SHAPE, |lab| full_load::faults(lab).boxed()),
         scenario("burst", burst::SHAPE, |lab| burst::bursts(lab, burst::SHORT).boxed()),
         scenario("overload", burst::UNEVEN, |lab| burst::bursts(lab, burst::LASTING).boxed()),
+        scenario("swamped", swamped::SHAPE, |lab| swamped::faults(lab).boxed()),
+        scenario("twenty-nodes", many_nodes::SHAPE, |lab| many_nodes::around_closes(lab).boxed()),
         scenario("twelve-nodes", Shape { nodes: 12, ..EVERY_FAULT }, |lab| {
             strikes::medley(lab).boxed()
         }),
