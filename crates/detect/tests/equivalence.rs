@@ -167,6 +167,26 @@ fn segments_follow_the_definition_however_far_the_seal_is_ahead() {
 }
 
 #[test]
+fn a_smooth_view_is_the_whole_view_and_needs_no_cleaning() {
+    for_seeds(|rng, settings, epochs| {
+        let (mut run, mut compared) = (Run::new(settings, 1), 0);
+        for (&epoch, rows) in epochs {
+            run.catch_up(epoch - rng.random_range(0..3), true);
+            run.ingest(epoch, rows);
+            let shard = run.local.shards().next().unwrap();
+            for &key in shard.segments().keys() {
+                let Some(view) = shard.smooth_view_of(key) else { continue };
+                assert_eq!(view, shard.view_of(key));
+                assert_eq!(view, track::clean(&settings, &view));
+                assert!(view.windows(2).all(|two| track::is_leg(&settings, &two[0], &two[1])));
+                compared += 1;
+            }
+        }
+        compared
+    });
+}
+
+#[test]
 fn revised_segments_equal_fresh_ones() {
     for_seeds(|rng, settings, epochs| {
         let (mut run, mut changes) = (Run::new(settings, 2), 0);

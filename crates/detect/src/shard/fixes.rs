@@ -14,7 +14,7 @@ use super::form::{Form, Stamped};
 use super::lanes::Lanes;
 use super::page::Place;
 use crate::track::{self, Legs};
-use convoy_core::prefetch::prefetch;
+use convoy_core::prefetch::{prefetch, prefetch_slice};
 
 /// The most cache lines that are loaded ahead for one new fix.
 pub const INSERT_LINES: usize = 6;
@@ -180,6 +180,12 @@ impl Shelf {
         (places.map(|at| &words[at.min(last)]), if moves_others { INSERT_LINES } else { 2 })
     }
 
+    /// Starts loading all the fixes.
+    #[inline]
+    pub fn prefetch_for_view(&self, words: &[u32]) {
+        prefetch_slice(&words[..self.len() * self.form.stride()]);
+    }
+
     /// Starts loading the fixes that a segment is likely to need, which lie just past the middle.
     #[inline]
     pub fn prefetch_for_segment(&self, words: &[u32]) {
@@ -339,6 +345,12 @@ impl<'a> Fixes<'a> {
         let mut view = Vec::with_capacity(recent.len());
         view.extend(recent.filter(|&at| !self.is_hidden(at, window)).map(|at| self.fix(at)));
         view
+    }
+
+    /// The view, if it is known to be smooth.
+    pub fn smooth_view(self, window: &Window) -> Option<Vec<Fix>> {
+        let (Smooth { fixes, view_from_ms }, _) = self.smooth(window)?;
+        Some((fixes.count_before(view_from_ms)..fixes.len).map(|at| fixes.fix(at)).collect())
     }
 }
 

@@ -170,6 +170,11 @@ impl Fleet {
         shelf.prefetch_for_segment(words);
     }
 
+    pub fn prefetch_view(&self, slot: Slot) {
+        let (shelf, words) = self.shelf(slot);
+        shelf.prefetch_for_view(words);
+    }
+
     pub fn prefetch_whole(&self) {
         self.pages.iter().flat_map(Page::blocks).for_each(|block| prefetch_slice(block));
         prefetch_slice(&self.records);

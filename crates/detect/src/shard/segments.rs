@@ -72,6 +72,18 @@ impl Shard {
         self.fleet.fixes(key / self.shards, &self.rule).view(&self.window())
     }
 
+    /// The same view, if it is known to be *smooth*: all its steps are legs, and cleaning drops nothing.
+    pub fn smooth_view_of(&self, key: u32) -> Option<Vec<Fix>> {
+        self.fleet.fixes(key / self.shards, &self.rule).smooth_view(&self.window())
+    }
+
+    /// Starts to load some vehicles' views.
+    pub fn prefetch_views(&self, keys: impl Iterator<Item = u32> + Clone) {
+        let slots = keys.map(|key| key / self.shards);
+        slots.clone().for_each(|slot| prefetch(&raw const self.fleet.records[slot as usize]));
+        slots.for_each(|slot| self.fleet.prefetch_view(slot));
+    }
+
     /// The segments of slice [`Self::next`], from the fixes so far. They are final once it is sealed.
     pub fn segments(&self) -> Segments {
         let (slots, window) = (self.fleet.records.len() as Slot, self.window());

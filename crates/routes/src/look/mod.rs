@@ -96,10 +96,10 @@ impl<'a> Scene<'a> {
     }
 
     /// The steps that take a vehicle's trail to the slice's end, or `None` if it cannot hold them.
-    pub fn steps(&self, hash: u64, at: usize) -> Option<Vec<Step>> {
+    pub fn steps(&self, trail: &Trail, at: usize) -> Option<Vec<Step>> {
         let fixes = self.sound_fixes(at);
         let so_far = fixes.partition_point(|fix| fix.time_ms <= self.now_ms);
-        self.batch.trails[&hash].steps_through(&fixes[..so_far])
+        trail.steps_through(&fixes[..so_far])
     }
 
     /// A new vehicle is parked where its track begins.

@@ -7,6 +7,7 @@
 //! No event depends on a trail. So trails grow only in the outcome: once, and after the alerts.
 
 use bytemuck::Zeroable;
+use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Point, Slice, TripEvent};
 
 use super::state::{State, flag, write_number};
@@ -19,6 +20,8 @@ use crate::trail::Journey;
 
 /// So many vehicles' routes are loaded together.
 const PREFETCH_STATES: usize = 64;
+/// And so many recorders' views.
+const PREFETCH_VIEWS: usize = 32;
 
 /// A vehicle of the slice's batch that has a segment.
 #[derive(Clone, Copy)]
@@ -102,13 +105,15 @@ impl Trips {
             ..Assessment::default()
         };
         let (mut order, mut declared) =
-            (order.into_iter().peekable(), batch.declared.iter().peekable());
+            (order.iter().copied().peekable(), batch.declared.iter().peekable());
         for (index, &(hash, _)) in batch.states.iter().enumerate() {
             if index.is_multiple_of(PREFETCH_STATES) {
                 let next =
                     batch.states[index..].iter().take(PREFETCH_STATES).map(|(_, state)| state);
                 let guided = next.filter(|state| state.origin != 0);
                 knowledge.model().prefetch(guided.map(|s| (s.origin, s.guide_index.into())));
+                let next = order.clone().take(PREFETCH_STATES);
+                next.for_each(|(_, at)| prefetch_slice(&due[at as usize..][..1]));
             }
             while let Some((_, at)) = order.next_if(|(of, _)| *of < hash) {
                 assessment.welcome(&pass, &mut due[at as usize]);
@@ -215,11 +220,20 @@ impl Trips {
         fleet: &impl Fleet,
         knowledge: &Knowledge,
     ) -> Vec<u8> {
-        let Pass { batch: Batch { states, .. }, scene, .. } =
+        let Pass { batch: Batch { states, trails, .. }, scene, .. } =
             Pass::new(self, assessment.slice, fleet, knowledge);
         let (mut looked, mut notes) = (assessment.looked.clone(), assessment.notes.clone());
-        for (at, index) in assessment.due.iter().filter_map(|due| Some((due.at, due.records?))) {
-            match scene.steps(states[index as usize].0, at as usize) {
+        let recorder =
+            |due: &Due| due.records.map(|index| (due.at as usize, index, &trails[&due.hash]));
+        let recorders: Vec<_> = assessment.due.iter().filter_map(recorder).collect();
+        notes.reserve(recorders.len());
+        for (done, &(at, index, trail)) in recorders.iter().enumerate() {
+            if done.is_multiple_of(PREFETCH_VIEWS) {
+                let next = recorders[done..].iter().take(PREFETCH_VIEWS);
+                next.clone().for_each(|(_, _, trail)| prefetch_slice(std::slice::from_ref(*trail)));
+                fleet.expect_views(next.map(|(at, ..)| *at));
+            }
+            match scene.steps(trail, at) {
                 Some(steps) if steps.is_empty() => {}
                 Some(steps) => notes.push((index, Note::TrailGrew(steps))),
                 None => {

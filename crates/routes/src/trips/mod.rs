@@ -34,6 +34,16 @@ pub trait Fleet {
     fn vehicle(&self, at: usize) -> &[u8];
     /// Its view for the slice, in time order, before any cleaning. Few vehicles are asked.
     fn view(&self, at: usize) -> Vec<Fix>;
+    /// That view, if it is known that all its steps are legs and that cleaning drops nothing.
+    fn smooth_view(&self, _at: usize) -> Option<Vec<Fix>> {
+        None
+    }
+    /// A hint that these vehicles' views are about to be read.
+    fn expect_views(&self, _ats: impl Iterator<Item = usize> + Clone)
+    where
+        Self: Sized,
+    {
+    }
 }
 
 /// A shard with its segments for the slice that it is about to detect.
@@ -54,6 +64,14 @@ impl Fleet for ShardFleet<'_> {
 
     fn view(&self, at: usize) -> Vec<Fix> {
         self.0.view_of(self.1.keys()[at])
+    }
+
+    fn smooth_view(&self, at: usize) -> Option<Vec<Fix>> {
+        self.0.smooth_view_of(self.1.keys()[at])
+    }
+
+    fn expect_views(&self, ats: impl Iterator<Item = usize> + Clone) {
+        self.0.prefetch_views(ats.map(|at| self.1.keys()[at]));
     }
 }
 
