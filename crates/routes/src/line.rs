@@ -173,7 +173,12 @@ impl Line {
     /// The index of the leg that holds a distance along the line, or of the nearer end's leg.
     fn leg_at(&self, along_m: f32) -> usize {
         let along = (along_m / self.unit_m) as u16;
-        self.knots[1..self.knots.len() - 1].partition_point(|knot| knot.along <= along)
+        let inner = &self.knots[1..self.knots.len() - 1];
+        // Many searches start at the start, and need not wait for the rest of the line to load.
+        if along == 0 {
+            return inner.iter().take_while(|knot| knot.along == 0).count();
+        }
+        inner.partition_point(|knot| knot.along <= along)
     }
 
     /// The line without the waypoints that say little of its path or its pace.

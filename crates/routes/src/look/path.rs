@@ -221,6 +221,7 @@ impl<'a> Look<'a> {
     /// The routes that pass where the vehicle last was: by any way, or by the way that it came.
     fn routes_from_here(&self, origin: &'a Place, by_any_way: bool) -> Vec<Candidate<'a>> {
         let (guide, along_m) = (self.guide(origin), self.state.along_m());
+        origin.routes.iter().filter(|route| route.normal_m > 0.0).for_each(|r| r.line.prefetch());
         let exit = guide.map(|(_, guide)| guide.line.at(along_m).spot);
         let candidate = |(index, route): (usize, &'a Route)| {
             let (Some((guide_index, guide)), Some(exit)) = (guide, exit) else {
