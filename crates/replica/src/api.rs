@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -79,7 +80,7 @@ pub struct ReplicaState {
     pub leading: bool,
     pub term: u64,
     /// During a change of members, the old and the new voters together.
-    pub voters: Members,
+    pub voters: Arc<Members>,
     /// A change of members is halfway, or is not known here to be committed.
     pub joint: bool,
     /// Has restarted, and may not vote until it knows what its disk might have forgotten.

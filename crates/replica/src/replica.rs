@@ -21,7 +21,7 @@ use crate::applier::{Applier, save_checkpoints};
 use crate::election::Debts;
 use crate::log::Log;
 use crate::peer::Peers;
-use crate::raft::{self, Command, LogId, Raft, Types};
+use crate::raft::{self, Command, LogId, Raft, StoredMembership, Types};
 use crate::recovery::Recovery;
 use crate::store::Knowledge;
 use crate::wire::Caller;
@@ -109,6 +109,8 @@ pub struct Replica {
     /// The state as the watcher last saw it, without `applied`.
     pub(crate) states: watch::Sender<ReplicaState>,
     pub(crate) reconfiguring: tokio::sync::Mutex<()>,
+    /// The membership that was last looked at, and its voters.
+    voters: Mutex<(Arc<StoredMembership>, Arc<Members>)>,
     caught_up: AtomicBool,
     proposed_bytes: Semaphore,
     small_proposals: Semaphore,
@@ -141,6 +143,7 @@ impl Replica {
             raft,
             states: watch::Sender::default(),
             reconfiguring: tokio::sync::Mutex::default(),
+            voters: Mutex::default(),
             caught_up: AtomicBool::new(false),
             proposed_bytes: Semaphore::new(PROPOSED_BYTES_MAX),
             small_proposals: Semaphore::new(SMALL_PROPOSALS_MAX),
@@ -283,7 +286,7 @@ impl Replica {
         let metrics = self.metrics.borrow_watched();
         let running = !context.stop.is_cancelled() && metrics.running_state.is_ok();
         let membership = metrics.membership_config.membership();
-        let voters = raft::voters(membership);
+        let voters = self.voters(&metrics.membership_config);
         let is_leader = metrics.state.is_leader();
         let heard = if is_leader { metrics.last_quorum_acked } else { metrics.last_leader_contact };
         let in_touch = heard.is_some_and(|at| at.elapsed() < context.timing.silence)
@@ -303,6 +306,15 @@ impl Replica {
             current: running && !recovering && holds_all,
             applied: applied.next_index(),
         }
+    }
+
+    /// The state is read several times for each batch of fixes, and its voters seldom change.
+    fn voters(&self, stored: &Arc<StoredMembership>) -> Arc<Members> {
+        let mut known = self.voters.lock();
+        if known.0 != *stored {
+            *known = (stored.clone(), Arc::new(raft::voters(stored.membership())));
+        }
+        known.1.clone()
     }
 
     /// Resolves at the first change, after this call, in anything but `applied`. To miss none, call

@@ -123,7 +123,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
     for (group, placement) in view.topology.held_by(node.id) {
         let Some(replica) = node.replica(group) else { continue };
         let state = replica.state();
-        let in_place = !state.joint && state.voters == view.topology.members(&placement.wanted);
+        let in_place = !state.joint && *state.voters == view.topology.members(&placement.wanted);
         let shard = (group != CONTROL).then(|| node.shard_copy(group as usize - 1).ok()).flatten();
         let progress = shard.map(|shard| *shard.machine.progress.borrow());
         let report = CopyReport {

@@ -109,7 +109,7 @@ pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>)
         let placement = &view.topology.groups[group as usize];
         let (state, wanted) = (replica.state(), view.topology.members(&placement.wanted));
         // Even with the right voters, a move that was called off may have left a learner.
-        let in_place = !state.joint && state.voters == wanted;
+        let in_place = !state.joint && *state.voters == wanted;
         if !state.leading || (in_place && checked == Some((state.term, placement.epoch))) {
             continue;
         }

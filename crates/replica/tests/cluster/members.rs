@@ -16,7 +16,7 @@ fn all_three_disks_are_replaced_in_turn() {
             cluster.reconfigure(&[0, 1, 2]).await;
         }
         cluster.assert_whole(&[0, 1, 2]).await;
-        assert_eq!(cluster.replica(0).state().voters, cluster.members(&[0, 1, 2]));
+        assert_eq!(*cluster.replica(0).state().voters, cluster.members(&[0, 1, 2]));
     });
 }
 
@@ -64,7 +64,7 @@ fn an_unreachable_newcomer_gets_no_vote() {
         cluster.net.isolate(&address(3));
         let leader = cluster.replica(cluster.leader().await);
         assert!(timeout(ms(5_000), leader.reconfigure(cluster.members(&[0, 1, 3]))).await.is_err());
-        assert_eq!(leader.state().voters, cluster.members(&[0, 1, 2]));
+        assert_eq!(*leader.state().voters, cluster.members(&[0, 1, 2]));
     });
 }
 
