@@ -75,7 +75,7 @@ fn attempt(fleet: &Local, segments: &[Segments], plan: &Plan, times: &mut Times)
     let (sent, routings): (Vec<_>, Vec<_>) =
         times.run("scatter", segments, scatter).into_iter().unzip();
     let clustered = times.run("cluster", (0..).zip(exchange(sent)), |(part, inputs)| {
-        cells::cluster(&settings, plan, part, &inputs)
+        cells::cluster(&settings, plan, part, &inputs, &[])
     });
     let (parts, boundaries): (Vec<_>, Vec<_>) = clustered.into_iter().unzip();
     let stitched = times.run("stitch", [&boundaries], |all| cells::stitch(&settings, all)).concat();

@@ -270,7 +270,7 @@ pub fn label(settings: &Settings, plan: &Plan, segments: &[Segments]) -> Vec<Vec
     let (clustered, boundaries): (Vec<_>, Vec<_>) = exchange(scattered)
         .into_par_iter()
         .enumerate()
-        .map(|(part, inputs)| cells::cluster(settings, plan, part, &inputs))
+        .map(|(part, inputs)| cells::cluster(settings, plan, part, &inputs, &[]))
         .unzip();
     let stitched = cells::stitch(settings, &boundaries);
     let replies = (clustered, stitched).into_par_iter().map(|(part, s)| part.labels(&s)).collect();

@@ -132,7 +132,7 @@ fn run(settings: &Settings, args: &Args, segments: &[Segment], keys: &[u32]) -> 
         .map(|(segments, keys)| cells::scatter(settings, &plan, segments, keys))
         .unzip();
     lap();
-    let cluster = |part| cells::cluster(settings, &plan, part, &column(&sent, part));
+    let cluster = |part| cells::cluster(settings, &plan, part, &column(&sent, part), &[]);
     let (parts, boundaries): (Vec<_>, Vec<_>) = (0..args.parts).map(cluster).unzip();
     lap();
     let stitched = cells::stitch(settings, &boundaries);

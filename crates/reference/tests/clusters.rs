@@ -123,7 +123,7 @@ impl Case {
                 .unzip();
         let (parts, boundaries): (Vec<_>, Vec<_>) = (0..plan.parts())
             .map(|part| {
-                cells::cluster_amended(
+                cells::cluster(
                     settings,
                     plan,
                     part,

@@ -28,7 +28,7 @@ mod tree;
 mod wire;
 
 pub use amend::amend;
-pub use part::{Clustered, cluster, cluster_amended};
+pub use part::{Clustered, cluster};
 pub use plan::{CellInfo, Plan};
 pub use scatter::{Routing, scatter};
 pub use stitch::stitch;

@@ -24,29 +24,23 @@ pub struct Clustered {
 }
 
 /// Clusters one part, and gives its boundary summary too. `inputs` has each source's message, with
-/// the sources in the same order for every part.
+/// the sources in the same order for every part. `amendments` has what [`amend()`](super::amend())
+/// has made of each, or is empty.
 pub fn cluster(
-    settings: &Settings,
-    plan: &Plan,
-    part: usize,
-    inputs: &[Bytes],
-) -> (Clustered, Bytes) {
-    cluster_amended(settings, plan, part, inputs, &vec![Bytes::new(); inputs.len()])
-}
-
-/// As [`cluster`], with what [`amend()`](super::amend()) has made of each source's message.
-pub fn cluster_amended(
     settings: &Settings,
     plan: &Plan,
     part: usize,
     inputs: &[Bytes],
     amendments: &[Bytes],
 ) -> (Clustered, Bytes) {
-    assert_eq!(inputs.len(), amendments.len(), "each source has one of each");
+    assert!(
+        [0, inputs.len()].contains(&amendments.len()),
+        "each source has an amendment, or none has"
+    );
     assert!(part < plan.parts(), "the part is in the plan");
     let (mut parcels, mut counts) = (Vec::new(), Vec::<usize>::new());
-    for (first, amendment) in inputs.iter().zip(amendments) {
-        let sent = amend::open(first, amendment);
+    for (source, first) in inputs.iter().enumerate() {
+        let sent = amend::open(first, amendments.get(source).map_or(&[], |bytes| bytes));
         counts.push(sent.iter().map(Parcel::owned_len).sum());
         parcels.extend(sent);
     }

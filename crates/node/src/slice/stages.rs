@@ -168,8 +168,7 @@ impl Step<'_> {
         let settings = node.known_charter()?.settings;
         let inputs = self.collect(Post::Segments, part).await?;
         let amendments = self.collect(Post::Amendments, part).await?;
-        let cluster =
-            move || cells::cluster_amended(&settings, &layout.plan, part, &inputs, &amendments);
+        let cluster = move || cells::cluster(&settings, &layout.plan, part, &inputs, &amendments);
         let began = Instant::now();
         let (clustered, bytes) = node.env.compute.run(cluster).await;
         let count = clustered.owned();
