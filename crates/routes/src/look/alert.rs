@@ -3,8 +3,7 @@
 use convoy_core::{TripEvent, TripEventType, Vehicle};
 
 use super::Look;
-use crate::line;
-use crate::model::Usual;
+use crate::model::{Place, Usual};
 use crate::trips::state::flag;
 
 /// Why an episode ended.
@@ -148,7 +147,7 @@ impl Look<'_> {
     fn emit(&mut self, event_type: TripEventType, reason: &str, explanation: String) {
         use TripEventType::{PaceEnded, PaceStarted, RouteStarted};
         let (scene, place) = (self.scene, self.position());
-        let origin = self.origin().map(|origin| line::point(origin.zero, origin.centre));
+        let origin = self.origin().map(Place::point);
         let open = self.episodes.get_or_insert_with(|| {
             scene.batch.episodes.get(&self.hash).cloned().unwrap_or_default()
         });

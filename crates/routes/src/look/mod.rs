@@ -2,13 +2,14 @@
 //!
 //! The usual look needs only the segment's end, and the one route that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
-//! fetches the vehicle's real fixes. `tracker` judges those, `path`, `streets` and `closure` the
-//! way and `pace` the time, and `alert` speaks.
+//! fetches the vehicle's real fixes. `tracker` judges those, `path`, `streets`, `returns` and
+//! `closure` the way and `pace` the time, and `alert` speaks.
 
 mod alert;
 mod closure;
 mod pace;
 mod path;
+mod returns;
 mod streets;
 mod tracker;
 
@@ -335,7 +336,9 @@ impl<'a> Look<'a> {
 
     fn is_at_usual_stop(&self, origin: &'a Place) -> bool {
         let spot = line::spot(origin.zero, self.state.anchor());
-        line::distance_m(spot, origin.centre) <= PLACE_M || self.is_at_usual_end(origin, spot)
+        line::distance_m(spot, origin.centre) <= PLACE_M
+            || self.is_at_usual_end(origin, spot)
+            || self.is_at_return_start(origin)
     }
 
     fn is_at_public_place(&self) -> bool {
@@ -371,6 +374,11 @@ impl<'a> Look<'a> {
         origin.regular || self.state.has(flag::REGULAR_PAIR)
     }
 
+    /// Whether its origin is a stop along other trips' roads, as a bus's is.
+    fn shares_roads(&self, origin: &Place) -> bool {
+        self.state.origin & 1 == 1 || origin.is_on_the_way()
+    }
+
     fn position(&self) -> Point {
         match self.seen {
             Some((_, point)) if self.state.missed_s == 0 => point,
@@ -395,6 +403,14 @@ impl<'a> Look<'a> {
     fn fixes(&self) -> &[Fix] {
         let fetch = || self.seen.map_or_else(Vec::new, |(at, _)| self.scene.sound_fixes(at));
         self.fixes.get_or_init(fetch)
+    }
+
+    /// At least two fixes, or none. They run on past the slice's end.
+    fn fixes_since_last_look(&self) -> &[Fix] {
+        let (scene, fixes) = (self.scene, self.fixes());
+        let since_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
+        let first = fixes.partition_point(|fix| fix.time_ms < since_ms);
+        fixes.len().checked_sub(2).map_or(&[], |latest| &fixes[first.min(latest)..])
     }
 
     fn fixes_so_far(&self) -> &[Fix] {

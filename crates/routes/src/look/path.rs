@@ -4,7 +4,7 @@
 //! fitting, the routes that fit the path so far are those that stayed with the guide up to there,
 //! which the model already knows; the busiest that fits the new position takes over. If none does,
 //! the vehicle is a suspect, and at the next look it is astray: with an alert, unless too few trips
-//! say otherwise or `closure` excuses it.
+//! say otherwise, or `returns` or `closure` excuses it.
 
 use convoy_core::Point;
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,7 +22,7 @@ pub(super) const CORRIDOR_M: f32 = 130.0;
 /// Routes whose distances from a move differ by less are equally near.
 const TIE_M: f32 = 60.0;
 /// A vehicle this far from every route that fits is astray.
-const ASTRAY_M: f32 = 330.0;
+pub(super) const ASTRAY_M: f32 = 330.0;
 /// After so many looks on none of its origin's routes, this far is enough.
 const LINGER_LOOKS: u16 = 3;
 const LINGER_M: f32 = 250.0;
@@ -192,6 +192,11 @@ impl<'a> Look<'a> {
         }
     }
 
+    /// Where the vehicle last was on its guide.
+    fn last_placed(&self, origin: &'a Place) -> Option<Spot> {
+        self.guide(origin).map(|(_, guide)| guide.line.at(self.state.along_m()).spot)
+    }
+
     fn set_guide(&mut self, index: usize, route: &Route, along_m: f32) {
         (self.state.guide, self.state.guide_index) = (route.id, index as u16);
         self.state.set_along_m(along_m);
@@ -222,7 +227,7 @@ impl<'a> Look<'a> {
     fn routes_from_here(&self, origin: &'a Place, by_any_way: bool) -> Vec<Candidate<'a>> {
         let (guide, along_m) = (self.guide(origin), self.state.along_m());
         origin.routes.iter().filter(|route| route.normal_m > 0.0).for_each(|r| r.line.prefetch());
-        let exit = guide.map(|(_, guide)| guide.line.at(along_m).spot);
+        let exit = self.last_placed(origin);
         let candidate = |(index, route): (usize, &'a Route)| {
             let (Some((guide_index, guide)), Some(exit)) = (guide, exit) else {
                 return Some(Candidate { index, route, base_m: 0.0, limit_m: route.normal_m });
@@ -265,13 +270,9 @@ impl<'a> Look<'a> {
 
     /// How far off its routes two real fixes in a row have been, at most, since the last look.
     fn borne_out_m(&self, origin: &Place, candidates: &[Candidate]) -> Option<f32> {
-        let (scene, fixes) = (self.scene, self.fixes());
-        let since_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
-        let first =
-            fixes.partition_point(|fix| fix.time_ms < since_ms).min(fixes.len().checked_sub(2)?);
-        // They run on past the slice's end, by when a short detour may be over.
-        let sample =
-            fixes[first..].iter().rev().step_by((fixes.len() - first).div_ceil(WITNESS_FIXES));
+        // By the latest fix, a short detour may be over.
+        let fixes = self.fixes_since_last_look();
+        let sample = fixes.iter().rev().step_by(fixes.len().div_ceil(WITNESS_FIXES).max(1));
         let offs_m: Vec<_> =
             sample.map(|fix| distance_m(candidates, line::spot(origin.zero, fix.point))).collect();
         let both_off = offs_m.windows(2).filter(|two| two[0].min(two[1]) > CORRIDOR_M);
@@ -327,6 +328,9 @@ impl<'a> Look<'a> {
         }
         if !self.is_scorable(origin) || trips < EVIDENCE_TRIPS {
             return self.give_up();
+        }
+        if self.is_on_return_route(origin, self.last_placed(origin).unwrap_or(origin.centre)) {
+            return;
         }
         if street == Street::Known || self.is_excused(&exit) {
             self.mark_way();

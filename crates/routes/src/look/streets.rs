@@ -53,8 +53,7 @@ fn undriven_m(routes: &[&Route], trips: f32, within_m: f32, track: &[Spot]) -> f
 
 impl Look<'_> {
     pub(super) fn street(&self, origin: &Place) -> Street {
-        let is_shared = self.state.origin & 1 == 1 || origin.is_on_the_way();
-        if !is_shared || origin.routes.len() < MAP_ROUTES {
+        if !self.shares_roads(origin) || origin.routes.len() < MAP_ROUTES {
             return Street::Unclear;
         }
         // A trip that has joined those that pass a place came to it by other streets.

@@ -77,6 +77,7 @@ impl From<Place> for super::Place {
             last_id: old.last_id,
             wayside: old.wayside.map(|wayside| Arc::new((*wayside).into())),
             accompanied: old.accompanied,
+            sources: Vec::new(),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod format2;
 mod place;
+mod returns;
 mod times;
 mod wayside;
 
@@ -143,7 +144,7 @@ impl Model {
             self.lend(&trip, journey, now_ms);
         }
         let thins = self.bytes > THIN_BYTES;
-        self.visit(trail.first.point, now_ms, |origin| {
+        let source = self.visit(trail.first.point, now_ms, |origin| {
             if let Some(trip) = trail.line(origin.zero) {
                 origin.learn_departure(&if thins { trip.thinned() } else { trip }, journey);
             }
@@ -151,12 +152,13 @@ impl Model {
         self.visit(trail.last.point, now_ms, |destination| {
             destination.arrivals += 1.0;
             destination.has_stays |= journey.stayed;
+            destination.add_source(source);
         });
         self.fit(now_ms.div_euclid(DAY_MS));
     }
 
-    /// Changes the place that a stop is at, making it if need be.
-    fn visit(&mut self, stop: Point, now_ms: Millis, change: impl FnOnce(&mut Place)) {
+    /// Changes the place that a stop is at, making it if need be. Returns its ID.
+    fn visit(&mut self, stop: Point, now_ms: Millis, change: impl FnOnce(&mut Place)) -> PlaceId {
         let day = now_ms.div_euclid(DAY_MS);
         let id = match self.place_at(stop, now_ms) {
             Some((id, _)) => id,
@@ -170,6 +172,7 @@ impl Model {
                 place.wayside = None;
             }
         });
+        id
     }
 
     fn change(&mut self, id: PlaceId, change: impl FnOnce(&mut Place)) {

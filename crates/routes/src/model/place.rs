@@ -10,7 +10,7 @@ use convoy_core::{Millis, Point};
 use serde::{Deserialize, Serialize};
 
 use super::times::Times;
-use super::{DELIVERY_M, PLACE_M, YARD_M};
+use super::{DELIVERY_M, PLACE_M, PlaceId, YARD_M};
 use crate::line::{self, Line, Spot, Window};
 use crate::trail::Journey;
 
@@ -80,6 +80,8 @@ pub(crate) struct Place {
     pub wayside: Option<Arc<Place>>,
     /// The departures that went the way of passing trips.
     pub(super) accompanied: f32,
+    /// The places that trips have come from, oldest first. Some may since have been forgotten.
+    pub(super) sources: Vec<PlaceId>,
 }
 
 impl Route {
@@ -155,7 +157,13 @@ impl Place {
             last_id: 0,
             wayside: None,
             accompanied: 0.0,
+            sources: Vec::new(),
         }
+    }
+
+    /// Where its centre is.
+    pub fn point(&self) -> Point {
+        line::point(self.zero, self.centre)
     }
 
     /// The memory that it takes, with its share of the model's tables.
@@ -168,6 +176,7 @@ impl Place {
         size_of::<Self>()
             + PLACE_SLACK_BYTES
             + wayside
+            + size_of_val(&*self.sources)
             + self.routes.iter().map(route_bytes).sum::<usize>()
     }
 

@@ -4,6 +4,7 @@ mod crowds;
 mod dirty;
 mod learning;
 mod replication;
+mod returns;
 mod run;
 mod stories;
 mod wild;
