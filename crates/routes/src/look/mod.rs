@@ -2,14 +2,16 @@
 //!
 //! The usual look needs only the segment's end, and the one route that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
-//! fetches the vehicle's real fixes. `tracker` judges those, `path`, `streets`, `returns` and
-//! `closure` the way and `pace` the time, and `alert` speaks.
+//! fetches the vehicle's real fixes. `tracker` judges those, `path` and `stray` the way and `pace`
+//! the time, and `alert` speaks.
 
 mod alert;
+mod candidates;
 mod closure;
 mod pace;
 mod path;
 mod returns;
+mod stray;
 mod streets;
 mod tracker;
 

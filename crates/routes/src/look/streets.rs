@@ -6,7 +6,8 @@
 //! that has lost its guide is judged by the streets themselves, with their direction.
 
 use super::Look;
-use super::path::{CORRIDOR_M, EVIDENCE_TRIPS};
+use super::candidates::EVIDENCE_TRIPS;
+use super::path::CORRIDOR_M;
 use crate::line::{self, Spot, Window};
 use crate::model::{DELIVERY_M, Place, Route, SAME_ROUTE_M};
 
