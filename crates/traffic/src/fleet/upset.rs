@@ -5,7 +5,7 @@
 use convoy_core::Millis;
 
 use super::anomaly::Ground;
-use super::pair::{Pair, Run};
+use super::pair::{Pair, Run, STOP_S_MIN};
 use crate::Upset;
 use crate::dice::Dice;
 use crate::options::Recipe;
@@ -18,7 +18,7 @@ const CYCLE_HOURS: usize = 8;
 const RUSH_HOUR: usize = 7;
 const RUSH_STRETCH: f64 = 1.7;
 /// What a delayed trip leaves of the stop after it, at least.
-const STOP_S_MIN: f64 = 360.0;
+const CUT_STOP_S: f64 = STOP_S_MIN / 2.0;
 
 /// One depot's.
 pub struct Upsets {
@@ -34,7 +34,7 @@ impl Upsets {
             let hour = dice.chance(recipe.closure_share).then(|| dice.below(CYCLE_HOURS))?;
             let run = Run { homeward: false, path: 0, ..pair.run(dice, 0) };
             let ground = Ground { roads, pair, pairs, run };
-            let fits = |path: &Path| path.duration_s() < pair.room_s() - STOP_S_MIN;
+            let fits = |path: &Path| path.duration_s() < pair.room_s() - CUT_STOP_S;
             Some((at, hour, ground.detours(dice).find(fits)?))
         };
         Self {
@@ -63,7 +63,7 @@ impl Upsets {
             None if self.rush_hour == Some(hour) => (usual, Upset::RushHour, RUSH_STRETCH),
             None => return (usual, None),
         };
-        run.stretch = (run.stretch * stretch).min((pair.room_s() - STOP_S_MIN) / path.duration_s());
+        run.stretch = (run.stretch * stretch).min((pair.room_s() - CUT_STOP_S) / path.duration_s());
         (path, Some(upset))
     }
 }
