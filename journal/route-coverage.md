@@ -54,7 +54,7 @@ machine. The old code took 1.7 by the same sum, at 2.6% coverage. On an idle mac
 Reading and cleaning each recorder's whole view, for its last 30 s, is the plainest saving left.
 
 In its second hour a fleet of 400,000 flags 1.26% of normal trips. The old code flags 1.23% at 40,000, so this is a young
-model and not the new rules. But it now applies to the whole fleet.
+model and not the new rules. But it now applies to the whole fleet. [Return trips](route-young-model.md) later removed most of it.
 
 Five nodes with 150,000 vehicles ran for an hour of their clock. Two nodes without the control log and the coordinator
 were killed in turn, and one disk was emptied, when the model had three parts. `verify` then found all 255,449 events
@@ -87,21 +87,3 @@ Spreading route events over the annexes was left out. At 2M there are about 500 
 - Routes gain times for each hour of the day, about 250 bytes each. By that count 2M vehicles need about 600 MB after some
   days. That is under the bound, but was not run either.
 - A mature model's accuracy was measured with the large fleet's rules forced on 20,000 vehicles, not on 2M.
-
-## Waiting longer before a young place alerts
-
-In the second hour of a fleet of 20,000, 96% of the alerts on normal trips were route alerts, on 3 to over 100 trips of evidence. We infer that they are trips
-to customers whose first trips have not ended yet. So we tried stricter tests of a *regular* place. Each cell is found, then flagged, on seed 1 (and 2 and 3 for the last two columns).
-The first is `generated --preset peak --vehicles 10000 --anomaly-share 0.04 --duration-s 7200 --after-s 3600`.
-
-| a place is regular with | the second hour | the first four hours | after five hours |
-|---|---|---|---|
-| 12 trips on normal routes, and 80% (kept) | 66%, 1.36% | 61%, 0.43% | 97.5%, 0.06% |
-| 12 and 90% | 57%, 0.88% | 57%, 0.28% | 97.5%, 0.06% |
-| 24 and 80% | 44%, 1.11% | 42%, 0.22% | 96.6%, 0.04% |
-| 24 and 90% | 39%, 0.72% | 39%, 0.15% | 96.6%, 0.04% |
-| as kept, with at most 10% of trips to places reached under 5 times | 62%, 1.15% | 61%, 0.35% | 97.5%, 0.06% |
-| as kept, with at most 2% to places reached under 3 times | 44%, 0.66% | 50%, 0.31% | 94.5%, 0.06% |
-
-None removes the false alerts; each trades them for missed ones, and the second hour's precision stays between 52 and 65%. The share of 90% is the best trade, and is
-worth a full evaluation. A real cure needs to count the trips that have left a place and not yet ended, which the model never hears of.
