@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs};
 use convoy_core::time::rfc3339;
-use convoy_core::{Millis, Roster, Settings, Slice, Verdict};
+use convoy_core::{Millis, ReceivedBatch, Roster, Settings, Slice, Verdict};
 use convoy_formats::Replay;
 use convoy_reference::{Reference, Report};
 use convoy_service::ClusterStatus;
@@ -129,29 +129,11 @@ fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
     while from_ms < settings.close_of(last) {
         let through = last.min(settings.closed_at(from_ms) + stretch_slices);
         let fixes_before = fixes;
-        while let Some(from) = inputs_from.filter(|&from| from <= through) {
-            let page = cluster.runtime.block_on(cluster.client.route_inputs(from))?;
-            for line in &page.inputs {
-                let (from, input) = detection::route_input(line)?;
-                reference.add_route_input(from, input);
-            }
-            inputs_from = page.next;
-        }
+        cluster.add_route_inputs(&mut reference, &mut inputs_from, through)?;
         for epoch in cluster.export(settings, from_ms, settings.close_of(through))?.finish() {
             let epoch = epoch?;
             reference.close(epoch.epoch.min(last), &mut |report| feed.expect(report))?;
-            let rows: Vec<_> = epoch.batches.iter().flat_map(|batch| batch.iter()).collect();
-            for (&(vehicle, fix, received_ms), verdict) in rows.iter().zip(reference.ingest(&rows))
-            {
-                ensure!(
-                    verdict == Verdict::Saved,
-                    "the cluster exports a fix whose verdict should be {verdict:?}: vehicle {:?}, time {}, received {}",
-                    String::from_utf8_lossy(vehicle),
-                    rfc3339(fix.time_ms),
-                    rfc3339(received_ms)
-                );
-                fixes += 1;
-            }
+            fixes += ingest_saved(&mut reference, &epoch.batches)?;
         }
         let fitting = stretch_slices as u64 * STRETCH_FIXES / (fixes - fixes_before).max(1);
         stretch_slices = (fitting as Slice).clamp(1, STRETCH_SLICES_MAX.min(2 * stretch_slices));
@@ -179,6 +161,21 @@ fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
     Ok(())
 }
 
+/// Gives exported fixes to the reference, which must save them too, and counts them.
+fn ingest_saved(reference: &mut Reference, batches: &[ReceivedBatch]) -> Result<u64> {
+    let rows: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
+    for (&(vehicle, fix, received_ms), verdict) in rows.iter().zip(reference.ingest(&rows)) {
+        ensure!(
+            verdict == Verdict::Saved,
+            "the cluster exports a fix whose verdict should be {verdict:?}: vehicle {:?}, time {}, received {}",
+            String::from_utf8_lossy(vehicle),
+            rfc3339(fix.time_ms),
+            rfc3339(received_ms)
+        );
+    }
+    Ok(rows.len() as u64)
+}
+
 /// A client with the runtime that drives it, since the reference blocks.
 struct Cluster {
     client: Client,
@@ -186,6 +183,24 @@ struct Cluster {
 }
 
 impl Cluster {
+    /// Reads pages of route inputs from `next` on, until they reach past a slice.
+    fn add_route_inputs(
+        &self,
+        reference: &mut Reference,
+        next: &mut Option<Slice>,
+        through: Slice,
+    ) -> Result<()> {
+        while let Some(from) = next.filter(|&from| from <= through) {
+            let page = self.runtime.block_on(self.client.route_inputs(from))?;
+            for line in &page.inputs {
+                let (from, input) = detection::route_input(line)?;
+                reference.add_route_input(from, input);
+            }
+            *next = page.next;
+        }
+        Ok(())
+    }
+
     /// Every fix received in a stretch of time.
     fn export(&self, settings: Settings, from_ms: Millis, until_ms: Millis) -> Result<Replay> {
         let download = async || -> Result<Replay> {
