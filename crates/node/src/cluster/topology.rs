@@ -32,6 +32,11 @@ impl View {
         let awaited = if self.topology.charter.is_none() { self.founding.nodes } else { 0 };
         self.topology.nodes.len().max(awaited)
     }
+
+    /// With more nodes, one that lags for a moment is common, and doing without it makes work for all.
+    pub fn is_small(&self) -> bool {
+        self.size() <= 16
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

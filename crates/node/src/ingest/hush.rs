@@ -12,7 +12,6 @@ use convoy_service::Charter;
 
 use crate::Node;
 use crate::clock::real_span;
-use crate::slice::progress::SMALL_CLUSTER_NODES_MAX;
 
 const BEAT_MS: Millis = 200;
 /// The hush lasts for this long on each side of a close, or for a tenth of a slice if that is less.
@@ -23,7 +22,7 @@ const LATE_REACHES: Millis = 3;
 impl Node {
     /// The wait for the next long beat, during a hush. One beat comes `lead_ms` before the close.
     pub(super) fn hush(&self, lead_ms: Millis) -> Option<Duration> {
-        let view = self.view().ok().filter(|view| view.size() > SMALL_CLUSTER_NODES_MAX)?;
+        let view = self.view().ok().filter(|view| !view.is_small())?;
         let charter = view.topology.charter.as_ref()?;
         let published = self.meters.published.load(Relaxed);
         until_beat(charter, published, lead_ms, charter.clock_ms(self.guessed_wall_ms()))

@@ -23,7 +23,6 @@ use tokio::time::{Instant, sleep};
 use super::attempt::{Attempt, Detected};
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
-use super::progress::SMALL_CLUSTER_NODES_MAX;
 use super::survey;
 use super::suspicion::Suspicion;
 use crate::Node;
@@ -96,8 +95,7 @@ fn due(node: &Node) -> Option<(Arc<ControlCopy>, Slice, Duration)> {
     let slice = *control.machine.settled.borrow() + 1;
     let left = until_close(&charter, slice, node.now_ms());
     let is_due = slice > *control.machine.published.borrow() && control.replica.state().current;
-    (is_due && node.view().ok()?.size() <= SMALL_CLUSTER_NODES_MAX)
-        .then_some((control, slice, left))
+    (is_due && node.view().ok()?.is_small()).then_some((control, slice, left))
 }
 
 /// Starts hedges as they are called for, until one has run its course or the slice is published.

@@ -26,8 +26,6 @@ use crate::rpc::{Fault, Result, unavailable};
 const PATIENCES_MAX: u32 = 8;
 /// The least wait for stragglers in a small cluster, in an attempt that starts on time.
 const STRAGGLING_MIN: Duration = Duration::from_millis(250);
-/// With more nodes, one that lags for a moment is common, and doing without it makes work for all.
-pub const SMALL_CLUSTER_NODES_MAX: usize = 16;
 
 type Reply = (Stage, Address, Result<Vec<Done>>);
 
@@ -146,7 +144,7 @@ impl<'a> Progress<'a> {
     /// How long most nodes wait for the next of the rest. Starting again would cost about as much
     /// as has passed since the close.
     fn straggling_max(&self, stage: Stage, stage_began: Instant) -> Duration {
-        let is_small = self.node.view().is_ok_and(|view| view.size() <= SMALL_CLUSTER_NODES_MAX);
+        let is_small = self.node.view().is_ok_and(|view| view.is_small());
         // A node that stores events may only be waiting for an election.
         let is_hasty = is_small && self.run.patience == patience::FIRST && stage != Stage::Store;
         let least = if is_hasty { STRAGGLING_MIN } else { self.run.patience };
