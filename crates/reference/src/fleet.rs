@@ -1,6 +1,6 @@
 //! Each vehicle's saved fixes: the statuses that admit them, and the views that they make.
 
-use convoy_core::{Fix, Millis, Segment, Settings, Slice, Vehicle, Verdict};
+use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle, Verdict};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
@@ -9,27 +9,34 @@ use rayon::prelude::*;
 pub struct Fleet {
     numbers: HashMap<Vehicle, usize>,
     vehicles: Vec<Vehicle>,
-    /// Each vehicle's fixes in time order, with their `received` times.
-    tracks: Vec<Vec<(Fix, Millis)>>,
+    /// Each vehicle's fixes in time order.
+    tracks: Vec<Vec<Saved>>,
+}
+
+/// What counts of a fix.
+struct Saved {
+    time_ms: Millis,
+    point: Point,
+    received_ms: Millis,
 }
 
 /// Gives a fix its status, and saves it if it should be.
-fn judge(
-    settings: &Settings,
-    track: &mut Vec<(Fix, Millis)>,
-    fix: &Fix,
-    received_ms: Millis,
-) -> Verdict {
+fn judge(settings: &Settings, track: &mut Vec<Saved>, fix: &Fix, received_ms: Millis) -> Verdict {
     if fix.time_ms > received_ms + settings.ahead_ms_max {
         return Verdict::Ahead;
     }
-    let before = track.iter().rposition(|(saved, _)| saved.time_ms <= fix.time_ms);
-    match before.map(|at| track[at].0).filter(|saved| saved.time_ms == fix.time_ms) {
+    let before = track.iter().rposition(|saved| saved.time_ms <= fix.time_ms);
+    match before.map(|at| &track[at]).filter(|saved| saved.time_ms == fix.time_ms) {
         Some(saved) if saved.point == fix.point => Verdict::Repeat,
         Some(_) => Verdict::Conflict,
         None if received_ms >= settings.close_of(settings.slice_of(fix.time_ms)) => Verdict::Late,
         None => {
-            track.insert(before.map_or(0, |at| at + 1), (*fix, received_ms));
+            // Tracks are most of the memory, so they do not double.
+            if track.len() == track.capacity() {
+                track.reserve_exact(4 + track.len() / 8);
+            }
+            let saved = Saved { time_ms: fix.time_ms, point: fix.point, received_ms };
+            track.insert(before.map_or(0, |at| at + 1), saved);
             Verdict::Saved
         }
     }
@@ -84,8 +91,7 @@ impl Fleet {
     /// Drops the fixes that only the views of earlier slices can hold.
     pub fn forget_before(&mut self, settings: &Settings, slice: Slice) {
         self.tracks.par_iter_mut().for_each(|track| {
-            track
-                .retain(|(fix, _)| fix.time_ms >= settings.start_of(slice) - settings.look_back_ms);
+            track.retain(|saved| saved.time_ms >= settings.start_of(slice) - settings.look_back_ms);
             if track.is_empty() {
                 track.shrink_to_fit();
             }
@@ -104,9 +110,9 @@ impl Fleet {
     /// A vehicle's view for the slice whose segments were taken last.
     pub fn view(&self, settings: &Settings, slice: Slice, number: usize) -> Vec<Fix> {
         let (track, close_ms) = (&self.tracks[number], settings.close_of(slice));
-        let in_time = track.iter().filter(|(_, received_ms)| *received_ms < close_ms);
+        let in_time = track.iter().filter(|saved| saved.received_ms < close_ms);
         let mut view = Vec::with_capacity(track.len());
-        view.extend(in_time.map(|(fix, _)| *fix));
+        view.extend(in_time.map(|saved| Fix::new(saved.time_ms, saved.point)));
         view
     }
 }

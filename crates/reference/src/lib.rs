@@ -32,8 +32,14 @@ pub use dbscan::dbscan;
 use fleet::Fleet;
 use groups::Snapshot;
 
-/// The most slices that are clustered at once. Each takes about 150 bytes a vehicle.
+/// The most slices that are clustered at once.
 const SLICES_AT_ONCE_MAX: usize = 16;
+/// The most vehicles in those slices together, unless there is only one. Each takes about 200 bytes.
+const VEHICLES_AT_ONCE_MAX: usize = 40_000_000;
+
+fn slices_at_once(threads: usize, vehicles: usize) -> usize {
+    (VEHICLES_AT_ONCE_MAX / vehicles.max(1)).clamp(1, threads.min(SLICES_AT_ONCE_MAX))
+}
 
 /// Takes fixes in the order in which they were received, and gives each slice's events and groups.
 pub struct Reference {
@@ -125,13 +131,14 @@ impl Reference {
                 self.trip_events.extend((self.next >= self.first).then_some(events));
             }
             let is_empty = is_empty && self.scorer.idle();
+            let at_once = slices_at_once(rayon::current_num_threads(), segments.len());
             if self.next + self.settings.duration_slices() as Slice > self.first {
                 self.waiting.push((self.next, segments));
             }
             // One empty slice ends every group, and those after it change nothing.
             self.next =
                 if is_empty && self.next >= self.first { through + 1 } else { self.next + 1 };
-            if self.waiting.len() >= rayon::current_num_threads().min(SLICES_AT_ONCE_MAX) {
+            if self.waiting.len() >= at_once {
                 self.flush(each)?;
             }
         }
@@ -164,5 +171,17 @@ impl Reference {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_fleet_is_clustered_a_few_slices_at_a_time() {
+        let fleets = [0, 2_000_000, 20_000_000, 100_000_000];
+        assert_eq!(fleets.map(|vehicles| slices_at_once(32, vehicles)), [16, 16, 2, 1]);
+        assert_eq!(slices_at_once(2, 2_000_000), 2);
     }
 }
