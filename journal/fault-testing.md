@@ -231,3 +231,31 @@ The 30-minute verdict stays `FAILED`. To test the explanation we set all four cl
 new faults and the checker unchanged. It passed, and the clocks ended within 51 ms of each other. Its slowest alert,
 1.10 s, was worse than any in the longer run, so that is the figure that we publish. We did not trace it.
 The next, 1.03 s, came 4 s after a machine returned from a power loss.
+
+## The fourth audit, for 0.3.0
+
+The promises were listed again from the requirements and the manual, without the product's source. All runs are of `c5a933f`.
+
+**Two new scenarios.** `twenty-nodes` has a real clock, since on the fast one a slice lasts less than the two seconds
+around a close in which gateways slow their beat. `swamped` has no partitions: their proxies would share threads with
+the flood. Each passed with seeds 1 to 4, at load averages of 30 to 70. The first two runs of `swamped` had a flood of
+40 s, which we cut to 36 to save time.
+
+| scenario | slowest alert | longest stall | recovery |
+|---|---|---|---|
+| `twenty-nodes` | 0.78 s | 1.7 s | |
+| `swamped` | 2.0 s | 35 to 43 s | 1.9 to 13 s |
+
+That stall is the ordinary fleet's client, which competes with the flood at the gate. No overload scenario holds it to 3 s,
+and the manual did not say so.
+
+**A hole in `TrueStatus`.** The checker accepts `late` if the *answer* came after the close. So we sent a fix every 5 ms
+around four closes of an idle cluster. Three nodes refused none that was sent before the close. Twenty refused 17,
+sent up to 25 ms before it and answered 200 ms later. The manual now says so.
+
+**`convoy up` did not survive a power loss.** Every scenario starts its nodes with `convoy node`, each as a machine of its own.
+With seven nodes on each of three machines, started by `convoy up`, a power loss left `up.toml` empty on both machines that it
+struck, and the command then refused to start. So that run had two machines down, and shows nothing about the timed promises.
+
+**The narrow halo** was caught as `Reference` with two seeds of three. With the other, the [known panic](#steadier-mutants)
+came first, and the run failed as `Recovers`. The script counts that as a miss, and we left it so.
