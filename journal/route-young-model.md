@@ -71,9 +71,13 @@ That one run was on the scored part of the data, with seed 1. The remedy was cho
 on the way was not enough (107 of 178 halts, against 146). Asking that half of a place's trips go to the other gave 139, and 0.44% flagged in the second hour.
 Leaving out sources that are on the way as well gave 146 again, for almost nothing.
 
+But a model of over 1,024 places no longer finds out which are on the way. With that switched off, Chicago's halts found fell from 88 to 43.
+So the trips that excuse a halt must also have been seen to stand at their end, which gives 89. Asking the same for detours
+would take the cure from every fleet whose trackers switch off with the engine.
+
 ## Still open
 
 - The generator's trips come back by exactly the roads that they went out by. A fleet that drives rounds, or whose two directions
   are over 200 m apart, gains nothing. We have no real data of depots to say how common that is.
-- A model of over 1,024 places no longer finds out which places are on the way. A large bus fleet would lose halts while its pairs are young.
+- A bus fleet of over 1,024 places loses some detours: 67 are found and not 74 in that trial, and 75 and not 76 at 30 s. If its buses stand at their stops, it will lose halts too.
 - A model from 0.2.0 knows no sources, and gains each with the next trip from there.

@@ -64,10 +64,12 @@ impl Model {
         sources.flat_map(|place| place.routes_back(origin).map(move |route| (place, route)))
     }
 
-    /// Whether trips often come back to an origin from a stop.
+    /// Whether trips often come back to an origin from a stop, and stay. Where trackers only fall
+    /// silent, such trips may be any pieces of a loop.
     pub(crate) fn sends_back(&self, origin: &Place, stop: Point, now_ms: Millis) -> bool {
         self.place_at(stop, now_ms).is_some_and(|(_, place)| {
-            place.routes_back(origin).map(|route| route.trips).sum::<f32>() >= NORMAL_TRIPS
+            let routes = place.routes_back(origin).filter(|route| route.has_stays);
+            routes.map(|route| route.trips).sum::<f32>() >= NORMAL_TRIPS
         })
     }
 }

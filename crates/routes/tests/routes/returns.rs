@@ -72,3 +72,18 @@ fn a_stop_that_three_trips_came_back_from_is_no_halt() {
         assert_eq!(alerts_of_x(world, Drive::new().via(STOP)), alerts, "after {returns} trips");
     }
 }
+
+#[test]
+fn trips_back_that_only_fall_silent_excuse_a_road_and_no_halt() {
+    const STOP: &[[f64; 2]] = &[[5e3, 0.0]];
+    for (way, alerts) in [(DETOUR, &[][..]), (STOP, &["x pace.started halt"])] {
+        let mut world = World::new();
+        for number in 0..3 {
+            let fixes = world.send(&format!("back{number}"), back(way));
+            fixes.truncate(fixes.len() - 72);
+        }
+        world.traffic(20, ROAD);
+        world.now_s += 1_800.0;
+        assert_eq!(alerts_of_x(world, Drive::new().via(way)), alerts);
+    }
+}
