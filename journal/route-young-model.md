@@ -58,6 +58,9 @@ After five hours, 0.01% of normal trips are flagged and not 0.08%, since most of
 
 **What it costs.** A detour that begins along a return route is reported only when it leaves that. At 20,000 vehicles 94.3% of detours
 are in time, against 94.8%. A driver who comes back by a forbidden road three times can go out by it unreported while the pair is young.
+An excused vehicle is compared with the return routes again at every look. In `cost --preset peak --vehicles 40000`, three runs side by side,
+looking took 25 to 28% longer at 90 minutes, and 12 to 20% at 120. That is about 2 ms of the 25 that a slice's scoring takes. The model is 2% larger,
+and with fewer strays marking their ways, the table of conditions is under half its size.
 
 | option | verdict |
 |---|---|
