@@ -7,6 +7,7 @@ mod detection;
 mod key_folder;
 mod local_cluster;
 mod process;
+mod whole_file;
 
 use std::io;
 use std::process::ExitCode;

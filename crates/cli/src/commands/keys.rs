@@ -2,9 +2,7 @@
 //!
 //! Running it again on the same folder adds to it. It never replaces the authority or a token.
 
-use std::fs::{self, DirBuilder, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +12,7 @@ use convoy_net::Authority;
 use crate::key_folder::{
     AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TOKENS_FILE, read_text, read_tokens, tokens_text,
 };
+use crate::whole_file;
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// In every certificate, so that a machine's own tools can reach its node.
@@ -145,17 +144,8 @@ fn change_tokens(args: &Args, entries: &mut Vec<Entry>, files: &mut Files) -> Re
     Ok(())
 }
 
-/// Writes a file whole or not at all, never readable by others on the way, and prints its name.
 fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let folder = path.parent().expect("it is in the output folder");
-    let written = || -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.persist(path)?.sync_all()
-    };
-    written().with_context(|| format!("cannot write {}", path.display()))?;
+    whole_file::write(path, text, mode)?;
     eprintln!("wrote {}", path.display());
     Ok(())
 }

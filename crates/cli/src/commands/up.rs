@@ -2,7 +2,7 @@
 //!
 //! The folder remembers its flags, so the shortest command restarts the same cluster.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::config;
 use crate::detection::SettingsArgs;
 use crate::local_cluster::{Files, Layout, Life, LocalCluster, POLL_GAP};
+use crate::{config, whole_file};
 
 const LAYOUT_FILE: &str = "up.toml";
 /// Longer than a node takes to give up on handing over.
@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let mut cluster = LocalCluster::new(&layout, &folder, Life::Detached)?;
     cluster.check_ports()?;
-    fs::write(&layout_file, toml::to_string(&layout)?)?;
+    remember(&layout, &layout_file)?;
     cluster.keep_running()?;
     drop(turn);
 
@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
     if let (Err(_), Some(Layout { common: before, .. })) = (&ready, before) {
         // Settings that the nodes may have refused must not spoil the next start.
         (layout.common.settings, layout.common.clock_speed) = (before.settings, before.clock_speed);
-        fs::write(&layout_file, toml::to_string(&layout)?)?;
+        remember(&layout, &layout_file)?;
     }
     if layout.common.seeds.is_some_and(|seeds| seeds.len() == 1) {
         eprintln!("This cluster has one seed, so it keeps only one copy of its data.");
@@ -82,6 +82,10 @@ pub fn run(args: Args) -> Result<()> {
     cluster.list(&mut io::stdout())?;
     eprintln!("To stop: convoy up --stop --data {}", args.data.display());
     ready
+}
+
+fn remember(layout: &Layout, file: &Path) -> Result<()> {
+    whole_file::write(file, &toml::to_string(layout)?, 0o644)
 }
 
 /// Refuses new flags that running nodes would not follow, or that their data could not.

@@ -1,0 +1,23 @@
+//! Replaces a small file so that a power loss leaves either the old one or the new, whole.
+
+use std::fs::{DirBuilder, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+/// Makes the folder if need be. Nobody else can read the file before it has its `mode`.
+pub fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let folder = path.parent().expect("a file is in a folder");
+    let written = || -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    written().with_context(|| format!("cannot write {}", path.display()))
+}
