@@ -88,6 +88,19 @@ With the gate, one starved leader held six nodes to under half of their load, un
 do not, hands them its leads. At first they came back after 10 s, since a slow node keeps up as a follower, and the median
 acknowledgement was 151 ms, against 18 ms in a run where they stayed away. It now rests for 2 minutes. Only a unit test covers that rule, and no fault scenario starves one node.
 
+## Shares are not even
+
+A gate's width and a sender's window both grow and shrink in proportion to their traffic, so nothing pulls two of them together. With 32M on
+twelve slow machines, one sender had no batch saved for 89 s. In the `swamped` scenario, a patient client waits for about as long as a flood
+lasts. We built a pull for each ([patch](experiments/even-shares.patch)), and kept neither.
+
+| change | result |
+|---|---|
+| Every gate gets the same few fixes on top of its width | In the gate's unit tests, a gateway that came late had three quarters of its share or more after a minute. But the queue at the shard grew to over 1 s, and requests were refused after they had been read, which another test forbids. |
+| A narrow window widens after 3 answers, and a wide one after 12 | Eight senders offered 2M points/s to three one-core nodes, once each way. They had 154,000 to 232,000 each before, and 115,000 to 212,000 after. We infer that a minute is too short for the pull to show. |
+
+Neither would help against a sender that ignores refusals. That needs a queue for each token at the gate, which was not built.
+
 ## The test
 
 `convoy-faults run overload --timed` has twelve nodes on three cores. On 0.2.0 the slowest alert took 48.8 s, and recovery 72 s. On the
