@@ -47,11 +47,12 @@ I had expected memory to be the obstacle. It was CPU: about 12 core-seconds for 
 
 ## Result
 
-[The manual](../docs/routes.md#cost) has the figures. The large fleet learns as fast as the small one.
+[The manual](../docs/routes.md#cost) has today's figures. The large fleet learns as fast as the small one.
 Its three nodes need about 4 core-seconds a slice at the peak of learning, which **misses the aim** of 3.3 on this loaded
 machine. The old code took 1.7 by the same sum, at 2.6% coverage. On an idle machine, the sum for
 400,000 vehicles at 60 minutes was 0.60 s (three runs, 0.58 to 0.64), against 0.71 s here. That would make the peak about 3.5.
-Reading and cleaning each recorder's whole view, for its last 30 s, is the plainest saving left.
+Reading and cleaning each recorder's whole view, for its last 30 s, was the plainest saving left, and
+[has since been made](cpu-at-the-full-load.md).
 
 In its second hour a fleet of 400,000 flags 1.26% of normal trips. The old code flags 1.23% at 40,000, so this is a young
 model and not the new rules. But it now applies to the whole fleet. [Return trips](route-young-model.md) later removed most of it.
