@@ -117,6 +117,7 @@ calls! {
     6 => cluster::backup::TakeCut,
     7 => cluster::backup::SaveCut,
     8 => cluster::restore::AskOrigin,
+    9 => cluster::hosting::AskEpoch,
     10 => ingest::Append,
     20 => slice::survey::Survey,
     21 => slice::task::Task,

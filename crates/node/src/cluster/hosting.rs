@@ -5,9 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use convoy_replica::{GroupId, Members, Replica};
 use futures::FutureExt;
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::DropGuard;
 
 use super::founding::remember;
@@ -16,7 +18,7 @@ use crate::Node;
 use crate::control::alerts::Keeper;
 use crate::control::annex::{AnnexCopy, AnnexMachine};
 use crate::control::{ControlCopy, ControlMachine};
-use crate::rpc::{Fault, Result};
+use crate::rpc::{Call, Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
 
 const RESTART_PAUSE: Duration = Duration::from_secs(10);
@@ -28,6 +30,20 @@ pub struct Copies {
     annexes: BTreeMap<GroupId, Arc<AnnexCopy>>,
     /// Dropping a guard ends the tasks that serve the copy.
     replicas: BTreeMap<GroupId, (Arc<Replica>, DropGuard)>,
+    /// By group, the epochs of the latest topology that is on disk and whose discards are done.
+    epochs: Vec<u64>,
+}
+
+/// Asks which placement of a group a node has acted on. No earlier one can cost it its copy.
+#[derive(Serialize, Deserialize)]
+pub struct AskEpoch(pub GroupId);
+
+impl Call for AskEpoch {
+    type Reply = u64;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<u64> {
+        node.copies.lock().epochs.get(self.0 as usize).copied().ok_or(Fault::Elsewhere(None))
+    }
 }
 
 impl Node {
@@ -130,6 +146,7 @@ async fn conform(node: &Arc<Node>, view: &View) -> io::Result<()> {
             discard(node, group).await;
         }
     }
+    node.copies.lock().epochs = topology.groups.iter().map(|placement| placement.epoch).collect();
     let missing = held.into_iter().filter(|(group, _)| node.replica(*group).is_none());
     let starts = missing.map(|(group, placement)| {
         let founders = &placement.founders;

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use convoy_replica::{GroupId, NodeId, Replica};
+use bytes::Bytes;
+use convoy_replica::{GroupId, Members, NodeId, Replica};
 use convoy_service::Service;
 use futures::future::join_all;
 use tokio::time::sleep;
 
+use super::hosting::AskEpoch;
 use super::topology::{Placement, Standing};
 use crate::Node;
 use crate::clock::real_span;
@@ -100,6 +102,23 @@ fn better_leader(
     placement.wanted.iter().copied().take_while(|id| !keeps_rank || *id != node.id).find(is_able)
 }
 
+/// Whether each newcomer has acted on this placement, and no voter is known to have a later one.
+/// A node that an earlier placement left out may still run its old copy, and be about to delete it.
+async fn is_agreed(
+    node: &Node,
+    group: GroupId,
+    epoch: u64,
+    voters: &Members,
+    wanted: &Members,
+) -> bool {
+    let newcomers = wanted.iter().filter(|(id, _)| !voters.contains_key(id));
+    let answers = voters.iter().chain(newcomers).map(async |(id, address)| {
+        let theirs = node.call(address, &AskEpoch(group), Bytes::new()).await.ok();
+        if voters.contains_key(id) { theirs <= Some(epoch) } else { theirs == Some(epoch) }
+    });
+    join_all(answers).await.into_iter().all(|agrees| agrees)
+}
+
 /// Whenever this replica leads, makes the group's voters the wanted ones.
 pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>) {
     let (mut views, mut checked) = (node.view.subscribe(), None);
@@ -111,6 +130,9 @@ pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>)
         // Even with the right voters, a move that was called off may have left a learner.
         let in_place = !state.joint && *state.voters == wanted;
         if !state.leading || (in_place && checked == Some((state.term, placement.epoch))) {
+            continue;
+        }
+        if !in_place && !is_agreed(&node, group, placement.epoch, &state.voters, &wanted).await {
             continue;
         }
         let outdated = views.wait_for(|view| {

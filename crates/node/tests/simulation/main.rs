@@ -10,6 +10,7 @@ mod full;
 mod history;
 mod late;
 mod losses;
+mod moves;
 mod promises;
 mod repeats;
 mod roamers;
