@@ -20,6 +20,9 @@ pub struct Limits {
     pub bodies_max: usize,
     /// The bytes of all those bodies, with room for their answers.
     pub bytes_in_flight_max: usize,
+    /// The part of those bytes that is not parsed yet. The node's gate cannot see it, and it takes
+    /// about twice its size in buffers. It must hold the largest body, packed and unpacked.
+    pub unparsed_bytes_max: usize,
     /// Long polls and event streams.
     pub followers_max: usize,
     pub exports_max: usize,
@@ -33,6 +36,7 @@ impl Default for Limits {
             body_time_max: BODY_TIME_MAX,
             bodies_max: 8192,
             bytes_in_flight_max: 256 << 20,
+            unparsed_bytes_max: 48 << 20,
             followers_max: 1024,
             exports_max: 4,
         }

@@ -32,6 +32,7 @@ pub struct Gateway {
     limits: Limits,
     bodies: Places,
     pub bytes: Places,
+    unparsed: Places,
     lane: Lane,
     refusals: refusals::Memory,
     pub unreadable_rows: Counter,
@@ -42,6 +43,7 @@ impl Gateway {
         Self {
             bodies: Places::new(limits.bodies_max, "bodies"),
             bytes: Places::new(limits.bytes_in_flight_max, "bytes of positions"),
+            unparsed: Places::new(limits.unparsed_bytes_max, "bytes of unparsed positions"),
             lane: Lane::new(std::thread::available_parallelism().map_or(1, usize::from)),
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
@@ -75,6 +77,7 @@ async fn save(
 ) -> Result<Response, ApiError> {
     let (gateway, started) = (&api.gateway, Instant::now());
     let parsed = gateway.run(body.len() <= INLINE_BYTES_MAX, move || parse(&body)).await?;
+    charge.note_parsed();
     let (rows, rows_max) =
         (parsed.fixes.len() + parsed.refused.len(), gateway.limits.body_rows_max);
     if rows > rows_max {

@@ -24,12 +24,22 @@ const UNPACK_STEP_BYTES: u64 = 256 << 10;
 pub struct Charge {
     _body: OwnedSemaphorePermit,
     bytes: OwnedSemaphorePermit,
+    unparsed: OwnedSemaphorePermit,
 }
 
 impl Charge {
     pub fn add(&mut self, gateway: &Gateway, bytes: usize) -> Result<(), ApiError> {
         self.bytes.merge(gateway.bytes.take(bytes)?);
         Ok(())
+    }
+
+    fn add_unparsed(&mut self, gateway: &Gateway, bytes: usize) -> Result<(), ApiError> {
+        self.unparsed.merge(gateway.unparsed.take(bytes)?);
+        self.add(gateway, bytes)
+    }
+
+    pub fn note_parsed(&mut self) {
+        drop(self.unparsed.split(self.unparsed.num_permits()));
     }
 
     /// Ties the share to an answer, until the client has taken all of it.
@@ -67,8 +77,11 @@ impl FromRequest<Arc<Api>> for Upload {
             _ => return Err(unsupported("Content-Encoding must be gzip, or left out")),
         };
         api.service.admit()?;
-        let charge =
-            Charge { _body: api.gateway.bodies.take(1)?, bytes: api.gateway.bytes.take(0)? };
+        let charge = Charge {
+            _body: api.gateway.bodies.take(1)?,
+            bytes: api.gateway.bytes.take(0)?,
+            unparsed: api.gateway.unparsed.take(0)?,
+        };
         Ok(Self {
             media_type: first_word(&parts.headers, header::CONTENT_TYPE),
             gzipped,
@@ -93,7 +106,7 @@ impl Upload {
             let broken = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body broke off");
             while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
                 check_size(bytes.len() + chunk.len(), bytes_max)?;
-                charge.add(&api.gateway, chunk.len())?;
+                charge.add_unparsed(&api.gateway, chunk.len())?;
                 bytes.extend_from_slice(&chunk);
             }
             Ok::<_, ApiError>(())
@@ -119,7 +132,7 @@ fn unpack(
         let step = decoder.by_ref().take(UNPACK_STEP_BYTES).read_to_end(&mut bytes);
         match step.map_err(|why| ApiError::bad_request(format!("the body is not gzip: {why}")))? {
             0 => return Ok((bytes, charge)),
-            added => check_size(bytes.len(), bytes_max).and(charge.add(gateway, added))?,
+            added => check_size(bytes.len(), bytes_max).and(charge.add_unparsed(gateway, added))?,
         }
     }
 }

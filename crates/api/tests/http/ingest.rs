@@ -144,6 +144,24 @@ async fn slow_senders_hold_only_what_they_sent_and_not_for_long() {
 }
 
 #[tokio::test]
+async fn unparsed_bodies_have_a_smaller_budget_of_their_own() {
+    let node = limited(Limits { unparsed_bytes_max: 10_000, ..Limits::default() }).await;
+    // The room for this body's answer is over the budget, and so are two such bodies together.
+    let body = csv(&[("a", NOW_S, 52.5); 300]);
+    let post = || status(node.post(PATH, "text/csv", body.clone()));
+    assert_eq!([post().await, post().await], [200; 2]);
+    let packed = node.post(PATH, "text/csv", gzip(body.repeat(2).as_bytes()));
+    assert_eq!(status(packed.header("content-encoding", "gzip")).await, 429);
+
+    let unfinished = begin(&node, 20_000, &[b'x'; 5000]).await;
+    let metrics = async || node.get("/metrics").send().await.unwrap().text().await.unwrap();
+    while !metrics().await.contains("convoy_ingest_bytes 5000") {}
+    assert_eq!(post().await, 429);
+    drop(unfinished);
+    while post().await != 200 {}
+}
+
+#[tokio::test]
 async fn takes_binary_bodies_and_the_flags_of_send() {
     let node = Node::open().await;
     let local = "Bus;Zeit;lat;lon\na0;2026-06-01 10:00:00;52,5;13,4\n";
