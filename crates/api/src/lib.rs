@@ -17,6 +17,7 @@ mod metrics;
 mod openapi;
 mod routes;
 mod serve;
+mod short_reads;
 mod status;
 
 use std::sync::Arc;

@@ -30,6 +30,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::BODY_TIME_MAX;
+use crate::short_reads::ShortReads;
 
 const CONNECTIONS_MAX: usize = 16_384;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -138,7 +139,7 @@ impl Connection {
                 .header_read_timeout(HEADERS_TIME_MAX)
                 .max_header_size(HEADERS_BYTES_MAX)
                 .max_buf_size(BUFFER_BYTES_MAX)
-                .serve_connection(TokioIo::new(stream), service)
+                .serve_connection(TokioIo::new(ShortReads(stream)), service)
         );
         let ended = tokio::select! {
             ended = connection.as_mut() => ended,
