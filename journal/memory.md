@@ -123,6 +123,40 @@ What remains, in bytes a vehicle: fixes 145, records 66, the archive's open rows
 and looks while a slice is in hand. We weighed 48-byte records, and archive rows as differences. Each would save
 under 20, the first at the price of records that span two cache lines. We built neither.
 
+## Over the limit in a flood
+
+**Problem.** In one run of `swamped`, on a core that saved 1.1M rows/s, a node with a limit of 512 MiB peaked at 789. The promise is 768.
+
+The highest peaks that we traced were on a node that had just been paused or restarted. It admits a crowd of waiting requests while it is still
+under its limit, and then catches up on its logs, which starves the threads that parse. We sampled the stacks of live allocations at such peaks:
+
+| what | MiB | why the limit did not hold it back |
+|---|---|---|
+| bodies not yet parsed | 68 to 185 | Memory is checked before a body is read, and the gate sees it only once it is parsed. The budget of 256 MiB counts its length, and its buffer is up to twice that. |
+| buffers of 1,000 to 1,900 connections | 50 to 100 | A refused body is read too, and `hyper` grows the buffer to 64 KiB or more to do it. |
+| the fixes that it had missed | about 60 | They are committed, so it must take them. |
+
+Unparsed bodies now have a budget of 48 MiB, and a connection reads under 16 KiB at a time, so its buffer stays small.
+
+These runs of `swamped` used seeds 1 to 4, several at once, at a load of 80 to 230. Their cores saved 0.4 to 0.8M rows/s, so none repeated the failure.
+
+| | peak of each run, MiB |
+|---|---|
+| before, `c140370` | 551, 582, 589, 598, 627, 643, 654, 661, 680, 706, 736 |
+| the budget alone | 626, 631, 634, 677 |
+| **the budget, and short reads** | 559, 564, 564, 568, 583, 591, 600, 627 |
+
+Eight of the old runs were made beside the eight new ones: all but 598, 661 and 736.
+
+| other option | why not |
+|---|---|
+| Return every gap of the pool when over the limit, and switch huge pages off near it | We first suspected the allocator. This cut what was resident and unused by 50 MiB or more, but the nodes filled that room with fixes. With the budget, three runs peaked at 612 to 663 MiB, and three without this change at 579 to 655. |
+| Refuse fixes as soon as one copy of three is over its limit | What that copy lacks is already committed, and one small machine would stop all ingest. Not built. |
+| Lower `hyper`'s bound on the buffer | It is also the bound on a request's headers. |
+
+The price is that three slow senders of 16 MiB bodies can fill the budget for 30 s, where it took sixteen. Two things are still not held to the limit. Each
+connection costs about 35 KiB by our estimate, and there may be 16,384. And `openraft` reads a restarted copy's whole backlog before it applies any; the peak of 627 was a restarted node's.
+
 ## Ingest
 
 Rows used to go through in runs of 32: fetch the index for all, then the records, then the fixes, then
