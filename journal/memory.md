@@ -148,6 +148,9 @@ These runs of `swamped` used seeds 1 to 4, several at once, at a load of 80 to 2
 
 Eight of the old runs were made beside the eight new ones: all but 598, 661 and 736.
 
+`overload` then recovered in 35.9 s, against the 30 s allowed, in a run at a load of 150 to 230 with no old run beside it. In a second, at a load of 60 to 125,
+it took 24.0 s, and the old code beside it 25.9 s.
+
 | other option | why not |
 |---|---|
 | Return every gap of the pool when over the limit, and switch huge pages off near it | We first suspected the allocator. This cut what was resident and unused by 50 MiB or more, but the nodes filled that room with fixes. With the budget, three runs peaked at 612 to 663 MiB, and three without this change at 579 to 655. |
