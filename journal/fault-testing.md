@@ -191,7 +191,9 @@ No existing limit, timing or seed was loosened, and no workload was made lighter
 
 ### Half an hour on separate machines
 
-Sixty faults met the full load on `d6b1d13`, and the coordinator changed 61 times. The manual has the counts.
+Sixty faults met the full load on `d6b1d13`, and the coordinator changed 61 times: 9 kills and 9 pauses within 0.5 s after a close,
+8 other pauses, 7 two-way and 13 one-way cuts, 6 power losses and 8 slow disks. The record had 455.3 million fixes, 1,732,429 events,
+12,204 writes and 51,563 webhook messages. On one machine, that commit passed all 38 scenarios in ten runs, `full-load`, and 10,000 simulation seeds.
 
 The run failed, as `TrueStatus`. After 16 minutes, a row that was 29.891 s ahead got `invalid`, and then
 two more did, each 9 to 17 ms beyond the checker's allowance of 100 ms. That looked like
@@ -220,7 +222,8 @@ measured, and 257 ms by the middle node's clock. A client with a slow clock woul
 
 The five longest stalls, all of 1.15 to 1.16 s, came in one-way cuts or a pause. The archive took 6.9 bytes a fix.
 
-When all three machines first lost power, ingest was back 1.5 s after the restart, but the next slice's
+All three machines then lost power twice. The untimed promises held for 4.5 million fixes, with a stall of 17.9 s and an alert after 13.0 s.
+After the first outage, ingest was back 1.5 s after the restart, but the next slice's
 alerts took 7.4 s to reach a reader. Our guess is the checker's readers. A power loss closes no connection,
 and the alerts came about 15 s after their last polls began, which is their library's keepalive time. We
 did not keep the nodes' own timing of that slice, so it is unconfirmed.
@@ -228,13 +231,13 @@ did not keep the nodes' own timing of that slice, so it is unconfirmed.
 ## The run with the clocks set
 
 The 30-minute verdict stays `FAILED`. To test the explanation we set all four clocks and ran 15 minutes more, with
-new faults and the checker unchanged. It passed, and the clocks ended within 51 ms of each other. Its slowest alert,
-1.10 s, was worse than any in the longer run, so that is the figure that we publish. We did not trace it.
+new faults and the checker unchanged. It passed, for 230.5 million fixes, and the clocks ended within 51 ms of each other. Its slowest alert,
+1.10 s, was worse than any in the longer run, so that is the figure that 0.2.0 published. We did not trace it.
 The next, 1.03 s, came 4 s after a machine returned from a power loss.
 
 ## The fourth audit, for 0.3.0
 
-The promises were listed again from the requirements and the manual, without the product's source. All runs are of `c5a933f`.
+The promises were listed again from the requirements and the manual, without the product's source. The runs of this first round are of `c5a933f`.
 
 **Two new scenarios.** `twenty-nodes` has a real clock, since on the fast one a slice lasts less than the two seconds
 around a close in which gateways slow their beat. `swamped` has no partitions: their proxies would share threads with
@@ -259,3 +262,42 @@ struck, and the command then refused to start. So that run had two machines down
 
 **The narrow halo** was caught as `Reference` with two seeds of three. With the other, the [known panic](#steadier-mutants)
 came first, and the run failed as `Recovers`. The script counts that as a miss, and we left it so.
+
+### On separate machines
+
+Each run had three small machines, and clocks that were kept in step.
+
+| run | commit | verdict | fixes | events | alert: median, slowest | longest stall |
+|---|---|---|---|---|---|---|
+| 15 minutes of the full load, 27 faults | `c5a933f` | passed | 223.0M | 793,797 | 0.13, 0.57 s | 1.1 s |
+| 30 minutes of it, 59 faults | `c140370` | passed | 447.4M | 1,683,782 | 0.24, 1.70 s | 1.1 s |
+| all three lose power twice | `c5a933f` | `SLOW` | 4.4M | 22,233 | 11.2 s at most | 15.1 s |
+| the same | `c140370` | `SLOW` | 4.4M | 23,487 | 7.9 s at most | 16.1 s |
+| 21 nodes by `convoy up`, restarted with help | `c5a933f` | `SLOW` | 6.9M | 52,721 | 90 s at most | 115 s |
+| the same, with no help | `c140370` | passed | 8.2M | 41,883 | 0.72, 1.69 s | 2.6 s |
+
+The first run was too kind. It drew one two-way cut, and its kills and pauses came up to 0.38 s after a close, often after the alerts
+were out. The second had 11 such cuts, and struck 0.01 to 0.14 s after the close. Twelve of those 20 blows were aimed at the coordinator.
+
+**The slowest slice,** of 1.70 s, lost its coordinator 59 ms after the close. The next slowest took 0.76 s. The logs show no hedge, where the
+same kill 20 s earlier was hedged and took 0.47 s. The new coordinator began 0.41 s after the close, gave up its first attempt at 0.78 s because the
+scatter took too long, and published a second at 1.65 s. One of the two survivors had restarted only 15 s before. We infer that it was still
+catching up, so this was nearly two faults, but we did not confirm that.
+
+The stall of 2.6 s with 21 nodes came near the end of a two-way cut. It is close to the 3 s allowed, at a tenth of the full load, and we did not trace it.
+
+### The second round, on one machine
+
+These are of `c140370`, at load averages of up to 180.
+
+| test | result |
+|---|---|
+| the 41 scenarios, seeds 1 to 3 | 122 passed, for 182 million fixes and 49,733 events in all. `swamped` with seed 1 broke `Memory`: [789 MiB](memory.md#over-the-limit-in-a-flood) |
+| `full-load --timed` | passed: 119.2M fixes, 399,376 events, alerts within 0.61 s. It had a million `late` answers, 30 times as many as the same load on separate machines. Each came after its close, and we did not trace them |
+| the simulation, seeds 30000 to 39999 | two failed, with a shard that had no leader: [a loss of data](moving-a-copy-back.md). After the fix, seed 36230 failed alike |
+| the mutants, seeds 1 to 3 | 11 of 12 as named. The narrow halo's panic came first again, this time with seed 1 |
+
+Neither real bug was found by the long run at the full load. One needed a fourth node, and the other a flood on a fast core.
+
+**The promises, once more.** The first round had listed several as untested without reading the other crates' tests. Most had one: the limit of
+vehicles, settings and versions that differ, copies on different machines, and a webhook that hangs. The manual now names those tests, and lists the promises that have none.
