@@ -36,6 +36,8 @@ pub struct CopyReport {
     pub leading: bool,
     /// Whether it has caught up, and is a voter with no change of voters under way.
     pub current: bool,
+    /// From a leader.
+    pub voters: Option<Vec<NodeId>>,
     /// From a leader whose voters are the wanted ones: the epoch that wants them.
     pub settled_epoch: Option<u64>,
     pub sealed: Option<Slice>,
@@ -129,6 +131,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         let report = CopyReport {
             leading: state.leading,
             current: state.current && !state.joint && state.voters.contains_key(&node.id),
+            voters: state.leading.then(|| state.voters.keys().copied().collect()),
             settled_epoch: (state.leading && in_place).then_some(placement.epoch),
             sealed: progress.map(|progress| progress.sealed),
             vehicles: progress.map_or(0, |progress| progress.vehicles as u64),

@@ -93,19 +93,24 @@ fn replica_set(topology: &Topology, reports: &Fresh, group: GroupId) -> ReplicaS
     let holders = topology.holders(group);
     let copies = holders
         .iter()
-        .filter_map(|(id, address)| Some((address, reports.get(id)?.copies.get(&group)?)));
+        .filter_map(|(id, address)| Some((id, address, reports.get(id)?.copies.get(&group)?)));
+    // A copy that missed its own removal takes itself for a voter.
+    let votes = |id| copies.clone().flat_map(|(.., copy)| &copy.voters).all(|ids| ids.contains(id));
     let wanted = &topology.groups[group as usize].wanted;
     ReplicaSetStatus {
         name: topology.name(group),
-        leader: copies.clone().find(|(_, copy)| copy.leading).map(|(address, _)| address.clone()),
+        leader: copies
+            .clone()
+            .find(|(.., copy)| copy.leading)
+            .map(|(_, address, _)| address.clone()),
         wanted: wanted.iter().map(|id| topology.nodes[id].address.clone()).collect(),
         current: copies
             .clone()
-            .filter(|(_, copy)| copy.current)
-            .map(|(address, _)| address.clone())
+            .filter(|(id, _, copy)| copy.current && votes(*id))
+            .map(|(_, address, _)| address.clone())
             .collect(),
-        sealed: copies.clone().filter_map(|(_, copy)| copy.sealed).max(),
-        vehicles: copies.map(|(_, copy)| copy.vehicles).max().unwrap_or(0),
+        sealed: copies.clone().filter_map(|(.., copy)| copy.sealed).max(),
+        vehicles: copies.map(|(.., copy)| copy.vehicles).max().unwrap_or(0),
     }
 }
 

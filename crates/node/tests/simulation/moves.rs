@@ -1,6 +1,6 @@
 //! Copies that move away from a node, and back before it has deleted them.
 
-use convoy_service::{ClusterStatus, Order, ReplicaSetStatus, Service};
+use convoy_service::{ClusterStatus, Order, Service};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
@@ -8,21 +8,17 @@ use crate::runner::run_all;
 use crate::traffic::Clients;
 use crate::{promises, seconds};
 
-/// The replica sets that count on a node's disk. A copy that missed its own removal calls itself
-/// current too, but is then a fourth.
+/// The replica sets that have a current copy on a node, and so count on its disk.
 fn counting_on(status: &ClusterStatus, address: &String) -> Vec<String> {
-    let is_whole = |set: &&ReplicaSetStatus| {
-        set.current.len() == 3 && set.wanted.iter().all(|at| set.current.contains(at))
-    };
-    let sets = status.replicas.iter().filter(is_whole).filter(|set| set.wanted.contains(address));
+    let sets = status.replicas.iter().filter(|set| set.current.contains(address));
     sets.map(|set| set.name.clone()).collect()
 }
 
-fn has_copy(status: &ClusterStatus, name: &str, address: &String) -> bool {
-    status.replicas.iter().any(|set| set.name == name && set.current.contains(address))
+fn has_leaders(status: &ClusterStatus) -> bool {
+    status.replicas.iter().all(|set| set.leader.is_some())
 }
 
-/// A slow disk delays the deletion, and the old copy runs on meanwhile.
+/// A slow disk delays the deletion, and the old copy runs on meanwhile. Status must not count it.
 #[test]
 fn a_copy_that_is_wanted_again_is_not_deleted_once_it_votes() {
     run_all(0..48, async |seed| {
@@ -34,20 +30,16 @@ fn a_copy_that_is_wanted_again_is_not_deleted_once_it_votes() {
         cluster.heal().await;
         victim.disk.set_delay(seconds(0.05)..=seconds(2.0));
         other.order(Order::Drain { node: address.clone() }).await.unwrap();
-        let has_left = |status: &ClusterStatus| {
-            status.replicas.iter().all(|set| !set.current.contains(address))
-        };
-        cluster.until("it has left", has_left).await;
+        cluster.until("it has left", |status| counting_on(status, address).is_empty()).await;
         sleep(seconds(1.0)).await;
         other.order(Order::Undrain { node: address.clone() }).await.unwrap();
 
-        let (until, mut counting) = (Instant::now() + seconds(30.0), Vec::<String>::new());
+        let (until, mut before) = (Instant::now() + seconds(30.0), Vec::new());
         while Instant::now() < until {
-            let status = cluster.until("it answers", |_| true).await;
-            for name in &counting {
-                assert!(has_copy(&status, name, address), "{name} has lost a voter's copy");
-            }
-            counting = counting_on(&status, address);
+            let status = cluster.until("every set has a leader", has_leaders).await;
+            let now = counting_on(&status, address);
+            assert!(before.iter().all(|set| now.contains(set)), "had {before:?}, has {now:?}");
+            before = now;
             sleep(seconds(0.05)).await;
         }
         victim.disk.set_delay(seconds(0.001)..=seconds(0.003));
