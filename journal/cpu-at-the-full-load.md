@@ -55,6 +55,15 @@ Side by side in the table's second pair, the median wait was 155 ms before and 1
 Scoring still **misses the aim** of adding at most 25%. At its peak it takes [2.2 core-seconds a slice](../docs/routes.md#cost),
 and saving trips at checkpoints takes 0.5 more. That is about 30% of what the rest costs here.
 
+A real hour agreed. Two clusters ran on the same three small machines with the same traffic, on `c140370`:
+
+| cores, in the five minutes from | 5 | 15 | 25 | 35 | 45 | 55 | the hour |
+|---|---|---|---|---|---|---|---|
+| with routes | 1.22 | 1.39 | 1.58 | 1.47 | 1.51 | 1.68 | 1.48 |
+| `--no-routes` | 1.11 | 1.19 | 1.24 | 1.12 | 1.13 | 1.23 | 1.16 |
+
+Sharing their cores, they had median waits of 0.72 and 0.56 s, and their slowest were 1.9 and 1.6 s.
+
 ## What we left out
 
 | idea | result |

@@ -29,11 +29,16 @@ The leader also waits if a voter has a later placement than its own, since it mi
 That is not airtight: it does not wait for a voter that gives no answer. To lose data that way, the leader and the newcomer must both
 have missed a move, the voter that it brought in must be down, and a disk must then be lost.
 
-## The test, and a wrong first one
+## The test, and a status that lied
 
-`moves.rs` drains a node with a slow disk, and calls the drain off. At first it required that a copy which status calls current stays so,
-and it failed as often with the cure as without. A copy that missed its own removal calls itself current until it is deleted.
-The story now counts a copy only while its set has exactly the three wanted ones. Without the cure 16 of its 48 seeds fail, and with it none.
+`moves.rs` drains a node with a slow disk, and calls the drain off. It requires that a copy which status calls current stays so. At first it
+failed as often with the cure as without: a copy that missed its own removal called itself current until it was deleted. We took that for a flaw of the
+test, and had it look past such copies.
+
+That was wrong. In the next sweep, seed 36230 lost a shard because status showed three current copies, of which one was no voter, while the real third
+was dead. The test then wiped a second disk, as an operator who replaces disks in turn would have. Status now counts a copy only if its
+leader lists it as a voter. That seed failed 163 times in at most 400 runs before, and in none of 150 after. The story has its first rule back, and
+without the cure for the deletion 14 of its 48 seeds fail.
 
 With the cure, seed 36167 passed 80 runs of 80. About 1,900 further seeds passed with every source of faults at its most frantic, on
 the shapes with several nodes a machine.
