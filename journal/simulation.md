@@ -123,9 +123,12 @@ seeds of the ordinary test come to about 350 s of CPU, and the stories to 100 s.
 | with hedges and annexes (add1bf5), seeds from 20,000 | 7,000 | 20916, 24105 and 24894, above |
 | 4812c0e, seeds from 30,000 | 9,500 | 32460, 34285 and 36933, above |
 | d6b1d13, seeds 0 to 9,999 | 10,000 | none |
+| c140370, seeds from 30,000 | 10,000 | 34069 and 36167: [a copy deleted while it voted](moving-a-copy-back.md) |
+| ea59d2e, the same seeds | 10,000 | 36230: a status that counted a removed copy |
+| 676de5a, the same seeds | 10,000 | none |
 
-Each of the two sweeps before the last found faults on seeds that had never been run, at about one in 2,700.
-So the clean sweep shows that the rate is low, not that it is zero. For the stale heartbeat we first suspected
+Four of the last six sweeps found faults, at one seed in 2,300 to 10,000, and this build runs a seed differently each time.
+So a clean sweep shows that the rate is low, not that it is zero. For the stale heartbeat we first suspected
 the test, since it wipes a disk only 2 s after the last. Waiting longer there would have hidden a status that lied.
 
 ## What it cannot show
