@@ -271,6 +271,8 @@ Each run had three small machines, and clocks that were kept in step.
 |---|---|---|---|---|---|---|
 | 15 minutes of the full load, 27 faults | `c5a933f` | passed | 223.0M | 793,797 | 0.13, 0.57 s | 1.1 s |
 | 30 minutes of it, 59 faults | `c140370` | passed | 447.4M | 1,683,782 | 0.24, 1.70 s | 1.1 s |
+| 20 minutes of it, 35 faults | `c675a3d` | passed | 297.7M | 1,100,023 | 0.35, 3.49 s | 1.2 s |
+| 7 minutes of it, 12 faults | `676de5a` | passed | 103.0M | 323,463 | 0.24, 0.82 s | 1.2 s |
 | all three lose power twice | `c5a933f` | `SLOW` | 4.4M | 22,233 | 11.2 s at most | 15.1 s |
 | the same | `c140370` | `SLOW` | 4.4M | 23,487 | 7.9 s at most | 16.1 s |
 | 21 nodes by `convoy up`, restarted with help | `c5a933f` | `SLOW` | 6.9M | 52,721 | 90 s at most | 115 s |
@@ -279,10 +281,16 @@ Each run had three small machines, and clocks that were kept in step.
 The first run was too kind. It drew one two-way cut, and its kills and pauses came up to 0.38 s after a close, often after the alerts
 were out. The second had 11 such cuts, and struck 0.01 to 0.14 s after the close. Twelve of those 20 blows were aimed at the coordinator.
 
-**The slowest slice,** of 1.70 s, lost its coordinator 59 ms after the close. The next slowest took 0.76 s. The logs show no hedge, where the
-same kill 20 s earlier was hedged and took 0.47 s. The new coordinator began 0.41 s after the close, gave up its first attempt at 0.78 s because the
-scatter took too long, and published a second at 1.65 s. One of the two survivors had restarted only 15 s before. We infer that it was still
-catching up, so this was nearly two faults, but we did not confirm that.
+**The two slowest slices** met the same thing: the coordinator was killed just after a close, 15 s after another node had restarted. Neither was hedged.
+The new coordinator began 0.41 s after the close, and gave up its first attempt as too slow, although no third machine was left.
+
+| slice took | first attempt given up | second attempt | next slowest of that run |
+|---|---|---|---|
+| 1.70 s | at 0.78 s, in the scatter | 0.87 s | 0.76 s |
+| 3.49 s | at 1.32 s, in the clustering | 2.1 s; clustering alone took 0.77 s, against 0.16 s in the other | 1.28 s |
+
+Hedged kills took 0.4 to 0.7 s. We infer that the restarted node was still catching up, so that one machine did most of the work and these were
+nearly two faults. We did not confirm that.
 
 The stall of 2.6 s with 21 nodes came near the end of a two-way cut. It is close to the 3 s allowed, at a tenth of the full load, and we did not trace it.
 
@@ -294,10 +302,31 @@ These are of `c140370`, at load averages of up to 180.
 |---|---|
 | the 41 scenarios, seeds 1 to 3 | 122 passed, for 182 million fixes and 49,733 events in all. `swamped` with seed 1 broke `Memory`: [789 MiB](memory.md#over-the-limit-in-a-flood) |
 | `full-load --timed` | passed: 119.2M fixes, 399,376 events, alerts within 0.61 s. It had a million `late` answers, 30 times as many as the same load on separate machines. Each came after its close, and we did not trace them |
-| the simulation, seeds 30000 to 39999 | two failed, with a shard that had no leader: [a loss of data](moving-a-copy-back.md). After the fix, seed 36230 failed alike |
+| the simulation, seeds 30000 to 39999 | two failed, with a shard that had no leader: [a loss of data](moving-a-copy-back.md). After the fix, seed 36230 failed for a status that lied. On `676de5a` all passed |
 | the mutants, seeds 1 to 3 | 11 of 12 as named. The narrow halo's panic came first again, this time with seed 1 |
 
-Neither real bug was found by the long run at the full load. One needed a fourth node, and the other a flood on a fast core.
+The long run at the full load found none of these three bugs. Two needed a fourth node, and the other a flood on a fast core.
+
+### After the fixes
+
+On `676de5a` the mutants were caught 12 times of 12, and `swamped` passed with seeds 1 to 3, at 616 to 654 MiB. Its recovery took up to 28.8 s, of the 30 allowed.
+`overload` failed once. We then ran two new seeds on both builds, in turn, to see whether the new bound on bodies was to blame.
+
+| commit | seed | measured capacity, rows/s | verdict | slowest alert | recovery |
+|---|---|---|---|---|---|
+| `c140370` | 1, 2, 3 | 368,000 to 708,000 | passed | 2.4 to 4.3 s | 22 to 25 s |
+| `676de5a` | 1 | 99,000 | `SLOW` | 19.2 s | 12.5 s |
+| `676de5a` | 2 | 51,000 | passed | 7.1 s | 5.4 s |
+| `676de5a` | 3 | 228,000 | **`FAILED`**: `Answered` | 3.1 s | 33.5 s |
+| `676de5a` | 4 | 179,000 | passed | 3.7 s | 1.9 s |
+| `c140370` | 4 | 277,000 | `SLOW` | 3.6 s | 34.9 s |
+| `676de5a` | 5 | 831,000 | passed | 3.4 s | 15.6 s |
+| `c140370` | 5 | 601,000 | passed | 7.6 s | 15.4 s |
+
+On `676de5a`, seeds 1 and 2 shared their three cores with a build of high priority and with another run of the scenario. Seed 3 had no such excuse,
+only a load average of 30 to 40. In it, 308 requests of 4,000 rows had no answer within the client's 40 s; the last was to a node on the crowded core.
+Nothing saved was lost, and the events equalled the reference. The slow recovery is in both builds. The missing answers were seen only in the new one,
+once, which neither blames nor clears the change. We did not find the cause.
 
 **The promises, once more.** The first round had listed several as untested without reading the other crates' tests. Most had one: the limit of
 vehicles, settings and versions that differ, copies on different machines, and a webhook that hangs. The manual now names those tests, and lists the promises that have none.
