@@ -1,6 +1,6 @@
 # Against the baseline
 
-**Old** is `v0.1.0`, commit `d29cfed48e28c17e09b9113d884bb46d452ee7d0`. **New** is the code of 0.3.0, commit
+**Old** is `v0.1.0`, commit `d29cfed48e28c17e09b9113d884bb46d452ee7d0`. **New** is 0.3.0 but for a later fix to status, commit
 `c675a3d6aae1bf31807c23c5e380f4c7edcfc41e`. New also scores routes; old does not.
 They ran in turn, three times each, on one virtual machine with 32 AMD EPYC cores and 125 GiB that had
 no other work. These are all the runs of this pair at this load.
