@@ -2,6 +2,7 @@
 
 pub mod alerts;
 pub mod annex;
+mod fold;
 pub mod records;
 
 use std::io;
