@@ -10,6 +10,9 @@ use convoy_replica::NodeId;
 
 use super::topology::{Placement, Topology};
 
+/// By default a shard takes a checkpoint once in this many slices, and its number says in which.
+const CHECKPOINT_TURNS: usize = 6;
+
 /// Places `shards` new shards on the given nodes. `None` if they span too few machines.
 pub fn place_shards(
     topology: &mut Topology,
@@ -22,7 +25,7 @@ pub fn place_shards(
     }
     for shard in 0..shards {
         // Each order of a team in turn, so that leaders spread evenly, also after a failure.
-        let (mut team, round) = (teams[shard % teams.len()].clone(), shard / teams.len());
+        let (mut team, round) = (teams[team_of(shard, teams.len())].clone(), shard / teams.len());
         let size = team.len();
         team.rotate_left(round % size);
         if round / size % 2 == 1 {
@@ -35,6 +38,13 @@ pub fn place_shards(
         *placement = Placement::new(placement.wanted.clone());
     }
     Some(())
+}
+
+/// Deals shards out to the teams in rounds. The deal moves on by one team whenever a team would get
+/// the same turn for a checkpoint again, since checkpoints that fall together hold up a slice.
+fn team_of(shard: usize, teams: usize) -> usize {
+    let rounds = (1..CHECKPOINT_TURNS).find(|n| (n * teams).is_multiple_of(CHECKPOINT_TURNS));
+    (shard + shard / (teams * rounds.unwrap_or(CHECKPOINT_TURNS))) % teams
 }
 
 /// Adds annexes. Each has the team of the shard with its number, and neighbours' teams differ.
@@ -202,6 +212,19 @@ mod tests {
         assert_eq!(teams.len(), 4);
         for id in 0..12 {
             assert_eq!(shards.iter().filter(|shard| shard.wanted[0] == id).count(), 2);
+        }
+    }
+
+    #[test]
+    fn each_node_has_one_checkpoint_in_each_slice() {
+        for nodes in (6..=99).step_by(3) {
+            let (topology, all) = placed(nodes, nodes, 2 * nodes as usize);
+            for id in all {
+                let shards = topology.held_by(id).filter_map(|(group, _)| group.checked_sub(1));
+                let mut turns = Vec::from_iter(shards.map(|shard| shard % 6));
+                turns.sort();
+                assert_eq!(turns, [0, 1, 2, 3, 4, 5], "{nodes} nodes");
+            }
         }
     }
 
