@@ -77,9 +77,23 @@ impl Lane {
     }
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.0.clone().acquire_owned().await;
+        self.turn().await.run(job).await
+    }
+
+    pub(crate) async fn turn(&self) -> Turn {
+        Turn { _permit: self.0.clone().acquire_owned().await.expect("it is never closed") }
+    }
+}
+
+/// The right to run one job in a [`Lane`].
+pub(crate) struct Turn {
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Turn {
+    pub async fn run<T: Send + 'static>(self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let running = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
+            let _turn = self;
             job()
         });
         match running.await.map_err(tokio::task::JoinError::try_into_panic) {

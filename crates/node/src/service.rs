@@ -40,12 +40,12 @@ impl Service for Node {
         self.leading_control().is_ok()
     }
 
-    fn admit(&self) -> Result<()> {
-        ingest::gateway::admit(self).map(drop)
+    fn admit(&self, sender: &str) -> Result<()> {
+        ingest::gateway::admit(self, sender).map(drop)
     }
 
-    async fn ingest(&self, fixes: FixBatch) -> Ingested {
-        ingest::gateway::ingest(self, fixes).await
+    async fn ingest(&self, sender: &str, fixes: FixBatch) -> Ingested {
+        ingest::gateway::ingest(self, sender, fixes).await
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {

@@ -140,12 +140,13 @@ pub trait Service: Send + Sync + 'static {
     /// failover, two nodes may briefly both think so.
     fn is_coordinator(&self) -> bool;
 
-    /// Fails if this node would refuse a batch now. Call it before reading a body.
-    fn admit(&self) -> Result<()>;
+    /// Fails if this node would refuse a batch now. Call it before reading a body. In overload,
+    /// each `sender` has an equal claim.
+    fn admit(&self, sender: &str) -> Result<()>;
 
     /// Saves fixes. [`Verdict::Saved`] and [`Verdict::Repeat`] mean that the fix is fsynced on a
     /// majority of its shard's copies. It returns within a few seconds, whatever has failed.
-    async fn ingest(&self, fixes: FixBatch) -> Ingested;
+    async fn ingest(&self, sender: &str, fixes: FixBatch) -> Ingested;
 
     /// The slices after `after`, waiting up to `wait` for one to be published. `None` starts at
     /// the oldest slice retained. A slice that is no longer retained is `NotFound`.

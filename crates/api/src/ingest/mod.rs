@@ -3,6 +3,7 @@
 //! Every way in ends in [`save`], so a row has the same fate and the same reason on each. A node
 //! that cannot take a body says so before it reads any of it.
 
+mod parsers;
 pub mod positions;
 pub mod refusals;
 pub mod trackers;
@@ -18,9 +19,10 @@ use convoy_service::{IngestAnswer, Ingested, Refusal, RefusalStatus, ServiceErro
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
-use crate::limits::{Lane, Places};
+use crate::limits::Places;
 use crate::{Api, ApiError, Limits};
-use upload::Charge;
+use parsers::Parsers;
+use upload::Received;
 
 /// Work on a body this small costs less than handing it to another thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
@@ -33,7 +35,7 @@ pub struct Gateway {
     bodies: Places,
     pub bytes: Places,
     unparsed: Places,
-    lane: Lane,
+    parsers: Parsers,
     refusals: refusals::Memory,
     pub unreadable_rows: Counter,
 }
@@ -44,19 +46,11 @@ impl Gateway {
             bodies: Places::new(limits.bodies_max, "bodies"),
             bytes: Places::new(limits.bytes_in_flight_max, "bytes of positions"),
             unparsed: Places::new(limits.unparsed_bytes_max, "bytes of unparsed positions"),
-            lane: Lane::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            parsers: Parsers::new(std::thread::available_parallelism().map_or(1, usize::from)),
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
             limits,
         }
-    }
-
-    async fn run<T: Send + 'static>(
-        &self,
-        short: bool,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if short { job() } else { self.lane.run(job).await }
     }
 }
 
@@ -71,12 +65,13 @@ enum PushBack {
 /// Parses a body with `parse`, saves its fixes and answers.
 async fn save(
     api: &Arc<Api>,
-    (body, mut charge): (Vec<u8>, Charge),
+    Received { sender, body, mut charge }: Received,
     push_back: PushBack,
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
 ) -> Result<Response, ApiError> {
     let (gateway, started) = (&api.gateway, Instant::now());
-    let parsed = gateway.run(body.len() <= INLINE_BYTES_MAX, move || parse(&body)).await?;
+    let (is_short, parse) = (body.len() <= INLINE_BYTES_MAX, move || parse(&body));
+    let parsed = if is_short { parse() } else { gateway.parsers.run(parse).await }?;
     charge.note_parsed();
     let (rows, rows_max) =
         (parsed.fixes.len() + parsed.refused.len(), gateway.limits.body_rows_max);
@@ -88,7 +83,7 @@ async fn save(
 
     let ingested = match parsed.fixes.is_empty() {
         true => Ingested::default(),
-        false => api.service.ingest(parsed.fixes.clone()).await,
+        false => api.service.ingest(&sender, parsed.fixes.clone()).await,
     };
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
@@ -109,7 +104,8 @@ async fn save(
         };
         serde_json::to_vec(&IngestAnswer { saved, refused }).expect("it has only text and integers")
     };
-    let answer = gateway.run(rows - saved <= INLINE_REFUSALS_MAX, answer).await;
+    let is_short = rows - saved <= INLINE_REFUSALS_MAX;
+    let answer = if is_short { answer() } else { gateway.parsers.lane.run(answer).await };
     Ok(([(header::CONTENT_TYPE, "application/json")], charge.attach(answer)).into_response())
 }
 

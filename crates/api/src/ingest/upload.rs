@@ -7,7 +7,7 @@ use std::io::Read;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequest, Request};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
@@ -16,7 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Gateway;
 use crate::extract::slow_body;
-use crate::{Api, ApiError};
+use crate::{Allowed, Api, ApiError, scope};
 
 const UNPACK_STEP_BYTES: u64 = 256 << 10;
 
@@ -62,21 +62,33 @@ pub struct Upload {
     /// In lower case and without parameters; empty if the request names none.
     pub media_type: String,
     gzipped: bool,
+    sender: String,
     body: Body,
     charge: Charge,
+}
+
+/// A body that has been read and unpacked.
+pub struct Received {
+    /// The name of its token; empty on a node that has none.
+    pub sender: String,
+    pub body: Vec<u8>,
+    pub charge: Charge,
 }
 
 impl FromRequest<Arc<Api>> for Upload {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Result<Self, ApiError> {
-        let (parts, body) = request.into_parts();
+        let (mut parts, body) = request.into_parts();
+        let caller = Allowed::<scope::Ingest>::from_request_parts(&mut parts, api).await?;
+        let sender = caller.name.unwrap_or_default();
         let gzipped = match first_word(&parts.headers, header::CONTENT_ENCODING).as_str() {
             "" | "identity" => false,
             "gzip" | "x-gzip" => true,
             _ => return Err(unsupported("Content-Encoding must be gzip, or left out")),
         };
-        api.service.admit()?;
+        api.service.admit(&sender)?;
+        api.gateway.parsers.check()?;
         let charge = Charge {
             _body: api.gateway.bodies.take(1)?,
             bytes: api.gateway.bytes.take(0)?,
@@ -85,6 +97,7 @@ impl FromRequest<Arc<Api>> for Upload {
         Ok(Self {
             media_type: first_word(&parts.headers, header::CONTENT_TYPE),
             gzipped,
+            sender,
             body,
             charge,
         })
@@ -93,12 +106,8 @@ impl FromRequest<Arc<Api>> for Upload {
 
 impl Upload {
     /// Reads and unpacks the body, which may have up to `bytes_max` both before and after.
-    pub async fn read(
-        self,
-        api: &Arc<Api>,
-        bytes_max: usize,
-    ) -> Result<(Vec<u8>, Charge), ApiError> {
-        let Self { gzipped, body, mut charge, .. } = self;
+    pub async fn read(self, api: &Arc<Api>, bytes_max: usize) -> Result<Received, ApiError> {
+        let Self { gzipped, sender, body, mut charge, .. } = self;
         check_size(body.size_hint().lower().try_into().unwrap_or(usize::MAX), bytes_max)?;
         let mut bytes = Vec::new();
         let receive = async {
@@ -113,25 +122,25 @@ impl Upload {
         };
         let allowed = api.gateway.limits.body_time_max;
         tokio::time::timeout(allowed, receive).await.map_err(|_| slow_body(allowed))??;
+        let received = Received { sender, body: bytes, charge };
         if !gzipped {
-            return Ok((bytes, charge));
+            return Ok(received);
         }
         let shared = api.clone();
-        api.gateway.lane.run(move || unpack(&shared.gateway, &bytes, bytes_max, charge)).await
+        api.gateway.parsers.run(move || unpack(&shared.gateway, received, bytes_max)).await
     }
 }
 
 fn unpack(
     gateway: &Gateway,
-    packed: &[u8],
+    Received { sender, body: packed, mut charge }: Received,
     bytes_max: usize,
-    mut charge: Charge,
-) -> Result<(Vec<u8>, Charge), ApiError> {
-    let (mut decoder, mut bytes) = (MultiGzDecoder::new(packed), Vec::new());
+) -> Result<Received, ApiError> {
+    let (mut decoder, mut bytes) = (MultiGzDecoder::new(&packed[..]), Vec::new());
     loop {
         let step = decoder.by_ref().take(UNPACK_STEP_BYTES).read_to_end(&mut bytes);
         match step.map_err(|why| ApiError::bad_request(format!("the body is not gzip: {why}")))? {
-            0 => return Ok((bytes, charge)),
+            0 => return Ok(Received { sender, body: bytes, charge }),
             added => check_size(bytes.len(), bytes_max).and(charge.add_unparsed(gateway, added))?,
         }
     }

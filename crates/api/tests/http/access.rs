@@ -145,3 +145,12 @@ async fn revoking_a_token_ends_what_it_is_reading_and_nothing_else() {
     }
     while !tells(&spared.chunk().await.unwrap().unwrap()) {}
 }
+
+#[tokio::test]
+async fn positions_count_against_their_tokens_share() {
+    let (node, [ingest, .., admin]) = with_tokens().await;
+    for token in [ingest, admin] {
+        assert_eq!(status(node.get(OSMAND).bearer_auth(token)).await, 200);
+    }
+    assert_eq!(node.fake.script.lock().senders, ["ingest", "admin"]);
+}

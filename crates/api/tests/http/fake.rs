@@ -24,6 +24,7 @@ pub struct Script {
     /// What `admit` and `feed` fail with.
     pub failure: Option<ServiceError>,
     pub saved: ReceivedBatch,
+    pub senders: Vec<String>,
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
@@ -115,7 +116,7 @@ impl Service for Fake {
     }
 
     fn health(&self) -> Health {
-        let problems = Vec::from_iter(self.admit().err().map(|error| error.to_string()));
+        let problems = Vec::from_iter(self.admit("").err().map(|error| error.to_string()));
         let published = Some(*self.published.borrow());
         let fixes = [("saved".into(), self.script.lock().saved.fixes.len() as u64)].into();
         let (ready, disk_days_left) = (problems.is_empty(), Some(30.0));
@@ -126,11 +127,12 @@ impl Service for Fake {
         !self.script.lock().is_follower
     }
 
-    fn admit(&self) -> Result<()> {
+    fn admit(&self, _: &str) -> Result<()> {
         self.script.lock().failure.clone().map_or(Ok(()), Err)
     }
 
-    async fn ingest(&self, fixes: FixBatch) -> Ingested {
+    async fn ingest(&self, sender: &str, fixes: FixBatch) -> Ingested {
+        self.script.lock().senders.push(sender.into());
         let mut script = self.script.lock();
         for (vehicle, fix) in fixes.iter().filter(|(id, fix)| verdict(id, fix) == Verdict::Saved) {
             script.saved.push(vehicle, &fix, NOW_MS).unwrap();
@@ -141,7 +143,7 @@ impl Service for Fake {
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
-        self.admit()?;
+        self.admit("")?;
         if self.script.lock().feed_hangs {
             std::future::pending::<()>().await;
         }

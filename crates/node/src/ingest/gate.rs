@@ -5,8 +5,10 @@
 //! another comes out. So the slowest shard sets the pace of every gateway, with no word between
 //! them, and its queue stays that short however much is offered.
 //!
-//! The other requests wait here, where they cost nothing, and are refused whole.
+//! The other requests wait here, where they cost nothing, and are refused whole. Every sender may
+//! fill an equal part of that line, so one that ignores refusals cannot shut the others out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use convoy_service::ServiceError;
@@ -35,7 +37,8 @@ pub struct Gate {
 }
 
 struct Flow {
-    waiting: usize,
+    /// The fixes in the line, by sender.
+    waiting: BTreeMap<String, usize>,
     in_flight: usize,
     answered_per_s: f64,
     reckoned: Instant,
@@ -69,6 +72,12 @@ impl Flow {
         is_open
     }
 
+    /// Whether the line is full, and this sender has its part of it.
+    fn is_full_for(&mut self, sender: &str) -> bool {
+        let (room, own) = (self.worth(LINE), self.waiting.get(sender).copied().unwrap_or(0));
+        self.waiting.values().sum::<usize>() >= room && own * self.waiting.len() >= room
+    }
+
     fn refusal(&self) -> ServiceError {
         let cause = match self.shut_until > Instant::now() {
             true => "detection needs the processors",
@@ -79,11 +88,19 @@ impl Flow {
 }
 
 /// Fixes that wait until this is dropped.
-struct Waiting<'a>(&'a Gate, usize);
+struct Waiting<'a> {
+    gate: &'a Gate,
+    sender: &'a str,
+    fixes: usize,
+}
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.flow.lock().waiting -= self.1;
+        let waiting = &mut self.gate.flow.lock().waiting;
+        match waiting.get_mut(self.sender) {
+            Some(own) if *own > self.fixes => *own -= self.fixes,
+            _ => drop(waiting.remove(self.sender)),
+        }
     }
 }
 
@@ -108,7 +125,7 @@ impl Gate {
     pub fn new(width_min: usize) -> Self {
         let now = Instant::now();
         let flow = Flow {
-            waiting: 0,
+            waiting: BTreeMap::new(),
             in_flight: 0,
             answered_per_s: 0.0,
             reckoned: now,
@@ -127,15 +144,15 @@ impl Gate {
     }
 
     /// Refuses a request that would wait too long.
-    pub fn check(&self) -> Result<(), ServiceError> {
+    pub fn check(&self, sender: &str) -> Result<(), ServiceError> {
         let mut flow = self.flow.lock();
-        let is_full = flow.overloaded_until > Instant::now() && flow.waiting >= flow.worth(LINE);
+        let is_full = flow.overloaded_until > Instant::now() && flow.is_full_for(sender);
         if is_full { Err(flow.refusal()) } else { Ok(()) }
     }
 
-    pub async fn enter(&self, fixes: usize) -> Result<Pass<'_>, ServiceError> {
-        self.flow.lock().waiting += fixes;
-        let (_waiting, came) = (Waiting(self, fixes), Instant::now());
+    pub async fn enter(&self, sender: &str, fixes: usize) -> Result<Pass<'_>, ServiceError> {
+        *self.flow.lock().waiting.entry(sender.into()).or_default() += fixes;
+        let (_waiting, came) = (Waiting { gate: self, sender, fixes }, Instant::now());
         let wait = async {
             let _turn = self.turn.lock().await;
             while !self.flow.lock().try_enter(fixes, came) {
@@ -174,6 +191,7 @@ mod tests {
     #[derive(Debug, Default)]
     struct Seen {
         saved: usize,
+        saved_of: BTreeMap<&'static str, usize>,
         refused_unread: usize,
         refused_read: usize,
         flight_max: Duration,
@@ -188,12 +206,12 @@ mod tests {
             })
         }
 
-        async fn request(self: Arc<Self>, gateway: usize) {
+        async fn request(self: Arc<Self>, sender: &'static str, gateway: usize) {
             let gate = &self.gates[gateway];
-            if gate.check().is_err() {
+            if gate.check(sender).is_err() {
                 return self.seen.lock().refused_unread += REQUEST_FIXES;
             }
-            let Ok(pass) = gate.enter(REQUEST_FIXES).await else {
+            let Ok(pass) = gate.enter(sender, REQUEST_FIXES).await else {
                 return self.seen.lock().refused_read += REQUEST_FIXES;
             };
             let (sent, done) = (Instant::now(), {
@@ -206,14 +224,25 @@ mod tests {
             pass.answered();
             let mut seen = self.seen.lock();
             seen.saved += REQUEST_FIXES;
+            *seen.saved_of.entry(sender).or_default() += REQUEST_FIXES;
             seen.flight_max = seen.flight_max.max(sent.elapsed());
         }
 
         /// Offers a load, whatever the answers, and tells what happened meanwhile.
         async fn offer(self: &Arc<Self>, fixes_per_s: usize, seconds: usize) -> Seen {
+            self.offer_of(&[("", fixes_per_s)], seconds).await
+        }
+
+        async fn offer_of(
+            self: &Arc<Self>,
+            rates: &[(&'static str, usize)],
+            seconds: usize,
+        ) -> Seen {
             for _ in 0..10 * seconds {
-                for request in 0..fixes_per_s / REQUEST_FIXES / 10 {
-                    tokio::spawn(self.clone().request(request % GATEWAYS));
+                for &(sender, fixes_per_s) in rates {
+                    for request in 0..fixes_per_s / REQUEST_FIXES / 10 {
+                        tokio::spawn(self.clone().request(sender, request % GATEWAYS));
+                    }
                 }
                 sleep(Duration::from_millis(100)).await;
             }
@@ -236,6 +265,19 @@ mod tests {
             let after = model.offer(100_000, 1).await;
             assert!(after.refused_unread == 0 && after.flight_max < 3 * ROUND_TRIP, "{after:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_leaves_each_other_sender_its_equal_share() {
+        let model = Model::new(600_000);
+        let rates = [("flood", 6_000_000), ("eager", 600_000), ("modest", 100_000)];
+        model.offer_of(&rates, 10).await;
+        let seen = model.offer_of(&rates, 10).await;
+        assert!(seen.saved >= 5_900_000 && seen.refused_read == 0, "{seen:?}");
+        assert!(seen.saved_of["modest"] >= 980_000, "{seen:?}");
+        assert!(seen.saved_of["eager"] >= seen.saved / 3, "{seen:?}");
+        sleep(2 * WAIT_MAX).await;
+        assert!(model.gates.iter().all(|gate| gate.flow.lock().waiting.is_empty()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -266,7 +308,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_gate_is_as_wide_after_it_was_shut() {
         let gate = Gate::new(1);
-        gate.enter(800_000).await.unwrap().answered();
+        gate.enter("", 800_000).await.unwrap().answered();
         let width = gate.flow.lock().worth(FLIGHT);
         gate.shut_for(Duration::from_secs(5));
         sleep(Duration::from_secs(4)).await;

@@ -100,7 +100,7 @@ fn leaving() -> ServiceError {
     ServiceError::Unavailable("this node is shutting down".into())
 }
 
-pub fn admit(node: &Node) -> convoy_service::Result<&Gateway> {
+pub fn admit<'a>(node: &'a Node, sender: &str) -> convoy_service::Result<&'a Gateway> {
     let gateway = match node.gateway.get() {
         Some(gateway) => gateway,
         None => {
@@ -116,15 +116,15 @@ pub fn admit(node: &Node) -> convoy_service::Result<&Gateway> {
     let full = full.then_some("too many fixes are waiting for their shards");
     match full.or_else(|| node.memory_pressure()) {
         Some(cause) => Err(ServiceError::Overloaded(cause.into())),
-        None => gateway.gate.check().map(|()| gateway),
+        None => gateway.gate.check(sender).map(|()| gateway),
     }
 }
 
-pub async fn ingest(node: &Node, fixes: FixBatch) -> Ingested {
+pub async fn ingest(node: &Node, sender: &str, fixes: FixBatch) -> Ingested {
     let count = fixes.len();
-    let dealt = match admit(node) {
+    let dealt = match admit(node, sender) {
         Ok(gateway) => {
-            let dealt = node.stop.run_until_cancelled(deal(gateway, fixes)).await;
+            let dealt = node.stop.run_until_cancelled(deal(gateway, sender, fixes)).await;
             dealt.unwrap_or_else(|| Err(leaving()))
         }
         Err(cause) => Err(cause),
@@ -137,10 +137,14 @@ pub async fn ingest(node: &Node, fixes: FixBatch) -> Ingested {
     ingested
 }
 
-async fn deal(gateway: &Gateway, fixes: FixBatch) -> convoy_service::Result<Ingested> {
+async fn deal(
+    gateway: &Gateway,
+    sender: &str,
+    fixes: FixBatch,
+) -> convoy_service::Result<Ingested> {
     gateway.held.fetch_add(fixes.len(), Relaxed);
     let _held = Held(&gateway.held, fixes.len());
-    let pass = gateway.gate.enter(fixes.len()).await?;
+    let pass = gateway.gate.enter(sender, fixes.len()).await?;
     let count = gateway.outlets.len();
     let first = fixes.iter().next().map(|(vehicle, _)| shard_of(vehicle, count));
     let (verdicts, cause) = match first.filter(|_| fixes.len() == 1) {

@@ -38,14 +38,14 @@ fn late_readings_of_the_other_clocks_refuse_no_good_fix() {
         let mut requests = JoinSet::new();
         for _ in 0..40 {
             let (node, batch) = (cluster.node(deaf).unwrap(), beyond_limit(&cluster, 0));
-            requests.spawn(async move { node.ingest(batch).await.verdicts });
+            requests.spawn(async move { node.ingest("", batch).await.verdicts });
             sleep(seconds(0.005)).await;
         }
         let verdicts = requests.join_all().await.concat();
         assert!(verdicts.contains(&Verdict::Saved) && !verdicts.contains(&Verdict::Ahead));
 
         sleep(seconds(1.0)).await;
-        let refused = cluster.node(deaf).unwrap().ingest(beyond_limit(&cluster, 500)).await;
+        let refused = cluster.node(deaf).unwrap().ingest("", beyond_limit(&cluster, 500)).await;
         assert_eq!(refused.verdicts, [Verdict::Ahead; 32]);
     });
 }
@@ -57,10 +57,10 @@ fn a_fix_is_not_refused_for_good_while_an_earlier_sending_may_arrive() {
         let (cluster, from) = (settled(seed).await, seed as usize % 3);
         let (node, to) = (cluster.node(from).unwrap(), (from + 1 + seed as usize / 3) % 3);
         // This teaches the gateway who leads.
-        node.ingest(beyond_limit(&cluster, 1_000_000)).await;
+        node.ingest("", beyond_limit(&cluster, 1_000_000)).await;
         cluster.net.cut(&cluster.servers[from].address, &cluster.servers[to].address);
         let batch = beyond_limit(&cluster, 5_000);
-        let verdicts = node.ingest(batch.clone()).await.verdicts;
+        let verdicts = node.ingest("", batch.clone()).await.verdicts;
         sleep(seconds(1.0)).await;
         cluster.net.heal();
         sleep(seconds(3.0)).await;

@@ -18,7 +18,7 @@ async fn report(cluster: &Cluster, vehicles: Range<usize>) -> Vec<Verdict> {
         let fix = Fix::new(cluster.now_ms(), Point { lat_e7, lon_e7 });
         batch.push(format!("v{number}").as_bytes(), &fix).unwrap();
     }
-    cluster.node(0).unwrap().ingest(batch).await.verdicts
+    cluster.node(0).unwrap().ingest("", batch).await.verdicts
 }
 
 #[test]

@@ -57,7 +57,7 @@ async fn report_for_ever(cluster: Arc<Cluster>) {
             let fix = Fix::new(cluster.now_ms(), Point { lat_e7: 1_000 * vehicle, lon_e7: 1 });
             batch.push(format!("v{vehicle}").as_bytes(), &fix).unwrap();
         }
-        cluster.node(1).unwrap().ingest(batch).await;
+        cluster.node(1).unwrap().ingest("", batch).await;
         sleep(seconds(0.5)).await;
     }
 }

@@ -29,7 +29,7 @@ fn a_fix_that_is_sent_between_its_slices_close_and_its_alerts_is_late() {
                 let (mut batch, point) = (FixBatch::default(), Point { lat_e7: 1, lon_e7: 1 });
                 let fix = Fix::new(settings.end_of(slice) - 1, point);
                 batch.push(format!("probe{after_ms}").as_bytes(), &fix).unwrap();
-                (after_ms, is_out, node.ingest(batch).await.verdicts[0])
+                (after_ms, is_out, node.ingest("", batch).await.verdicts[0])
             };
             for (after_ms, is_out, verdict) in join_all((-150..-100).chain(1..150).map(send)).await
             {

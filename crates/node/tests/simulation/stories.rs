@@ -53,7 +53,7 @@ async fn probe(cluster: &Cluster, through: usize) -> Verdict {
     let mut batch = FixBatch::default();
     // It is late on purpose, so that it proves a commit and yet saves nothing.
     batch.push(b"probe", &Fix::new(1, Point { lat_e7: 1, lon_e7: 1 })).unwrap();
-    cluster.node(through).unwrap().ingest(batch).await.verdicts[0]
+    cluster.node(through).unwrap().ingest("", batch).await.verdicts[0]
 }
 
 async fn assert_leads_nothing(cluster: &Cluster, address: &str) {

@@ -135,7 +135,7 @@ pub async fn deliver(
     let mut random = StdRng::seed_from_u64(seed);
     for _ in 0..4 {
         let verdicts = match any_node(&cluster, &mut random) {
-            Some(node) => timeout(seconds(3.0), node.ingest(batch.clone()))
+            Some(node) => timeout(seconds(3.0), node.ingest("", batch.clone()))
                 .await
                 .ok()
                 .map(|done| done.verdicts),
