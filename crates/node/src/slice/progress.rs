@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::layout::Layout;
 use super::mailbox::Run;
 use super::patience;
-use super::suspicion::Suspicion;
+use super::suspicion::{self, Suspicion};
 use super::task::{Done, Stage, Task};
 use crate::Node;
 use crate::rpc::{Fault, Result, unavailable};
@@ -112,19 +112,25 @@ impl<'a> Progress<'a> {
     }
 
     /// Waits until either stage is finished. It fails as soon as any task does, and also when most
-    /// nodes are through the `front` and no other has been for long. The rest are then blamed.
+    /// nodes are through the `front` and no other has been for long. The rest are then blamed,
+    /// unless another attempt would need them too.
     async fn wait_for(&mut self, front: Stage, stage: Stage) -> Result<()> {
         let began = Instant::now().max(self.due);
-        let (mut moved, mut straggling_max) = (began, None);
+        let (mut moved, mut reprieved, mut straggling_max) = (began, began, None);
         while [front, stage].iter().all(|stage| !self.tallies[stage].busy.is_empty()) {
             let Tally { nodes, busy, .. } = &self.tallies[&front];
             // The alerts are out by the commit, and another attempt would only repeat it.
             if 2 * busy.len() <= *nodes && front != Stage::Commit {
                 straggling_max.get_or_insert_with(|| self.straggling_max(front, began));
             }
-            let deadline = moved + straggling_max.unwrap_or(PATIENCES_MAX * self.run.patience);
+            let last = moved + PATIENCES_MAX * self.run.patience;
+            let deadline = straggling_max.map_or(last, |span| moved.max(reprieved) + span);
             let Ok(Some((of, worker, reply))) = timeout_at(deadline, self.calls.next()).await
             else {
+                if deadline < last && !self.can_do_without(busy) {
+                    reprieved = deadline;
+                    continue;
+                }
                 let stragglers = busy.iter().filter(|_| straggling_max.is_some());
                 stragglers.for_each(|node| self.suspicion.blame(node));
                 return Err(unavailable(format!("the {front:?} stage took too long")));
@@ -149,6 +155,13 @@ impl<'a> Progress<'a> {
         let is_hasty = is_small && self.run.patience == patience::FIRST && stage != Stage::Store;
         let least = if is_hasty { STRAGGLING_MIN } else { self.run.patience };
         least.max(2 * stage_began.elapsed()).max(self.due.elapsed())
+    }
+
+    fn can_do_without(&self, stragglers: &BTreeSet<Address>) -> bool {
+        let Ok(view) = self.node.view() else { return true };
+        let nodes = view.topology.nodes.values().map(|member| &member.address);
+        let up = nodes.filter(|at| stragglers.contains(*at) || !self.node.is_silent(at));
+        suspicion::spare(up.count()) > 0
     }
 
     fn account_for(&mut self, worker: &str, fault: &Fault) {

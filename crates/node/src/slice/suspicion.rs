@@ -14,6 +14,12 @@ use tokio::time::Instant;
 const MEMORY: Duration = Duration::from_secs(25);
 const MARKS_TO_AVOID: u32 = 2;
 
+/// How many of the nodes that are up an attempt can do without: a third. Of two, neither can be
+/// spared, since one node alone would take longer than a slow pair.
+pub fn spare(up: usize) -> usize {
+    if up > 2 { up.div_ceil(3) } else { 0 }
+}
+
 #[derive(Default)]
 pub struct Suspicion(BTreeMap<Address, (u32, Instant)>);
 
@@ -31,8 +37,7 @@ impl Suspicion {
         self.0.insert(node.into(), (before + marks, Instant::now()));
     }
 
-    /// The worst of the suspects: a third of the nodes that are up at most. Of two, neither can be
-    /// spared, since one node alone would take longer than a slow pair.
+    /// The worst of the suspects, as far as they can be spared.
     pub fn avoided(&mut self, up: &BTreeSet<&Address>) -> BTreeSet<Address> {
         self.0.retain(|_, (_, at)| at.elapsed() < MEMORY);
         let mut suspects: Vec<_> = self
@@ -42,7 +47,6 @@ impl Suspicion {
             .collect();
         // The latest suspect comes first, since an earlier one has been left out to no avail.
         suspects.sort_by_key(|(_, (marks, at))| Reverse((*at, *marks)));
-        let spare = if up.len() > 2 { up.len().div_ceil(3) } else { 0 };
-        suspects.into_iter().take(spare).map(|(node, _)| node.clone()).collect()
+        suspects.into_iter().take(spare(up.len())).map(|(node, _)| node.clone()).collect()
     }
 }
