@@ -24,6 +24,8 @@ const ENDING_TRIPS: f32 = 10.0;
 const ENDING_SHARE: f32 = 0.95;
 /// How far a route must go on to count as going on.
 const ONWARD_M: f32 = 500.0;
+/// A stop this near the origin is just outside its gate.
+const NEXT_DOOR_M: f32 = 450.0;
 
 /// A route that the vehicle may be on, and the part of it that lies ahead.
 pub(super) struct Candidate<'a> {
@@ -171,11 +173,22 @@ impl<'a> Look<'a> {
         })
     }
 
+    /// Whether it stands so near its origin that no trip to here is ever learned, however usual.
+    fn is_next_door(&self, origin: &Place) -> bool {
+        let spot = line::spot(origin.zero, self.state.anchor());
+        origin.has_stays
+            && !self.shares_roads(origin)
+            && line::is_within(spot, origin.centre, NEXT_DOOR_M)
+    }
+
     /// How many trips say that a vehicle should not stop here, if they are enough.
     pub(super) fn trips_passing(&self, origin: &'a Place) -> Option<f32> {
         let trips = if self.state.has(flag::ROUTE_ALERT) {
             origin.departures
-        } else if self.state.has(flag::ASTRAY) || !self.is_scorable(origin) {
+        } else if self.state.has(flag::ASTRAY)
+            || !self.is_scorable(origin)
+            || self.is_next_door(origin)
+        {
             0.0
         } else {
             onward_trips(&self.routes_from_here(origin, true))

@@ -14,6 +14,7 @@ mod returns;
 mod stray;
 mod streets;
 mod tracker;
+mod young;
 
 use std::cell::{Cell, OnceCell};
 

@@ -1,7 +1,7 @@
 //! Is a vehicle that is on none of its routes to be reported, and has it come back?
 //!
 //! It is a suspect, and at the next look it is astray: with an alert, unless too few trips say
-//! otherwise, or `returns`, `streets` or `closure` excuses it.
+//! otherwise, or `returns`, `young`, `streets` or `closure` excuses it.
 
 use convoy_core::Point;
 
@@ -10,6 +10,7 @@ use super::candidates::{Candidate, EVIDENCE_TRIPS, contrary_trips, distance_m};
 use super::closure::Exit;
 use super::path::{ASTRAY_M, CORRIDOR_M};
 use super::streets::Street;
+use super::young::UNTRIED;
 use super::{Look, Move};
 use crate::line::{self, Pass, Spot, Window};
 use crate::model::{Place, Route};
@@ -78,6 +79,7 @@ impl<'a> Look<'a> {
         let exit = Exit { origin, route: busiest.route, along_m: busiest.base_m };
         self.state.streak = self.state.streak.saturating_add(1);
         if self.state.streak == 1 {
+            self.state.set(UNTRIED, false);
             return self.leave_by(&exit);
         }
         let Some(off_m) = borne_out_m.map(|off_m| off_m.max(distance_m(candidates, spot))) else {
@@ -108,20 +110,25 @@ impl<'a> Look<'a> {
         if self.is_on_return_route(origin, self.last_placed(origin).unwrap_or(origin.centre)) {
             return;
         }
-        if street == Street::Known || self.is_excused(&exit) {
-            self.mark_way();
-            if let Some((index, route, pass)) = on_other {
-                self.cross_to(index, route, pass);
+        if !self.may_be_on_usual_road(origin, candidates) {
+            if street != Street::Known && !self.is_excused(&exit) {
+                return self.report_straying(&Straying {
+                    off_m,
+                    routes: candidates.iter().filter(|c| c.route.is_established()).count().max(1),
+                    trips,
+                    on_another_route: on_other.is_some(),
+                    by_street: off_m < LINGER_M,
+                });
             }
-            return;
+            self.mark_way();
         }
-        self.raise_route(&Straying {
-            off_m,
-            routes: candidates.iter().filter(|c| c.route.is_established()).count().max(1),
-            trips,
-            on_another_route: on_other.is_some(),
-            by_street: off_m < LINGER_M,
-        });
+        if let Some((index, route, pass)) = on_other {
+            self.cross_to(index, route, pass);
+        }
+    }
+
+    fn report_straying(&mut self, straying: &Straying) {
+        self.raise_route(straying);
         self.mark_way();
         self.state.set(flag::ASTRAY, true);
         (self.state.guide, self.state.streak) = (0, 0);

@@ -9,3 +9,4 @@ mod run;
 mod stories;
 mod wild;
 mod world;
+mod young;
