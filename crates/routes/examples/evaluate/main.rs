@@ -4,6 +4,7 @@ mod chicago;
 mod cost;
 mod generated;
 mod iboat;
+mod late;
 mod plant;
 #[path = "../../tests/routes/run.rs"]
 mod run;

@@ -9,7 +9,7 @@ use convoy_traffic::{Anomaly, AnomalyKind};
 /// An alert may come this long after an anomaly is over.
 const SLACK_MS: Millis = 180_000;
 /// A detour is to be flagged within this long of being 500 m off.
-const IN_TIME_MS: Millis = 60_000;
+pub const IN_TIME_MS: Millis = 60_000;
 
 /// An episode's start, and the end of its slice.
 pub type Alert = (Millis, TripEvent);
@@ -37,6 +37,15 @@ fn is_of_kind(alert: &TripEvent, kind: AnomalyKind) -> bool {
     }
 }
 
+/// Whether an anomaly is a detour, and was found too late.
+pub fn is_late(anomaly: Anomaly, alerts: &[Alert]) -> bool {
+    let Anomaly { kind, from_ms, until_ms } = anomaly;
+    let found = alerts.iter().find(|alert| is_of_kind(&alert.1, kind));
+    kind == AnomalyKind::Detour
+        && found
+            .is_some_and(|alert| from_ms + IN_TIME_MS < alert.0 && alert.0 < until_ms + SLACK_MS)
+}
+
 #[derive(Default)]
 pub struct Tally {
     /// By kind: found, and planted.
@@ -54,7 +63,7 @@ impl Tally {
     /// Counts a trip and its alerts. Returns whether they were just right.
     pub fn add(&mut self, anomaly: Option<Anomaly>, alerts: &[Alert]) -> bool {
         self.alerts[1] += alerts.len() as u32;
-        let Some(Anomaly { kind, from_ms, until_ms }) = anomaly else {
+        let Some(anomaly @ Anomaly { kind, from_ms, until_ms }) = anomaly else {
             self.normal[0] += u32::from(!alerts.is_empty());
             self.normal[1] += 1;
             return alerts.is_empty();
@@ -72,8 +81,7 @@ impl Tally {
         if kind == AnomalyKind::Detour {
             self.detour_delays_ms.extend(found.map(|alert| alert.0 - from_ms));
         }
-        let is_late = |alert: &Alert| kind == AnomalyKind::Detour && alert.0 > from_ms + IN_TIME_MS;
-        found.is_some_and(|alert| !is_late(alert)) && alerts.len() == 1
+        found.is_some() && !is_late(anomaly, alerts) && alerts.len() == 1
     }
 }
 

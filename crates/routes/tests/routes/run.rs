@@ -27,7 +27,9 @@ pub fn replay(
 }
 
 /// The generator's reports, a second at a time.
-pub fn batches(stream: convoy_traffic::Stream) -> impl Iterator<Item = ReceivedBatch> {
+pub fn batches(
+    stream: impl Iterator<Item = Vec<convoy_traffic::Report>>,
+) -> impl Iterator<Item = ReceivedBatch> {
     stream.map(|reports| {
         let mut batch = ReceivedBatch::default();
         for report in reports {
