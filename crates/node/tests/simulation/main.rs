@@ -11,6 +11,7 @@ mod history;
 mod late;
 mod losses;
 mod moves;
+mod pair;
 mod promises;
 mod repeats;
 mod roamers;

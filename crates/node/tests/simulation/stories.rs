@@ -41,7 +41,7 @@ fn assert_alerts_within(summaries: &[Summary], limit_ms: i64) {
 }
 
 /// Sleeps until this long after the next close but one.
-async fn until_close(cluster: &Cluster, after_ms: i64) {
+pub async fn until_close(cluster: &Cluster, after_ms: i64) {
     let (settings, now_ms) = (cluster.charter().settings, cluster.now_ms());
     let wait_ms =
         (settings.close_of(settings.closed_at(now_ms) + 2) - now_ms) / i64::from(CLOCK_SPEED);
