@@ -1,4 +1,4 @@
-//! Replaces a small file so that a power loss leaves either the old one or the new, whole.
+//! Replaces a file so that a power loss leaves either the old one or the new, whole.
 
 use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Write};
@@ -15,9 +15,16 @@ pub fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(text.as_bytes())?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        put_in_place(file.path(), path)?;
+        file.disable_cleanup(true);
+        Ok(())
     };
     written().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives a finished file its name, on the same file system.
+pub fn put_in_place(finished: &Path, path: &Path) -> io::Result<()> {
+    File::open(finished)?.sync_all()?;
+    std::fs::rename(finished, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -61,8 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         exported = export(&client, window, &unfinished, args.format) => exported?,
         () = signals.next() => anyhow::bail!("interrupted"),
     }
-    std::fs::File::open(&unfinished)?.sync_all()?;
-    Ok(std::fs::rename(unfinished, &args.output)?)
+    Ok(crate::whole_file::put_in_place(&unfinished, &args.output)?)
 }
 
 async fn print_route_inputs(client: &Client) -> Result<()> {

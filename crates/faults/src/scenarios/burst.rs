@@ -49,7 +49,7 @@ const MEASURING: Duration = Duration::from_secs(5);
 const MEASURING_CLIENTS: usize = 48;
 /// Ingest has recovered when it saves so many batches in a row.
 const RECOVERED_BATCHES: usize = 12;
-pub const RECOVERY_MAX: Duration = Duration::from_secs(30);
+const RECOVERY_MAX: Duration = Duration::from_secs(30);
 /// Bounds this program's own memory.
 const REQUESTS_MAX: usize = 4_000;
 
@@ -108,15 +108,33 @@ impl Flood {
         (requests, sent / started.elapsed().as_secs_f64())
     }
 
-    /// Waits until nothing is refused.
-    pub async fn recovered(&self) -> Result<()> {
+    /// Waits until all is answered, nothing is refused and the cluster is whole. Returns how long
+    /// after the burst's end that was.
+    pub async fn recovered(
+        &self,
+        lab: &mut Lab,
+        requests: JoinSet<u64>,
+        ended: Instant,
+    ) -> Result<Duration> {
+        requests.join_all().await;
         eventually(PATIENCE, || async {
             for _ in 0..RECOVERED_BATCHES {
                 ensure!(self.clone().offer().await == BATCH_ROWS, "rows are still refused");
             }
             Ok(())
         })
-        .await
+        .await?;
+        lab.healthy().await?;
+        Ok(ended.elapsed())
+    }
+
+    /// Reports a burst, and holds its recovery against the promise.
+    pub fn judge(&self, burst: &str, recovery: Duration) {
+        let summary = format!("{burst}, recovered in {recovery:.1?}");
+        self.recorder.figures.lock().remarks.push(summary.clone());
+        if recovery > RECOVERY_MAX {
+            self.recorder.findings.add(Promise::IngestTime, || summary);
+        }
     }
 }
 
@@ -128,20 +146,12 @@ pub async fn bursts(lab: &mut Lab, bursts: Bursts) -> Result<()> {
         sleep(MEASURING).await;
         let refused = lab.recorder.figures.lock().count(Said::Retry);
         let (requests, reached) = flood.burst(times * capacity, bursts.length).await;
-        let ended = Instant::now();
-        requests.join_all().await;
-        flood.recovered().await?;
-        lab.healthy().await?;
-        let took = ended.elapsed();
+        let took = flood.recovered(lab, requests, Instant::now()).await?;
         let refused = lab.recorder.figures.lock().count(Said::Retry) - refused;
         let summary = format!(
-            "{times}x of {capacity:.0} rows/s: offered {reached:.0} rows/s, {refused} told to \
-             retry, recovered in {took:.1?}"
+            "{times}x of {capacity:.0} rows/s: offered {reached:.0} rows/s, {refused} told to retry"
         );
-        lab.recorder.figures.lock().remarks.push(summary.clone());
-        if took > RECOVERY_MAX {
-            lab.recorder.findings.add(Promise::IngestTime, || summary);
-        }
+        flood.judge(&summary, took);
     }
     let (figures, findings) = (lab.recorder.figures.lock(), &lab.recorder.findings);
     if figures.count(Said::Retry) == 0 {

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
-use super::burst::{self, Flood, RECOVERY_MAX};
+use super::burst::{self, Flood};
 use crate::lab::fault::{Fault, Role};
 use crate::lab::{Lab, Shape};
 use crate::promise::Promise;
@@ -35,18 +35,11 @@ pub async fn faults(lab: &mut Lab) -> Result<()> {
     let ((requests, reached), struck) =
         tokio::join!(flood.burst(TIMES_CAPACITY * capacity, LENGTH), strike_until(lab, ends));
     let struck = struck?;
-    requests.join_all().await;
-    flood.recovered().await?;
-    lab.healthy().await?;
-    let took = ends.elapsed();
+    let took = flood.recovered(lab, requests, ends).await?;
     let summary = format!(
-        "{TIMES_CAPACITY}x of {capacity:.0} rows/s: offered {reached:.0} rows/s, met {struck:?}, \
-         recovered in {took:.1?}"
+        "{TIMES_CAPACITY}x of {capacity:.0} rows/s: offered {reached:.0} rows/s, met {struck:?}"
     );
-    lab.recorder.figures.lock().remarks.push(summary.clone());
-    if took > RECOVERY_MAX {
-        lab.recorder.findings.add(Promise::IngestTime, || summary);
-    }
+    flood.judge(&summary, took);
     if struck.is_empty() {
         lab.recorder.findings.add(Promise::Exercised, || "no fault met an overload".into());
     }

@@ -33,7 +33,6 @@ pub struct Heartbeat {
 
 #[derive(Serialize, Deserialize)]
 pub struct CopyReport {
-    pub leading: bool,
     /// Whether it has caught up, and is a voter with no change of voters under way.
     pub current: bool,
     /// From a leader.
@@ -129,7 +128,6 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         let shard = (group != CONTROL).then(|| node.shard_copy(group as usize - 1).ok()).flatten();
         let progress = shard.map(|shard| *shard.machine.progress.borrow());
         let report = CopyReport {
-            leading: state.leading,
             current: state.current && !state.joint && state.voters.contains_key(&node.id),
             voters: state.leading.then(|| state.voters.keys().copied().collect()),
             settled_epoch: (state.leading && in_place).then_some(placement.epoch),

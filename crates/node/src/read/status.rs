@@ -101,7 +101,7 @@ fn replica_set(topology: &Topology, reports: &Fresh, group: GroupId) -> ReplicaS
         name: topology.name(group),
         leader: copies
             .clone()
-            .find(|(.., copy)| copy.leading)
+            .find(|(.., copy)| copy.voters.is_some())
             .map(|(_, address, _)| address.clone()),
         wanted: wanted.iter().map(|id| topology.nodes[id].address.clone()).collect(),
         current: copies
