@@ -3,6 +3,7 @@
 //! Any node answers every call, asking its peers where it must.
 
 mod ingest;
+mod line;
 mod records;
 mod status;
 pub mod wire;
@@ -19,6 +20,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
+pub use line::Line;
 pub use records::{Record, RecordChange};
 pub use status::{
     CellStatus, ClusterStatus, Health, LostFile, NodeStatus, ReplicaSetStatus, RouteStatus,

@@ -70,8 +70,11 @@ async fn save(
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
 ) -> Result<Response, ApiError> {
     let (gateway, started) = (&api.gateway, Instant::now());
-    let (is_short, parse) = (body.len() <= INLINE_BYTES_MAX, move || parse(&body));
-    let parsed = if is_short { parse() } else { gateway.parsers.run(parse).await }?;
+    let (bytes, parse) = (body.len(), move || parse(&body));
+    let parsed = match bytes <= INLINE_BYTES_MAX {
+        true => parse()?,
+        false => gateway.parsers.run(&sender, bytes, parse).await?,
+    };
     charge.note_parsed();
     let (rows, rows_max) =
         (parsed.fixes.len() + parsed.refused.len(), gateway.limits.body_rows_max);

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use convoy_service::Line;
 use tokio::time::timeout;
 
 use crate::{ApiError, Lane};
@@ -17,6 +18,8 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub struct Parsers {
     pub lane: Lane,
+    /// The bytes that wait.
+    line: Line,
     /// Each body that has waited long holds a clone.
     overdue: Arc<()>,
 }
@@ -27,19 +30,25 @@ fn refusal() -> ApiError {
 
 impl Parsers {
     pub fn new(threads: usize) -> Self {
-        Self { lane: Lane::new(threads), overdue: Arc::default() }
+        Self { lane: Lane::new(threads), line: Line::default(), overdue: Arc::default() }
     }
 
-    /// Refuses a body that would wait too long.
-    pub fn check(&self) -> Result<(), ApiError> {
-        if Arc::strong_count(&self.overdue) > 1 { Err(refusal()) } else { Ok(()) }
+    /// Refuses a body that would wait too long, unless its sender fills under half of an equal
+    /// share. With whole shares, senders would take turns to outgrow each other.
+    pub fn check(&self, sender: &str) -> Result<(), ApiError> {
+        let is_full = Arc::strong_count(&self.overdue) > 1
+            && self.line.is_full_for(sender, self.line.length() / 2);
+        if is_full { Err(refusal()) } else { Ok(()) }
     }
 
     /// Runs a job in its turn, or refuses it if that does not come in time.
     pub async fn run<T: Send + 'static>(
         &self,
+        sender: &str,
+        bytes: usize,
         job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
+        let place = self.line.join(sender, bytes);
         let mut turn = pin!(self.lane.turn());
         let turn = match timeout(WAIT_LONG, &mut turn).await {
             Ok(turn) => turn,
@@ -48,6 +57,7 @@ impl Parsers {
                 timeout(WAIT_MAX - WAIT_LONG, turn).await.map_err(|_| refusal())?
             }
         };
+        drop(place);
         turn.run(job).await
     }
 }
@@ -65,15 +75,28 @@ mod tests {
     async fn a_line_that_stands_still_refuses_newcomers_and_then_those_in_it() {
         let (parsers, came) = (Parsers::new(1), Instant::now());
         let _taken = parsers.lane.turn().await;
-        let (outcome, ()) = tokio::join!(parsers.run(|| Ok(())), async {
+        let (outcome, ()) = tokio::join!(parsers.run("a", 1, || Ok(())), async {
             sleep(WAIT_LONG - MOMENT).await;
-            assert!(parsers.check().is_ok());
+            assert!(parsers.check("a").is_ok());
             sleep(2 * MOMENT).await;
-            assert_eq!(parsers.check().unwrap_err().status, StatusCode::TOO_MANY_REQUESTS);
+            assert_eq!(parsers.check("a").unwrap_err().status, StatusCode::TOO_MANY_REQUESTS);
         });
         assert_eq!(outcome.unwrap_err().status, StatusCode::TOO_MANY_REQUESTS);
         assert_eq!(came.elapsed(), WAIT_MAX);
-        assert!(parsers.check().is_ok());
+        assert!(parsers.check("a").is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_senders_that_fill_the_line_are_refused() {
+        let parsers = Parsers::new(1);
+        let _taken = parsers.lane.turn().await;
+        let wait = |sender, bytes| parsers.run(sender, bytes, || Ok(()));
+        let (.., admitted) =
+            tokio::join!(wait("flood", 60), wait("eager", 30), wait("modest", 10), async {
+                sleep(WAIT_LONG + MOMENT).await;
+                ["flood", "eager", "modest", "new"].map(|sender| parsers.check(sender).is_ok())
+            });
+        assert_eq!(admitted, [false, false, true, true]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -88,14 +111,14 @@ mod tests {
                 order.lock().push(name);
                 Ok(())
             };
-            parsers.run(note).await
+            parsers.run(name, 1, note).await
         };
         let (first, second, ()) =
             tokio::join!(send("first", Duration::ZERO), send("second", next), async {
                 sleep(WAIT_LONG + MOMENT).await;
                 drop(taken);
             });
-        assert!(first.is_ok() && second.is_ok() && parsers.check().is_ok());
+        assert!(first.is_ok() && second.is_ok());
         assert_eq!(*order.lock(), ["first", "second"]);
     }
 }

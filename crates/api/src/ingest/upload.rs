@@ -88,7 +88,7 @@ impl FromRequest<Arc<Api>> for Upload {
             _ => return Err(unsupported("Content-Encoding must be gzip, or left out")),
         };
         api.service.admit(&sender)?;
-        api.gateway.parsers.check()?;
+        api.gateway.parsers.check(&sender)?;
         let charge = Charge {
             _body: api.gateway.bodies.take(1)?,
             bytes: api.gateway.bytes.take(0)?,
@@ -122,25 +122,26 @@ impl Upload {
         };
         let allowed = api.gateway.limits.body_time_max;
         tokio::time::timeout(allowed, receive).await.map_err(|_| slow_body(allowed))??;
-        let received = Received { sender, body: bytes, charge };
-        if !gzipped {
-            return Ok(received);
+        if gzipped {
+            let (shared, packed_bytes) = (api.clone(), bytes.len());
+            let job = move || unpack(&shared.gateway, &bytes, bytes_max, charge);
+            (bytes, charge) = api.gateway.parsers.run(&sender, packed_bytes, job).await?;
         }
-        let shared = api.clone();
-        api.gateway.parsers.run(move || unpack(&shared.gateway, received, bytes_max)).await
+        Ok(Received { sender, body: bytes, charge })
     }
 }
 
 fn unpack(
     gateway: &Gateway,
-    Received { sender, body: packed, mut charge }: Received,
+    packed: &[u8],
     bytes_max: usize,
-) -> Result<Received, ApiError> {
-    let (mut decoder, mut bytes) = (MultiGzDecoder::new(&packed[..]), Vec::new());
+    mut charge: Charge,
+) -> Result<(Vec<u8>, Charge), ApiError> {
+    let (mut decoder, mut bytes) = (MultiGzDecoder::new(packed), Vec::new());
     loop {
         let step = decoder.by_ref().take(UNPACK_STEP_BYTES).read_to_end(&mut bytes);
         match step.map_err(|why| ApiError::bad_request(format!("the body is not gzip: {why}")))? {
-            0 => return Ok(Received { sender, body: bytes, charge }),
+            0 => return Ok((bytes, charge)),
             added => check_size(bytes.len(), bytes_max).and(charge.add_unparsed(gateway, added))?,
         }
     }

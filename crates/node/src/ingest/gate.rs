@@ -8,10 +8,9 @@
 //! The other requests wait here, where they cost nothing, and are refused whole. Every sender may
 //! fill an equal part of that line, so one that ignores refusals cannot shut the others out.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use convoy_service::ServiceError;
+use convoy_service::{Line, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -31,14 +30,14 @@ const RECHECK: Duration = Duration::from_millis(50);
 
 pub struct Gate {
     flow: Mutex<Flow>,
+    /// The fixes that wait.
+    line: Line,
     /// Those that wait take this in turn.
     turn: tokio::sync::Mutex<()>,
     left: Notify,
 }
 
 struct Flow {
-    /// The fixes in the line, by sender.
-    waiting: BTreeMap<String, usize>,
     in_flight: usize,
     answered_per_s: f64,
     reckoned: Instant,
@@ -72,35 +71,12 @@ impl Flow {
         is_open
     }
 
-    /// Whether the line is full, and this sender has its part of it.
-    fn is_full_for(&mut self, sender: &str) -> bool {
-        let (room, own) = (self.worth(LINE), self.waiting.get(sender).copied().unwrap_or(0));
-        self.waiting.values().sum::<usize>() >= room && own * self.waiting.len() >= room
-    }
-
     fn refusal(&self) -> ServiceError {
         let cause = match self.shut_until > Instant::now() {
             true => "detection needs the processors",
             false => "the shards are saving all that they can",
         };
         ServiceError::Overloaded(cause.into())
-    }
-}
-
-/// Fixes that wait until this is dropped.
-struct Waiting<'a> {
-    gate: &'a Gate,
-    sender: &'a str,
-    fixes: usize,
-}
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        let waiting = &mut self.gate.flow.lock().waiting;
-        match waiting.get_mut(self.sender) {
-            Some(own) if *own > self.fixes => *own -= self.fixes,
-            _ => drop(waiting.remove(self.sender)),
-        }
     }
 }
 
@@ -125,7 +101,6 @@ impl Gate {
     pub fn new(width_min: usize) -> Self {
         let now = Instant::now();
         let flow = Flow {
-            waiting: BTreeMap::new(),
             in_flight: 0,
             answered_per_s: 0.0,
             reckoned: now,
@@ -133,7 +108,12 @@ impl Gate {
             overloaded_until: now,
             shut_until: now,
         };
-        Self { flow: Mutex::new(flow), turn: Default::default(), left: Notify::new() }
+        Self {
+            flow: Mutex::new(flow),
+            line: Line::default(),
+            turn: Default::default(),
+            left: Notify::new(),
+        }
     }
 
     /// Lets nothing in for so long, or until the next such call.
@@ -146,13 +126,13 @@ impl Gate {
     /// Refuses a request that would wait too long.
     pub fn check(&self, sender: &str) -> Result<(), ServiceError> {
         let mut flow = self.flow.lock();
-        let is_full = flow.overloaded_until > Instant::now() && flow.is_full_for(sender);
+        let is_full = flow.overloaded_until > Instant::now()
+            && self.line.is_full_for(sender, flow.worth(LINE));
         if is_full { Err(flow.refusal()) } else { Ok(()) }
     }
 
     pub async fn enter(&self, sender: &str, fixes: usize) -> Result<Pass<'_>, ServiceError> {
-        *self.flow.lock().waiting.entry(sender.into()).or_default() += fixes;
-        let (_waiting, came) = (Waiting { gate: self, sender, fixes }, Instant::now());
+        let (_waiting, came) = (self.line.join(sender, fixes), Instant::now());
         let wait = async {
             let _turn = self.turn.lock().await;
             while !self.flow.lock().try_enter(fixes, came) {
@@ -166,6 +146,7 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::sync::Arc;
 
     use tokio::time::{sleep, sleep_until};
@@ -277,7 +258,7 @@ mod tests {
         assert!(seen.saved_of["modest"] >= 980_000, "{seen:?}");
         assert!(seen.saved_of["eager"] >= seen.saved / 3, "{seen:?}");
         sleep(2 * WAIT_MAX).await;
-        assert!(model.gates.iter().all(|gate| gate.flow.lock().waiting.is_empty()));
+        assert!(model.gates.iter().all(|gate| gate.line.length() == 0));
     }
 
     #[tokio::test(start_paused = true)]

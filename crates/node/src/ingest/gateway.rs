@@ -1,13 +1,13 @@
 //! Deals a client's fixes out to the shards' leaders, and gathers the verdicts.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Verdict};
 use convoy_detect::shard_of;
-use convoy_service::{Ingested, ServiceError};
+use convoy_service::{Ingested, Line, ServiceError};
 use tokio::time::{Instant, sleep};
 
 use super::Append;
@@ -34,7 +34,8 @@ pub struct Gateway {
     pub gate: Gate,
     /// By shard.
     outlets: Vec<Arc<Outlet>>,
-    held: AtomicUsize,
+    /// The fixes that are not answered yet.
+    held: Line,
 }
 
 /// The way to one shard.
@@ -44,18 +45,9 @@ struct Outlet {
     is_broken: AtomicBool,
 }
 
-/// Counts fixes as held until it is dropped.
-struct Held<'a>(&'a AtomicUsize, usize);
-
-impl Drop for Held<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
-
 impl Gateway {
     pub fn holds_fixes(&self) -> bool {
-        self.held.load(Relaxed) > 0
+        self.held.length() > 0
     }
 
     fn start(node: &Arc<Node>, view: &View) -> Self {
@@ -68,7 +60,7 @@ impl Gateway {
         Self {
             gate: Gate::new(FLIGHT_FIXES_MIN.div_ceil(view.size())),
             outlets: (0..view.topology.shard_count()).map(outlet).collect(),
-            held: AtomicUsize::new(0),
+            held: Line::default(),
         }
     }
 }
@@ -112,7 +104,7 @@ pub fn admit<'a>(node: &'a Node, sender: &str) -> convoy_service::Result<&'a Gat
     if node.leaving.load(Relaxed) {
         return Err(leaving());
     }
-    let full = gateway.held.load(Relaxed) >= HELD_FIXES_A_CORE * node.config.cores;
+    let full = gateway.held.is_full_for(sender, HELD_FIXES_A_CORE * node.config.cores);
     let full = full.then_some("too many fixes are waiting for their shards");
     match full.or_else(|| node.memory_pressure()) {
         Some(cause) => Err(ServiceError::Overloaded(cause.into())),
@@ -142,8 +134,7 @@ async fn deal(
     sender: &str,
     fixes: FixBatch,
 ) -> convoy_service::Result<Ingested> {
-    gateway.held.fetch_add(fixes.len(), Relaxed);
-    let _held = Held(&gateway.held, fixes.len());
+    let _held = gateway.held.join(sender, fixes.len());
     let pass = gateway.gate.enter(sender, fixes.len()).await?;
     let count = gateway.outlets.len();
     let first = fixes.iter().next().map(|(vehicle, _)| shard_of(vehicle, count));
