@@ -158,8 +158,8 @@ impl Knowledge {
             let (now_ms, round) = (self.settings.end_of(slice), slice.div_euclid(round_slices));
             Arc::make_mut(&mut self.conditions).learn(&lesson.votes, now_ms, round);
         }
-        for journey in &lesson.journeys {
-            Arc::make_mut(&mut self.model).learn(journey, self.settings.end_of(slice));
+        if !lesson.journeys.is_empty() {
+            Arc::make_mut(&mut self.model).learn_all(&lesson.journeys, self.settings.end_of(slice));
         }
         lesson.past_trips.iter().for_each(|points| self.learn_past_trip(slice, points));
     }
@@ -183,7 +183,10 @@ impl Knowledge {
     }
 
     pub fn save_part(&self, number: usize) -> Vec<u8> {
-        format::encode(format::KNOWLEDGE, &self.model.part(number, self.parts()))
+        let mut out = Vec::with_capacity(self.model.bytes().min(PART_BYTES));
+        out.push(format::KNOWLEDGE);
+        self.model.write_part(number, self.parts(), &mut out);
+        out
     }
 
     /// Returns knowledge that is not whole until so many parts have been loaded into it.

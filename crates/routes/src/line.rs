@@ -8,6 +8,8 @@ use convoy_core::geo::{METRES_PER_E7, cos_lat, wrap_lon};
 use convoy_core::prefetch::prefetch_slice;
 use serde::{Deserialize, Serialize};
 
+use crate::format::{append, fold, write_list};
+
 /// Metres east and north of a frame's zero.
 pub(crate) type Spot = [f32; 2];
 
@@ -112,7 +114,7 @@ pub(crate) struct Pass {
 
 impl Line {
     pub fn new(timed: impl Iterator<Item = (Spot, f32)>) -> Option<Self> {
-        let mut waypoints: Vec<Waypoint> = Vec::with_capacity(timed.size_hint().1.unwrap_or(0));
+        let mut waypoints: Vec<Waypoint> = Vec::with_capacity(timed.size_hint().1.unwrap_or(64));
         for (spot, time_s) in timed {
             let along_m = waypoints.last().map_or(0.0, |w| w.along_m + distance_m(w.spot, spot));
             waypoints.push(Waypoint { spot, along_m, time_s });
@@ -142,6 +144,16 @@ impl Line {
     /// The memory that its waypoints take.
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.knots)
+    }
+
+    /// Appends what serialising it gives.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let Self { knots, unit_m, unit_s } = self;
+        write_list(knots, out, |&Knot { spot, along, time }| {
+            let [east, north] = spot.map(|units| fold(units.into()) as u16);
+            [east, north, along, time]
+        });
+        append(&(unit_m, unit_s), out);
     }
 
     /// Starts to load its waypoints, or the first of many.
@@ -217,21 +229,21 @@ impl Line {
     }
 
     /// Calls `each` with the nearest pass of every leg in the window that may be within the
-    /// distance that its last call returned.
+    /// distance that its last call returned. That also says how far along a leg may still start.
     fn passes(
         &self,
         to: Spot,
         window: Window,
         mut within_m: f32,
-        mut each: impl FnMut(Pass) -> f32,
+        mut each: impl FnMut(Pass) -> (f32, f32),
     ) {
-        let mut clear_m = window.from_m;
+        let (mut clear_m, mut last_m) = (window.from_m, window.to_m);
         for leg in self.knots[self.leg_at(window.from_m)..].windows(2) {
             if f32::from(leg[1].along) * self.unit_m < clear_m {
                 continue;
             }
             let (a, b) = (self.unpack(&leg[0]), self.unpack(&leg[1]));
-            if a.along_m > window.to_m {
+            if a.along_m > last_m {
                 break;
             }
             let length_m = (b.along_m - a.along_m).max(1.0);
@@ -239,7 +251,7 @@ impl Line {
             let along_m = along_m.max(window.from_m).min(window.to_m);
             let off_m = distance_m(to, between(a.spot, b.spot, (along_m - a.along_m) / length_m));
             if off_m <= within_m {
-                within_m = each(Pass { along_m, off_m });
+                (within_m, last_m) = each(Pass { along_m, off_m });
             }
             // The line cannot close the gap faster than it runs.
             clear_m = b.along_m + off_m - within_m;
@@ -254,7 +266,9 @@ impl Line {
             if cost < best.0 {
                 best = (cost, Some(pass));
             }
-            within_m
+            // Further on, progress alone costs more. The metres added outweigh any rounding.
+            let hopeless_m = window.expected_m + best.0 / PROGRESS_WEIGHT;
+            (within_m, window.to_m.min(hopeless_m + 1.0 + hopeless_m.abs() * 1e-5))
         });
         best.1
     }
@@ -264,7 +278,7 @@ impl Line {
         let mut best = Pass { along_m: window.expected_m, off_m: f32::INFINITY };
         self.passes(to, window, f32::INFINITY, |pass| {
             best = pass;
-            pass.off_m
+            (pass.off_m, window.to_m)
         });
         best
     }

@@ -4,9 +4,11 @@
 //! simplified as they grow: a straight half minute takes one step of six bytes.
 
 use convoy_core::geo::wrap_lon;
+use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Fix, Millis, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::format::{fold, write_list, write_number};
 use crate::knowledge::LOOK_MS;
 use crate::line::{self, Line};
 
@@ -36,6 +38,15 @@ pub(crate) struct Trail {
     pub first: Mark,
     pub last: Mark,
     steps: Vec<Step>,
+}
+
+impl Step {
+    /// Appends what serialising a list gives.
+    pub fn write_all(steps: &[Self], out: &mut Vec<u8>) {
+        write_list(steps, out, |&Self { span_s, north, east }| {
+            [span_s, fold(north.into()) as u16, fold(east.into()) as u16]
+        });
+    }
 }
 
 impl Mark {
@@ -83,21 +94,21 @@ impl Trail {
         if fixes.last().is_none_or(|fix| fix.point.distance_m(self.last.point) < STEP_M_MIN) {
             return Some(Vec::new());
         }
-        let mut spots = vec![[0.0; 2]];
-        spots.extend(fixes.iter().map(|fix| line::spot(self.last.point, fix.point)));
-        let mut kept = Vec::new();
+        let later = fixes.iter().map(|fix| line::spot(self.last.point, fix.point));
+        let spots: Vec<_> = std::iter::once([0.0; 2]).chain(later).collect();
+        let mut kept = Vec::with_capacity(fixes.len());
         line::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut kept);
         kept.push(fixes.len());
         if self.steps.len() + kept.len() > STEPS_MAX {
             return None;
         }
-        let mut mark = self.last;
-        let steps = kept.into_iter().map(|at| {
+        let (mut mark, mut steps) = (self.last, Vec::with_capacity(kept.len()));
+        for at in kept {
             let step = mark.step_to(&fixes[at - 1])?;
             mark = mark.after(step);
-            Some(step)
-        });
-        steps.collect()
+            steps.push(step);
+        }
+        Some(steps)
     }
 
     pub fn extend(&mut self, steps: &[Step]) {
@@ -107,6 +118,28 @@ impl Trail {
             self.steps.reserve_exact(steps.len().max(8 + self.steps.len() / 8));
         }
         self.steps.extend_from_slice(steps);
+    }
+
+    /// Starts to load its steps.
+    pub fn prefetch(&self) {
+        prefetch_slice(&self.steps);
+    }
+
+    /// Starts to load what growing it will touch: its end, or all of it if it is about to move.
+    pub fn prefetch_end(&self) {
+        if self.steps.capacity() - self.steps.len() < 2 {
+            self.prefetch();
+        }
+        prefetch(self.steps.as_ptr_range().end);
+    }
+
+    /// Appends what serialising it gives.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        for Mark { time_ms, point } in [self.first, self.last] {
+            let numbers = [time_ms, point.lat_e7.into(), point.lon_e7.into()];
+            numbers.into_iter().for_each(|number| write_number(fold(number), out));
+        }
+        Step::write_all(&self.steps, out);
     }
 
     pub fn points(&self) -> usize {

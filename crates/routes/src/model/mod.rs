@@ -3,25 +3,26 @@
 //! It is a function of the journeys that it has learned and their order. Places are shared between
 //! versions and copied on write, so a version costs little more than what has changed since.
 
+mod atlas;
 pub(crate) mod format2;
 mod place;
 mod returns;
 mod times;
 mod wayside;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use convoy_core::geo::{LON_E7_MAX, METRES_PER_E7, cos_lat};
 use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::atlas::Atlas;
 use self::place::DAY_MS;
 pub(crate) use self::place::{Place, Route, SAME_ROUTE_M};
 pub(crate) use self::times::Usual;
-use crate::line;
+use crate::format::append;
+use crate::line::{self, Line};
 use crate::trail::Journey;
 
 /// Past this size, the model forgets stray routes, and then its least visited places.
@@ -35,10 +36,11 @@ pub(crate) const DELIVERY_M: f32 = 400.0;
 /// So much of a route at each end is the yard, where neither path nor pace is judged.
 pub(crate) const YARD_M: f32 = 300.0;
 const TRIP_M_MIN: f32 = 3.0 * YARD_M;
+const PLAIN_TRIP_M: f64 = 1.1 * TRIP_M_MIN as f64;
+/// So many places' routes are loaded together.
+const PREFETCH_PLACES: usize = 16;
 /// A place that nobody has visited for so long is unknown.
 const STALE_DAYS: i64 = 90;
-/// A place is found from up to twice its radius away from its zero. Rows are that high.
-const ROW_E7: i32 = (2.0 * PLACE_M as f64 / METRES_PER_E7) as i32 + 1;
 
 /// Even, and never 0. The next odd number stands for the place's [`Place::wayside`].
 pub(crate) type PlaceId = u32;
@@ -48,16 +50,11 @@ pub(crate) type PlaceId = u32;
 pub struct Model {
     #[serde(skip)]
     places: FxHashMap<PlaceId, Arc<Place>>,
-    /// The row and longitude of each place's zero.
     #[serde(skip)]
-    index: Arc<BTreeSet<(i32, i64, PlaceId)>>,
+    atlas: Arc<Atlas>,
     last_id: PlaceId,
     #[serde(skip)]
     bytes: usize,
-}
-
-fn index_key(zero: Point, id: PlaceId) -> (i32, i64, PlaceId) {
-    (zero.lat_e7.div_euclid(ROW_E7), i64::from(zero.lon_e7), id)
 }
 
 impl Model {
@@ -76,9 +73,23 @@ impl Model {
         places.map(|(id, place)| (*id, place.as_ref())).collect()
     }
 
+    /// Appends what serialising a part gives.
+    pub(crate) fn write_part(&self, number: usize, count: usize, out: &mut Vec<u8>) {
+        let places = self.part(number, count);
+        append(&places.len(), out);
+        for places in places.chunks(PREFETCH_PLACES) {
+            places.iter().for_each(|(_, place)| prefetch_slice(std::slice::from_ref(*place)));
+            places.iter().for_each(|(_, place)| prefetch_slice(&place.routes));
+            for (id, place) in places {
+                append(id, out);
+                place.write(out);
+            }
+        }
+    }
+
     pub(crate) fn insert(&mut self, id: PlaceId, place: Place) {
         self.bytes += place.bytes();
-        Arc::make_mut(&mut self.index).insert(index_key(place.zero, id));
+        Arc::make_mut(&mut self.atlas).insert(place.zero, id);
         self.places.insert(id, Arc::new(place));
     }
 
@@ -100,20 +111,17 @@ impl Model {
 
     /// The most visited place that a stop is at.
     pub(crate) fn place_at(&self, stop: Point, now_ms: Millis) -> Option<(PlaceId, &Place)> {
-        let (row, lon, _) = index_key(stop, 0);
-        let reach = (f64::from(ROW_E7) * 1.01 / cos_lat(f64::from(stop.lat_e7))) as i64;
-        let half_turn = i64::from(LON_E7_MAX);
-        let wrapped = (lon.abs() + reach >= half_turn).then(|| lon - lon.signum() * 2 * half_turn);
-        let spans = std::iter::once(lon).chain(wrapped).flat_map(|lon| {
-            (row - 1..=row + 1).map(move |row| (row, lon - reach, 0)..=(row, lon + reach, u32::MAX))
+        let (day, mut best) = (now_ms.div_euclid(DAY_MS), None::<(PlaceId, &Place)>);
+        self.atlas.around(stop, |id| {
+            let place = self.places[&id].as_ref();
+            if day - place.day <= STALE_DAYS
+                && line::distance_m(place.centre, line::spot(place.zero, stop)) <= PLACE_M
+                && best.is_none_or(|(_, best)| place.visits(day) >= best.visits(day))
+            {
+                best = Some((id, place));
+            }
         });
-        let day = now_ms.div_euclid(DAY_MS);
-        spans
-            .flat_map(|span| self.index.range(span))
-            .map(|&(_, _, id)| (id, self.places[&id].as_ref()))
-            .filter(|(_, place)| day - place.day <= STALE_DAYS)
-            .filter(|(_, p)| line::distance_m(p.centre, line::spot(p.zero, stop)) <= PLACE_M)
-            .max_by(|a, b| a.1.visits(day).total_cmp(&b.1.visits(day)))
+        best
     }
 
     /// Whether trips from a point are many and regular enough to raise alerts.
@@ -133,15 +141,38 @@ impl Model {
         routes.into_iter().map(path).collect()
     }
 
+    /// Learns journeys in their order.
+    pub(crate) fn learn_all(&mut self, journeys: &[Journey], now_ms: Millis) {
+        for journeys in journeys.chunks(PREFETCH_PLACES) {
+            self.prefetch_for(journeys, now_ms);
+            journeys.iter().for_each(|journey| self.learn(journey, now_ms));
+        }
+    }
+
+    /// Starts to load the places round some journeys' ends, and the routes from their origins.
+    fn prefetch_for(&self, journeys: &[Journey], now_ms: Millis) {
+        let mut ids = Vec::with_capacity(8 * journeys.len());
+        for Journey { trail, .. } in journeys {
+            trail.prefetch();
+            self.atlas.around(trail.first.point, |id| ids.push(id));
+            self.atlas.around(trail.last.point, |id| ids.push(id));
+        }
+        ids.iter().for_each(|id| prefetch_slice(std::slice::from_ref(&*self.places[id])));
+        let origin = |journey: &Journey| self.place_at(journey.trail.first.point, now_ms);
+        let origins = journeys.iter().filter_map(origin).map(|(_, place)| &place.routes);
+        let origins: Vec<_> = origins.inspect(|routes| prefetch_slice(routes)).collect();
+        origins.into_iter().flatten().for_each(Route::prefetch);
+    }
+
     pub(crate) fn learn(&mut self, journey: &Journey, now_ms: Millis) {
         let trail = &journey.trail;
-        let Some(trip) =
-            trail.line(trail.first.point).filter(|trip| trip.end().along_m >= TRIP_M_MIN)
-        else {
-            return;
-        };
-        if self.is_lending() {
-            self.lend(&trip, journey, now_ms);
+        // Most trips are plainly long enough.
+        if self.is_lending() || trail.first.point.distance_m(trail.last.point) < PLAIN_TRIP_M {
+            let is_long = |trip: &Line| trip.end().along_m >= TRIP_M_MIN;
+            let Some(trip) = trail.line(trail.first.point).filter(is_long) else { return };
+            if self.is_lending() {
+                self.lend(&trip, journey, now_ms);
+            }
         }
         let thins = self.bytes > THIN_BYTES;
         let source = self.visit(trail.first.point, now_ms, |origin| {
@@ -209,7 +240,7 @@ impl Model {
                 break;
             }
             let place = self.places.remove(&id).expect("it was just listed");
-            Arc::make_mut(&mut self.index).remove(&index_key(place.zero, id));
+            Arc::make_mut(&mut self.atlas).remove(place.zero, id);
             self.bytes -= place.bytes();
         }
     }
@@ -257,7 +288,7 @@ mod tests {
         assert!(model.place_at(origin(1), 0).is_none());
         let counted: usize = model.places.values().map(|place| place.bytes()).sum();
         assert_eq!(model.bytes(), TAKEN + counted);
-        assert_eq!(model.index.len(), model.places());
+        assert_eq!(model.atlas.len(), model.places());
     }
 
     #[test]

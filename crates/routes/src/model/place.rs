@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 
+use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Millis, Point};
 use serde::{Deserialize, Serialize};
 
 use super::times::Times;
 use super::{DELIVERY_M, PLACE_M, PlaceId, YARD_M};
+use crate::format::append;
 use crate::line::{self, Line, Spot, Window};
 use crate::trail::Journey;
 
@@ -93,6 +95,24 @@ impl Route {
     /// Whether it is normal by its own trips.
     pub fn is_established(&self) -> bool {
         self.is_normal() && self.trips >= NORMAL_TRIPS
+    }
+
+    /// Starts to load all that it points to.
+    pub(super) fn prefetch(&self) {
+        self.line.prefetch();
+        self.times.prefetch();
+        prefetch_slice(&self.together_m);
+    }
+
+    /// Appends what serialising it gives.
+    fn write(&self, out: &mut Vec<u8>) {
+        let Self { id, trips, normal_m, line, times, end, pair_trips, has_stays, together_m } =
+            self;
+        append(&(id, trips, normal_m), out);
+        line.write(out);
+        times.write(out);
+        append(&(end, pair_trips, has_stays, together_m.len()), out);
+        out.extend_from_slice(bytemuck::cast_slice(together_m));
     }
 
     fn is_stray(&self) -> bool {
@@ -180,6 +200,16 @@ impl Place {
             + self.routes.iter().map(route_bytes).sum::<usize>()
     }
 
+    /// Appends what serialising it gives.
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        let Self { zero, centre, routes, regular, departures, arrivals, has_stays, day, .. } = self;
+        routes.iter().for_each(Route::prefetch);
+        append(&(zero, centre, routes.len()), out);
+        routes.iter().for_each(|route| route.write(out));
+        append(&(regular, departures, arrivals, has_stays, day), out);
+        append(&(self.last_id, &self.wayside, self.accompanied, &self.sources), out);
+    }
+
     /// What ageing leaves of a count by a day.
     fn decay(&self, day: i64) -> f32 {
         (0..(day - self.day).min(365)).fold(1.0, |left, _| left * DAILY_DECAY)
@@ -265,7 +295,6 @@ impl Place {
     pub(super) fn learn(&mut self, trip: &Line, journey: &Journey) {
         self.departures += 1.0;
         let mut taken = None;
-        self.routes.iter().for_each(|route| route.line.prefetch());
         for (at, route) in self.routes.iter_mut().enumerate() {
             if route.time_by(trip, journey) && taken.is_none() && route.holds(trip) {
                 taken = Some(at);
@@ -339,13 +368,23 @@ impl Place {
         }
     }
 
+    /// For each route, the trips by any route that end where it does. The sums grow side by side.
+    fn pair_trips(&self) -> Vec<f32> {
+        let ends: Vec<_> = self.routes.iter().map(|route| route.end).collect();
+        let mut sums = vec![0.0; ends.len()];
+        for other in &self.routes {
+            for (sum, &end) in sums.iter_mut().zip(&ends) {
+                *sum += if other.ends_near(end) { other.trips } else { 0.0 };
+            }
+        }
+        sums
+    }
+
     /// Works out again what follows from the counts.
     fn review(&mut self) {
         let mut settled = 0.0;
-        for at in 0..self.routes.len() {
+        for (at, pair_trips) in self.pair_trips().into_iter().enumerate() {
             let route = &self.routes[at];
-            let pair = self.routes.iter().filter(|other| other.ends_near(route.end));
-            let pair_trips: f32 = pair.map(|other| other.trips).sum();
             let mut normal_m = self.reach_m(route, NORMAL_TRIPS.max(NORMAL_SHARE * pair_trips));
             if normal_m >= route.line.end().along_m {
                 settled += route.trips;

@@ -5,6 +5,7 @@
 //! They speak only while a pair is young: after that, a road that only ever leads back is news.
 //! Trips from a stop on the way, as a bus's is, are no one's way back, and say nothing.
 
+use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Millis, Point};
 
 use super::place::NORMAL_TRIPS;
@@ -60,8 +61,14 @@ impl Model {
         let is_bound_for = move |place: &&Place| {
             destination.is_none_or(|to| to.distance_m(place.point()) <= f64::from(DELIVERY_M))
         };
-        let sources = origin.sources.iter().filter_map(|&id| self.place(id)).filter(is_bound_for);
-        sources.flat_map(|place| place.routes_back(origin).map(move |route| (place, route)))
+        // In steps, so that the loads of each overlap.
+        let mut sources: Vec<_> = origin.sources.iter().filter_map(|&id| self.place(id)).collect();
+        sources.iter().for_each(|place| prefetch_slice(std::slice::from_ref(*place)));
+        sources.retain(is_bound_for);
+        sources.iter().flat_map(|place| &place.routes).for_each(|route| prefetch(&route.end));
+        let back = |place: &'a Place| place.routes_back(origin).map(move |route| (place, route));
+        let routes = sources.into_iter().flat_map(back).inspect(|(_, route)| route.line.prefetch());
+        Vec::from_iter(routes).into_iter()
     }
 
     /// Whether trips often come back to an origin from a stop, and stay. Where trackers only fall

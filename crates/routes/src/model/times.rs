@@ -5,9 +5,11 @@
 //! neither. Each hour of the day keeps its own last few trips, which then widen the usual range.
 
 use convoy_core::Millis;
+use convoy_core::prefetch::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::{YARD_M, format2};
+use crate::format::{append, write_list, write_shorts};
 use crate::line::Line;
 
 const RECENT_TRIPS: usize = 31;
@@ -108,6 +110,21 @@ fn completed(shape: &Line, times_s: &[f32]) -> Line {
 impl Times {
     pub fn bytes(&self) -> usize {
         size_of::<Span>() * (self.recent.len() + self.hourly.len())
+    }
+
+    /// Starts to load its lists.
+    pub fn prefetch(&self) {
+        prefetch(self.recent.as_ptr());
+        prefetch(self.hourly.as_ptr());
+    }
+
+    /// Appends what serialising it gives.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let Self { recent, hourly, shaped, usual, median_s, hours_s } = self;
+        write_list(recent, out, |span| [span.0]);
+        write_list(hourly, out, |span| [span.0]);
+        append(&(shaped, usual, median_s), out);
+        write_shorts(hours_s, out);
     }
 
     /// The known medians of an instant's hour and the one before: a rush does not end on the hour.

@@ -10,10 +10,11 @@ use bytemuck::Zeroable;
 use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Point, Slice, TripEvent};
 
-use super::state::{State, flag, write_number};
+use super::notes::Notes;
+use super::state::{State, flag};
 use super::{Batch, Fleet, Note, Outcome, Trips, deal, has_lapsed};
 use crate::conditions::{Stretch, Votes};
-use crate::format;
+use crate::format::{self, write_number};
 use crate::knowledge::{Census, Knowledge, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
 use crate::trail::Journey;
@@ -222,11 +223,11 @@ impl Trips {
     ) -> Vec<u8> {
         let Pass { batch: Batch { states, trails, .. }, scene, .. } =
             Pass::new(self, assessment.slice, fleet, knowledge);
-        let (mut looked, mut notes) = (assessment.looked.clone(), assessment.notes.clone());
+        let (mut looked, mut notes) = (assessment.looked.clone(), Notes::default());
+        assessment.notes.iter().for_each(|(index, note)| notes.push(*index, note));
         let recorder =
             |due: &Due| due.records.map(|index| (due.at as usize, index, &trails[&due.hash]));
         let recorders: Vec<_> = assessment.due.iter().filter_map(recorder).collect();
-        notes.reserve(recorders.len());
         for (done, &(at, index, trail)) in recorders.iter().enumerate() {
             if done.is_multiple_of(PREFETCH_VIEWS) {
                 let next = recorders[done..].iter().take(PREFETCH_VIEWS);
@@ -235,9 +236,9 @@ impl Trips {
             }
             match scene.steps(trail, at) {
                 Some(steps) if steps.is_empty() => {}
-                Some(steps) => notes.push((index, Note::TrailGrew(steps))),
+                Some(steps) => notes.push(index, &Note::TrailGrew(steps)),
                 None => {
-                    notes.push((index, Note::TrailEnded));
+                    notes.push(index, &Note::TrailEnded);
                     let state = looked[index as usize].state.as_mut();
                     state.expect("it records").set(flag::RECORDING, false);
                 }
@@ -245,8 +246,8 @@ impl Trips {
         }
         let (mut changes, mut next, mut removed) = (Vec::new(), 0, Vec::new());
         let mut write = |index: usize, old: &State, new: &State| {
-            if bytemuck::bytes_of(old) != bytemuck::bytes_of(new) {
-                write_number((index - next) as u32, &mut changes);
+            if old != new {
+                write_number((index - next) as u64, &mut changes);
                 old.write_change(new, &mut changes);
                 next = index + 1;
             }
@@ -259,13 +260,14 @@ impl Trips {
         }
         let mut newcomers = assessment.newcomers.clone();
         newcomers.sort_by_key(|(hash, _)| *hash);
-        notes.sort_by_key(|(index, _)| *index);
         for (index, (_, new)) in (states.len()..).zip(&newcomers) {
             write(index, &State::zeroed(), new);
         }
         let added = newcomers.iter().map(|(hash, _)| *hash).collect();
         let (slice, changes) = (assessment.slice, changes.into());
-        format::encode(format::TRIPS, &Outcome { slice, added, changes, removed, notes })
+        let mut bytes = format::encode(format::TRIPS, &Outcome { slice, added, changes, removed });
+        notes.write(&mut bytes);
+        bytes
     }
 }
 

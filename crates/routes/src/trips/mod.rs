@@ -6,6 +6,7 @@
 //! the source does that. It writes down what changed, and every copy applies that without a model.
 
 mod assessment;
+mod notes;
 pub(crate) mod state;
 
 use std::collections::BTreeMap;
@@ -17,13 +18,17 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::assessment::Assessment;
+pub(crate) use self::notes::Note;
+use self::notes::Notes;
 use self::state::{State, read_number};
-use crate::format::{self, FormatError};
+use crate::format::{self, FormatError, write_number};
 use crate::knowledge::round_slices;
-use crate::trail::{Step, Trail};
+use crate::trail::Trail;
 
 /// A declared destination that is not reached in this long lapses.
 const DECLARATION_MS: Millis = 24 * 3_600_000;
+/// So many trails are loaded together.
+const PREFETCH_TRAILS: usize = 32;
 
 /// The vehicles that have a segment in a slice.
 pub trait Fleet {
@@ -82,17 +87,7 @@ pub(crate) struct Episodes {
     pub since: [Option<Slice>; 2],
 }
 
-/// A change to what only some vehicles have.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
-    TrailStarted(Trail),
-    TrailGrew(Vec<Step>),
-    TrailEnded,
-    Episodes(Episodes),
-    /// It has stopped at its declared destination.
-    Delivered,
-}
-
+/// Its [`Notes`] follow it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Outcome {
     slice: Slice,
@@ -101,7 +96,6 @@ struct Outcome {
     /// For each vehicle that changed: how many were skipped since the last, and its change.
     changes: bytes::Bytes,
     removed: Vec<u32>,
-    notes: Vec<(u32, Note)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -156,7 +150,8 @@ impl Trips {
     /// # Panics
     /// If the outcome did not come from an equal state: a copy must stop rather than diverge.
     pub fn advance(&mut self, outcome: &[u8]) {
-        let outcome: Outcome = format::decode(format::TRIPS, outcome).expect("an outcome is whole");
+        let (outcome, notes): (Outcome, _) =
+            format::decode_start(format::TRIPS, outcome).expect("an outcome is whole");
         let batch = self.batch_of(outcome.slice);
         let batch = &mut self.batches[batch];
         if batch.states.capacity() < batch.states.len() + outcome.added.len() {
@@ -168,9 +163,7 @@ impl Trips {
             next += read_number(&mut changes) as usize + 1;
             batch.states[next - 1].1.read_change(&mut changes);
         }
-        for (index, note) in outcome.notes {
-            batch.take_note(batch.states[index as usize].0, note);
-        }
+        batch.take_notes(Notes::read(notes));
         if batch.trails.len() < batch.trails.capacity() / 4 {
             batch.trails.shrink_to(2 * batch.trails.len());
         }
@@ -188,8 +181,12 @@ impl Trips {
         batch.declared.retain(|_, (_, from)| !has_lapsed(&self.settings, *from, outcome.slice));
     }
 
+    /// Gives what serialising it would, several times as fast. Every copy does this once a minute.
     pub fn save(&self) -> Vec<u8> {
-        format::encode(format::TRIPS, self)
+        let mut out = format::encode(format::TRIPS, &(self.settings, self.batches.len()));
+        out.reserve(self.batches.iter().map(Batch::usual_saved_bytes).sum());
+        self.batches.iter().for_each(|batch| batch.write(&mut out));
+        out
     }
 
     pub fn load(bytes: &[u8]) -> Result<Self, FormatError> {
@@ -202,6 +199,40 @@ fn has_lapsed(settings: &Settings, from: Slice, now: Slice) -> bool {
 }
 
 impl Batch {
+    fn usual_saved_bytes(&self) -> usize {
+        48 * self.states.len() + 192 * self.trails.len()
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let Self { states, trails, episodes, declared } = self;
+        write_number(states.len() as u64, out);
+        for (hash, state) in states {
+            write_number(*hash, out);
+            state.write(out);
+        }
+        write_number(trails.len() as u64, out);
+        let mut ahead = trails.values().skip(PREFETCH_TRAILS);
+        for (hash, trail) in trails {
+            ahead.next().inspect(|trail| trail.prefetch());
+            write_number(*hash, out);
+            trail.write(out);
+        }
+        format::append(&(episodes, declared), out);
+    }
+
+    fn take_notes(&mut self, mut notes: impl Iterator<Item = (u32, Note)>) {
+        let mut some = Vec::with_capacity(PREFETCH_TRAILS);
+        loop {
+            let next = notes.by_ref().take(PREFETCH_TRAILS);
+            some.extend(next.map(|(index, note)| (self.states[index as usize].0, note)));
+            if some.is_empty() {
+                return;
+            }
+            some.iter().filter_map(|(hash, _)| self.trails.get(hash)).for_each(Trail::prefetch_end);
+            some.drain(..).for_each(|(hash, note)| self.take_note(hash, note));
+        }
+    }
+
     fn take_note(&mut self, hash: u64, note: Note) {
         match note {
             Note::TrailStarted(trail) => drop(self.trails.insert(hash, trail)),

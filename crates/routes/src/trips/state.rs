@@ -4,6 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use convoy_core::Point;
 use serde::{Deserialize, Serialize};
 
+use crate::format::{write_number, write_shorts};
 use crate::model::PlaceId;
 
 /// An anchor's unit of latitude and longitude is 2^10 of a point's: about 11 m.
@@ -133,15 +134,21 @@ impl State {
         (self.flags & flag::HEADING) as u8
     }
 
+    /// Appends what serialising it gives.
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_shorts(&Lanes::from(*self), out);
+    }
+
     /// Appends a mask of the lanes that differ in `new`, and then each difference.
     pub fn write_change(&self, new: &Self, out: &mut Vec<u8>) {
         let (old, new) = (Lanes::from(*self), Lanes::from(*new));
         let mut mask = (0..LANES).fold(0, |mask, at| mask | u32::from(old[at] != new[at]) << at);
-        write_number(mask, out);
+        write_number(mask.into(), out);
         while mask != 0 {
             let at = mask.trailing_zeros() as usize;
             let change = new[at].wrapping_sub(old[at]) as i16;
-            write_number(u32::from((change << 1 ^ change >> 15) as u16), out);
+            write_number(u64::from((change << 1 ^ change >> 15) as u16), out);
             mask &= mask - 1;
         }
     }
@@ -157,14 +164,7 @@ impl State {
     }
 }
 
-pub(super) fn write_number(mut number: u32, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
-}
-
+#[inline]
 pub(super) fn read_number(input: &mut &[u8]) -> u32 {
     let (number, rest) = postcard::take_from_bytes(input).expect("an outcome is whole");
     *input = rest;

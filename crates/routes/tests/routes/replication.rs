@@ -103,7 +103,9 @@ fn shards_early_starts_and_restarts_change_nothing() {
             };
             let fresh = results(trips, &trips.assess(slice, fleet, knowledge));
             if slice % 7 == 0 {
-                *trips = Trips::load(&trips.save()).unwrap();
+                let saved = trips.save();
+                assert!(saved[1..] == postcard::to_stdvec(trips).unwrap(), "slice {slice}");
+                *trips = Trips::load(&saved).unwrap();
             }
             let mut early = trips.assess(slice, &Unfinished::new(fleet, slice), knowledge);
             trips.revise(&mut early, &Unfinished::new(fleet, slice + 1), knowledge);
@@ -117,6 +119,7 @@ fn shards_early_starts_and_restarts_change_nothing() {
             let (mut loaded, parts) = Knowledge::load_head(&scorer.knowledge.save_head()).unwrap();
             (0..parts)
                 .for_each(|part| loaded.load_part(&scorer.knowledge.save_part(part)).unwrap());
+            assert!(loaded == scorer.knowledge, "slice {slice}");
             scorer.knowledge = loaded;
         }
         scorer.knowledge.learn(slice, &Lesson::merge(lessons));
