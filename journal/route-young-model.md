@@ -78,6 +78,8 @@ But a model of over 1,024 places no longer finds out which are on the way. With 
 So the trips that excuse a halt must also have been seen to stand at their end, which gives 89. Asking the same for detours
 would take the cure from every fleet whose trackers switch off with the engine.
 
+Most of the false alerts that were left went later, by [doubting new roads](route-thin-history.md).
+
 ## Still open
 
 - The generator's trips come back by exactly the roads that they went out by. A fleet that drives rounds, or whose two directions
