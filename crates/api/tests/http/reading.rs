@@ -53,6 +53,19 @@ async fn an_export_is_whole_or_fails() {
 }
 
 #[tokio::test]
+async fn a_fifth_export_is_refused_until_one_ends() {
+    let node = Node::open().await;
+    node.fake.script.lock().export_hangs = true;
+    let mut open = Vec::new();
+    for _ in 0..4 {
+        open.push(node.get("/v1/export").send().await.unwrap().error_for_status().unwrap());
+    }
+    json(node.get("/v1/export"), 429).await;
+    open.pop();
+    while node.get("/v1/export").send().await.unwrap().status() != 200 {}
+}
+
+#[tokio::test]
 async fn orders_reach_the_service() {
     let node = Node::open().await;
     node.client().order(&Order::Retain { seconds: 60 }).await.unwrap();
