@@ -27,10 +27,11 @@ use crate::Node;
 use crate::clock::{since_close, until_close};
 use crate::cluster::topology::{Topology, group_of};
 use crate::control::{Command, ControlCopy, annex};
-use crate::rpc::{PATIENCE, Result, unavailable};
+use crate::rpc::{Fault, PATIENCE, Result, unavailable};
 use crate::shard::{self, Propose};
 
 const HISTORY_SLICES: usize = 60;
+const REPEAT_PAUSE: Duration = Duration::from_millis(10);
 
 /// What status shows of the latest slices.
 #[derive(Default)]
@@ -219,7 +220,14 @@ impl Coordinator<'_> {
     async fn publish(&self, attempt: &mut Attempt<'_>, detected: Detected) -> Result<()> {
         let Detected { mut status, events } = detected;
         attempt.stored().await?;
-        self.control.propose(&Command::Publish(status.slice), &events).await?;
+        // A repeat changes nothing, so a moment without a majority need not cost the attempt.
+        let command = Command::Publish(status.slice);
+        loop {
+            match self.control.propose(&command, &events).await {
+                Err(Fault::Elsewhere(_)) => sleep(REPEAT_PAUSE).await,
+                outcome => break outcome?,
+            }
+        }
         attempt.progress.note("publish");
         status.stages.append(&mut attempt.progress.laps);
         status.attempts = self.failures + 1;
