@@ -207,9 +207,7 @@ impl Coordinator<'_> {
         if self.until_close(slice) > self.head_start / 2 {
             rehearsal::call_understudies(self.node, slice, &layout);
         }
-        let vehicles_a_part = findings.vehicles() / layout.owners.len();
-        self.head_start =
-            Duration::from_millis(300) + Duration::from_nanos(2_000 * vehicles_a_part as u64);
+        self.head_start = Duration::from_millis(300) + 2 * layout.early_work;
         self.runs += 1;
         let patience = self.node.patience(slice);
         let run = Run { slice, term: self.term, number: self.runs, hedger: None, patience };

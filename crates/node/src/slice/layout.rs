@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use convoy_core::Slice;
 use convoy_detect::cells::Plan;
@@ -22,6 +23,8 @@ const LETTER_VEHICLES_MIN: usize = 2_000;
 const PARTS_MAX: usize = 64;
 /// A copy with more log entries than this still to apply would hold up the slice.
 const LAG_ENTRIES_MAX: u64 = 100;
+/// Working out a segment, looking at the trip, and scattering, on a core that also ingests.
+const EARLY_WORK_A_VEHICLE: Duration = Duration::from_micros(1);
 /// The least and the most work that a core is given, against the median one's.
 const SPEEDS: [f64; 2] = [0.4, 2.0];
 
@@ -37,6 +40,9 @@ pub struct Layout {
     /// Shards, each with the node that would replace its source. Only the coordinator needs them.
     #[serde(skip)]
     pub understudies: Vec<(usize, Address)>,
+    /// About how long a core works before the close. Only the node that chose the layout needs it.
+    #[serde(skip)]
+    pub early_work: Duration,
 }
 
 impl Layout {
@@ -60,6 +66,7 @@ impl Layout {
             sources: sources.iter().map(address).collect(),
             lives: sources.iter().map(|id| findings.lives[id]).collect(),
             owners: owners.iter().map(address).collect(),
+            early_work: EARLY_WORK_A_VEHICLE * (findings.vehicles() / owners.len()) as u32,
             plan,
         }
     }

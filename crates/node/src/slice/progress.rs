@@ -148,13 +148,13 @@ impl<'a> Progress<'a> {
     }
 
     /// How long most nodes wait for the next of the rest. Starting again would cost about as much
-    /// as has passed since the close.
+    /// as has passed since the close, and would repeat the work that was done before it.
     fn straggling_max(&self, stage: Stage, stage_began: Instant) -> Duration {
         let is_small = self.node.view().is_ok_and(|view| view.is_small());
         // A node that stores events may only be waiting for an election.
         let is_hasty = is_small && self.run.patience == patience::FIRST && stage != Stage::Store;
         let least = if is_hasty { STRAGGLING_MIN } else { self.run.patience };
-        least.max(2 * stage_began.elapsed()).max(self.due.elapsed())
+        least.max(2 * stage_began.elapsed()).max(self.due.elapsed()).max(self.layout.early_work)
     }
 
     fn can_do_without(&self, stragglers: &BTreeSet<Address>) -> bool {
