@@ -21,7 +21,7 @@ use crate::cluster::topology::CONTROL;
 use crate::codec::encode;
 use crate::{Node, cluster, control, ingest, read, routes, shard, slice};
 
-const WIRE_VERSION: u8 = 8;
+const WIRE_VERSION: u8 = 9;
 /// Tags a head that holds an address, a lane, and the head of a call to pass on.
 const RELAY_TAG: u8 = 4;
 const LANES: [Lane; 3] = [Lane::Quick, Lane::Slice, Lane::Bulk];
@@ -124,6 +124,7 @@ calls! {
     22 => slice::post::Deliver,
     23 => shard::Propose,
     25 => control::annex::Propose,
+    26 => slice::rehearsal::Brief,
     27 => slice::rehearsal::Rehearse,
     28 => slice::hedge::Adopt,
     29 => read::pages::ReadShare,

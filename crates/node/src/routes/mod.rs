@@ -37,7 +37,11 @@ pub fn assess<'a>(
     knowledge: &Knowledge,
 ) -> MappedMutexGuard<'a, Assessment> {
     let fleet = ShardFleet(&state.shard, segments);
-    MutexGuard::map(state.assessment.lock(), |kept| match kept {
+    let mut kept = state.assessment.lock();
+    if kept.is_none() {
+        *kept = state.brief.lock().take().map(|brief| state.trips.take_brief(&brief));
+    }
+    MutexGuard::map(kept, |kept| match kept {
         Some(earlier) => {
             state.trips.revise(earlier, &fleet, knowledge);
             earlier
@@ -64,8 +68,11 @@ pub async fn outcome(node: &Node, shard: usize, slice: Slice) -> Result<(Bytes, 
     let outcome = move |state: &State| {
         let is_final = state.shard.next() == slice && state.shard.sealed() >= slice;
         let segments = state.segments.lock().clone().filter(|_| is_final)?;
-        let (kept, fleet) = (state.assessment.lock(), ShardFleet(&state.shard, &segments));
-        let assessment = kept.as_ref()?;
+        let (mut kept, fleet) = (state.assessment.lock(), ShardFleet(&state.shard, &segments));
+        let assessment = kept.as_mut()?;
+        if assessment.is_brief() {
+            *assessment = state.trips.assess(slice, &fleet, &knowledge);
+        }
         let change = state.trips.outcome(assessment, &fleet, &knowledge);
         Some((change.into(), encode(&assessment.lesson()).into()))
     };

@@ -134,7 +134,7 @@ impl Step<'_> {
         let ((contents, routing), provisional) = copy.machine.study(scatter).await?;
         let amend = async {
             let (amendments, routing) = match provisional {
-                Some(sent) => self.amend(&copy, sent, routing).await?,
+                Some(sent) => self.amend(shard, &copy, sent, routing).await?,
                 None => (vec![Bytes::new(); self.layout.owners.len()], routing),
             };
             self.node.mailbox.keep(run, |desk| desk.routings.insert(shard, routing))?;
@@ -147,13 +147,14 @@ impl Step<'_> {
     /// Waits for the seal, and works out what has changed since the segments were `sent`.
     async fn amend(
         &self,
+        shard: usize,
         copy: &ShardCopy,
         sent: Arc<Segments>,
         routing: Routing,
     ) -> Result<(Vec<Bytes>, Routing)> {
         let (run, layout, settings) =
             (self.run, self.layout.clone(), copy.machine.charter.settings);
-        rehearsal::until_sealed(self.node, copy, run).await?;
+        rehearsal::until_sealed(self.node, shard, copy, run).await?;
         tracing::debug!(run.slice, run.number, "sealed");
         let amend = move |state: &State| {
             let sealed = segments(state, run.slice)?;

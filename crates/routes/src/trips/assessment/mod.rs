@@ -6,6 +6,8 @@
 //!
 //! No event depends on a trail. So trails grow only in the outcome: once, and after the alerts.
 
+mod brief;
+
 use bytemuck::Zeroable;
 use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Point, Slice, TripEvent};
@@ -64,6 +66,8 @@ pub struct Assessment {
     notes: Vec<(u32, Note)>,
     /// Its count of vehicles leaves out the newcomers.
     census: Census,
+    /// Whether it began as another copy's brief, and so can give only the events.
+    is_brief: bool,
 }
 
 /// What one pass of looks shares.
@@ -221,6 +225,7 @@ impl Trips {
         fleet: &impl Fleet,
         knowledge: &Knowledge,
     ) -> Vec<u8> {
+        assert!(!assessment.is_brief, "a brief has no outcome");
         let Pass { batch: Batch { states, trails, .. }, scene, .. } =
             Pass::new(self, assessment.slice, fleet, knowledge);
         let (mut looked, mut notes) = (assessment.looked.clone(), Notes::default());
@@ -330,6 +335,7 @@ impl Assessment {
 
     /// The shard's part for [`Lesson::merge`].
     pub fn lesson(&self) -> Lesson {
+        assert!(!self.is_brief, "a brief has no lesson");
         let mut lesson = Lesson::default();
         lesson.votes = self.votes.iter().map(|(_, vote)| *vote).collect();
         lesson.journeys = self.journeys.clone();
