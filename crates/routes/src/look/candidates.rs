@@ -61,6 +61,9 @@ pub(super) fn best_fit<'a, 'c>(
 ) -> Option<(&'c Candidate<'a>, Pass)> {
     let mut best = (f32::INFINITY, None);
     for candidate in candidates {
+        if best.0 <= TIE_M {
+            break;
+        }
         let line = &candidate.route.line;
         let Some(pass) = line.locate(to, candidate.ahead(moved_m), CORRIDOR_M) else {
             continue;

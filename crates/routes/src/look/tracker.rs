@@ -86,10 +86,14 @@ impl Scene<'_> {
 
 /// Whether a tracker leaps back to the very same coordinates, as one with a stuck position does.
 fn keeps_returning(view: &[Fix]) -> bool {
+    /// A step of less each way is plainly too short.
+    const NO_LEAP_E7: u32 = (0.7 * MOVE_M as f64 / convoy_core::geo::METRES_PER_E7) as u32;
     let leap_m2 = f64::from(MOVE_M * MOVE_M);
     (2..view.len()).any(|at| {
-        view[at].point.distance_m2(view[at - 1].point) > leap_m2
-            && view[..at - 1].iter().any(|earlier| earlier.point == view[at].point)
+        let (from, to) = (view[at - 1].point, view[at].point);
+        (from.lat_e7.abs_diff(to.lat_e7) | from.lon_e7.abs_diff(to.lon_e7)) > NO_LEAP_E7
+            && view[..at - 1].iter().fold(false, |is_old, earlier| is_old | (earlier.point == to))
+            && to.distance_m2(from) > leap_m2
             // One wild fix beside a standing vehicle makes the same pattern, but only once.
             && view.iter().filter(|fix| fix.point != view[at].point).count() > 1
     })
