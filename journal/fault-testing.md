@@ -330,3 +330,40 @@ once, which neither blames nor clears the change. We did not find the cause.
 
 **The promises, once more.** The first round had listed several as untested without reading the other crates' tests. Most had one: the limit of
 vehicles, settings and versions that differ, copies on different machines, and a webhook that hangs. The manual now names those tests, and lists the promises that have none.
+
+## The fifth audit
+
+The promises were listed again from the requirements and the manual. The product's source stayed unread, and of the tests
+outside `crates/faults` only the names were read. The manual's table lacked about a dozen promises that have a test, the route and pace rules
+themselves among them.
+
+**The checker changed once** since the last audit: `burst` and `swamped` now share one check of a flood's recovery. Its limits, its steps and their order, the instant
+that it counts from, the workloads and the seeds are the same.
+
+### By hand
+
+Three nodes from `convoy up`, with keys and `--cores 2`, on six shared cores of a machine whose load average was 45 to 90. The build was a
+development one of 0.3.0, from about `d6a22bf`. The clients were Python scripts that recorded each answer.
+
+| check | method | result |
+|---|---|---|
+| trackers | 24 trackers: OsmAnd as a query, a form and JSON, and Traccar. Each repeats a fix at the next node until it gets a 200, waiting 1 s at most. Each node was killed twice and paused twice, for 5 s, and then two were paused together | 43,016 `saved`, 896 `late` (all sent 2 minutes old on purpose), and 693 requests with no answer. Each node's export had exactly the saved ones. With one node down, the longest stall was 1.1 s. With two, a patient request got 503 and `Retry-After` |
+| dispatchers' writes | 30 zones, mutes, ends of mutes and actions, through each node in turn, polling the other two | zones and mutes within 25 ms; an incident moved to its new section after 0.72 s at the median, and 1.008 s at most |
+| certificates | A renewal, then the three steps to a new authority, each with a rolling restart by SIGTERM and `convoy up`, not systemd. 100,000 generated vehicles, and four recorded senders | 134,000 fixes saved and exported once. The longest stall was 0.15 s, and the slowest of eight slices 0.10 s; they had no events. A client with only the old authority failed from step 2 on. `verify` passed afterwards |
+| exports | Four held open, and a fifth asked for | 429 with `Retry-After`, and a place was free 7 ms after a client hung up. But see below |
+
+**Two unread exports hung a node's readers.** We had held the four open by not reading them, and then could not read the first to its end.
+With two unread, a further export got its header row and nothing more. `/v1/groups` on that node gave no answer in 15 s, and nor did an incident's replay, there or on
+another node. The feed, status and ingest went on, and all was well once the clients hung up. One unread export did no harm.
+
+**`sim --url` and `send --now` need the `read` scope** beside `ingest`, and the manual did not say so.
+
+**A flood under one token.** Three nodes on one core took the flood for 45 s. Its clients waited 0.5 s after a refusal. Two small senders each sent 100 rows ten times a second, without retries.
+
+| flood's connections | rows a body | saved, under another token | saved, under the flood's token | the other token's wait: median, longest |
+|---|---|---|---|---|
+| 600 | 4,000 | 316 of 316 | 142 of 316 | 1.5, 2.8 s |
+| 1,500 | 4,000 | 318 of 318 | 87 of 318 | 0.6, 1.9 s |
+| 300 | 50,000 | 311 of 319 | 160 of 319 | 1.9, 3.4 s |
+
+So a token of its own gets a sender in, but not at its usual speed.
