@@ -3,6 +3,7 @@
 mod backup;
 mod bridge;
 mod demo;
+mod export;
 mod feeds;
 mod keys;
 mod node;

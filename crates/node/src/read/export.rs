@@ -13,6 +13,7 @@ use convoy_service::ServiceError;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Node;
 use crate::cluster::hosting::require_current;
@@ -79,7 +80,7 @@ pub fn stream(
     let shards = node.view()?.topology.shard_count();
     let list = {
         let (node, window) = (node.clone(), window.clone());
-        move |shard| list_files(node.clone(), shard, window.clone())
+        move |shard| ahead(list_files(node.clone(), shard, window.clone()))
     };
     let files = stream::iter(0..shards)
         .then(list)
@@ -88,11 +89,11 @@ pub fn stream(
     let courteous = node.clone();
     let batches = files.map_ok(move |file| {
         let (node, window) = (node.clone(), window.clone());
-        async move {
+        ahead(async move {
             node.give_way_to_alerts().await;
             let file = file.await?;
             node.env.background.run(move || decode_within(&file, &window)).await
-        }
+        })
     });
     let blocks = batches
         .try_buffered(FILES_IN_FLIGHT)
@@ -102,6 +103,14 @@ pub fn stream(
         async move { node.give_way_to_alerts().map(|()| block).await }
     });
     Ok(paced.map_err(ServiceError::from).boxed())
+}
+
+/// Runs a step as a task of its own. The stream is not polled while its client does not read, and
+/// a step that stood still with it might have just been given a thread that others need.
+fn ahead<T: Send + 'static>(
+    step: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> {
+    AbortOnDropHandle::new(tokio::spawn(step)).map(|ended| ended.map_err(unavailable)?)
 }
 
 type PendingFile = futures::future::BoxFuture<'static, Result<Bytes>>;
