@@ -326,7 +326,7 @@ On `676de5a` the mutants were caught 12 times of 12, and `swamped` passed with s
 On `676de5a`, seeds 1 and 2 shared their three cores with a build of high priority and with another run of the scenario. Seed 3 had no such excuse,
 only a load average of 30 to 40. In it, 308 requests of 4,000 rows had no answer within the client's 40 s; the last was to a node on the crowded core.
 Nothing saved was lost, and the events equalled the reference. The slow recovery is in both builds. The missing answers were seen only in the new one,
-once, which neither blames nor clears the change. We did not find the cause.
+once, which neither blames nor clears the change. We [found the cause](waiting-for-a-parser.md) later.
 
 **The promises, once more.** The first round had listed several as untested without reading the other crates' tests. Most had one: the limit of
 vehicles, settings and versions that differ, copies on different machines, and a webhook that hangs. The manual now names those tests, and lists the promises that have none.

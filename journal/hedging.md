@@ -64,6 +64,17 @@ ended the old build's run four slices early, and those are left out.
 | before (754bab4) | 0.87, 0.90, 0.90, 0.92, 0.98 s |
 | after (d6b1d13) | 0.49, 0.56, 0.57, 0.61, 0.68, 0.69, 0.82 s |
 
+## With two nodes left
+
+The [two slowest slices](fault-testing.md) on separate machines lost their coordinator 15 s after another node had restarted. Both gave up an attempt
+for a straggler, and then started again on the same two nodes, since neither can be spared. That wasted 0.4 and 0.9 s. An attempt now waits for a straggler
+that another attempt would need too. A simulated story holds up each stage in turn, and fails on all six seeds without the change.
+That story then showed that a moment without a majority, just as the alerts were proposed, also cost the attempt. The proposal is now repeated.
+
+We could not make those slices as slow on three pinned local nodes. Before the change, a kill of the coordinator cost 0.52 to 0.68 s when it came 8 or 15 s after another
+node's restart, and was hedged. At 4 s it cost 1.1 and 1.2 s with no hedge, and ingest stalled for up to 6.9 s, until the killed node was back: the restarted one had not yet
+asked its peers what it might have forgotten. That is two faults at once. So we do not know why those two slices had no hedge, and have not measured the change on separate machines.
+
 ## Wrong guesses
 
 - **That a new coordinator would find the hedge at once.** In simulation it took 200 ms longer, because

@@ -99,7 +99,7 @@ lasts. We built a pull for each ([patch](experiments/even-shares.patch)), and ke
 | Every gate gets the same few fixes on top of its width | In the gate's unit tests, a gateway that came late had three quarters of its share or more after a minute. But the queue at the shard grew to over 1 s, and requests were refused after they had been read, which another test forbids. |
 | A narrow window widens after 3 answers, and a wide one after 12 | Eight senders offered 2M points/s to three one-core nodes, once each way. They had 154,000 to 232,000 each before, and 115,000 to 212,000 after. We infer that a minute is too short for the pull to show. |
 
-Neither would help against a sender that ignores refusals. That needs a queue for each token at the gate, which was not built.
+Neither would help against a sender that ignores refusals. [Shares for each token](waiting-for-a-parser.md#a-flood-and-a-modest-sender) do.
 
 ## The test
 
