@@ -52,8 +52,8 @@ the host was busy. It slowed the third run of *before* so much that this did not
 A hash of every outcome, lesson and event was the same before and after, for 200,000 vehicles over 90 minutes.
 Side by side in the table's second pair, the median wait was 155 ms before and 152 after, and the median acknowledgement 30 and 29 ms.
 
-Scoring still **misses the aim** of adding at most 25%. At its peak it takes [2.2 core-seconds a slice](../docs/routes.md#cost),
-and saving trips at checkpoints takes 0.5 more. That is about 30% of what the rest costs here.
+Scoring then still missed the aim of adding at most 25%. At its peak it took 2.2 core-seconds a slice,
+and saving trips at checkpoints took 0.5 more. That was about 30% of what the rest cost here.
 
 A real hour agreed. Two clusters ran on the same three small machines with the same traffic, on `c140370`:
 
@@ -64,6 +64,50 @@ A real hour agreed. Two clusters ran on the same three small machines with the s
 
 Sharing their cores, they had median waits of 0.72 and 0.56 s, and their slowest were 1.9 and 1.6 s.
 
+## From 40% to 23%
+
+**Method.** The cost peaks about 90 minutes into a cluster's life. So we replayed 90 minutes of `--preset peak` in one process, and saved the trips
+and the model: 355 MB, with 78% of trips scorable. Clusters started from those ([the patch](experiments/start-from-a-grown-model.patch)), with
+their wall clocks set back to that moment and running at the real rate. Three clusters shared ten cores, with TLS and fsync, the same traffic,
+and closes 3 s apart. Each warmed up for 290 s and was measured for 190 s, which takes in every kind of checkpoint.
+
+| | cores | routes add | points/s a core | wait, median and slowest | ack p99 |
+|---|---|---|---|---|---|
+| `--no-routes` | 1.02 | | 245,000 | 0.17, 0.34 s | 43 ms |
+| `bdb8fd6` | 1.43 | 40% | 176,000 | 0.23, 0.36 s | 45 ms |
+| `aaf7216` | 1.26 | **23%** | 199,000 | 0.20, 0.31 s | 45 ms |
+
+That is one run, of one seed, on a shared machine and not on small ones. **The margin is thin.** An earlier pair, with the first two gains below and no briefs to send,
+shared its cores with compilers and gave 27%. The new binary was built just before the last rebase, and also has the rule for
+thin history (`db29d0c`), which the old one lacks.
+
+- **Saving.** Trips and routes are written by hand-made code that gives postcard's bytes, without a branch on each number's length. No format changed.
+- **Learning, looking and recording.** Places are found in sorted rows, not in a tree. A lesson's places and routes are fetched together.
+  A search along a line stops where progress alone would cost more than the best pass. A trail's notes are encoded as they are made.
+- **The understudy does not look.** Its source sends it a *brief*: the events so far, and what each look read, about 1.2 MB a shard. If it takes over, it revises that
+  as it would have revised its own looks. It makes the full looks only for the outcome, after the alerts.
+
+Six slices from the saved state, old and new side by side, gave the same hash of every outcome, lesson and event, and of the model.
+
+| ms, all shards | looking | recording | trips, a copy | learning, a node | saving all trips | saving the model |
+|---|---|---|---|---|---|---|
+| before | 597, twice | 209 | 69 | 204 | 622 | 518 |
+| after | 509, once | 148 | 50 | 148 | 255 | 224 |
+
+**The wait after a failure.** We first had the understudy look only once its source fell silent
+([the patch](experiments/understudy-looks-on-silence.patch)). Its looks then stood in the hedge's way, and it lost.
+In each pair below, two clusters with `--duration-ms 60000` shared six pinned cores, with closes 5 s apart. Both had a node paused 10 to 114 ms after the same closes, two times in three the coordinator.
+Other work on the machine made healthy waits of up to 1.2 s, so only large differences show.
+
+| pair | pauses | before: median, slowest | after: median, slowest |
+|---|---|---|---|
+| looking on silence | 9 | 422, 675 ms | 540, 806 ms |
+| briefs | 9 | 494, 890 ms | 547, 879 ms |
+| briefs | 9 | 422, 602 ms | 461, 739 ms |
+
+With briefs, the slowest of all 18 was the same, but **the median was 50 ms longer**, and these runs cannot tell that from noise. Five pauses held up the scatter for 200 ms or more,
+as if they came before the seal, against two without briefs. The other seven pauses of the last pair took 327 to 612 ms, against 319 to 602. It wants measuring on quiet machines.
+
 ## What we left out
 
 | idea | result |
@@ -72,6 +116,7 @@ Sharing their cores, they had median waits of 0.72 and 0.56 s, and their slowest
 | `--shards 6` in place of 12 | 295,000 against 280,000. The number is fixed when a cluster is founded, and limits how far it can grow |
 | Look up road conditions for 64 vehicles at a time, since that load was half of `Look::run` | looking took 134 ms against 135, at 700,000 vehicles |
 | Give postcard a buffer that copies short numbers inline | saving the model took 22% less; saving trips took 13% more once and 17% less once |
+| Write short numbers straight into the output, and fetch all of a suspect's routes ahead | saving trips took 274 ms against 255, and looking 528 against 509 |
 
 ## What is left
 
@@ -79,5 +124,5 @@ In a young cluster on the real clock, the kernel has 32% of the samples, storing
 `openraft` 5%. Half of that last is publishing metrics, inside the library. A node makes about 1,100 socket writes a second.
 Fewer would need a longer beat, and so slower acknowledgements.
 
-In scoring, looking is done twice and learning three times, and they are now four fifths of it. The understudy could skip its looks,
-but the slice after a failure would then wait for them.
+In scoring, learning is still done three times, and each copy writes 200 MB of trips a minute. Sources could send their matches of trips to routes with the lesson,
+and a checkpoint could hold only the outcomes since an earlier one. Both would change a stored format.

@@ -62,4 +62,5 @@ built.
 ## What did not scale
 
 This design held 64 MiB and recorded 131,000 vehicles at a time, which covered 5% of a fleet of 2M. Its lesson
-also went through the log before the alerts. [Covering two million](route-coverage.md) changed all three.
+also went through the log before the alerts. [Covering two million](route-coverage.md) changed all three,
+and [CPU at the full load](cpu-at-the-full-load.md) has what scoring costs now.
