@@ -16,9 +16,13 @@ WARM_UP_S, MEASURED_S = 10, 30
 Answers = Counter[tuple[str, str]]
 
 
-async def send(token: str, number: int, rows: int, pause_s: float, answers: Answers) -> None:
+async def send(
+    token: str, number: int, rows: int, pause_s: float, answers: Answers
+) -> None:
     secret = (KEYS / "tokens" / token).read_text().strip()
-    lines = (f"{token}-{number}-{row},NOW,{number / 10},{row / 100}\n" for row in range(rows))
+    lines = (
+        f"{token}-{number}-{row},NOW,{number / 10},{row / 100}\n" for row in range(rows)
+    )
     template = ("vehicle,time,lat,lon\n" + "".join(lines)).encode()
     port = PORTS[number % len(PORTS)]
     reader, writer = await asyncio.open_connection("localhost", port, ssl=TLS)
@@ -31,7 +35,9 @@ async def send(token: str, number: int, rows: int, pause_s: float, answers: Answ
             + body
         )
         head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
-        answer = await reader.readexactly(int(head.split("content-length:")[1].split()[0]))
+        answer = await reader.readexactly(
+            int(head.split("content-length:")[1].split()[0])
+        )
         if sent > began + WARM_UP_S:
             answers[token, "200" if " 200 " in head[:13] else answer.decode()] += 1
         await asyncio.sleep(max(0.0, sent + pause_s - time.time()))
