@@ -3,7 +3,7 @@
 //! It keeps nothing that matters. The alert log says which slice is next, and a slice that was
 //! published but not settled is run again for its outcome alone.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -280,8 +280,9 @@ impl Coordinator<'_> {
         let reports = self.node.fresh_reports();
         let beating: BTreeSet<_> = reports.values().map(|report| &report.member.address).collect();
         let is_new = self.since.elapsed() < Duration::from_secs(3);
-        let (up, down): (BTreeSet<_>, _) = (topology.nodes.values().map(|node| &node.address))
-            .partition(|at| (is_new || beating.contains(at)) && !self.node.is_silent(at));
-        suspicion.avoided(&up).into_iter().chain(down.into_iter().cloned()).collect()
+        let (up, down): (BTreeMap<_, _>, _) = (topology.nodes.values())
+            .map(|node| (&node.address, &node.machine))
+            .partition(|(at, _)| (is_new || beating.contains(at)) && !self.node.is_silent(at));
+        suspicion.avoided(&up).into_iter().chain(down.into_keys().cloned()).collect()
     }
 }

@@ -37,16 +37,29 @@ impl Suspicion {
         self.0.insert(node.into(), (before + marks, Instant::now()));
     }
 
-    /// The worst of the suspects, as far as they can be spared.
-    pub fn avoided(&mut self, up: &BTreeSet<&Address>) -> BTreeSet<Address> {
+    /// The worst of the suspects, as far as they can be spared. `up` gives each node's machine.
+    pub fn avoided(&mut self, up: &BTreeMap<&Address, &String>) -> BTreeSet<Address> {
         self.0.retain(|_, (_, at)| at.elapsed() < MEMORY);
         let mut suspects: Vec<_> = self
             .0
             .iter()
-            .filter(|(node, (marks, _))| *marks >= MARKS_TO_AVOID && up.contains(node))
+            .filter(|(node, (marks, _))| *marks >= MARKS_TO_AVOID && up.contains_key(node))
             .collect();
         // The latest suspect comes first, since an earlier one has been left out to no avail.
         suspects.sort_by_key(|(_, (marks, at))| Reverse((*at, *marks)));
-        suspects.into_iter().take(spare(up.len())).map(|(node, _)| node.clone()).collect()
+        let (spare, mut avoided) = (spare(up.len()), BTreeSet::new());
+        // A cut runs between machines, so it is no help to leave out a node on each side.
+        if let [(worst, _), _, ..] = suspects[..] {
+            let mates = up.keys().filter(|node| up[*node] == up[worst]);
+            if mates.clone().count() <= spare {
+                avoided.extend(mates.map(|node| (*node).clone()));
+            }
+        }
+        for (node, _) in suspects {
+            if avoided.len() < spare {
+                avoided.insert(node.clone());
+            }
+        }
+        avoided
     }
 }

@@ -5,6 +5,7 @@
 
 mod ahead;
 mod cluster;
+mod crowded;
 mod faults;
 mod full;
 mod history;
