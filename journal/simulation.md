@@ -126,10 +126,20 @@ seeds of the ordinary test come to about 350 s of CPU, and the stories to 100 s.
 | c140370, seeds from 30,000 | 10,000 | 34069 and 36167: [a copy deleted while it voted](moving-a-copy-back.md) |
 | ea59d2e, the same seeds | 10,000 | 36230: a status that counted a removed copy |
 | 676de5a, the same seeds | 10,000 | none |
+| 3d9b2de, seeds from 40,000 | 2,000 | 40157, with one faulty machine: alerts 8 s late, [below](#a-cut-between-crowded-machines) |
 
-Four of the last six sweeps found faults, at one seed in 2,300 to 10,000, and this build runs a seed differently each time.
+Most sweeps have found faults, at one seed in 400 to 10,000, and this build runs a seed differently each time.
 So a clean sweep shows that the rate is low, not that it is zero. For the stale heartbeat we first suspected
 the test, since it wipes a disk only 2 s after the last. Waiting longer there would have hidden a status that lied.
+
+## A cut between crowded machines
+
+Three machines ran two nodes each, and the link between two of them was cut. Each failed attempt marks the node that called and the one that was silent, and the next
+leaves out the latest suspects, up to a third of the nodes. That was one node on each side of the cut, so the other two still had to talk, and alerts waited for as long as the cut lasted.
+Our stories had cut single links, or whole machines off from all.
+
+Once there are two suspects, an attempt now leaves out the worst one's whole machine, if it can spare that many nodes. A new story cuts each pair of machines for 40 s.
+One of its twelve seeds had alerts 23 s late before, and none is over 5 s now. A machine with over a third of the nodes is still not left out whole.
 
 ## What it cannot show
 
