@@ -69,7 +69,7 @@ Two kinds of long job are worse in a larger cluster:
 |---|---|
 | A straggler gets at least 1 µs for each vehicle of a part | That is the order of the work before the close, which a new attempt repeats. At 2M on three small machines it is 333 ms in place of 250. The price is that a node which is slow, but not silent, holds up a slice for up to 2.5 s at the greatest load. The head start allows 2 µs; twice that wait and a new attempt would pass 10 s. We measured only 1 µs. |
 | Shards are dealt so that a node has one checkpoint in each slice | It applies to clusters founded from now on, and moves do not keep it. Changing when a shard takes its checkpoint would suit every cluster, but copies must agree on that across releases. |
-| Groups are folded from bytes to bytes, one at a time | On a real volume of 601,000 events it gives the same bytes in 1.14 s against 2.14 (with the C library's allocator), and builds no roster. The price is a second statement of how an event changes a group, which a property test holds to the first. |
+| Groups are folded from bytes to bytes, one at a time | On a real volume of 601,000 events it gives the same bytes in 1.14 s against 2.14 (with the C library's allocator), and builds no roster. The price is a second statement of how an event changes a group. For that we later [took it out](#without-the-second-fold). |
 
 We measured the three together, on new seeds. First, two clusters of six one-core nodes side by side, changing places each time. Figures are old, then new.
 
@@ -96,6 +96,11 @@ The two bad old runs were also the ones that the host disturbed most, so this ta
 
 One run of twelve nodes on the new code, an hour after the old and with other changes in it, had no second attempt and no retry. Waits were 0.7 to 1.0 s. Acknowledgements had a median of 31 ms and a p99 of 242, as on
 three nodes. So up to twelve, we found no cost of size in acknowledgements but the gates. That says nothing of 30, where there is a hush and each gateway calls 60 shards.
+
+## Without the second fold
+
+The [new fold](experiments/fold-from-bytes.patch) copied the rule by which an event changes a group, and the layout of three types. It saved a second in three minutes, and the
+wait for stragglers already bears such a job. So we went back to the one fold that clients use too.
 
 ## The extra memory is the reader's, not the seed's
 

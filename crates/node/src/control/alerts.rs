@@ -12,7 +12,6 @@ use convoy_service::ServiceError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::fold::fold;
 use crate::codec::{decode, encode};
 use crate::rpc::Result;
 
@@ -153,7 +152,7 @@ impl AlertLog {
     /// Closes the open volume. Returns the files to add, and those to remove because they have
     /// nothing after the `horizon`.
     pub fn file_away(&mut self, horizon: Slice) -> (Vec<(String, Vec<u8>)>, Vec<String>) {
-        let roster = fold(&self.open.roster, &self.open.slices).into();
+        let roster = encode(&carry(decode(&self.open.roster), &self.open.slices)).into();
         let next = Volume { after: self.published, roster, slices: Vec::new() };
         let Volume { after, roster, slices } = std::mem::replace(&mut self.open, next);
         self.filed.push_back(after);

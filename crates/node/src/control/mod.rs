@@ -2,7 +2,6 @@
 
 pub mod alerts;
 pub mod annex;
-mod fold;
 pub mod records;
 
 use std::io;

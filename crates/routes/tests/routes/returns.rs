@@ -1,6 +1,6 @@
 //! What the trips that come back say of those that go out.
 
-use crate::world::{DETOUR, Drive, ROAD, World};
+use crate::world::{DETOUR, Drive, ROAD, World, alerts_of_x};
 
 const DEPOT: [f64; 2] = [0.0; 2];
 const CUSTOMER: [f64; 2] = ROAD[1];
@@ -20,11 +20,6 @@ fn world_with(out: usize, returns: &[(usize, &[[f64; 2]])]) -> World {
     // Long enough for the marks of any reported vehicle to fade.
     world.now_s += 7_200.0;
     world
-}
-
-fn alerts_of_x(mut world: World, drive: Drive) -> Vec<String> {
-    world.send("x", drive);
-    world.alerts().into_iter().filter(|line| line.starts_with('x')).collect()
 }
 
 #[test]

@@ -149,3 +149,9 @@ impl World {
         self.story().into_iter().filter(|line| line.contains("started")).collect()
     }
 }
+
+/// The alerts about one more vehicle, which makes this drive.
+pub fn alerts_of_x(mut world: World, drive: Drive) -> Vec<String> {
+    world.send("x", drive);
+    world.alerts().into_iter().filter(|line| line.starts_with('x')).collect()
+}

@@ -1,6 +1,6 @@
 //! New roads, where history is too thin to have shown every usual one.
 
-use crate::world::{DETOUR, Drive, ROAD, SPEED_MPS, World};
+use crate::world::{DETOUR, Drive, ROAD, SPEED_MPS, World, alerts_of_x};
 
 /// As short a way to the customer as the usual road.
 const OTHER_ROAD: &[[f64; 2]] = &[[3e3, 0.0], [3e3, 3e3], [8e3, 3e3]];
@@ -16,11 +16,6 @@ fn world_with(trips: usize, others: &[Drive]) -> World {
     world.traffic(trips, ROAD);
     world.now_s += 7_200.0;
     world
-}
-
-fn alerts_of_x(mut world: World, drive: Drive) -> Vec<String> {
-    world.send("x", drive);
-    world.alerts().into_iter().filter(|line| line.starts_with('x')).collect()
 }
 
 #[test]
