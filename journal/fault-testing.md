@@ -355,8 +355,9 @@ development one of 0.3.0, from about `d6a22bf`. The clients were Python scripts 
 **Two unread exports hung a node's readers.** We had held the four open by not reading them, and then could not read the first to its end.
 With two unread, a further export got its header row and nothing more. `/v1/groups` on that node gave no answer in 15 s, and nor did an incident's replay, there or on
 another node. The feed, status and ingest went on, and all was well once the clients hung up. One unread export did no harm.
+`3d9b2de` fixed it. With up to three unread, a further export then took its usual 0.8 to 0.9 s. With two, groups and replays took under 0.1 s.
 
-**`sim --url` and `send --now` need the `read` scope** beside `ingest`, and the manual did not say so.
+**`sim --url` and `send --now` need the `read` scope** beside `ingest`, and the manual did not say so. It does now.
 
 **A flood under one token.** Three nodes on one core took the flood for 45 s. Its clients waited 0.5 s after a refusal. Two small senders each sent 100 rows ten times a second, without retries.
 
@@ -366,4 +367,35 @@ another node. The feed, status and ingest went on, and all was well once the cli
 | 1,500 | 4,000 | 318 of 318 | 87 of 318 | 0.6, 1.9 s |
 | 300 | 50,000 | 311 of 319 | 160 of 319 | 1.9, 3.4 s |
 
-So a token of its own gets a sender in, but not at its usual speed.
+So a token of its own gets a sender in, but not every time, and not at its usual speed.
+
+We repeated two checks on `3d9b2de`, and the manual has those figures. The trackers had 46,185 fixes saved and exported once, with a stall of 1.1 s at most.
+In the three floods, the other token had 315, 317 and 309 of 319 saved, and the flood's token 177, 114 and 153.
+
+### The runs
+
+Each ran once, with `--timed --seed 11`, on 16 cores of the 32. Other work had the rest.
+
+| scenario | commit | verdict | fixes | events | alert: median, slowest | longest stall | recovery | memory |
+|---|---|---|---|---|---|---|---|---|
+| `full-load`, 30 faults | `3d9b2de` | passed | 119.5M | 405,600 | 0.13, 0.96 s | 1.1 s | | 1,723 MiB |
+| `burst` | `b59baa0` | passed | 12.9M | 136 | 0.05, 2.9 s | 31 s | 2.5 and 18.2 s | 543 MiB |
+| `swamped` | `b59baa0` | passed | 14.0M | 181 | 0.52, 3.9 s | 44 s | 19.0 s | 591 MiB |
+| `overload` | `b59baa0` | passed | 44.2M | 193 | 0.92, 3.9 s | 44 s | 24.1 s | 613 MiB |
+
+`full-load` also had 22 route and pace episodes, 3,158 kept writes and 15,290 webhook messages. The floods' clusters have no tokens,
+so their stalls say nothing about shares.
+
+**The million `late` answers** came again: 1,039,383. They are the checker's own doing. `run` lets late trackers deliver up to 10 s beyond the
+lateness, and `record` leaves them at 45 s. A tenth of the trackers are late, and with delays of up to 55 s one fix in 11 misses its close: 0.91% of all.
+
+The record's rows are not kept. So we made 20 s of the run's traffic again from its seed, with `convoy sim --late-s-max 55`, and held it against the kept
+cluster's export. One of the two closes of those 20 s met a two-way cut.
+
+| the generator delivers it | in the export | not in it |
+|---|---|---|
+| before its close | 4,963,089 | 218, all due within 57 ms of the close |
+| after its close | 354, all due within 0.32 s of it | 45,374 |
+
+Every missing fix had been held back by its tracker for at least 44.99 s. They are 0.91% of these fixes, and `late` answers were 0.86% of the whole run's.
+The 354 fit the manual's exception for a shard that is changing its leader, though we did not check their shards.
