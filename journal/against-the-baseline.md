@@ -1,8 +1,8 @@
 # Against the baseline
 
 **Old** is `v0.1.0`, commit `d29cfed48e28c17e09b9113d884bb46d452ee7d0`. **New** is commit
-`3d9b2deddb80f6805c298e05fcc48f95e51dc8ee`. That is 0.3.0 but for a later fix, `b59baa0`, to which nodes are left out
-when a machine has several. New also scores routes; old does not.
+`3d9b2deddb80f6805c298e05fcc48f95e51dc8ee`. Two changes came later in 0.3.0: `b59baa0`, to which nodes are left out
+when a machine has several, and `08ecb88`, which removes a second way to fold groups. New also scores routes; old does not.
 They ran in turn, three times each, on one virtual machine with 32 AMD EPYC cores and 125 GiB that had
 no other work. These are all the runs of this pair.
 
