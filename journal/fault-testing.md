@@ -399,3 +399,8 @@ cluster's export. One of the two closes of those 20 s met a two-way cut.
 
 Every missing fix had been held back by its tracker for at least 44.99 s. They are 0.91% of these fixes, and `late` answers were 0.86% of the whole run's.
 The 354 fit the manual's exception for a shard that is changing its leader, though we did not check their shards.
+
+### On the last code
+
+These are of `08ecb88`, each run once. `full-load --timed --seed 12` passed, with 123.0M fixes, 409,246 events, alerts after 0.12 s at the median and 0.65 s at most, and a stall of 1.1 s.
+All 41 scenarios passed with seed 1, on ten cores. `swamped` came nearest to its limits, with 672 MiB of 768 and a recovery of 24.8 s of 30. The mutants were caught 12 times of 12.

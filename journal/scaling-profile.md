@@ -102,6 +102,17 @@ three nodes. So up to twelve, we found no cost of size in acknowledgements but t
 The [new fold](experiments/fold-from-bytes.patch) copied the rule by which an event changes a group, and the layout of three types. It saved a second in three minutes, and the
 wait for stragglers already bears such a job. So we went back to the one fold that clients use too.
 
+The same 20M on six nodes, with seed 22, in turn. No run had a failed attempt or a retry, and the cores waited for their host for 0.5 to 22 s.
+
+| three runs each | with it, `b59baa0` | without, `08ecb88` |
+|---|---|---|
+| slowest wait | 3.8, 2.0, 1.7 s | 2.7, 2.3, 1.8 s |
+| ack p99 | 242, 145, 192 ms | 201, 166, 178 ms |
+| points/s a core | 344,000, 364,000, 339,000 | 345,000, 345,000, 351,000 |
+| the control log's nodes, most MiB | 5,030 to 5,172 | **5,386 to 5,529** |
+
+So it costs no time that we can see, but about 330 MiB on three nodes. The fullest node is about as full as before, since that had been a reader's.
+
 ## The extra memory is the reader's, not the seed's
 
 `bench` reads the feed from its first three URLs, which had been the seeds. The script reads from the last three. Most resident MiB, with 15M on twelve nodes:

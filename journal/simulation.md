@@ -127,6 +127,7 @@ seeds of the ordinary test come to about 350 s of CPU, and the stories to 100 s.
 | ea59d2e, the same seeds | 10,000 | 36230: a status that counted a removed copy |
 | 676de5a, the same seeds | 10,000 | none |
 | 3d9b2de, seeds from 40,000 | 2,000 | 40157, with one faulty machine: alerts 8 s late, [below](#a-cut-between-crowded-machines) |
+| b59baa0, the same seeds and more | 10,000 | none |
 
 Most sweeps have found faults, at one seed in 400 to 10,000, and this build runs a seed differently each time.
 So a clean sweep shows that the rate is low, not that it is zero. For the stale heartbeat we first suspected
