@@ -11,7 +11,8 @@ use std::time::Duration;
 /// One folder tree. Paths are relative and use `/`. Every call may block.
 ///
 /// A file's bytes survive a power cut once [`DiskFile::sync`] has returned, and its name (or the
-/// lack of it) once [`Disk::sync_folder`] has.
+/// lack of it) once [`Disk::sync_folder`] has. After a failed sync, the bytes that it covered may
+/// read well, also in a later process, and yet never reach the disk. Only a copy saves them.
 pub trait Disk: Send + Sync + 'static {
     /// Claims the tree until the guard is dropped. Fails if it is claimed already.
     fn lock(&self) -> io::Result<Box<dyn Any + Send + Sync>>;

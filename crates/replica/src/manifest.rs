@@ -122,8 +122,6 @@ impl Manifest {
         for blob in manifest.blobs().filter(|blob| !manifest.lists(blob)) {
             blob.read(disk, folder)?;
         }
-        // A process that was killed may have left the manifest's name unsynced.
-        disk.sync_folder(folder)?;
         Ok(Some(manifest))
     }
 }

@@ -64,6 +64,8 @@ pub(crate) fn load<T: DeserializeOwned>(
         Some((sum, content)) if u64::from_le_bytes(*sum) == xxh3_64(content) => content,
         _ => return Err(damage(format!("{path} fails its checksum"))),
     };
+    // A process that was killed may have left the name unsynced.
+    disk.sync_folder(folder)?;
     match content.split_first() {
         Some((&FORMAT_VERSION, value)) => postcard::from_bytes(value).map_err(io::Error::other),
         _ => Err(io::Error::new(
@@ -77,6 +79,21 @@ pub(crate) fn load<T: DeserializeOwned>(
 mod tests {
     use super::*;
     use crate::sim::SimDisk;
+
+    #[test]
+    fn what_a_restart_has_read_survives_a_power_cut() {
+        for seed in 0..50 {
+            let disk = SimDisk::new(seed);
+            disk.mount().create_folder("data").unwrap();
+            save(&*disk.mount(), "data", "note", &1_u8).unwrap();
+            disk.fail_after(seed as u32 % 5);
+            save(&*disk.mount(), "data", "note", &2_u8).unwrap_err();
+            disk.kill_process();
+            let read: u8 = load(&*disk.mount(), "data", "note").unwrap();
+            disk.power_loss();
+            assert_eq!(load::<u8>(&*disk.mount(), "data", "note").unwrap(), read);
+        }
+    }
 
     #[test]
     fn a_newer_format_is_refused_but_is_not_damage() {

@@ -14,15 +14,29 @@ use crate::{Disk, DiskFile};
 
 const SECTOR_BYTES: usize = 512;
 
+/// Where a write lies, and what it covered.
+type Undo = (std::ops::Range<usize>, Vec<u8>);
+
 #[derive(Default)]
 struct Content {
+    /// The file as reads see it, through the page cache.
     bytes: Vec<u8>,
-    /// For each write since the last sync: where it lies, and what it covered.
-    unsynced: Vec<(std::ops::Range<usize>, Vec<u8>)>,
+    /// The writes since the last sync.
+    unsynced: Vec<Undo>,
+    /// The writes whose sync failed. As on Linux, their pages count as clean, so no later sync
+    /// writes them. Nor does writing over them help, which not every file system promises.
+    abandoned: Vec<Undo>,
     synced_length: usize,
 }
 
 impl Content {
+    fn drop_cache(&mut self) {
+        for (range, mut old) in self.abandoned.drain(..).rev() {
+            old.resize(range.len(), 0);
+            self.bytes[range].copy_from_slice(&old);
+        }
+    }
+
     /// Each unsynced sector may or may not have reached the disk, and so may the length.
     fn lose_power(&mut self, random: &mut StdRng) {
         let kept_share = [0.0, 0.5, 1.0][random.random_range(0..3)];
@@ -33,6 +47,7 @@ impl Content {
                 sector.copy_from_slice(old);
             }
         }
+        self.drop_cache();
         self.bytes.truncate(random.random_range(self.synced_length..=self.bytes.len()));
         self.synced_length = self.bytes.len();
     }
@@ -121,7 +136,12 @@ impl SimDisk {
         }
     }
 
-    /// Fails every write and sync after the next `changes`, until a power loss. Use it for a
+    /// Ends the process but not the machine, so the page cache keeps what was not synced.
+    pub fn kill_process(&self) {
+        self.0.lock().reboot();
+    }
+
+    /// Fails every write and sync after the next `changes`, until the process ends. Use it for a
     /// failing fsync, or to make the power fail in the middle of a piece of work.
     pub fn fail_after(&self, changes: u32) {
         self.0.lock().changes_left = Some(changes);
@@ -145,8 +165,8 @@ impl SimDisk {
 
     pub fn roll_back(&self, image: &DiskImage) {
         let content = |bytes: &Vec<u8>| {
-            let content =
-                Content { bytes: bytes.clone(), unsynced: vec![], synced_length: bytes.len() };
+            let (bytes, synced_length) = (bytes.clone(), bytes.len());
+            let content = Content { bytes, synced_length, ..Content::default() };
             Arc::new(Mutex::new(content))
         };
         let mut state = self.0.lock();
@@ -318,8 +338,13 @@ impl DiskFile for File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let _state = self.mount.change()?;
-        let mut content = self.content.lock();
+        drop(self.mount.look()?);
+        let state = self.mount.change();
+        let content = &mut *self.content.lock();
+        if let Err(error) = state {
+            content.abandoned.append(&mut content.unsynced);
+            return Err(error);
+        }
         content.unsynced.clear();
         content.synced_length = content.bytes.len();
         Ok(())

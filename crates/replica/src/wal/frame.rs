@@ -135,8 +135,13 @@ impl Segment {
         Some(Frame { records, end: end as u64 })
     }
 
+    /// Whether the frames that end at `offset` are proven to have been synced.
+    pub fn has_header_at(&self, segment: &[u8], offset: usize) -> bool {
+        self.parse_header(segment, offset).is_some()
+    }
+
     pub fn has_header_after(&self, segment: &[u8], offset: usize) -> bool {
-        (offset + 1..segment.len()).any(|at| self.parse_header(segment, at).is_some())
+        (offset + 1..segment.len()).any(|at| self.has_header_at(segment, at))
     }
 }
 

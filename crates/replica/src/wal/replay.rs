@@ -2,6 +2,10 @@
 //!
 //! A frame is begun only when the one before it is synced. So a power cut can tear only the last
 //! frame, which nobody was told was safe, and a bad frame with a valid header after it is damage.
+//!
+//! A good last frame with no header after it may exist only in the page cache: its process was
+//! killed, or its sync failed. Syncing it again does not help in the second case, so its segment
+//! is copied before anything is built on it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -10,11 +14,11 @@ use std::sync::Arc;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
-use super::frame::{Record, Segment};
+use super::frame::{Frame, Record, Segment};
 use super::writer::Writer;
 use super::{FOLDER, GroupLog, Limits, Place, Slot, State, Wal};
 use crate::failure::Failure;
-use crate::sealed::damage;
+use crate::sealed::{damage, write_whole};
 use crate::{Disk, GroupId, NodeId};
 
 type Groups = BTreeMap<GroupId, GroupLog>;
@@ -30,24 +34,24 @@ impl Wal {
         let mut segments = VecDeque::<(Arc<Segment>, u64)>::new();
         let numbers: Vec<u64> = disk.list(FOLDER)?.iter().flat_map(|name| name.parse()).collect();
         for &number in &numbers {
-            let file = disk.open(&Segment::path(number))?;
-            let segment = Arc::new(Segment { node, number, file });
+            let is_last = Some(&number) == numbers.last();
+            let (segment, frames) = read(&*disk, node, number, is_last)?;
             let previous = segments.back().map(|(segment, length)| (segment.number + 1, *length));
-            let length = replay(&segment, previous, &mut groups)?;
+            let length = replay(&segment, frames, previous, &mut groups)?;
             if length > 0 {
                 segments.push_back((segment, length));
-            } else if Some(&number) != numbers.last() {
+            } else if !is_last {
                 return Err(damage(format!("{} is empty", Segment::path(number))));
             }
         }
-        let Some((last, _)) = segments.back() else { return Err(damage("the log is missing")) };
+        if segments.is_empty() {
+            return Err(damage("the log is missing"));
+        }
         for (group, log) in &groups {
             if log.head.purged.next_index() + log.slots.len() as u64 != log.head.end {
                 return Err(damage(format!("entries of group {group} are missing from the log")));
             }
         }
-        // A process that was killed may have left its last frame in the page cache alone.
-        last.file.sync()?;
         Self::resume(disk, failure, groups, Writer { node, segments })
     }
 
@@ -72,17 +76,43 @@ impl Wal {
     }
 }
 
+/// Reads a segment's frames, and sees to it that they are all on disk.
+fn read(
+    disk: &dyn Disk,
+    node: NodeId,
+    number: u64,
+    is_last: bool,
+) -> io::Result<(Arc<Segment>, Vec<Frame>)> {
+    let path = Segment::path(number);
+    let mut segment = Segment { node, number, file: disk.open(&path)? };
+    let bytes = segment.file.read_at(0, segment.file.size()? as usize)?;
+    let (mut frames, mut end) = (Vec::new(), 0);
+    while let Some(frame) = segment.parse(&bytes, end) {
+        end = frame.end as usize;
+        frames.push(frame);
+    }
+    if segment.has_header_after(&bytes, end) {
+        return Err(damage(format!("{path} is damaged after byte {end}")));
+    }
+    if is_last && end > 0 && !segment.has_header_at(&bytes, end) {
+        write_whole(disk, &format!("{FOLDER}/draft"), &path, &bytes[..end])?;
+        disk.sync_folder(FOLDER)?;
+        segment.file = disk.open(&path)?;
+    }
+    Ok((Arc::new(segment), frames))
+}
+
 /// Replays a segment, and returns where its frames end. `expected` is the number that it should
 /// have, and where the frames of the one before it were found to end.
 fn replay(
     segment: &Arc<Segment>,
+    frames: Vec<Frame>,
     expected: Option<(u64, u64)>,
     groups: &mut Groups,
 ) -> io::Result<u64> {
     let path = Segment::path(segment.number);
-    let bytes = segment.file.read_at(0, segment.file.size()? as usize)?;
     let mut end = 0;
-    while let Some(frame) = segment.parse(&bytes, end as usize) {
+    for frame in frames {
         end = frame.end;
         for (record, offset) in frame.records {
             match record {
@@ -99,9 +129,6 @@ fn replay(
                 }
             }
         }
-    }
-    if segment.has_header_after(&bytes, end as usize) {
-        return Err(damage(format!("{path} is damaged after byte {end}")));
     }
     Ok(end)
 }

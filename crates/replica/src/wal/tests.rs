@@ -65,6 +65,25 @@ fn a_power_cut_at_any_step_loses_nothing_synced_and_is_not_damage() {
 }
 
 #[test]
+fn a_restart_after_a_failed_sync_keeps_what_it_read_through_a_power_cut() {
+    for changes in 0..40 {
+        sim::run(changes.into(), async {
+            let disk = SimDisk::new(changes.into());
+            let wal = create(&disk);
+            disk.fail_after(changes);
+            while append(&wal, 0, 7).await.is_ok() {}
+            disk.kill_process();
+            let wal = Wal::open(disk.mount(), 1, Failure::default()).unwrap();
+            append(&wal, 0, 1).await.unwrap();
+            let synced = wal.head(0).end;
+            let wal = reopen(&disk).unwrap();
+            assert_eq!(wal.head(0).end, synced);
+            assert_readable(&wal, 0).await;
+        });
+    }
+}
+
+#[test]
 fn a_flipped_bit_in_any_synced_byte_is_damage() {
     sim::run(0, async {
         let disk = SimDisk::new(0);
