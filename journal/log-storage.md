@@ -58,3 +58,21 @@ meanwhile, the leader offers a newer one and only the difference is left, so the
 
 A file that no voter has is logged and fails when read, but it blocks nothing. Otherwise one bad
 sector on a one-copy cluster would keep it from ever growing to three.
+
+## After a failed fsync
+
+We assumed that syncing the last segment again at the start made it safe. Linux marks a page clean
+when its write fails, so the second sync succeeds and writes nothing. The restarted node read the
+frame from the cache, and the next reboot found a hole in the middle of the log. On a real thin-provisioned
+disk this showed in one run of seven. The simulated disk now shows it whenever a sync fails.
+
+| option | fault |
+|---|---|
+| drop the file from the cache, and read it again | the kernel may decline, and says nothing |
+| write the frame again in place | depends on what the file system has recorded about those blocks |
+| drop a last frame that has no marker | a power cut can take the marker of an acknowledged frame |
+| **copy the segment if its last frame has no marker** | up to 64 MiB more to write, after a crash only |
+
+The options were weighed by argument. Every other file is written as a draft and renamed only after
+its sync, so a failure leaves nothing to trust. But the identity's new name could be read before it
+was durable, so reading it now syncs its folder.
