@@ -19,7 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Handler;
-use crate::frame::{CALLS_MAX, CallId, Frame, Kind, check_size, violation};
+use crate::frame::{CALLS_MAX, CallId, Frame, Inbox, Kind, violation};
 use crate::link::Outcome;
 use crate::network::{Shared, Timing};
 use crate::outbox::Outbox;
@@ -111,12 +111,13 @@ impl Drop for AbortCalls<'_> {
 
 impl Session {
     async fn read_calls(self: &Arc<Self>, mut reader: impl AsyncRead + Unpin) -> io::Result<()> {
+        let mut inbox = Inbox::default();
         loop {
-            let frame = Frame::read(&mut reader).await?;
+            let frame = inbox.read(&mut reader).await?;
             match frame.kind {
                 Kind::Call => self.start(frame)?,
                 Kind::Cancel => self.cancel(frame.id),
-                Kind::Ping => {}
+                Kind::Ping | Kind::Part => {}
                 Kind::Answer | Kind::Failure => return Err(violation("an answer from a caller")),
             }
         }
@@ -154,7 +155,5 @@ impl Session {
 /// Runs one call, from a peer or from this node.
 pub async fn handle(handler: &dyn Handler, head: Bytes, body: Bytes) -> Outcome {
     let handled = AssertUnwindSafe(handler.handle(head, body)).catch_unwind().await;
-    let answer = handled.map_err(|_| "its handler panicked")?;
-    check_size(answer.len())?;
-    Ok(answer)
+    handled.map_err(|_| "its handler panicked".into())
 }

@@ -35,7 +35,7 @@ pub trait Network: Send + Sync + 'static {
     /// the peer refuses, dies, pauses or is cut off in either direction. Dropping the future
     /// abandons the call and, where the peer hears of it, drops the handler's future too. A call
     /// to the node's own address touches no socket. `body` is separate so that a large payload
-    /// need not be copied behind its description.
+    /// need not be copied behind its description. It may have any size, and so may the answer.
     async fn call(&self, to: &str, lane: Lane, head: Bytes, body: Bytes)
     -> Result<Bytes, NetError>;
 

@@ -2,14 +2,20 @@
 //!
 //! A frame is a 17-byte header (kind, call ID, head length and body length; little-endian), then
 //! the head, then the body. The greeting in `stream` carries the format's version.
+//!
+//! A message may have any size. A long body goes ahead of its frame in [`Kind::Part`]s, which take
+//! turns with the connection's other frames.
 
+use std::collections::HashMap;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// The most bytes in a call (head and body together) or in an answer.
+/// The most bytes in one frame, head and body together.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;
+/// The most bytes of a body that go in one frame.
+pub const PART_BYTES: usize = 4 << 20;
 /// The most calls in progress on one connection.
 pub const CALLS_MAX: usize = 16_384;
 pub const HEADER_BYTES: usize = 17;
@@ -22,10 +28,12 @@ pub enum Kind {
     Answer = 2,
     /// The call will get no answer. The body says why.
     Failure = 3,
-    /// The caller no longer wants an answer.
+    /// The caller no longer wants an answer, or the parts sent so far will have no end.
     Cancel = 4,
     /// Carries nothing: it only breaks the silence.
     Ping = 5,
+    /// The next bytes of a call's or an answer's body. The head says how many more will follow.
+    Part = 6,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +53,13 @@ impl Frame {
         self.head.len() + self.body.len()
     }
 
+    /// Takes the next part off a body that is too long for one frame.
+    pub fn split_part(&mut self) -> Option<Self> {
+        let rest = self.body.len().checked_sub(PART_BYTES).filter(|&rest| rest > 0)?;
+        let head = Bytes::copy_from_slice(&(rest as u64).to_le_bytes());
+        Some(Self { kind: Kind::Part, id: self.id, head, body: self.body.split_to(PART_BYTES) })
+    }
+
     pub fn header(&self) -> [u8; HEADER_BYTES] {
         assert!(self.payload_bytes() <= FRAME_BYTES_MAX);
         let mut header = [0; HEADER_BYTES];
@@ -56,12 +71,12 @@ impl Frame {
         header
     }
 
-    pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+    async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         let mut header = [0; HEADER_BYTES];
         reader.read_exact(&mut header).await?;
         let mut rest = &header[..];
         let code = rest.get_u8();
-        let kind = [Kind::Call, Kind::Answer, Kind::Failure, Kind::Cancel, Kind::Ping]
+        let kind = [Kind::Call, Kind::Answer, Kind::Failure, Kind::Cancel, Kind::Ping, Kind::Part]
             .into_iter()
             .find(|&kind| kind as u8 == code)
             .ok_or_else(|| violation(format!("unknown kind of frame {code}")))?;
@@ -71,6 +86,44 @@ impl Frame {
         let head = read_bytes(reader, head_bytes).await?;
         let body = read_bytes(reader, body_bytes).await?;
         Ok(Self { kind, id, head, body })
+    }
+}
+
+/// Reads a connection's frames, and puts long bodies together again.
+#[derive(Default)]
+pub struct Inbox {
+    begun: HashMap<CallId, Vec<u8>>,
+}
+
+impl Inbox {
+    /// The next frame, with its whole body. A part comes back empty.
+    pub async fn read(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
+        let mut frame = Frame::read(reader).await?;
+        match frame.kind {
+            Kind::Ping => {}
+            Kind::Cancel => drop(self.begun.remove(&frame.id)),
+            Kind::Part => self.add(frame.id, &frame.head, &std::mem::take(&mut frame.body))?,
+            Kind::Call | Kind::Answer | Kind::Failure => {
+                if let Some(mut body) = self.begun.remove(&frame.id) {
+                    body.extend_from_slice(&frame.body);
+                    frame.body = body.into();
+                }
+            }
+        }
+        Ok(frame)
+    }
+
+    fn add(&mut self, id: CallId, mut head: &[u8], part: &[u8]) -> io::Result<()> {
+        let rest = head.try_get_u64_le().map_err(|_| violation("a part without a length"))?;
+        if self.begun.len() > CALLS_MAX {
+            return Err(violation("too many unfinished messages"));
+        }
+        let body = self.begun.entry(id).or_default();
+        // Growing by steps would copy it, on the thread that also answers pings.
+        body.try_reserve_exact(part.len().saturating_add(rest as usize))
+            .map_err(|_| violation("a message that no memory can hold"))?;
+        body.extend_from_slice(part);
+        Ok(())
     }
 }
 
@@ -88,7 +141,7 @@ async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), count: usize) -> io::
 
 pub fn check_size(bytes: usize) -> Result<(), String> {
     if bytes > FRAME_BYTES_MAX {
-        return Err(format!("a message of {bytes} bytes is over the limit of {FRAME_BYTES_MAX}"));
+        return Err(format!("a frame of {bytes} bytes is over the limit of {FRAME_BYTES_MAX}"));
     }
     Ok(())
 }

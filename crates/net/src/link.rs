@@ -10,11 +10,12 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{CALLS_MAX, CallId, FRAME_BYTES_MAX, Frame, Kind, violation};
+use crate::frame::{CALLS_MAX, CallId, FRAME_BYTES_MAX, Frame, Inbox, Kind, violation};
 use crate::outbox::Outbox;
 use crate::stream::{Meter, Stream};
 
-/// The most bytes of unanswered calls. It bounds the peer's memory as well as the outbox.
+/// The most bytes of unanswered calls. It bounds the peer's memory as well as the outbox. A call
+/// that is larger than half of it counts as half.
 const WINDOW_BYTES: usize = 2 * FRAME_BYTES_MAX;
 /// Every call takes at least this much of the window, which bounds their number too.
 const CALL_BYTES_MIN: usize = WINDOW_BYTES / CALLS_MAX;
@@ -74,7 +75,7 @@ impl Link {
 
     /// Makes a call, waiting first for room in the window.
     pub async fn call(&self, head: Bytes, body: Bytes) -> Outcome {
-        let bytes = (head.len() + body.len()).max(CALL_BYTES_MIN);
+        let bytes = (head.len() + body.len()).clamp(CALL_BYTES_MIN, WINDOW_BYTES / 2);
         let _room = self.window.acquire_many(bytes as u32).await;
         let (sender, receiver) = oneshot::channel();
         let id = {
@@ -122,8 +123,9 @@ impl Link {
     }
 
     async fn read_answers(&self, mut reader: impl AsyncRead + Unpin) -> io::Error {
+        let mut inbox = Inbox::default();
         loop {
-            let frame = match Frame::read(&mut reader).await {
+            let frame = match inbox.read(&mut reader).await {
                 Ok(frame) => frame,
                 Err(error) => return error,
             };
@@ -132,8 +134,8 @@ impl Link {
             let outcome = match frame.kind {
                 Kind::Answer => Ok(frame.body),
                 Kind::Failure => Err(String::from_utf8_lossy(&frame.body).into_owned()),
-                Kind::Ping => continue,
-                Kind::Call | Kind::Cancel => return violation("a call from the answering side"),
+                Kind::Ping | Kind::Part | Kind::Cancel => continue,
+                Kind::Call => return violation("a call from the answering side"),
             };
             if let Some(sender) = calls.waiting.remove(&frame.id) {
                 let _ = sender.send(outcome);

@@ -14,7 +14,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::check_size;
+use crate::frame::{PART_BYTES, check_size};
 use crate::link::Outcome;
 use crate::peer::Peer;
 use crate::{Address, Handler, Lane, NetError, Network, NodeKeys, answer};
@@ -152,7 +152,7 @@ impl TcpNetwork {
     }
 
     async fn route(&self, to: &str, lane: Lane, head: Bytes, body: Bytes) -> Outcome {
-        check_size(head.len() + body.len())?;
+        check_size(head.len() + body.len().min(PART_BYTES))?;
         if to == self.address {
             let handler = self.handler.read().clone().ok_or("this node is not serving")?;
             return answer::handle(&*handler, head, body).await;

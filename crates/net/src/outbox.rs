@@ -1,7 +1,8 @@
 //! The frames that wait to be written to one connection.
 //!
 //! Whatever has gathered goes out in one vectored write, with no copy of a payload. The queue is
-//! bounded by its users: it holds at most one frame for each call, and one ping.
+//! bounded by its users: it holds at most one frame for each call, and one ping. A long frame gives up
+//! one part at a time, and goes to the back of the queue.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -19,13 +20,14 @@ const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Outbox {
-    frames: Mutex<VecDeque<Frame>>,
+    /// Each with whether a part of it has gone.
+    frames: Mutex<VecDeque<(Frame, bool)>>,
     filled: Notify,
 }
 
 impl Outbox {
     pub fn push(&self, frame: Frame) {
-        self.frames.lock().push_back(frame);
+        self.frames.lock().push_back((frame, false));
         self.filled.notify_one();
     }
 
@@ -36,11 +38,18 @@ impl Outbox {
         }
     }
 
-    /// Takes back a call's frame, unless its writing has begun.
+    /// Takes back a call's frame, unless all of it has gone to be written.
     pub fn withdraw(&self, id: CallId) -> bool {
         let mut frames = self.frames.lock();
-        let found = frames.iter().position(|frame| frame.id == id && frame.kind != Kind::Ping);
-        found.and_then(|index| frames.remove(index)).is_some()
+        let found = frames.iter().position(|(frame, _)| frame.id == id && frame.kind != Kind::Ping);
+        let Some((_, has_begun)) = found.and_then(|index| frames.remove(index)) else {
+            return false;
+        };
+        if has_begun {
+            frames.push_back((Frame::new(Kind::Cancel, id, Bytes::new()), false));
+            self.filled.notify_one();
+        }
+        true
     }
 
     /// Writes frames as they come, until the connection fails.
@@ -61,7 +70,10 @@ impl Outbox {
         let mut frames = self.frames.lock();
         let mut bytes = 0;
         while batch.len() < BATCH_FRAMES_MAX && bytes < BATCH_BYTES {
-            let Some(frame) = frames.pop_front() else { break };
+            let Some((mut frame, _)) = frames.pop_front() else { break };
+            if let Some(part) = frame.split_part() {
+                frames.push_back((std::mem::replace(&mut frame, part), true));
+            }
             bytes += frame.payload_bytes();
             batch.push(frame);
         }
@@ -83,4 +95,26 @@ async fn write_batch(writer: &mut (impl AsyncWrite + Unpin), batch: &[Frame]) ->
         }
     }
     writer.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::PART_BYTES;
+
+    #[test]
+    fn a_long_frame_takes_turns_and_is_cancelled_if_withdrawn_halfway() {
+        let outbox = Outbox::default();
+        let next = || {
+            let mut batch = Vec::new();
+            outbox.take(&mut batch);
+            Vec::from_iter(batch.iter().map(|frame| (frame.kind, frame.id)))
+        };
+        outbox.push(Frame::new(Kind::Call, 1, vec![0; 3 * PART_BYTES].into()));
+        outbox.push(Frame::new(Kind::Call, 2, "short".into()));
+        assert_eq!(next(), [(Kind::Part, 1)]);
+        assert_eq!(next(), [(Kind::Call, 2), (Kind::Part, 1)]);
+        assert!(outbox.withdraw(1));
+        assert_eq!(next(), [(Kind::Cancel, 1)]);
+    }
 }

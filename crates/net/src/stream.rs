@@ -21,7 +21,7 @@ use crate::frame::violation;
 
 const WORD: [u8; 8] = *b"\0convoy\0";
 /// Covers the frames and everything that nodes say in them.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// The buffer lies under TLS, which by itself asks the socket for 4 KiB at a time.
 const READ_BUFFER_BYTES: usize = 32 << 10;
 

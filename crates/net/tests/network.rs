@@ -216,15 +216,24 @@ async fn dropping_a_call_drops_its_handler() {
 }
 
 #[tokio::test]
-async fn a_panic_or_an_oversized_message_fails_only_its_own_call() {
+async fn a_panic_or_an_oversized_head_fails_only_its_own_call() {
     let ((a, _), (b, _)) = (node(None, Timing::default()), node(None, Timing::default()));
     let proxy = Proxy::to(b.address()).await;
     assert_eq!(cause(&a, &proxy.address, "panic").await, "its handler panicked");
-    assert!(cause(&a, &proxy.address, "huge").await.contains("over the limit"));
-    let huge = a.call(&proxy.address, Lane::Quick, "x".into(), vec![0; FRAME_BYTES_MAX].into());
+    let huge = a.call(&proxy.address, Lane::Quick, vec![0; FRAME_BYTES_MAX].into(), "x".into());
     assert!(huge.await.unwrap_err().cause.contains("over the limit"));
     ask(&a, &proxy.address, "").await.unwrap();
     assert_eq!(proxy.connections.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_body_and_an_answer_may_be_larger_than_a_frame() {
+    let patient = Timing { silence: Duration::from_secs(30), ..Timing::default() };
+    let ((a, _), (b, _)) = (node(None, patient), node(None, patient));
+    let body = Bytes::from(Vec::from_iter(0..251).repeat(FRAME_BYTES_MAX / 250));
+    for to in [b.address(), a.address()] {
+        assert!(a.call(to, Lane::Slice, "".into(), body.clone()).await.unwrap() == body);
+    }
 }
 
 #[tokio::test]
@@ -278,9 +287,9 @@ async fn a_web_page_or_another_version_reaches_no_handler() {
     let (b, echo) = node(None, Timing::default());
     let call: &[u8] = b"\x01\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
     let openings: [(&[u8], usize); 3] = [
-        (b"POST / HTTP/1.1\r\nContent-Length: 29\r\n\r\n\0convoy\0\x03\0\0\0", 0),
+        (b"POST / HTTP/1.1\r\nContent-Length: 29\r\n\r\n\0convoy\0\x04\0\0\0", 0),
         (b"\0convoy\0\xff\0\0\0", 0),
-        (b"\0convoy\0\x03\0\0\0", 1),
+        (b"\0convoy\0\x04\0\0\0", 1),
     ];
     for (opening, handled) in openings {
         let mut socket = TcpStream::connect(b.address()).await.unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_net::{Authority, FRAME_BYTES_MAX, Handler, NodeKeys, PemPair, TcpNetwork, Timing};
+use convoy_net::{Authority, Handler, NodeKeys, PemPair, TcpNetwork, Timing};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -37,7 +37,6 @@ impl Handler for Echo {
             b"hang" => std::future::pending().await,
             b"slow" => sleep(5 * Timing::default().silence).await,
             b"panic" => panic!("as asked"),
-            b"huge" => return vec![0; FRAME_BYTES_MAX + 1].into(),
             b"swallow" => return Bytes::new(),
             _ => {}
         }
