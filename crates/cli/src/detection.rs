@@ -118,6 +118,10 @@ pub struct SettingsArgs {
     /// Follow no trips, and so raise no route or pace alerts
     #[arg(long)]
     no_routes: bool,
+    /// What the route model and declared destinations may take on each node [default: a quarter of
+    /// the smallest node's memory, at most 1024]
+    #[arg(long, value_name = "MIB")]
+    route_memory_mib: Option<u32>,
 }
 
 impl SettingsArgs {
@@ -147,6 +151,7 @@ impl SettingsArgs {
             crowd_above: self.crowd_above.unwrap_or(base.crowd_above),
             speed_mps_max: self.speed_mps_max.unwrap_or(base.speed_mps_max),
             routes: base.routes && !self.no_routes,
+            route_memory_mib: self.route_memory_mib.unwrap_or(base.route_memory_mib),
         };
         settings.check()?;
         Ok(settings)

@@ -26,6 +26,7 @@ use crate::ingest::gateway::Gateway;
 use crate::ingest::precedence::Precedence;
 use crate::read::feed::Tail;
 use crate::read::groups::RosterCache;
+use crate::routes::memory;
 use crate::routes::pupil::{self, Pupil};
 use crate::rpc::{Result, unavailable};
 use crate::slice::coordinator::{self, History};
@@ -75,6 +76,7 @@ impl Node {
     /// other nodes to the [`convoy_net::Handler`].
     pub async fn start(mut config: NodeConfig, env: Env) -> anyhow::Result<Arc<Self>> {
         config.check()?;
+        memory::check(&config.founding.settings, config.memory_bytes_max)?;
         config.seeds.sort();
         config.seeds.dedup();
         let store = Store::open(env.disk.clone(), env.fresh_id)?;
@@ -112,6 +114,7 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
         });
         tracing::info!(id = format!("{:016x}", node.id), address = node.config.address, "starting");
+        node.spawn(memory::watch(node.clone()));
         node.spawn(health::watch(node.clone()));
         node.spawn(health::time_disk(node.clone()));
         node.spawn(founding::enter(node.clone()).then({

@@ -74,7 +74,7 @@ fn random_settings(rng: &mut StdRng) -> Settings {
         ahead_ms_max: pick(&[0, 30_000, 90_000]),
         crowd_above: pick(&[6, 20, 50]) as u32,
         speed_mps_max: pick(&[20, 70]) as f64,
-        routes: true,
+        ..Settings::default()
     }
 }
 

@@ -20,6 +20,9 @@ const VOTES_MAX: usize = 1 << 16;
 /// How much of the model's memory is saved in one part.
 const PART_BYTES: usize = 8 << 20;
 
+/// What a declared destination takes, with the copy of it that a checkpoint may hold.
+const DESTINATION_BYTES: usize = 64;
+
 /// How many slices it takes to look at every vehicle once.
 pub(crate) fn round_slices(settings: &Settings) -> i64 {
     (LOOK_MS + settings.slice_ms - 1) / settings.slice_ms
@@ -140,6 +143,34 @@ impl Knowledge {
         Self { settings, model: Arc::default(), conditions: Arc::default(), censuses }
     }
 
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// The same under other settings, which may make it forget.
+    pub fn with_settings(mut self, settings: Settings) -> Self {
+        self.settings = settings;
+        if self.model.bytes() > self.model_bytes_max() {
+            let bytes_max = self.model_bytes_max();
+            Arc::make_mut(&mut self.model).fit(bytes_max);
+            // What is left lies scattered over all the pages that the model had.
+            let parts = Vec::from_iter((0..self.parts()).map(|number| self.save_part(number)));
+            (self, _) = Self::load_head(&self.save_head()).expect("it was just saved");
+            parts.into_iter().for_each(|part| self.load_part(&part).expect("it was just saved"));
+        }
+        self
+    }
+
+    fn model_bytes_max(&self) -> usize {
+        self.settings.route_bytes_max() / 4 * 3
+    }
+
+    /// How many more destinations may be declared.
+    pub fn room_for_destinations(&self) -> u64 {
+        let most = (self.settings.route_bytes_max() - self.model_bytes_max()) / DESTINATION_BYTES;
+        (most as u64).saturating_sub(self.census().declared)
+    }
+
     pub fn model(&self) -> &Model {
         &self.model
     }
@@ -161,7 +192,15 @@ impl Knowledge {
         if !lesson.journeys.is_empty() {
             Arc::make_mut(&mut self.model).learn_all(&lesson.journeys, self.settings.end_of(slice));
         }
+        self.fit();
         lesson.past_trips.iter().for_each(|points| self.learn_past_trip(slice, points));
+    }
+
+    fn fit(&mut self) {
+        let bytes_max = self.model_bytes_max();
+        if self.model.bytes() > bytes_max {
+            Arc::make_mut(&mut self.model).fit(bytes_max);
+        }
     }
 
     /// Learns a trip as if it had ended in a slice. Its own times give only its pace and its hour.
@@ -169,6 +208,7 @@ impl Knowledge {
         if let Some(trail) = Trail::through(points) {
             let journey = Journey { vehicle: 0, trail, held_up: false, stayed: true };
             Arc::make_mut(&mut self.model).learn(&journey, self.settings.end_of(slice));
+            self.fit();
         }
     }
 

@@ -27,5 +27,5 @@ mod trips;
 
 pub use format::FormatError;
 pub use knowledge::{Census, Format2Knowledge, Knowledge, Lesson, merge_events};
-pub use model::{MODEL_BYTES_MAX, Model};
+pub use model::Model;
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

@@ -111,3 +111,42 @@ fn route_alerts_survive_a_failover_and_verify() {
         assert!(events.lines().count() >= 4 && alerts.starts_with(&events), "{command}: {events}");
     }
 }
+
+/// Trips of 100 points that wind about, each from a place of its own.
+fn scattered_trips(numbers: std::ops::Range<i32>) -> Vec<RouteInput> {
+    let trip = |number: i32| {
+        let point = |step: i32| Point {
+            lat_e7: 10_000_000 + number / 40 * 4_000_000 + step * 30_000,
+            lon_e7: 10_000_000 + number % 40 * 200_000 + step / 2 % 2 * 30_000,
+        };
+        let timed = |step: i32| (1_600_000_000_000 + i64::from(step) * 30_000, point(step));
+        RouteInput::PastTrip((0..100).map(timed).collect())
+    };
+    numbers.map(trip).collect()
+}
+
+#[test]
+fn the_route_model_keeps_within_the_clusters_bound() {
+    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
+    let nodes = site.up("--nodes 1 --clock-speed 50 --route-memory-mib 1");
+    let connect = ConnectArgs::of_urls([&nodes[0].url]);
+    let client = connect.connect().unwrap();
+    for first in (0..2_000).step_by(250) {
+        runtime.block_on(client.add_route_inputs(&scattered_trips(first..first + 250))).unwrap();
+    }
+    eventually("all is taken", || status(&connect).routes.inputs_waiting == 0);
+    let taken = status(&connect).published;
+    eventually("all is learned", || status(&connect).published > taken + 2);
+    let model_bytes = status(&connect).routes.model_bytes;
+    assert!((256 << 10..=768 << 10).contains(&model_bytes), "{model_bytes}");
+}
+
+#[test]
+fn routes_get_a_quarter_of_the_memory_and_a_node_that_is_too_small_is_told() {
+    let site = Site::new();
+    let nodes = site.up("--nodes 1 --memory 512MiB");
+    let cluster = status(&ConnectArgs::of_urls([&nodes[0].url]));
+    assert_eq!(cluster.charter.settings.route_memory_mib, 128);
+    let joining = format!("node {} --seeds {}", site.node_flags(5), cluster.coordinator);
+    site.refuse(&format!("{joining} --memory 200MiB"), "give it at least 256 MiB");
+}

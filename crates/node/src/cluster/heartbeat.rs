@@ -26,6 +26,7 @@ pub struct Heartbeat {
     /// From the last news, which shows that this heartbeat is no older.
     postmark: Option<Postmark>,
     pub health: Health,
+    pub memory_bytes_max: u64,
     /// Whether it has work in hand that would go faster without ingest.
     is_busy: bool,
     pub copies: BTreeMap<GroupId, CopyReport>,
@@ -142,6 +143,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         topology_version: view.topology.version,
         postmark,
         health: node.own_health(),
+        memory_bytes_max: node.config.memory_bytes_max,
         is_busy: node.env.compute.is_busy() || node.has_backlog(),
         copies,
     }

@@ -71,6 +71,7 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
         placement::place_annexes(&mut next, view.founding.annex_count());
         next.charter = Some(Arc::new(charter(view, wall_ms)));
     }
+    crate::routes::memory::choose(&mut next, &reports, &lost);
     let held: BTreeSet<_> = next.groups.iter().flat_map(|placement| &placement.holders).collect();
     next.nodes.retain(|id, node| node.standing != Standing::Replaced || held.contains(id));
     node.reports

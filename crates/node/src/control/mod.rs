@@ -152,7 +152,8 @@ impl ControlMachine {
         let mut state = self.state.lock();
         if (state.alerts.settled + 1, state.alerts.published) == (slice, slice) {
             state.alerts.settle(slice);
-            state.school.settle(slice, knowledge, lesson, self.compute.clone());
+            let settings = state.topology.charter.as_ref().expect("it has slices").settings;
+            state.school.settle(slice, knowledge, lesson, settings, self.compute.clone());
         }
     }
 
@@ -220,10 +221,10 @@ impl Machine for ControlMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
         let (mut reply, due) = (Ok(()), matches!(command, Command::Settle(_)));
-        let mut declared = 0;
+        let mut room = 0;
         match command {
             Command::Settle(slice) => self.settle(slice, payload.clone()).await,
-            Command::RouteInputs => declared = self.knowledge().get().await.census().declared,
+            Command::RouteInputs => room = self.knowledge().get().await.room_for_destinations(),
             _ => {}
         }
         let due = {
@@ -235,7 +236,7 @@ impl Machine for ControlMachine {
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),
                 Command::Records(changes) => reply = state.records.change(changes),
-                Command::RouteInputs => reply = state.school.inputs.push(&payload, declared),
+                Command::RouteInputs => reply = state.school.inputs.push(&payload, room),
             }
             due && state.alerts.is_due_for_filing()
         };

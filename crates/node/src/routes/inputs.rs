@@ -22,8 +22,6 @@ use crate::rpc::{Call, Result};
 /// What one slice takes from each queue.
 const SLICE_POINTS: usize = 32_768;
 const QUEUE_POINTS_MAX: usize = 8 * SLICE_POINTS;
-/// The most destinations that the shards hold between them.
-const DECLARED_MAX: u64 = 20_000_000;
 /// So many requests are remembered, so that a repeat is not taken twice.
 const DIGESTS_KEPT: usize = 4_096;
 
@@ -54,13 +52,22 @@ fn queue_of(input: &RouteInput) -> usize {
     usize::from(matches!(input, RouteInput::PastTrip(_)))
 }
 
+fn is_declaration(input: &RouteInput) -> bool {
+    matches!(input, RouteInput::Destination { to: Some(_), .. })
+}
+
 impl Inputs {
+    /// The destinations that have been taken, and have not reached their shards.
+    fn uncounted(&self) -> usize {
+        self.queues[0].points + self.current.iter().filter(|input| is_declaration(input)).count()
+    }
+
     pub fn waiting(&self) -> usize {
         self.queues.iter().map(|queue| queue.inputs.len()).sum()
     }
 
-    /// Queues an encoded list of inputs, or none of it. The shards hold `declared` destinations.
-    pub fn push(&mut self, payload: &[u8], declared: u64) -> convoy_service::Result<()> {
+    /// Queues an encoded list of inputs, or none of it. The shards have `room` for more destinations.
+    pub fn push(&mut self, payload: &[u8], room: u64) -> convoy_service::Result<()> {
         let (inputs, digest): (Vec<RouteInput>, _) = (decode(payload), xxh3_64(payload));
         let mut points = [0; 2];
         inputs.iter().for_each(|input| points[queue_of(input)] += input.points());
@@ -74,8 +81,11 @@ impl Inputs {
         if self.queues.iter().zip(points).any(|(q, more)| q.points + more > QUEUE_POINTS_MAX) {
             return Err(ServiceError::Overloaded("too many route inputs are waiting".into()));
         }
-        if points[0] > 0 && declared >= DECLARED_MAX {
-            return Err(ServiceError::Overloaded(format!("{DECLARED_MAX} destinations are open")));
+        // A withdrawal makes room, and so needs none.
+        let declared = inputs.iter().filter(|input| is_declaration(input)).count();
+        if declared > 0 && (declared + self.uncounted()) as u64 > room {
+            let why = "as many destinations are open as the setting route_memory_mib allows";
+            return Err(ServiceError::Overloaded(why.into()));
         }
         self.digests.truncate(DIGESTS_KEPT);
         self.digests.push_front(digest);
@@ -174,6 +184,20 @@ mod tests {
     use convoy_core::Point;
 
     use super::*;
+
+    #[test]
+    fn destinations_beyond_the_room_are_refused_but_withdrawals_are_not() {
+        let list = |numbers: std::ops::Range<u32>, to| {
+            let input = |n: u32| RouteInput::Destination { vehicle: n.to_string().into(), to };
+            encode(&Vec::from_iter(numbers.map(input)))
+        };
+        let (mut inputs, to) = (Inputs::default(), Some(Point::default()));
+        inputs.push(&list(0..60, to), 100).unwrap();
+        inputs.turn(0);
+        inputs.push(&list(60..90, to), 100).unwrap();
+        assert!(matches!(inputs.push(&list(90..101, to), 100), Err(ServiceError::Overloaded(_))));
+        inputs.push(&list(0..60, None), 0).unwrap();
+    }
 
     #[test]
     fn the_same_past_trips_are_taken_once() {

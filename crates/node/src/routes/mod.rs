@@ -10,6 +10,7 @@
 //! - [`pupil`]: how a node with no copy of that log keeps up.
 
 pub mod inputs;
+pub mod memory;
 pub mod pupil;
 pub mod school;
 

@@ -102,7 +102,14 @@ impl School {
     }
 
     /// Moves on from a slice's `knowledge` to that which has learned its lesson.
-    pub fn settle(&mut self, slice: Slice, knowledge: Knowledge, lesson: Bytes, compute: Compute) {
+    pub fn settle(
+        &mut self,
+        slice: Slice,
+        knowledge: Knowledge,
+        lesson: Bytes,
+        settings: Settings,
+        compute: Compute,
+    ) {
         let pending = std::mem::take(&mut self.pending);
         let lesson = if lesson.is_empty() { pending } else { lesson };
         self.lessons.push_back((slice, lesson.clone()));
@@ -111,9 +118,14 @@ impl School {
         {
             self.lessons_from = oldest + 1;
         }
+        if knowledge.settings() != &settings {
+            // Lessons alone would not lead another node to the same knowledge.
+            self.forget_lessons();
+        }
         self.inputs.turn(slice + 1);
         let before = status(&knowledge);
-        let learn = async move { compute.run(move || learned(knowledge, slice, &lesson)).await };
+        let learn = move || learned(knowledge.with_settings(settings), slice, &lesson);
+        let learn = async move { compute.run(learn).await };
         self.knowledge = Learning { knowledge: learn.boxed().shared(), before };
         tokio::spawn(self.knowledge.clone().get().map(drop));
     }

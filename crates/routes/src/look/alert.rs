@@ -92,7 +92,7 @@ impl Look<'_> {
         self.emit(TripEventType::RouteStarted, reason, explanation);
     }
 
-    /// `alert` is the flag for slow or for fast.
+    /// `alert` is the flag for slow or for fast. It waits until its figure lies outside its range.
     pub(super) fn raise_pace(&mut self, alert: u16, pacing: &Pacing) {
         let Usual { least, most } = pacing.usual;
         let range =
@@ -105,6 +105,13 @@ impl Look<'_> {
         let explanation = if shows_overall {
             format!("{} min to here; usually {}", minutes(elapsed_s), range(pacing.to_here_s))
         } else {
+            let shown = |seconds: f32| minutes(seconds).parse::<f32>().expect("it is a number");
+            let (took, usual_s) =
+                (shown(self.state.odd_s.into()), f32::from(self.state.odd_usual_s));
+            if if is_slow { took <= shown(usual_s * most) } else { took >= shown(usual_s * least) }
+            {
+                return;
+            }
             let (took, usually) =
                 (minutes(self.state.odd_s.into()), range(self.state.odd_usual_s.into()));
             format!("{took} min for the last stretch; usually {usually}")

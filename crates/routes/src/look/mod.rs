@@ -43,6 +43,8 @@ const STOP_S: u16 = 240;
 /// Even a halt or a queue ends the trip after this long.
 const HALT_S_MAX: u16 = 3_600;
 const SILENCE_S: u16 = 300;
+/// A look reads one fix for each such span.
+const FIX_MS_MIN: Millis = 500;
 /// So many arrivals make a place anyone's destination.
 const PUBLIC_ARRIVALS: f32 = 8.0;
 
@@ -90,8 +92,13 @@ impl<'a> Scene<'a> {
     }
 
     fn view(&self, at: usize) -> Vec<Fix> {
-        let view = self.fleet.view(at);
+        self.read(self.fleet.view(at))
+    }
+
+    /// Notes a view's length, and thins it so that no tracker can make a look slow.
+    fn read(&self, mut view: Vec<Fix>) -> Vec<Fix> {
         self.viewed.set(Some(view.len() as u32));
+        view.dedup_by_key(|fix| fix.time_ms / FIX_MS_MIN);
         view
     }
 

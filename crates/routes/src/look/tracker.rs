@@ -73,7 +73,7 @@ impl Scene<'_> {
     /// A vehicle's cleaned view, or nothing if its tracker is not to be believed just now.
     pub(super) fn sound_fixes(&self, at: usize) -> Vec<Fix> {
         if let Some(view) = self.fleet.smooth_view(at) {
-            self.viewed.set(Some(view.len() as u32));
+            let view = self.read(view);
             return if keeps_returning(&view) { Vec::new() } else { view };
         }
         let view = self.view(at);

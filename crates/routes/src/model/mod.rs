@@ -25,8 +25,6 @@ use crate::format::append;
 use crate::line::{self, Line};
 use crate::trail::Journey;
 
-/// Past this size, the model forgets stray routes, and then its least visited places.
-pub const MODEL_BYTES_MAX: usize = 768 << 20;
 /// Past this size it learns from thinned trips, which saves a fifth and blurs their pace a little.
 const THIN_BYTES: usize = 64 << 20;
 /// A stop this near a place's centre is at that place.
@@ -185,7 +183,6 @@ impl Model {
             destination.has_stays |= journey.stayed;
             destination.add_source(source);
         });
-        self.fit(now_ms.div_euclid(DAY_MS));
     }
 
     /// Changes the place that a stop is at, making it if need be. Returns its ID.
@@ -221,12 +218,10 @@ impl Model {
         self.last_id
     }
 
-    /// If it is too large, forgets all stray routes, and then the places with the fewest visits for
+    /// Forgets all stray routes, and then the places with the fewest visits for
     /// their size, oldest first, until an eighth of the room is free.
-    fn fit(&mut self, day: i64) {
-        if self.bytes <= MODEL_BYTES_MAX {
-            return;
-        }
+    pub(crate) fn fit(&mut self, bytes_max: usize) {
+        let day = self.places.values().map(|place| place.day).max().unwrap_or(0);
         let untidy = self.places.iter().filter(|(_, place)| place.has_strays());
         for id in Vec::from_iter(untidy.map(|(id, _)| *id)) {
             self.change(id, Place::forget_strays);
@@ -236,7 +231,7 @@ impl Model {
             self.places.iter().map(|(id, place)| (worth(place), *id)).collect();
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         for (_, id) in ranked {
-            if self.bytes <= MODEL_BYTES_MAX / 8 * 7 {
+            if self.bytes <= bytes_max / 8 * 7 {
                 break;
             }
             let place = self.places.remove(&id).expect("it was just listed");
@@ -272,22 +267,19 @@ mod tests {
 
     #[test]
     fn a_full_model_forgets_strays_and_rare_places_and_keeps_busy_ones() {
-        // Most of the room counts as taken, so that the test needs little memory.
-        const TAKEN: usize = MODEL_BYTES_MAX / 8 * 7 - (1 << 20);
-        let mut model = Model { bytes: TAKEN, ..Model::default() };
+        let mut model = Model::default();
         (0..15).for_each(|_| model.learn(&journey(origin(0), 0), 0));
         model.learn(&journey(origin(0), -30_000), 0);
         let routes = |model: &Model| model.place_at(origin(0), 0).unwrap().1.routes.len();
         assert_eq!(routes(&model), 2);
-        for number in 1..200_000 {
-            model.learn(&journey(origin(number), 0), 0);
-            assert!(model.bytes() <= MODEL_BYTES_MAX);
-        }
+        (1..20_000).for_each(|number| model.learn(&journey(origin(number), 0), 0));
+        model.fit(1 << 20);
+        assert!(model.bytes() <= 1 << 20);
         assert!(model.can_score(origin(0), 0));
         assert_eq!(routes(&model), 1);
         assert!(model.place_at(origin(1), 0).is_none());
         let counted: usize = model.places.values().map(|place| place.bytes()).sum();
-        assert_eq!(model.bytes(), TAKEN + counted);
+        assert_eq!(model.bytes(), counted);
         assert_eq!(model.atlas.len(), model.places());
     }
 

@@ -1,5 +1,6 @@
 //! Route and pace alerts, from fixes to events.
 
+mod bounds;
 mod crowds;
 mod dirty;
 mod learning;

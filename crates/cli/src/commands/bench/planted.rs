@@ -87,7 +87,8 @@ impl Check {
             };
             wrong.push(company.vehicles[0].clone());
         }
-        (self.settings == Settings::default()).then_some(outcome)
+        (Settings { route_memory_mib: 0, ..self.settings } == Settings::default())
+            .then_some(outcome)
     }
 }
 

@@ -1,12 +1,17 @@
 //! The numbers that define a group. They are fixed when a cluster is created.
 
+mod stored;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, Slice};
 
+/// The most that a cluster gives to route alerts by itself, and what a file gets.
+pub const ROUTE_MEMORY_MIB_USUAL: u32 = 1_024;
+
 /// The detection settings.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Settings {
     /// The length of a slice.
     pub slice_ms: i64,
@@ -34,6 +39,9 @@ pub struct Settings {
     pub speed_mps_max: f64,
     /// Whether trips are followed, for route and pace alerts.
     pub routes: bool,
+    /// What the route model and declared destinations may take on each node. For 0, a cluster
+    /// chooses it from its nodes' memory.
+    pub route_memory_mib: u32,
 }
 
 impl Default for Settings {
@@ -52,6 +60,7 @@ impl Default for Settings {
             crowd_above: 50,
             speed_mps_max: 70.0,
             routes: true,
+            route_memory_mib: 0,
         }
     }
 }
@@ -78,6 +87,7 @@ impl Settings {
             ("ahead_ms_max", self.ahead_ms_max as f64, 0.0, 600_000.0),
             ("crowd_above", f64::from(self.crowd_above), 1.0, 1e9),
             ("speed_mps_max", self.speed_mps_max, 1.0, 350.0),
+            ("route_memory_mib", f64::from(self.route_memory_mib), 0.0, 65_536.0),
         ];
         for (name, value, least, most) in ranges {
             if !(least..=most).contains(&value) {
@@ -88,6 +98,12 @@ impl Settings {
             return Err(SettingError("duration_ms must be a multiple of slice_ms".into()));
         }
         Ok(())
+    }
+
+    /// The memory that route alerts may take.
+    pub fn route_bytes_max(&self) -> usize {
+        let is_chosen = self.route_memory_mib > 0;
+        (if is_chosen { self.route_memory_mib } else { ROUTE_MEMORY_MIB_USUAL } as usize) << 20
     }
 
     /// How many slices in a row a group's members must share a cluster.

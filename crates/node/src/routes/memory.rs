@@ -1,0 +1,62 @@
+//! How much memory route alerts may take.
+//!
+//! What the model forgets changes its answers, so the bound is a setting of the cluster. Unless the
+//! operator gives it, the coordinator takes it from the smallest node, once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use convoy_core::{ROUTE_MEMORY_MIB_USUAL, Settings};
+use convoy_replica::NodeId;
+
+use crate::Node;
+use crate::cluster::heartbeat::Heartbeat;
+use crate::cluster::topology::Topology;
+
+/// By default, routes get one part in so many of the smallest node's memory.
+const USUAL_PARTS: u64 = 4;
+/// They never get more than one in so many: positions and group alerts come first.
+const PARTS_MIN: u64 = 2;
+
+/// Sets the bound of a cluster that has none, once every node that is not lost has reported.
+pub fn choose(
+    topology: &mut Topology,
+    reports: &BTreeMap<NodeId, Arc<Heartbeat>>,
+    lost: &BTreeSet<NodeId>,
+) {
+    let present = topology.nodes.keys().filter(|id| !lost.contains(id));
+    let smallest = present.map(|id| reports.get(id).map(|report| report.memory_bytes_max)).min();
+    if let Some(charter) = topology.charter.as_mut().filter(|it| it.settings.route_memory_mib == 0)
+        && let Some(bytes) = smallest.flatten()
+    {
+        let mib = ((bytes / USUAL_PARTS) >> 20).clamp(1, ROUTE_MEMORY_MIB_USUAL.into());
+        Arc::make_mut(charter).settings.route_memory_mib = mib as u32;
+    }
+}
+
+/// Fails if a node with so much memory cannot hold what the settings allow.
+pub fn check(settings: &Settings, memory_bytes_max: u64) -> anyhow::Result<()> {
+    let (has_mib, route_mib) = (memory_bytes_max >> 20, u64::from(settings.route_memory_mib));
+    anyhow::ensure!(
+        !settings.routes || has_mib >= PARTS_MIN * route_mib,
+        "this node's memory is {has_mib} MiB, but the cluster's route_memory_mib is {route_mib}: \
+         give it at least {} MiB",
+        PARTS_MIN * route_mib
+    );
+    Ok(())
+}
+
+/// Stops a node that is too small for its cluster, as soon as it hears of the bound.
+pub async fn watch(node: Arc<Node>) {
+    let mut views = node.view.subscribe();
+    loop {
+        if let Ok(charter) = node.known_charter()
+            && let Err(error) = check(&charter.settings, node.config.memory_bytes_max)
+        {
+            return node.fail(error);
+        }
+        if views.changed().await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! No input makes scoring slow or large, or an alert contradict itself.
+
+use std::collections::BTreeMap;
+
+use convoy_core::{Fix, Point, RouteInput, Settings};
+use convoy_routes::local::Scorer;
+use convoy_routes::{Knowledge, Lesson};
+
+use crate::world::{DETOUR, Drive, ROAD, World};
+
+/// Work that is quadratic in a view's fixes takes many minutes here, or overflows the stack.
+#[test]
+fn a_vehicle_that_zigzags_with_a_fix_every_millisecond_holds_up_no_other() {
+    let mut world = World::with_history();
+    world.interval_s = 0.001;
+    let zigzag = Drive::new().via(&[[4e3, 0.0]]);
+    let fixes = world.send("zigzag", zigzag);
+    fixes.truncate(400_000);
+    for (at, fix) in fixes.iter_mut().enumerate().skip(100_000) {
+        fix.point.lat_e7 += if at % 2 == 0 { 0 } else { 8_000 };
+    }
+    world.interval_s = 5.0;
+    world.traffic(3, ROAD);
+    world.send("x", Drive::new().via(DETOUR));
+    assert!(world.alerts().contains(&"x route.started detour".into()));
+}
+
+#[test]
+fn a_model_that_is_given_less_room_keeps_its_busy_roads() {
+    let mut world = World::with_history();
+    world.events();
+    let mut knowledge = world.scorer.knowledge.clone();
+    let mut lesson = Lesson::default();
+    for number in 0..4_000 {
+        let point = |step: i32| Point {
+            lat_e7: number / 40 * 2_000_000 + step * 30_000,
+            lon_e7: number % 40 * 200_000 + step / 2 % 2 * 30_000,
+        };
+        let trip = (0..50).map(|step| (i64::from(step) * 30_000, point(step))).collect();
+        lesson.add_past_trip(&RouteInput::PastTrip(trip));
+    }
+    world.now_s += 3_600.0;
+    knowledge.learn(world.now(), &lesson);
+    assert!(knowledge.model().bytes() > 1 << 20);
+    let knowledge: Knowledge =
+        knowledge.with_settings(Settings { route_memory_mib: 1, ..Settings::default() });
+    assert!(knowledge.model().bytes() <= 768 << 10);
+
+    world.tracks.clear();
+    world.scorer = Scorer::new(Settings::default(), 1);
+    world.scorer.knowledge = knowledge;
+    world.send("x", Drive::new().via(DETOUR));
+    assert_eq!(world.alerts(), ["x route.started detour"]);
+}
+
+/// The file has 24 trips of a bus that waits at some of its stops.
+#[test]
+fn no_pace_alert_gives_a_time_within_its_own_usual_range() {
+    let mut tracks = BTreeMap::<_, Vec<_>>::new();
+    for row in include_str!("../inputs/pace-inside-range.csv").lines().skip(1) {
+        let [vehicle, time, lat, lon] = row.split(',').collect::<Vec<_>>()[..] else { panic!() };
+        let point = Point::from_degrees(lat.parse().unwrap(), lon.parse().unwrap());
+        let fix = Fix::new(time.parse::<i64>().unwrap() * 1_000, point);
+        tracks.entry(vehicle.to_owned()).or_default().push(fix);
+    }
+    let mut world = World::new();
+    world.tracks = tracks.into_iter().collect();
+    let events = world.events();
+    assert!(world.scorer.knowledge.model().bytes() > 0);
+    for (_, event) in events.iter().filter(|(_, event)| event.explanation.contains("usually")) {
+        let numbers = event.explanation.split(' ').filter_map(|word| word.parse().ok());
+        let [took, least, most]: [f32; 3] = Vec::from_iter(numbers).try_into().unwrap();
+        assert!(!(least..=most).contains(&took), "{}", event.explanation);
+    }
+}
