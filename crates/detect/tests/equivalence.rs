@@ -30,6 +30,7 @@ fn settings(rng: &mut StdRng) -> Settings {
         crowd_above: rng.random_range(4..20),
         speed_mps_max: rng.random_range(20.0..100.0),
         routes: false,
+        route_memory_mib: 0,
     };
     if rng.random_bool(0.25) { Settings::default() } else { drawn }
 }
