@@ -1,11 +1,12 @@
 //! The HTTP interface, over any [`Service`]. `docs/api.md` is its manual.
 //!
 //! The interface shares a small machine with detection, so everything that a client can make it
-//! hold is bounded ([`Limits`]), and work that grows with a body or a slice runs off the async
+//! hold is in one budget ([`Limits`]), and work that grows with a body or a slice runs off the async
 //! threads. Other crates add routes through `extra`, and guard them with [`Allowed`].
 
 mod access;
 mod admin;
+mod budget;
 mod error;
 mod export;
 mod extract;
@@ -26,14 +27,15 @@ use axum::Router;
 use axum::extract::{MatchedPath, Request};
 use axum::http::StatusCode;
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use convoy_service::Service;
 
 pub use access::{Access, Allowed, scope, tokens};
+pub use budget::{Places, Share};
 pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
-pub use limits::{Lane, Limits, Places};
+pub use limits::{Lane, Limits};
 pub use serve::{Stopping, serve};
 
 pub struct ApiConfig {
@@ -58,7 +60,8 @@ struct Api {
     access: Access,
     feed: feed::Feed,
     groups: groups::Rosters,
-    exports: limits::Places,
+    exports: Places,
+    requests: budget::Requests,
     gateway: ingest::Gateway,
     metrics: metrics::HttpMetrics,
 }
@@ -74,7 +77,8 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
         access,
         feed: feed::Feed::new(service.clone(), &limits),
         groups: groups::Rosters::default(),
-        exports: limits::Places::new(limits.exports_max, "exports"),
+        exports: Places::new(limits.exports_max, "exports"),
+        requests: budget::Requests::new(&limits),
         gateway: ingest::Gateway::new(limits),
         metrics: metrics::HttpMetrics::default(),
         service,
@@ -108,7 +112,9 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
 /// What is done for every request. It is one layer, since each clones all that is inside it.
 async fn around(api: ApiState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let response = api.access.answer(request, next).await;
+    let pattern = route.as_ref().map_or("", MatchedPath::as_str);
+    let handler = async |request| api.access.answer(request, next).await;
+    let response = api.requests.answer(pattern, request, handler).await.into_response();
     api.metrics.count(route, response.status());
     response
 }

@@ -5,9 +5,15 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::ApiError;
+use crate::budget::CONNECTION_BYTES;
+pub(crate) use crate::budget::Places;
 
 pub(crate) const BODY_TIME_MAX: Duration = Duration::from_secs(30);
+const BUDGET_BYTES_MIN: u64 = 64 << 20;
+/// More would only make queues longer.
+const BUDGET_BYTES_MAX: u64 = 1 << 30;
+/// Room for the largest body of positions: packed, unpacked and answered.
+const LARGEST_BODY_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -16,54 +22,50 @@ pub struct Limits {
     pub body_rows_max: usize,
     /// How long one body may take to arrive.
     pub body_time_max: Duration,
-    /// Bodies between their first byte and their answer.
-    pub bodies_max: usize,
-    /// The bytes of all those bodies, with room for their answers.
+    /// Fewer fit if their buffers have grown.
+    pub connections_max: usize,
+    /// The bytes of all bodies between their first byte and their answer, with room for the answers.
     pub bytes_in_flight_max: usize,
     /// The part of those bytes that is not parsed yet. The node's gate cannot see it, and it takes
     /// about twice its size in buffers. It must hold the largest body, packed and unpacked.
     pub unparsed_bytes_max: usize,
+    /// The feed's answers that their clients have not taken yet.
+    pub alert_bytes_max: usize,
+    /// The bodies and the untaken answers of all other requests.
+    pub other_bytes_max: usize,
+    /// How long a client may make no progress, and still keep bytes that another needs.
+    pub patience: Duration,
     /// Long polls and event streams.
     pub followers_max: usize,
     pub exports_max: usize,
 }
 
-impl Default for Limits {
-    fn default() -> Self {
+impl Limits {
+    /// For a node with so much memory, whose clients may have so many sockets.
+    ///
+    /// Clients get a third of the memory: half of that for connections, a quarter for positions, and
+    /// an eighth each for alerts and for all else.
+    pub fn within(memory_bytes: u64, sockets: usize) -> Self {
+        let budget = (memory_bytes / 3).clamp(BUDGET_BYTES_MIN, BUDGET_BYTES_MAX) as usize;
         Self {
             body_bytes_max: 16 << 20,
             body_rows_max: 200_000,
             body_time_max: BODY_TIME_MAX,
-            bodies_max: 8192,
-            bytes_in_flight_max: 256 << 20,
+            connections_max: sockets.min(budget / 2 / CONNECTION_BYTES),
+            bytes_in_flight_max: (budget / 4).max(LARGEST_BODY_BYTES),
             unparsed_bytes_max: 48 << 20,
+            alert_bytes_max: budget / 8,
+            other_bytes_max: budget / 8,
+            patience: Duration::from_secs(1),
             followers_max: 1024,
             exports_max: 4,
         }
     }
 }
 
-/// A number of places with no queue: when all are taken, the answer is 429.
-pub struct Places {
-    free: Arc<Semaphore>,
-    count: usize,
-    what: &'static str,
-}
-
-impl Places {
-    pub fn new(count: usize, what: &'static str) -> Self {
-        Self { free: Arc::new(Semaphore::new(count)), count, what }
-    }
-
-    pub fn take(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        let count = u32::try_from(count).unwrap_or(u32::MAX);
-        self.free.clone().try_acquire_many_owned(count).map_err(|_| {
-            ApiError::overloaded(format!("this node takes {} {} at once", self.count, self.what))
-        })
-    }
-
-    pub fn taken(&self) -> usize {
-        self.count - self.free.available_permits()
+impl Default for Limits {
+    fn default() -> Self {
+        Self::within(u64::MAX, usize::MAX)
     }
 }
 

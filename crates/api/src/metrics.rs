@@ -83,6 +83,11 @@ impl Scrape {
         self.0.register("ack_seconds", "From a body's arrival to its verdicts", ack_s.clone());
         self.gauge("feed_readers", "Long polls and streams", api.feed.followers.taken() as f64);
         self.gauge("ingest_bytes", "Bytes of bodies in flight", api.gateway.bytes.taken() as f64);
+        self.gauge(
+            "answer_bytes",
+            "Bytes held for other requests",
+            api.requests.bytes_taken() as f64,
+        );
         let unreadable = api.gateway.unreadable_rows.clone();
         self.0.register("unreadable_rows", "Rows refused before they became fixes", unreadable);
     }

@@ -1,7 +1,7 @@
 //! Connections: accepting them, TLS, timeouts and stopping.
 //!
-//! It speaks HTTP/1.1 only. One request at a time on a connection is what lets a cap on connections
-//! and a timeout on a stalled socket bound everything that a client can hold.
+//! It speaks HTTP/1.1 only. One request at a time on a connection is what lets the budget charge all
+//! to a connection, and free it by closing that.
 
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
@@ -14,6 +14,7 @@ use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::request::Parts;
 use axum::http::{Request, header};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -22,17 +23,19 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::{CONNECTION_BYTES, Client, MeteredSocket, Places};
 use crate::limits::BODY_TIME_MAX;
 use crate::short_reads::ShortReads;
 
-const CONNECTIONS_MAX: usize = 16_384;
+/// A new connection has this long to begin its request, before a still newer one may take its place.
+const IDLE_PATIENCE: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// From one answer to the end of the next request's headers, so it also ends idle connections.
 const HEADERS_TIME_MAX: Duration = Duration::from_secs(100);
@@ -61,10 +64,13 @@ impl<S: Sync> FromRequestParts<S> for Stopping {
 }
 
 /// Serves until `shutdown` ends, then gives the requests under way a few seconds to finish.
+///
+/// Past `connections_max`, a new connection takes the place of an idle or stuck one, or waits for one.
 pub async fn serve(
     listener: TcpListener,
     router: Router,
     tls: Option<Arc<rustls::ServerConfig>>,
+    connections_max: usize,
     shutdown: impl Future<Output = ()>,
 ) {
     let tls = tls.map(|config| {
@@ -75,18 +81,28 @@ pub async fn serve(
     let stop = CancellationToken::new();
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
+    let bytes = connections_max * CONNECTION_BYTES;
+    let places = Places::with_patience(bytes, "bytes of connections", IDLE_PATIENCE);
     loop {
+        let accept = async {
+            places.room_for(CONNECTION_BYTES).await;
+            listener.accept().await
+        };
         let accepted = tokio::select! {
             () = &mut shutdown => break,
             Some(_) = connections.join_next() => continue,
-            accepted = listener.accept() => accepted,
+            accepted = accept => accepted,
         };
         match accepted {
-            Ok(_) if connections.len() >= CONNECTIONS_MAX => {}
             Ok((socket, peer)) => {
-                let stopping = Stopping(stop.child_token());
-                let connection = Connection { router: router.clone(), peer, stopping };
-                connections.spawn(connection.open(socket, tls.clone()));
+                let (client, stopping) = (Arc::<Client>::default(), Stopping(stop.child_token()));
+                let Ok(socket) = MeteredSocket::new(socket, client.clone(), &places) else {
+                    continue;
+                };
+                let connection =
+                    Connection { router: router.clone(), peer, client: client.clone(), stopping };
+                // Boxed, or each future that wraps it would keep room for a copy.
+                connections.spawn(client.attend(Box::pin(connection.open(socket, tls.clone()))));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -105,14 +121,12 @@ pub async fn serve(
 struct Connection {
     router: Router,
     peer: SocketAddr,
+    client: Arc<Client>,
     stopping: Stopping,
 }
 
 impl Connection {
-    async fn open(self, socket: TcpStream, tls: Option<TlsAcceptor>) {
-        if socket.set_nodelay(true).is_err() {
-            return;
-        }
+    async fn open(self, socket: MeteredSocket, tls: Option<TlsAcceptor>) {
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(STALL_TIME_MAX));
         let socket = Box::pin(socket);
@@ -125,13 +139,25 @@ impl Connection {
     }
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let Self { router, peer, stopping } = self;
+        let Self { router, peer, client, stopping } = self;
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
             request.extensions_mut().insert(stopping.clone());
             let on_its_way = !request.headers().contains_key(header::EXPECT);
-            router.call(request.map(|body| LingeringBody { unread: Some(body), on_its_way }))
+            client.note_request();
+            let linger =
+                |body| LingeringBody { unread: Some(body), on_its_way, client: client.clone() };
+            let (answer, turn) = (router.call(request.map(linger)), NodesTurn(client.clone()));
+            answer.map_ok(|response| {
+                // Unlike `map_frame`, this keeps the body's length known.
+                response.map(|body| {
+                    body.map_err(move |error| {
+                        let _lasts_as_long_as_the_body = &turn;
+                        error
+                    })
+                })
+            })
         });
         let mut connection = pin!(
             http1::Builder::new()
@@ -154,6 +180,15 @@ impl Connection {
     }
 }
 
+/// Lasts from a request's headers until the last piece of its answer has been made.
+struct NodesTurn(Arc<Client>);
+
+impl Drop for NodesTurn {
+    fn drop(&mut self) {
+        self.0.note_answered();
+    }
+}
+
 /// A request's body, whose rest is read and discarded if the handler answers without it.
 ///
 /// Closing a socket with unread data resets it, and a client that writes its whole request before
@@ -163,6 +198,7 @@ struct LingeringBody {
     unread: Option<Incoming>,
     /// False while the client waits for `100 Continue`.
     on_its_way: bool,
+    client: Arc<Client>,
 }
 
 impl Body for LingeringBody {
@@ -175,7 +211,9 @@ impl Body for LingeringBody {
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         self.on_its_way = true;
         let Some(body) = &mut self.unread else { return Poll::Ready(None) };
-        let frame = std::task::ready!(Pin::new(body).poll_frame(context));
+        let frame = Pin::new(body).poll_frame(context);
+        self.client.note_body(frame.is_ready());
+        let frame = std::task::ready!(frame);
         if !matches!(frame, Some(Ok(_))) {
             self.unread = None;
         }
@@ -191,7 +229,12 @@ impl Drop for LingeringBody {
     fn drop(&mut self) {
         let unread = self.unread.take().filter(|body| self.on_its_way && !body.is_end_stream());
         if let (Some(mut body), Ok(runtime)) = (unread, tokio::runtime::Handle::try_current()) {
-            let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
+            let client = self.client.clone();
+            let discard = async move {
+                while let Some(Ok(_)) = body.frame().await {
+                    client.note_discarded();
+                }
+            };
             runtime.spawn(timeout(BODY_TIME_MAX, discard));
         }
     }

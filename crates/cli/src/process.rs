@@ -11,6 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::config::LogFormat;
 
 const HTTP_THREAD_NAME: &str = "http";
+const OWN_FILES_MIN: usize = 512;
 const HTTP_NICENESS: i32 = 5;
 /// Calls and requests are light; the heavy work has threads of its own.
 const RUNTIME_THREADS_MAX: usize = 8;
@@ -48,6 +49,13 @@ pub fn raise_open_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// How many open files clients' sockets may take. The rest are for the log, the archive and peers,
+/// which the node cannot do without.
+pub fn sockets_for_clients() -> usize {
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    files - (files / 4).max(OWN_FILES_MIN).min(files / 2)
 }
 
 /// For the node and its network. Two threads at least, so that one busy task is not silence.

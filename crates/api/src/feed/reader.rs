@@ -7,7 +7,6 @@ use convoy_core::time::rfc3339;
 use convoy_core::{EventType, Kind, Settings};
 use convoy_service::wire::{Cursor, Progress};
 use convoy_service::{Result, ServiceError};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::body::Run;
 use super::rendered::{Class, Framing, Rendered};
@@ -41,7 +40,7 @@ pub struct Reader {
     /// `None` is before the oldest slice retained.
     pub cursor: Option<Cursor>,
     pub stopping: Stopping,
-    pub _place: OwnedSemaphorePermit,
+    pub _place: crate::Share,
 }
 
 pub struct Step {

@@ -19,8 +19,7 @@ use convoy_service::{IngestAnswer, Ingested, Refusal, RefusalStatus, ServiceErro
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
-use crate::limits::Places;
-use crate::{Api, ApiError, Limits};
+use crate::{Api, ApiError, Limits, Places};
 use parsers::Parsers;
 use upload::Received;
 
@@ -32,7 +31,6 @@ const ANSWER_BYTES_PER_ROW: usize = 128;
 
 pub struct Gateway {
     limits: Limits,
-    bodies: Places,
     pub bytes: Places,
     unparsed: Places,
     parsers: Parsers,
@@ -42,10 +40,10 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(limits: Limits) -> Self {
+        let places = |count, what| Places::with_patience(count, what, limits.patience);
         Self {
-            bodies: Places::new(limits.bodies_max, "bodies"),
-            bytes: Places::new(limits.bytes_in_flight_max, "bytes of positions"),
-            unparsed: Places::new(limits.unparsed_bytes_max, "bytes of unparsed positions"),
+            bytes: places(limits.bytes_in_flight_max, "bytes of positions"),
+            unparsed: places(limits.unparsed_bytes_max, "bytes of unparsed positions"),
             parsers: Parsers::new(std::thread::available_parallelism().map_or(1, usize::from)),
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
@@ -82,7 +80,7 @@ async fn save(
         let message = format!("a body may have {rows_max} rows, and this has {rows}");
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
-    charge.add(gateway, rows * ANSWER_BYTES_PER_ROW)?;
+    charge.add(rows * ANSWER_BYTES_PER_ROW)?;
 
     let ingested = match parsed.fixes.is_empty() {
         true => Ingested::default(),

@@ -12,48 +12,32 @@ use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use futures::TryStreamExt;
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::Gateway;
 use crate::extract::slow_body;
-use crate::{Allowed, Api, ApiError, scope};
+use crate::{Allowed, Api, ApiError, Share, scope};
 
 const UNPACK_STEP_BYTES: u64 = 256 << 10;
 
 /// A request's share of the node's budgets. Dropping it gives the share back.
 pub struct Charge {
-    _body: OwnedSemaphorePermit,
-    bytes: OwnedSemaphorePermit,
-    unparsed: OwnedSemaphorePermit,
+    bytes: Share,
+    unparsed: Option<Share>,
 }
 
 impl Charge {
-    pub fn add(&mut self, gateway: &Gateway, bytes: usize) -> Result<(), ApiError> {
-        self.bytes.merge(gateway.bytes.take(bytes)?);
-        Ok(())
-    }
-
-    fn add_unparsed(&mut self, gateway: &Gateway, bytes: usize) -> Result<(), ApiError> {
-        self.unparsed.merge(gateway.unparsed.take(bytes)?);
-        self.add(gateway, bytes)
+    /// Counts bytes as unparsed too, until the body has been parsed.
+    pub fn add(&mut self, bytes: usize) -> Result<(), ApiError> {
+        self.unparsed.as_mut().map_or(Ok(()), |share| share.grow(bytes))?;
+        self.bytes.grow(bytes)
     }
 
     pub fn note_parsed(&mut self) {
-        drop(self.unparsed.split(self.unparsed.num_permits()));
+        self.unparsed = None;
     }
 
     /// Ties the share to an answer, until the client has taken all of it.
     pub fn attach(self, answer: Vec<u8>) -> Bytes {
-        struct Charged {
-            answer: Vec<u8>,
-            _charge: Charge,
-        }
-        impl AsRef<[u8]> for Charged {
-            fn as_ref(&self) -> &[u8] {
-                &self.answer
-            }
-        }
-        Bytes::from_owner(Charged { answer, _charge: self })
+        self.bytes.attach(answer.into())
     }
 }
 
@@ -90,9 +74,8 @@ impl FromRequest<Arc<Api>> for Upload {
         api.service.admit(&sender)?;
         api.gateway.parsers.check(&sender)?;
         let charge = Charge {
-            _body: api.gateway.bodies.take(1)?,
             bytes: api.gateway.bytes.take(0)?,
-            unparsed: api.gateway.unparsed.take(0)?,
+            unparsed: Some(api.gateway.unparsed.take(0)?),
         };
         Ok(Self {
             media_type: first_word(&parts.headers, header::CONTENT_TYPE),
@@ -115,7 +98,7 @@ impl Upload {
             let broken = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body broke off");
             while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
                 check_size(bytes.len() + chunk.len(), bytes_max)?;
-                charge.add_unparsed(&api.gateway, chunk.len())?;
+                charge.add(chunk.len())?;
                 bytes.extend_from_slice(&chunk);
             }
             Ok::<_, ApiError>(())
@@ -123,8 +106,8 @@ impl Upload {
         let allowed = api.gateway.limits.body_time_max;
         tokio::time::timeout(allowed, receive).await.map_err(|_| slow_body(allowed))??;
         if gzipped {
-            let (shared, packed_bytes) = (api.clone(), bytes.len());
-            let job = move || unpack(&shared.gateway, &bytes, bytes_max, charge);
+            let packed_bytes = bytes.len();
+            let job = move || unpack(&bytes, bytes_max, charge);
             (bytes, charge) = api.gateway.parsers.run(&sender, packed_bytes, job).await?;
         }
         Ok(Received { sender, body: bytes, charge })
@@ -132,7 +115,6 @@ impl Upload {
 }
 
 fn unpack(
-    gateway: &Gateway,
     packed: &[u8],
     bytes_max: usize,
     mut charge: Charge,
@@ -142,7 +124,7 @@ fn unpack(
         let step = decoder.by_ref().take(UNPACK_STEP_BYTES).read_to_end(&mut bytes);
         match step.map_err(|why| ApiError::bad_request(format!("the body is not gzip: {why}")))? {
             0 => return Ok((bytes, charge)),
-            added => check_size(bytes.len(), bytes_max).and(charge.add_unparsed(gateway, added))?,
+            added => check_size(bytes.len(), bytes_max).and(charge.add(added))?,
         }
     }
 }

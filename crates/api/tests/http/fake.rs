@@ -61,10 +61,17 @@ impl Node {
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
         let dispatch = Dispatch::new(fake.clone());
         let config = ApiConfig { extra_openapi: Some(Dispatch::openapi()), ..config };
+        let connections_max = config.limits.connections_max;
         let router = convoy_api::router(fake.clone(), config, dispatch.routes());
         tokio::spawn(dispatch.run());
         let stop = CancellationToken::new();
-        tokio::spawn(convoy_api::serve(listener, router, tls, stop.clone().cancelled_owned()));
+        tokio::spawn(convoy_api::serve(
+            listener,
+            router,
+            tls,
+            connections_max,
+            stop.clone().cancelled_owned(),
+        ));
         Self { fake, url, stop }
     }
 }

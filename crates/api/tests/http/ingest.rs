@@ -13,6 +13,8 @@ use crate::{json, status};
 const PATH: &str = "/v1/positions";
 const NOW_S: i64 = NOW_MS / 1000;
 const ROLLOVER_S: i64 = 1024 * 7 * 86_400;
+/// No sender counts as stuck, however slow the machine.
+const EVER: Duration = Duration::from_secs(3600);
 
 fn csv(rows: &[(&str, i64, f64)]) -> String {
     let rows = rows.iter().map(|(vehicle, time_s, lat)| format!("{vehicle},{time_s},{lat},13.4\n"));
@@ -25,12 +27,12 @@ fn gzip(bytes: &[u8]) -> Vec<u8> {
     encoder.finish().unwrap()
 }
 
-async fn limited(limits: Limits) -> Node {
+pub async fn limited(limits: Limits) -> Node {
     Node::start(ApiConfig { limits, ..ApiConfig::new("n".into(), Access::Loopback) }, None).await
 }
 
 /// Sends the head of a request and the start of its body.
-async fn begin(node: &Node, length: usize, start: &[u8]) -> TcpStream {
+pub async fn begin(node: &Node, length: usize, start: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(node.url.trim_start_matches("http://")).await.unwrap();
     let head = format!(
         "POST {PATH} HTTP/1.1\r\nhost: localhost\r\ncontent-type: text/csv\r\n\
@@ -40,7 +42,7 @@ async fn begin(node: &Node, length: usize, start: &[u8]) -> TcpStream {
     socket
 }
 
-async fn status_line(mut socket: TcpStream) -> String {
+pub async fn status_line(mut socket: TcpStream) -> String {
     let mut line = [0; "HTTP/1.1 200".len()];
     socket.read_exact(&mut line).await.unwrap();
     String::from_utf8_lossy(&line).into()
@@ -127,7 +129,8 @@ async fn refuses_bodies_past_the_limits() {
 
 #[tokio::test]
 async fn slow_senders_hold_only_what_they_sent_and_not_for_long() {
-    let node = limited(Limits { bytes_in_flight_max: 10_000, ..Limits::default() }).await;
+    let node =
+        limited(Limits { bytes_in_flight_max: 10_000, patience: EVER, ..Limits::default() }).await;
     let small = || status(node.post(PATH, "text/csv", csv(&[("a", NOW_S, 52.5)])));
     let mut slow = begin(&node, 20_000, b"v").await;
     assert_eq!(small().await, 200);
@@ -145,7 +148,8 @@ async fn slow_senders_hold_only_what_they_sent_and_not_for_long() {
 
 #[tokio::test]
 async fn unparsed_bodies_have_a_smaller_budget_of_their_own() {
-    let node = limited(Limits { unparsed_bytes_max: 10_000, ..Limits::default() }).await;
+    let node =
+        limited(Limits { unparsed_bytes_max: 10_000, patience: EVER, ..Limits::default() }).await;
     // The room for this body's answer is over the budget, and so are two such bodies together.
     let body = csv(&[("a", NOW_S, 52.5); 300]);
     let post = || status(node.post(PATH, "text/csv", body.clone()));
@@ -227,7 +231,8 @@ async fn a_final_refusal_never_blocks_a_tracker() {
 /// An overloaded node is as slow to read a refused body as this client is to send it.
 #[tokio::test]
 async fn a_connection_outlives_a_refusal_whose_body_is_slow() {
-    let node = limited(Limits { bodies_max: 0, ..Limits::default() }).await;
+    let node = Node::open().await;
+    node.fake.script.lock().failure = Some(ServiceError::Overloaded("lagging".into()));
     let mut socket = begin(&node, 4, b"ab").await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     let next = "GET /healthz HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";

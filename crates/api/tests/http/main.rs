@@ -1,6 +1,7 @@
 //! The HTTP interface and its client, over real sockets, against a scripted service.
 
 mod access;
+mod budget;
 mod dispatch;
 mod fake;
 mod feed;

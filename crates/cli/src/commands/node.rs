@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use convoy_api::{Access, ApiConfig, tokens};
+use convoy_api::{Access, ApiConfig, Limits, tokens};
 use convoy_dispatch::Dispatch;
 use convoy_net::{NodeKeys, TcpNetwork};
 use convoy_node::{Env, Founding, Node, NodeConfig};
@@ -157,6 +157,8 @@ async fn serve(
     http: &Handle,
 ) -> Result<()> {
     let mut signals = StopSignals::catch()?;
+    let limits = Limits::within(config.memory_bytes_max, process::sockets_for_clients());
+    let connections_max = limits.connections_max;
     reload_on_hangup(options.common.keys.clone(), security.access.clone())?;
     let (listen, peer_listen) = (options.listen(), options.peer_listen());
     let (address, url) = (config.address.clone(), config.url.clone());
@@ -168,7 +170,7 @@ async fn serve(
     let network = TcpNetwork::bind(peer_listen, Some(address.clone()), security.peer, timing)
         .with_context(|| format!("cannot listen for peers on {peer_listen}"))?;
     let (version, cores) = (env!("CARGO_PKG_VERSION"), config.cores);
-    tracing::info!(version, address, url, machine = config.machine, cores, data = %data.display(), "listening");
+    tracing::info!(version, address, url, machine = config.machine, cores, connections_max, data = %data.display(), "listening");
 
     let mut folder = DirBuilder::new();
     folder.recursive(true).mode(0o700).create(&data).context(data.display().to_string())?;
@@ -181,11 +183,11 @@ async fn serve(
     let mut served = http.spawn(async move {
         let dispatch = Dispatch::new(service.clone());
         let extra_openapi = Some(Dispatch::openapi());
-        let config = ApiConfig { extra_openapi, ..ApiConfig::new(url, security.access) };
+        let config = ApiConfig { extra_openapi, limits, ..ApiConfig::new(url, security.access) };
         let router = convoy_api::router(service, config, dispatch.routes());
         let router = dispatch.admit_peers_pages(router);
         tokio::select! {
-            () = convoy_api::serve(listener, router, security.https, stopped) => {}
+            () = convoy_api::serve(listener, router, security.https, connections_max, stopped) => {}
             () = dispatch.run() => {}
         }
     });

@@ -1,0 +1,132 @@
+//! Whether a connection is waiting for its client, and for how long it has seen no progress.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// Less than this is no progress, so a client cannot keep its share by a trickle.
+const PROGRESS_BYTES: usize = 64 << 10;
+
+tokio::task_local! {
+    static CURRENT: Arc<Client>;
+}
+
+/// The other end of one connection.
+#[derive(Default)]
+pub struct Client {
+    state: Mutex<State>,
+    dropped: CancellationToken,
+}
+
+#[derive(Default)]
+struct State {
+    /// The node is working on a request, and needs nothing more from the client.
+    is_served: bool,
+    /// The socket takes no more of an answer.
+    is_blocked: bool,
+    waiting_since: Option<Instant>,
+    /// Earlier waits, and the bytes moved, since the last progress.
+    waited: Duration,
+    moved_bytes: usize,
+    /// Bytes read that no request has taken yet, such as those of unfinished headers.
+    buffered_bytes: usize,
+}
+
+impl State {
+    fn update_wait(&mut self) {
+        match (self.is_blocked || !self.is_served, self.waiting_since) {
+            (true, None) => self.waiting_since = Some(Instant::now()),
+            (false, Some(since)) => {
+                (self.waited, self.waiting_since) = (self.waited + since.elapsed(), None);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_progress(&mut self) {
+        (self.waited, self.moved_bytes, self.waiting_since) = (Duration::ZERO, 0, None);
+    }
+
+    fn note_moved(&mut self, bytes: usize) {
+        self.moved_bytes += bytes;
+        if self.moved_bytes >= PROGRESS_BYTES {
+            self.note_progress();
+        }
+    }
+}
+
+impl Client {
+    /// The client whose connection this task serves.
+    pub fn current() -> Option<Arc<Self>> {
+        CURRENT.try_with(Arc::clone).ok()
+    }
+
+    /// Runs a connection until it ends, or until its client is dropped.
+    pub async fn attend(self: Arc<Self>, connection: impl Future<Output = ()>) {
+        self.change(|_| {});
+        self.dropped.run_until_cancelled(CURRENT.scope(self.clone(), connection)).await;
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        state.update_wait();
+        result
+    }
+
+    pub fn note_request(&self) {
+        self.change(|state| {
+            state.note_progress();
+            (state.is_served, state.buffered_bytes) = (true, 0);
+        });
+    }
+
+    /// The node has got a piece of the request's body, or must wait for one.
+    pub fn note_body(&self, has_come: bool) {
+        self.change(|state| (state.is_served, state.buffered_bytes) = (has_come, 0));
+    }
+
+    /// The whole answer is on its way.
+    pub fn note_answered(&self) {
+        self.change(|state| state.is_served = false);
+    }
+
+    /// A piece of a body has come that the node has no use for.
+    pub fn note_discarded(&self) {
+        self.change(|state| state.buffered_bytes = 0);
+    }
+
+    /// Gives the bytes that wait in the connection's buffers.
+    pub(super) fn note_read(&self, bytes: usize) -> usize {
+        self.change(|state| {
+            state.note_moved(bytes);
+            state.buffered_bytes += bytes;
+            state.buffered_bytes
+        })
+    }
+
+    /// `None` is a write that has to wait.
+    pub(super) fn note_written(&self, bytes: Option<usize>) {
+        self.change(|state| {
+            state.is_blocked = bytes.is_none();
+            state.note_moved(bytes.unwrap_or(0));
+        });
+    }
+
+    /// How long the node has waited for progress. `None` while the client waits for the node.
+    pub(super) fn stall(&self, now: Instant) -> Option<Duration> {
+        let state = self.state.lock();
+        state.waiting_since.map(|since| state.waited + (now - since))
+    }
+
+    pub(super) fn disconnect(&self) {
+        self.dropped.cancel();
+    }
+
+    pub(super) fn is_dropped(&self) -> bool {
+        self.dropped.is_cancelled()
+    }
+}

@@ -1,0 +1,101 @@
+//! A socket that tells of its client's progress, and pays for the buffers above it.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::{Client, Places, Share};
+
+/// What a connection with TLS takes, while its buffers have their first size.
+pub const CONNECTION_BYTES: usize = 32 << 10;
+const BUFFER_BYTES_FIRST: usize = 8 << 10;
+/// Any upload may fill so much, with a TLS record and the start of the next. Only long headers
+/// fill more, and they cost their connection if there is no room.
+const BUFFER_BYTES_USUAL: usize = 24 << 10;
+/// Without a bound, Linux keeps megabytes for a client that does not read, and tells of a slow
+/// one's progress only once a third of them are gone.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
+
+pub struct MeteredSocket {
+    socket: TcpStream,
+    client: Arc<Client>,
+    share: Share,
+    /// Buffers keep their largest size while the connection lasts.
+    buffer_bytes: usize,
+}
+
+impl MeteredSocket {
+    pub fn new(socket: TcpStream, client: Arc<Client>, connections: &Places) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        let mut share = connections.open(Some(client.clone()));
+        share.overdraw(CONNECTION_BYTES);
+        Ok(Self { socket, client, share, buffer_bytes: BUFFER_BYTES_FIRST })
+    }
+
+    fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        let bytes = if let Poll::Ready(Ok(bytes)) = written { Some(bytes) } else { None };
+        self.client.note_written(bytes);
+        written
+    }
+}
+
+impl AsyncRead for MeteredSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let buffered = self.client.note_read(buffer.filled().len() - before);
+        if buffered > self.buffer_bytes {
+            // A buffer grows by doubling.
+            let growth = 2 * (buffered - self.buffer_bytes);
+            match buffered <= BUFFER_BYTES_USUAL {
+                true => self.share.overdraw(growth),
+                false => self.share.grow(growth).map_err(io::Error::other)?,
+            }
+            self.buffer_bytes = buffered;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MeteredSocket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.note(written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.note(written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

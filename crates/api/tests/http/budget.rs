@@ -1,0 +1,138 @@
+//! Clients that hold on to what they were given cannot shut out those that work.
+
+use std::time::Duration;
+
+use convoy_api::Limits;
+use convoy_core::Kind;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use crate::fake::{FIRST, NOW_MS, Node, started};
+use crate::ingest::{begin, limited, status_line};
+use crate::{json, status, until};
+
+const PATIENCE: Duration = Duration::from_millis(100);
+
+impl Node {
+    /// Sends these bytes, and takes next to nothing of the answer.
+    async fn send(&self, request: &str) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let address = self.url.trim_start_matches("http://").parse().unwrap();
+        let mut socket = socket.connect(address).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket
+    }
+
+    async fn ask(&self, path: &str) -> TcpStream {
+        self.send(&format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n")).await
+    }
+
+    async fn send_fix(&self) -> u16 {
+        let row = format!("vehicle,time,lat,lon\na,{NOW_MS},52.5,13.4\n");
+        status(self.post("/v1/positions", "text/csv", row)).await
+    }
+
+    /// Publishes about 2 MB of groups.
+    fn publish_much(&self) {
+        let group = |number| started(FIRST, &format!("{number:0400}"), Kind::Convoy);
+        self.fake.publish((0..1000).map(group).collect());
+    }
+}
+
+/// Returns once the node has closed the connection.
+async fn closed(mut socket: TcpStream) {
+    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.ok();
+}
+
+#[tokio::test]
+async fn a_reader_that_does_not_read_gives_way_to_one_that_does() {
+    for path in ["/v1/groups", "/v1/alerts"] {
+        let limits = Limits {
+            alert_bytes_max: 1000,
+            other_bytes_max: 1000,
+            patience: PATIENCE,
+            ..Limits::default()
+        };
+        let node = limited(limits).await;
+        node.publish_much();
+        let stuck = node.ask(path).await;
+        stuck.readable().await.unwrap();
+        sleep(2 * PATIENCE).await;
+        assert!(json(node.get(path), 200).await.to_string().len() > 2_000_000);
+        let (mut stuck, mut received) = (stuck, Vec::new());
+        stuck.read_to_end(&mut received).await.ok();
+        assert!(received.len() < 1_000_000, "{path} was kept for its stuck reader");
+    }
+}
+
+#[tokio::test]
+async fn unread_answers_take_nothing_from_positions_or_alerts() {
+    let patience = Duration::from_secs(3600);
+    let node = limited(Limits { other_bytes_max: 1000, patience, ..Limits::default() }).await;
+    node.publish_much();
+    let stuck = node.ask("/v1/groups").await;
+    stuck.readable().await.unwrap();
+    assert_eq!(node.send_fix().await, 200);
+    assert_eq!(status(node.get("/healthz")).await, 200);
+    assert_eq!(json(node.get("/v1/alerts?limit=1"), 200).await["events"][0]["size"], 5);
+}
+
+#[tokio::test]
+async fn an_unfinished_upload_gives_way_to_a_sender() {
+    let limits = Limits { unparsed_bytes_max: 10_000, patience: PATIENCE, ..Limits::default() };
+    let node = limited(limits).await;
+    let unfinished = begin(&node, 20_000, &[b'x'; 9999]).await;
+    let metrics = async || node.get("/metrics").send().await.unwrap().text().await.unwrap();
+    while !metrics().await.contains("convoy_ingest_bytes 9999") {}
+    sleep(PATIENCE).await;
+    assert_eq!(node.send_fix().await, 200);
+    closed(unfinished).await;
+}
+
+#[tokio::test]
+async fn an_unfinished_body_of_json_gives_way_too() {
+    let limits = Limits { other_bytes_max: 2000, patience: PATIENCE, ..Limits::default() };
+    let node = limited(limits).await;
+    let head = "POST /v1/mutes HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+                content-length: 1000\r\nexpect: 100-continue\r\n\r\n";
+    let mut unfinished = node.send(head).await;
+    unfinished.read_u8().await.unwrap();
+    json(node.post("/v1/destinations", "application/json", "[]"), 200).await;
+    let mut rest = String::new();
+    unfinished.read_to_string(&mut rest).await.ok();
+    assert!(!rest.contains("408"), "it was kept until its time was up");
+}
+
+#[tokio::test]
+async fn idle_connections_give_way_and_long_polls_leave_room_for_senders() {
+    let node = limited(Limits { connections_max: 8, ..Limits::default() }).await;
+    let poll = format!("/v1/alerts?after={FIRST}&wait=60");
+    let mut polls = Vec::new();
+    for _ in 0..5 {
+        polls.push(node.ask(&poll).await);
+    }
+    until(|| node.fake.script.lock().feed_calls > 0).await;
+    let mut idle = Vec::new();
+    for _ in 0..8 {
+        idle.push(node.send("GET /healthz HTT").await);
+    }
+    assert_eq!(node.send_fix().await, 200);
+    closed(idle.remove(0)).await;
+
+    node.fake.publish(Vec::new());
+    node.fake.publish(Vec::new());
+    let mut lines = futures::future::join_all(polls.into_iter().map(status_line)).await;
+    lines.sort();
+    assert_eq!(lines[..4], ["HTTP/1.1 200"; 4]);
+    assert_eq!(lines[4], "HTTP/1.1 429");
+}
+
+#[tokio::test]
+async fn long_headers_are_charged_to_their_connection() {
+    let node = limited(Limits { connections_max: 3, ..Limits::default() }).await;
+    closed(node.send(&format!("GET /healthz HTTP/1.1\r\nlong: {}", "x".repeat(60_000))).await)
+        .await;
+    assert_eq!(status(node.get("/healthz").header("long", "x".repeat(30_000))).await, 200);
+}
