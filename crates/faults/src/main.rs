@@ -9,6 +9,7 @@ mod clock;
 mod http;
 mod lab;
 mod observe;
+mod player;
 mod postmortem;
 mod promise;
 mod record;
@@ -21,6 +22,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
 
 #[derive(Parser)]
 #[command(about)]
@@ -38,18 +40,20 @@ enum Command {
     Record(Box<observe::Args>),
     /// Start local clusters, break them, and check every promise
     Run(runner::Args),
+    #[command(hide = true)]
+    Play(player::Args),
 }
 
-#[tokio::main]
-async fn main() -> Result<ExitCode> {
+fn main() -> Result<ExitCode> {
     let cli = Cli::parse();
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let convoy = cli.convoy.unwrap_or(std::env::current_exe()?.with_file_name("convoy"));
     ensure!(convoy.is_file(), "{} is missing: run cargo build --release", convoy.display());
     let passed = match cli.command {
-        Command::Record(args) => observe::run(*args, &convoy).await?,
-        Command::Run(args) => runner::run(args, &convoy).await?,
+        Command::Record(args) => Runtime::new()?.block_on(observe::run(*args, &convoy))?,
+        Command::Run(args) => Runtime::new()?.block_on(runner::run(args, &convoy))?,
+        Command::Play(args) => player::run(args, convoy).map(|()| true)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

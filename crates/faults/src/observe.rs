@@ -1,5 +1,6 @@
 //! `convoy-faults record`: loads and checks a cluster whose faults come from elsewhere.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use convoy_traffic::{TrafficOptions, World};
 use tokio::time::{Instant, sleep_until};
 
 use crate::check::{Checks, Verdict};
+use crate::clock::real_now_ms;
 use crate::http::{Nodes, Target};
 use crate::promise::Promise;
 use crate::record::Recorder;
@@ -26,6 +28,10 @@ pub struct Args {
     /// How long to send, in real seconds. Every node must be back within two minutes of the end
     #[arg(long, default_value_t = 300)]
     duration_s: u64,
+    /// Report the slowest alert and the longest stall for each stretch of so many seconds, by its
+    /// start in UTC. Stretches start at multiples of this in Unix time
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    window_s: u32,
     /// Send every body format in turn, and not only the binary one
     #[arg(long)]
     all_formats: bool,
@@ -59,6 +65,8 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
         None => Ok(()),
     };
     let (load, started) = (Load::start(&recorder, &args.traffic, formats)?, Instant::now());
+    recorder.figures.lock().windows =
+        windows(real_now_ms() / 1_000, args.duration_s, args.window_s)?;
     for second in (0..args.duration_s).step_by(PROGRESS_EVERY_S).chain([args.duration_s]) {
         sleep_until(started + Duration::from_secs(second)).await;
         let so_far = Verdict::of(&recorder);
@@ -72,7 +80,7 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
         convoy: convoy.into(),
         serving: (0..recorder.nodes.count()).collect(),
         exports: args.exports.into(),
-        timed: vec![Promise::AlertTime, Promise::IngestTime],
+        timed: Promise::TIMED.into(),
         memory_bytes_max: args.memory_mib_max.map(|mib| mib << 20),
     };
     let mut verdict = checks.run(&recorder).await;
@@ -84,4 +92,13 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
     println!("{verdict}");
     save(&verdict)?;
     Ok(verdict.broken.is_empty())
+}
+
+fn windows(from_s: i64, duration_s: u64, window_s: u32) -> Result<Vec<(String, Range<i64>)>> {
+    let (until_s, length_s) = (from_s + duration_s as i64, i64::from(window_s));
+    let window = |start_s| {
+        let name = format!("{} ({start_s})", jiff::Timestamp::from_second(start_s)?);
+        Ok((name, start_s..start_s + length_s))
+    };
+    (from_s - from_s % length_s..=until_s).step_by(window_s as usize).map(window).collect()
 }

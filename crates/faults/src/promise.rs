@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+pub const ALERT_MS_MAX: i64 = 10_000;
+pub const STALL_MS_MAX: i64 = 3_000;
 const EXAMPLES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -40,12 +42,16 @@ pub enum Promise {
     AlertTime,
     /// No fix waits more than 3 s for its status.
     IngestTime,
+    /// No fix that was first sent over 3 s before its slice's close ends as `late`.
+    Timely,
 }
 
 impl Promise {
-    /// Whether a busy test machine can break it.
+    /// Those that a busy test machine can break.
+    pub const TIMED: &[Self] = &[Self::AlertTime, Self::IngestTime, Self::Timely];
+
     pub fn is_timed(self) -> bool {
-        matches!(self, Self::AlertTime | Self::IngestTime)
+        Self::TIMED.contains(&self)
     }
 }
 

@@ -22,15 +22,13 @@ use tokio::time::timeout;
 use self::export::{Audit, HEADER};
 use self::reference::Reference;
 use crate::http::eventually;
-use crate::promise::{Evidence, Promise};
+use crate::promise::{ALERT_MS_MAX, Evidence, Promise, STALL_MS_MAX};
 use crate::record::Recorder;
 use crate::record::answer::Said;
 use crate::record::feed::{Feed, Style};
 use crate::record::figures::Figures;
 use crate::record::ledger::Ledger;
 
-const ALERT_MS_MAX: i64 = 10_000;
-const STALL_MS_MAX: i64 = 3_000;
 const PATIENCE: Duration = Duration::from_secs(120);
 const EXPORT_BLOCK_BYTES: usize = 8 << 20;
 
@@ -95,6 +93,9 @@ impl fmt::Display for Verdict {
         write!(out, "{messages_repeated} repeats; writes {:?}, ", self.figures.writes_kept)?;
         write!(out, "answered {:?}", self.figures.write_answers)?;
         self.figures.remarks.iter().try_for_each(|remark| write!(out, "\n  {remark}"))?;
+        for (name, seconds) in &self.figures.windows {
+            write!(out, "\n  {name}: {}", self.figures.during(seconds.clone()))?;
+        }
         for (promise, Evidence { count, examples }) in &self.broken {
             write!(out, "\n  {promise:?} broken {count} times, such as:")?;
             examples.iter().try_for_each(|example| write!(out, "\n    {example}"))?;
@@ -203,6 +204,12 @@ impl Checks {
             for (which, wait_ms) in slow.filter(|_| self.timed.contains(&promise)) {
                 findings.add(promise, || format!("{what} {which} took {wait_ms} ms"));
             }
+        }
+        for (second, count) in
+            figures.timely_but_late.iter().filter(|_| self.timed.contains(&Promise::Timely))
+        {
+            findings
+                .add(Promise::Timely, || format!("{count} fixes of second {second} ended as late"));
         }
         if self.memory_bytes_max.is_some_and(|limit| figures.memory_bytes_max > limit) {
             findings.add(Promise::Memory, || format!("{} bytes", figures.memory_bytes_max));

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use super::Lab;
+use super::proxy::{Direction, Network};
 use super::shim::Knob;
 use crate::http::Status;
 
@@ -138,7 +139,13 @@ impl Lab {
         Ok(())
     }
 
-    fn block(&self, directions: super::proxy::Blocked) -> Result<()> {
-        self.blocked.send(directions).ok().context("a partition needs proxies")
+    fn block(&self, directions: Vec<Direction>) -> Result<()> {
+        self.change_network(|network| network.blocked = directions)
+    }
+
+    pub(super) fn change_network(&self, change: impl FnOnce(&mut Network)) -> Result<()> {
+        ensure!(self.shape.proxied, "a fault of the network needs proxies");
+        self.network.send_modify(change);
+        Ok(())
     }
 }

@@ -8,7 +8,9 @@ pub mod fault;
 pub mod machine;
 mod proxy;
 pub mod shim;
+pub mod slowness;
 
+use std::collections::HashMap;
 use std::fmt::Arguments;
 use std::fs::File;
 use std::io::Write;
@@ -51,6 +53,15 @@ impl Site {
         let process = std::process::id();
         [127, 1 + (process % 250) as u8, (process / 250) as u8, 1 + node as u8].into()
     }
+
+    fn distances(&self, shape: &Shape) -> HashMap<proxy::Direction, Duration> {
+        let both_ways = |(node, round_trip_ms): (usize, &u64)| {
+            let (here, there) = (self.ip(node), self.ip((node + 1) % 3));
+            [(here, there), (there, here)]
+                .map(|way| (way, Duration::from_millis(*round_trip_ms) / 2))
+        };
+        shape.round_trips_ms.iter().enumerate().flat_map(both_ways).collect()
+    }
 }
 
 /// What kind of cluster a scenario needs.
@@ -62,6 +73,8 @@ pub struct Shape {
     pub flags: &'static [&'static str],
     pub traffic: fn() -> TrafficOptions,
     pub proxied: bool,
+    /// The round trips between the first three nodes, from each to the next. It needs proxies.
+    pub round_trips_ms: &'static [u64],
     pub can_lose_power: bool,
     pub small_disks: bool,
     /// Which core each node is held to, in turn. With none, they use any.
@@ -73,6 +86,8 @@ pub struct Shape {
     pub memory_bytes_max: u64,
     /// The timed promises that hold under the scenario's faults.
     pub timed: &'static [Promise],
+    /// Its faults can cost only time, so it fails when it is slow, even without `--timed`.
+    pub is_about_time: bool,
 }
 
 pub struct Lab {
@@ -84,7 +99,7 @@ pub struct Lab {
     site: Site,
     shape: Shape,
     load: Option<Load>,
-    blocked: watch::Sender<proxy::Blocked>,
+    network: watch::Sender<proxy::Network>,
     diary: File,
     _proxies: JoinSet<()>,
 }
@@ -92,13 +107,14 @@ pub struct Lab {
 impl Lab {
     /// Founds a cluster, and starts the load.
     pub async fn open(site: Site, shape: Shape, folder: &Path, seed: u64) -> Result<Self> {
-        let (blocked, mut proxies) = (watch::Sender::default(), JoinSet::new());
+        let network = proxy::Network { distances: site.distances(&shape), ..Default::default() };
+        let (network, mut proxies) = (watch::Sender::new(network), JoinSet::new());
         let mut machines = Vec::new();
         for number in 0..shape.nodes + shape.spares {
             let machine = Machine::new(&site, &shape, folder, number).await?;
             if shape.proxied {
                 let listener = TcpListener::bind(machine.address()).await?;
-                proxies.spawn(proxy::serve(listener, machine.behind_proxy(), blocked.subscribe()));
+                proxies.spawn(proxy::serve(listener, machine.behind_proxy(), network.subscribe()));
             }
             machines.push(machine);
         }
@@ -125,7 +141,7 @@ impl Lab {
             site,
             shape,
             load: None,
-            blocked,
+            network,
             diary: File::create(folder.join("faults.log"))?,
             _proxies: proxies,
         };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use convoy_core::{Millis, Slice};
 use serde::Serialize;
@@ -17,8 +18,12 @@ pub struct Figures {
     pub last_silence: String,
     /// From each slice's close until a reader had all its events from some node.
     pub close_to_alert_ms: BTreeMap<Slice, i64>,
+    /// The longest of those, by the Unix second of the close.
+    pub alert_wait_ms: BTreeMap<i64, i64>,
     /// By the Unix second in which batches left, the longest wait for a whole batch's statuses.
     pub ingest_wait_ms: BTreeMap<i64, i64>,
+    /// By the same second, the fixes that ended as `late` though they left over 3 s before their close.
+    pub timely_but_late: BTreeMap<i64, u64>,
     /// How far the load fell behind its schedule.
     pub load_behind_ms_max: i64,
     pub memory_bytes_max: u64,
@@ -26,6 +31,8 @@ pub struct Figures {
     pub worst_status: serde_json::Value,
     /// What a scenario measured beside these.
     pub remarks: Vec<String>,
+    /// Stretches of Unix seconds that the verdict reports one by one, each under its name.
+    pub windows: Vec<(String, Range<i64>)>,
     pub exported: u64,
     pub events: usize,
     /// How many events came to the reader that changes node with every page.
@@ -53,8 +60,28 @@ impl Figures {
     }
 
     pub fn waited(&mut self, from_real_ms: Millis, wait_ms: i64) {
-        let longest_ms = self.ingest_wait_ms.entry(from_real_ms / 1_000).or_default();
-        *longest_ms = wait_ms.max(*longest_ms);
+        keep_longest(&mut self.ingest_wait_ms, from_real_ms, wait_ms);
+    }
+
+    pub fn alerted(&mut self, slice: Slice, close_real_ms: Millis, wait_ms: i64) {
+        self.close_to_alert_ms.insert(slice, wait_ms);
+        keep_longest(&mut self.alert_wait_ms, close_real_ms, wait_ms);
+    }
+
+    pub fn ended_late(&mut self, from_real_ms: Millis, timely_fixes: u64) {
+        if timely_fixes > 0 {
+            *self.timely_but_late.entry(from_real_ms / 1_000).or_default() += timely_fixes;
+        }
+    }
+
+    /// The worst that befell the slices that closed, and the batches that left, in some Unix seconds.
+    pub fn during(&self, seconds: Range<i64>) -> Worst {
+        let longest = |waits: &BTreeMap<_, i64>| waits.range(seconds.clone()).map(|it| *it.1).max();
+        Worst {
+            alert_ms: longest(&self.alert_wait_ms),
+            stall_ms: longest(&self.ingest_wait_ms),
+            timely_but_late: self.timely_but_late.range(seconds).map(|(_, count)| count).sum(),
+        }
     }
 
     pub fn sent_behind(&mut self, behind_ms: i64) {
@@ -67,6 +94,27 @@ impl Figures {
 
     pub fn count(&self, said: Said) -> u64 {
         self.answers.get(&said).copied().unwrap_or(0)
+    }
+}
+
+fn keep_longest(waits_ms: &mut BTreeMap<i64, i64>, from_real_ms: Millis, wait_ms: i64) {
+    let longest_ms = waits_ms.entry(from_real_ms / 1_000).or_insert(wait_ms);
+    *longest_ms = wait_ms.max(*longest_ms);
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Worst {
+    alert_ms: Option<i64>,
+    stall_ms: Option<i64>,
+    timely_but_late: u64,
+}
+
+impl fmt::Display for Worst {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [alert, stall] = [self.alert_ms, self.stall_ms]
+            .map(|ms| ms.map_or("none".into(), |ms| format!("{ms} ms")));
+        write!(out, "slowest alert {alert}, longest stall {stall}, ")?;
+        write!(out, "{} timely fixes late", self.timely_but_late)
     }
 }
 
@@ -86,5 +134,24 @@ impl fmt::Display for Figures {
             self.load_behind_ms_max
         )?;
         self.answers.iter().try_for_each(|(said, count)| write!(out, " {said:?} {count}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_counts_in_the_window_in_which_it_began() {
+        let mut figures = Figures::default();
+        figures.alerted(1, 9_999, 22_000);
+        figures.alerted(2, 10_000, 300);
+        figures.alerted(3, 10_500, 200);
+        figures.waited(9_000, 4_000);
+        figures.ended_late(9_000, 7);
+        let worst =
+            |alert_ms, stall_ms, timely_but_late| Worst { alert_ms, stall_ms, timely_but_late };
+        assert_eq!(figures.during(0..10), worst(Some(22_000), Some(4_000), 7));
+        assert_eq!(figures.during(10..20), worst(Some(300), None, 0));
     }
 }

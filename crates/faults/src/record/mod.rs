@@ -32,7 +32,7 @@ use self::feed::{Feed, Style};
 use self::figures::Figures;
 use self::hooks::Inbox;
 use self::ledger::Ledger;
-use crate::clock::Clock;
+use crate::clock::{Clock, real_now_ms};
 use crate::http::{Nodes, Status};
 use crate::promise::Findings;
 
@@ -116,7 +116,11 @@ impl Recorder {
 
     /// The slice that closes next.
     pub fn closing(&self) -> Slice {
-        (self.clock.now_ms() - self.settings.lateness_ms).div_euclid(self.settings.slice_ms)
+        self.closing_at(self.clock.now_ms())
+    }
+
+    fn closing_at(&self, time_ms: Millis) -> Slice {
+        (time_ms - self.settings.lateness_ms).div_euclid(self.settings.slice_ms)
     }
 
     /// Ends the clients, and returns what each reader has read.
@@ -141,7 +145,7 @@ impl Recorder {
             for slice in self.published.fetch_max(feed.through(), Relaxed) + 1..=feed.through() {
                 let wait_ms = self.clock.real_ms_since(self.close_ms(slice));
                 let mut figures = self.figures.lock();
-                figures.close_to_alert_ms.insert(slice, wait_ms);
+                figures.alerted(slice, real_now_ms() - wait_ms, wait_ms);
                 figures.trip_events = feed.trip_events;
             }
         }

@@ -7,6 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use convoy_core::Millis;
 use convoy_formats::body::BodyFormat;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -18,7 +19,7 @@ use super::answer::{self, Exchange, Raw, Said};
 use super::ledger::{Fate, SENT_IN_TIME};
 use super::row::{self, Row};
 use crate::clock::real_now_ms;
-use crate::promise::Promise;
+use crate::promise::{Promise, STALL_MS_MAX};
 
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -35,6 +36,7 @@ impl Recorder {
         let (started, started_real_ms) = (Instant::now(), real_now_ms());
         let mut fates = self.first_fates(&rows);
         let mut open = vec![true; rows.len()];
+        let (timely_from_ms, mut timely_but_late) = (self.timely_from_ms(), 0);
         let mut attempts = FuturesUnordered::new();
         let (mut next_try, mut node) = (started, None);
         while open.contains(&true) {
@@ -49,6 +51,8 @@ impl Recorder {
                     let outcomes: Outcomes = outcomes;
                     for (index, said, fate) in outcomes {
                         fates[index] |= fate;
+                        let is_timely = rows[index].fix.time_ms >= timely_from_ms;
+                        timely_but_late += u64::from(open[index] && said == Said::Late && is_timely);
                         open[index] &= matches!(said, Said::Retry | Said::Nothing);
                     }
                     next_try = next_try.min(Instant::now() + RETRY_AFTER + started.elapsed() / 8);
@@ -63,6 +67,7 @@ impl Recorder {
             }
         }
         self.figures.lock().waited(started_real_ms, started.elapsed().as_millis() as i64);
+        self.figures.lock().ended_late(started_real_ms, timely_but_late);
         while let Some(outcomes) = attempts.next().await {
             outcomes.into_iter().for_each(|(index, _, fate)| fates[index] |= fate);
         }
@@ -77,6 +82,13 @@ impl Recorder {
         outcomes.iter().for_each(|(index, _, fate)| fates[*index] |= fate);
         self.enter(&rows, &fates);
         outcomes.iter().filter(|(_, said, _)| *said == Said::Saved).count()
+    }
+
+    /// The start of the first slice that stays open for longer than ingest may stall.
+    fn timely_from_ms(&self) -> Millis {
+        let after_stall_ms =
+            self.clock.now_ms() + STALL_MS_MAX * self.clock.speed() + self.tolerance_ms;
+        self.closing_at(after_stall_ms) * self.settings.slice_ms
     }
 
     fn first_fates(&self, rows: &[Row]) -> Vec<Fate> {

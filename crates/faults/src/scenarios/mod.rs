@@ -7,6 +7,7 @@ mod full_load;
 mod many_nodes;
 mod members;
 mod routes;
+mod slow;
 mod strikes;
 mod swamped;
 
@@ -42,13 +43,15 @@ const PLAIN: Shape = Shape {
     flags: &["--cores=2", "--memory=1GiB", "--clock-speed=10", "--duration-ms=60000"],
     traffic: town,
     proxied: false,
+    round_trips_ms: &[],
     can_lose_power: false,
     small_disks: false,
     cores: &[],
     has_keys: false,
     is_large: false,
     memory_bytes_max: 1 << 30,
-    timed: &[Promise::AlertTime, Promise::IngestTime],
+    timed: Promise::TIMED,
+    is_about_time: false,
 };
 /// With two machines down, nothing is promised about time.
 const UNTIMED: Shape = Shape { timed: &[], ..PLAIN };
@@ -88,6 +91,9 @@ pub fn all() -> Vec<Scenario> {
             strikes::medley(lab).boxed()
         }),
         scenario("routes", routes::DEFAULT_SLICES, |lab| routes::seeded(lab, 4).boxed()),
+    ];
+    all.extend(slow::all());
+    all.extend([
         scenario("dead-for-good", Shape { nodes: 4, ..PLAIN }, |lab| members::dead(lab).boxed()),
         scenario("routes-long-slices", routes::LONG_SLICES, |lab| routes::seeded(lab, 1).boxed()),
         scenario("medley", EVERY_FAULT, |lab| strikes::medley(lab).boxed()),
@@ -107,7 +113,7 @@ pub fn all() -> Vec<Scenario> {
         scenario("power-loss-mid-sync", outage, |lab| strikes::blackouts_mid_sync(lab).boxed()),
         scenario("hours-down", UNTIMED, |lab| strikes::hours_down(lab).boxed()),
         scenario("born-with-wrong-clock", PLAIN, |lab| strikes::restart_wrong(lab).boxed()),
-    ];
+    ]);
     for (name, shape, fault) in [
         ("kill", PLAIN, Fault::Kill),
         ("pause", PLAIN, Fault::Pause),
