@@ -4,25 +4,35 @@
 //! published meanwhile and whichever nodes answer.
 
 use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use axum::Json;
+use axum::body::Body;
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{Group, GroupId, Kind, Roster, Settings, Slice};
 use convoy_service::Service;
-use convoy_service::wire::{Cursor, GroupsPage, ListedGroup};
+use convoy_service::wire::{Cursor, GroupsPage};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
+use serde_json::json;
 
 use crate::extract::{List, page_limit};
 use crate::limits::Lane;
-use crate::{Allowed, ApiError, ApiState, ErrorBody, Params, Time, scope};
+use crate::pieces::{self, Evicted, Pieces};
+use crate::{Allowed, Api, ApiError, ApiState, ErrorBody, Params, Time, scope};
 
 /// A page ends early once it lists this many vehicles. A group is never split.
 const PAGE_VEHICLES_MAX: usize = 200_000;
 const ROSTERS_KEPT: usize = 2;
+/// Besides those, by readers that are still at them.
+const ROSTERS_HELD_MAX: usize = 4;
+/// Short enough to be written on an async thread.
+const PIECE_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -41,15 +51,18 @@ pub struct GroupsQuery {
     kind: Option<List<Kind>>,
 }
 
+/// A slice and its groups.
+type Dated = (Slice, Arc<Roster>);
+
 /// The rosters that are being paged through, since the service may have to rebuild an old one.
 pub struct Rosters {
-    recent: Mutex<VecDeque<(Slice, Arc<Roster>)>>,
+    kept: Mutex<(VecDeque<Arc<Dated>>, Evicted<Dated>)>,
     lane: Lane,
 }
 
 impl Default for Rosters {
     fn default() -> Self {
-        Self { recent: Mutex::default(), lane: Lane::new(1) }
+        Self { kept: Mutex::default(), lane: Lane::new(1) }
     }
 }
 
@@ -58,16 +71,21 @@ impl Rosters {
         &self,
         service: &dyn Service,
         slice: Option<Slice>,
-    ) -> Result<(Slice, Arc<Roster>), ApiError> {
-        let kept = self.recent.lock().iter().find(|(kept, _)| Some(*kept) == slice).cloned();
-        if let Some(kept) = kept {
-            return Ok(kept);
+    ) -> Result<Arc<Dated>, ApiError> {
+        if let Some(kept) = self.kept.lock().0.iter().find(|kept| Some(kept.0) == slice) {
+            return Ok(kept.clone());
         }
         let found = service.groups(slice).await?;
-        let mut recent = self.recent.lock();
-        recent.retain(|(kept, _)| *kept != found.0);
+        let (recent, evicted) = &mut *self.kept.lock();
+        if let Some(kept) = recent.iter().find(|kept| kept.0 == found.0) {
+            return Ok(kept.clone());
+        }
+        if evicted.held().len() >= ROSTERS_HELD_MAX {
+            return Err(ApiError::overloaded("the groups of too many slices are being read"));
+        }
+        let found = Arc::new(found);
         recent.push_front(found.clone());
-        recent.truncate(ROSTERS_KEPT);
+        recent.drain(recent.len().min(ROSTERS_KEPT)..).for_each(|old| evicted.push(old));
         Ok(found)
     }
 }
@@ -91,9 +109,30 @@ pub async fn get(
     if asked.zip(paged).is_some_and(|(asked, paged)| asked != paged) {
         return Err(ApiError::bad_request("`after` belongs to another slice than `slice_end`"));
     }
-    let (slice, roster) = api.groups.get(&*api.service, paged.or(asked)).await?;
-    let listing = Listing { settings, slice, roster, kinds: query.kind };
-    Ok(api.groups.lane.run(move || Json(listing.page(after, limit)).into_response()).await)
+    let roster = api.groups.get(&*api.service, paged.or(asked)).await?;
+    let (slice, kinds) = (roster.0, query.kind.map(|list| list.0));
+    let (counted, wanted) = (roster.clone(), kinds.clone());
+    let count =
+        move || counted.1.groups.values().filter(|it| is_wanted(wanted.as_deref(), it)).count();
+    let total =
+        if kinds.is_some() { api.groups.lane.run(count).await } else { roster.1.groups.len() };
+    let end = rfc3339(settings.end_of(slice));
+    let listing = Listing {
+        api: api.0,
+        slice,
+        roster: Some(roster),
+        kinds,
+        out: Vec::new(),
+        after,
+        begun: 0,
+        limit,
+        groups: 0,
+        vehicles: 0,
+        has_ended: false,
+    };
+    let opening = format!(r#"{{"slice":{slice},"slice_end":"{end}","total":{total},"groups":["#);
+    let body = stream::iter([Ok(opening.into())]).chain(pieces::stream(listing));
+    Ok(([(header::CONTENT_TYPE, "application/json")], Body::from_stream(body)).into_response())
 }
 
 fn slice_ending(settings: &Settings, Time(end_ms): Time) -> Result<Slice, ApiError> {
@@ -116,43 +155,93 @@ fn parse_after(text: &str) -> Result<(Slice, GroupId), ApiError> {
     parsed().ok_or_else(|| ApiError::bad_request("`after` must be the `next` of an earlier page"))
 }
 
+fn is_wanted(kinds: Option<&[Kind]>, group: &Group) -> bool {
+    kinds.is_none_or(|kinds| kinds.contains(&group.kind))
+}
+
+/// Writes a [`GroupsPage`] straight from the roster.
 struct Listing {
-    settings: Settings,
+    api: Arc<Api>,
     slice: Slice,
-    roster: Arc<Roster>,
-    kinds: Option<List<Kind>>,
+    roster: Option<Arc<Dated>>,
+    kinds: Option<Vec<Kind>>,
+    /// What has been written, and not yet sent.
+    out: Vec<u8>,
+    /// The last group that is wholly written, on this page or the one before.
+    after: Option<GroupId>,
+    /// How many of the next group's vehicles are written.
+    begun: usize,
+    limit: usize,
+    groups: usize,
+    vehicles: usize,
+    has_ended: bool,
 }
 
 impl Listing {
-    fn page(&self, after: Option<GroupId>, limit: usize) -> GroupsPage {
-        let Self { settings, slice, roster, kinds } = self;
-        let wanted = |(_, group): &(&GroupId, &Group)| {
-            kinds.as_ref().is_none_or(|kinds| kinds.0.contains(&group.kind))
-        };
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut rest = roster.groups.range((start, Bound::Unbounded)).filter(wanted).peekable();
-        let (mut groups, mut vehicles, mut next) = (Vec::new(), 0, None);
-        while let Some((id, group)) = rest.next() {
-            groups.push(ListedGroup {
-                id: id.to_string(),
-                kind: group.kind,
-                vehicles: group.vehicles.clone(),
-                lat: group.place.lat(),
-                lon: group.place.lon(),
-            });
-            vehicles += group.vehicles.len();
-            if (groups.len() == limit || vehicles >= PAGE_VEHICLES_MAX) && rest.peek().is_some() {
-                next = Some(format!("{slice}.{}.{}", id.born, hex::encode(&id.vehicle)));
+    /// Fills a piece, or ends the page.
+    fn write(&mut self, roster: &Roster) -> io::Result<()> {
+        let start = self.after.clone().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut next = None;
+        for (id, group) in roster.groups.range((start, Bound::Unbounded)) {
+            if !is_wanted(self.kinds.as_deref(), group) {
+                continue;
+            }
+            if self.groups == self.limit || self.vehicles >= PAGE_VEHICLES_MAX {
+                next = self.after.as_ref();
                 break;
             }
+            if self.out.len() >= PIECE_BYTES || !self.write_group(id, group)? {
+                return Ok(());
+            }
+            (self.after, self.begun) = (Some(id.clone()), 0);
+            self.groups += 1;
+            self.vehicles += group.vehicles.len();
         }
-        let total = roster.groups.iter().filter(wanted).count();
-        GroupsPage {
-            slice: *slice,
-            slice_end: rfc3339(settings.end_of(*slice)),
-            total,
-            groups,
-            next,
+        let next =
+            next.map(|id| format!("{}.{}.{}", self.slice, id.born, hex::encode(&id.vehicle)));
+        self.has_ended = true;
+        write!(self.out, r#"],"next":{}}}"#, json!(next))
+    }
+
+    /// Returns whether the piece had room for the rest of it.
+    fn write_group(&mut self, id: &GroupId, group: &Group) -> io::Result<bool> {
+        let comma = |count: usize| if count == 0 { "" } else { "," };
+        if self.begun == 0 {
+            let (comma, id, kind) = (comma(self.groups), json!(id.to_string()), json!(group.kind));
+            write!(self.out, r#"{comma}{{"id":{id},"kind":{kind},"vehicles":["#)?;
         }
+        for vehicle in &group.vehicles[self.begun..] {
+            self.out.extend(comma(self.begun).bytes());
+            serde_json::to_writer(&mut self.out, vehicle)?;
+            self.begun += 1;
+            if self.out.len() >= PIECE_BYTES {
+                return Ok(false);
+            }
+        }
+        let (lat, lon) = (json!(group.place.lat()), json!(group.place.lon()));
+        write!(self.out, r#"],"lat":{lat},"lon":{lon}}}"#).map(|()| true)
+    }
+}
+
+impl Pieces for Listing {
+    type Piece = Bytes;
+
+    async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let roster = match self.roster.take() {
+            Some(roster) => roster,
+            None => self.api.groups.get(&*self.api.service, Some(self.slice)).await?,
+        };
+        self.write(&roster.1).expect("a Vec takes every write");
+        self.roster = Some(roster);
+        let piece = Bytes::copy_from_slice(&self.out);
+        self.out.clear();
+        Ok(Some(piece))
+    }
+
+    fn let_go(&mut self) {
+        (self.roster, self.out) = (None, Vec::new());
     }
 }

@@ -16,6 +16,7 @@ mod ingest;
 mod limits;
 mod metrics;
 mod openapi;
+mod pieces;
 mod routes;
 mod serve;
 mod short_reads;

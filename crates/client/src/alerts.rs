@@ -20,7 +20,7 @@ const PATH: &str = "/v1/alerts";
 /// Enough to outlast two failed nodes.
 const RACED_NODES_MAX: usize = 3;
 const PAGE_EVENTS: &str = "100000";
-/// For a page to be made and sent, beyond any wait.
+/// For a page to be made, beyond any wait, and for each piece of it. It may have any length.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
 /// A node that stops for this long in mid-page is raced against the others once more.
 const STALL_MAX: Duration = Duration::from_millis(300);
@@ -87,7 +87,7 @@ impl AlertPage {
         let mut decoder = zstd::stream::write::Decoder::new(Vec::new()).map_err(unreadable)?;
         loop {
             let chunk = timeout(stall_max, response.chunk()).await;
-            let chunk = chunk.map_err(|_| unexpected("the page stopped coming".into()))?;
+            let chunk = chunk.map_err(|_| silence(url, "the page stopped coming"))?;
             match chunk.map_err(|error| ClientError::transport(url, error))? {
                 Some(chunk) if is_packed => decoder.write_all(&chunk).map_err(unreadable)?,
                 Some(chunk) => decoder.get_mut().extend_from_slice(&chunk),
@@ -132,7 +132,16 @@ impl AlertQuery {
             ("kind", self.kinds.join(",")),
         ];
         pairs.retain(|(_, value)| !value.is_empty());
-        request.query(&pairs).header(ACCEPT_ENCODING, "zstd").timeout(wait + PAGE_TIME_MAX)
+        request.query(&pairs).header(ACCEPT_ENCODING, "zstd")
+    }
+}
+
+fn silence(url: &str, cause: &str) -> ClientError {
+    ClientError::Unavailable {
+        url: url.into(),
+        cause: cause.into(),
+        status: None,
+        retry_after: None,
     }
 }
 
@@ -159,12 +168,22 @@ impl Client {
         query: &AlertQuery,
         wait: Duration,
     ) -> Result<AlertPage, ClientError> {
-        let response = self.request_once(node, Method::GET, PATH, |it| query.apply(it, wait)).await;
-        AlertPage::read(self.url(node), response?, PAGE_TIME_MAX).await
+        AlertPage::read(self.url(node), self.poll(node, query, wait).await?, PAGE_TIME_MAX).await
+    }
+
+    async fn poll(
+        &self,
+        node: usize,
+        query: &AlertQuery,
+        wait: Duration,
+    ) -> Result<Response, ClientError> {
+        let request = self.request_once(node, Method::GET, PATH, |it| query.apply(it, wait));
+        let answer = timeout(wait + PAGE_TIME_MAX, request).await;
+        answer.unwrap_or_else(|_| Err(silence(self.url(node), "no answer in time")))
     }
 
     async fn first_page(&self, query: &AlertQuery, wait: Duration) -> Option<AlertPage> {
-        let ask = |node| self.request_once(node, Method::GET, PATH, |it| query.apply(it, wait));
+        let ask = |node| self.poll(node, query, wait);
         for stall_max in [STALL_MAX, PAGE_TIME_MAX] {
             let polls = (0..self.node_count().min(RACED_NODES_MAX)).map(|node| ask(node).boxed());
             let (response, slower) = select_ok(polls).await.ok()?;

@@ -11,8 +11,9 @@ use serde::Deserialize;
 
 use crate::{AlertPage, Client, ClientError};
 
-/// A node may have to rebuild an old slice's groups from its log.
-const PAGE_TIME_MAX: Duration = Duration::from_secs(60);
+/// A node may have to rebuild an old slice's groups, and one group may have any size. So only the
+/// client's limit on silence applies.
+const PAGE_TIME_MAX: Duration = Duration::MAX;
 
 impl Client {
     /// All the groups of a published slice, or of the latest.

@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use futures::{Stream, StreamExt, stream};
+use bytes::Bytes;
+use futures::{FutureExt, Stream, TryStreamExt};
 use tokio::sync::OnceCell;
 
+use crate::ApiError;
 use crate::limits::Lane;
+use crate::pieces::{self, Pieces};
 
-/// Shorter runs are copied together, since a write for each would cost more than the copy.
-const CHUNK_BYTES: usize = 32 << 10;
+/// Shorter runs are compressed on the spot.
+const SHORT_BYTES: usize = 32 << 10;
 const ZSTD_LEVEL: i32 = 1;
 /// How many frames are made at once.
 pub const COMPRESSORS: usize = 2;
@@ -31,16 +33,21 @@ impl Run {
     }
 }
 
-pub fn plain(runs: Vec<Run>) -> impl Stream<Item = Bytes> {
-    stream::iter(coalesce(runs).map(|run| run.bytes))
+pub fn plain(runs: impl Pieces<Piece = Run>) -> impl Stream<Item = Result<Bytes, ApiError>> {
+    pieces::stream(runs).map_ok(|run| run.bytes)
 }
 
-pub fn compressed(runs: Vec<Run>, lane: Arc<Lane>) -> impl Stream<Item = Bytes> {
-    stream::iter(coalesce(runs)).map(move |run| frame(run, lane.clone())).buffered(2 * COMPRESSORS)
+pub fn compressed(
+    runs: impl Pieces<Piece = Run>,
+    lane: Arc<Lane>,
+) -> impl Stream<Item = Result<Bytes, ApiError>> {
+    pieces::stream(runs)
+        .map_ok(move |run| frame(run, lane.clone()).map(Ok))
+        .try_buffered(2 * COMPRESSORS)
 }
 
 async fn frame(Run { bytes, frame }: Run, lane: Arc<Lane>) -> Bytes {
-    let is_short = bytes.len() < CHUNK_BYTES;
+    let is_short = bytes.len() < SHORT_BYTES;
     let compress = move || {
         let mut frame = zstd::bulk::compress(&bytes, ZSTD_LEVEL).expect("any bytes compress");
         frame.shrink_to_fit();
@@ -53,18 +60,4 @@ async fn frame(Run { bytes, frame }: Run, lane: Arc<Lane>) -> Bytes {
     // A task of its own, so that a reader who stops reading holds up no other.
     let make = async move { frame.get_or_init(|| lane.run(compress)).await.clone() };
     tokio::spawn(make).await.expect("compression does not panic")
-}
-
-/// The same bytes in pieces that are worth a write. Copying is lazy, one piece at a time.
-fn coalesce(runs: Vec<Run>) -> impl Iterator<Item = Run> {
-    let mut runs = runs.into_iter().peekable();
-    std::iter::from_fn(move || {
-        let mut chunk = BytesMut::new();
-        while chunk.len() < CHUNK_BYTES
-            && let Some(run) = runs.next_if(|run| run.bytes.len() < CHUNK_BYTES)
-        {
-            chunk.extend_from_slice(&run.bytes);
-        }
-        if chunk.is_empty() { runs.next() } else { Some(Run::of(chunk)) }
-    })
 }

@@ -5,12 +5,13 @@
 //! others nothing and misses nothing. `journal/alert-feed.md` has the reasons and the figures.
 
 mod body;
+mod events;
 mod reader;
 mod rendered;
 pub mod schema;
 mod source;
 
-use std::convert::Infallible;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,15 +20,16 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use convoy_core::{EventType, Kind};
 use convoy_service::Service;
-use convoy_service::wire::Cursor;
-use futures::{StreamExt, stream};
+use convoy_service::wire::{Cursor, Progress};
+use futures::StreamExt;
 use serde::Deserialize;
 
 use crate::extract::{List, page_limit};
 use crate::limits::{Lane, Places};
+use crate::pieces::Pieces;
 use crate::{Allowed, ApiError, ApiState, ErrorBody, Limits, Params, Stopping, scope};
 use body::Run;
-use reader::{Filter, Reader, Step};
+use reader::{Filter, Reader};
 use rendered::Framing;
 use schema::AlertsPage;
 use source::Source;
@@ -36,8 +38,6 @@ const EVENT_STREAM: &str = "text/event-stream";
 const ZSTD: &str = "zstd";
 const COMPRESSED_BYTES_MIN: usize = 64 << 10;
 const WAIT_S_MAX: f64 = 60.0;
-/// An event stream repeats its `published` event this often, so silence means a dead connection.
-const HEARTBEAT: Duration = Duration::from_secs(15);
 
 pub struct Feed {
     source: Arc<Source>,
@@ -101,81 +101,74 @@ pub async fn get(
     if !(0.0..=WAIT_S_MAX).contains(&wait_s) {
         return Err(ApiError::bad_request(format!("wait is {wait_s}; allowed: 0 to {WAIT_S_MAX}")));
     }
-    let cursor = match text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref())
-    {
-        None => None,
-        Some("now") => Some(Cursor::after_slice(api.feed.source.published().await?)),
-        Some(cursor) => Some(cursor.parse().map_err(ApiError::bad_request)?),
-    };
-    let mut reader = Reader {
-        source: api.feed.source.clone(),
-        settings: api.service.charter()?.settings,
-        framing: if streams { Framing::Stream } else { Framing::Array },
-        filter: Filter { types: query.r#type.map(|it| it.0), kinds: query.kind.map(|it| it.0) },
-        limit: page_limit(query.limit, 10_000, 100_000)?,
-        cursor,
-        stopping,
-        _place: api.feed.followers.take(1)?,
+    let start = text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref());
+    let filter = Filter { types: query.r#type.map(|it| it.0), kinds: query.kind.map(|it| it.0) };
+    let first_step = async {
+        let cursor = match start {
+            None => None,
+            Some("now") => Some(Cursor::after_slice(api.feed.source.published().await?)),
+            Some(cursor) => Some(cursor.parse().map_err(ApiError::bad_request)?),
+        };
+        let mut reader = Reader {
+            source: api.feed.source.clone(),
+            settings: api.service.charter()?.settings,
+            framing: if streams { Framing::Stream } else { Framing::Array },
+            filter,
+            limit: page_limit(query.limit, 10_000, 100_000)?,
+            cursor,
+            unsent: VecDeque::new(),
+            stopping,
+            _place: api.feed.followers.take(1)?,
+        };
+        // A stream's first step comes before the headers, so that a bad cursor gets its own status.
+        let wait = if streams { Duration::ZERO } else { Duration::from_secs_f64(wait_s) };
+        Ok((reader.step(wait).await?, reader))
     };
     if streams {
-        // The first step comes before the headers, so that a bad cursor gets its own status.
-        let first = reader.step(Duration::ZERO).await?;
-        return Ok(event_stream(first, reader));
+        return events::answer(first_step.await);
     }
-    let step = reader.step(Duration::from_secs_f64(wait_s)).await?;
+    let (progress, reader) = first_step.await?;
     // Some clients that list zstd among other codings read only its first frame. A filtered page
     // would have to be compressed for its reader alone.
     let compresses = text("accept-encoding") == Some(ZSTD) && reader.filter.is_none();
-    Ok(json_page(step, reader, compresses.then(|| api.feed.compression.clone())))
+    Ok(json_page(&progress, reader, compresses.then(|| api.feed.compression.clone())))
+}
+
+/// One step's events, between two pieces of text.
+struct Framed {
+    opening: Option<Run>,
+    reader: Reader,
+    closing: Option<Run>,
+}
+
+impl Pieces for Framed {
+    type Piece = Run;
+
+    async fn next(&mut self) -> Result<Option<Run>, ApiError> {
+        if self.opening.is_some() {
+            return Ok(self.opening.take());
+        }
+        Ok(self.reader.next_run().await?.or_else(|| self.closing.take()))
+    }
+
+    fn let_go(&mut self) {
+        self.reader.let_go();
+    }
 }
 
 /// With a lane, a long page is compressed in it.
-fn json_page(step: Step, reader: Reader, lane: Option<Arc<Lane>>) -> Response {
-    let Step { mut runs, progress } = step;
-    if let Some(first) = runs.first_mut() {
-        *first = Run::of(first.bytes.slice(",".len()..));
-    }
-    runs.insert(0, Run::of(r#"{"events":["#));
-    runs.push(Run::of(format!("],{}\n", &to_json(&progress)["{".len()..])));
-    let length: usize = runs.iter().map(|run| run.bytes.len()).sum();
+fn json_page(progress: &Progress, reader: Reader, lane: Option<Arc<Lane>>) -> Response {
+    let (opening, closing) = (r#"{"events":["#, format!("],{}\n", &to_json(progress)["{".len()..]));
+    let length = opening.len() + reader.length() + closing.len();
+    let page = Framed { opening: Some(Run::of(opening)), reader, closing: Some(Run::of(closing)) };
     let (coding, chunks) = match lane.filter(|_| length >= COMPRESSED_BYTES_MIN) {
         Some(lane) => {
-            ((header::CONTENT_ENCODING, ZSTD.into()), body::compressed(runs, lane).boxed())
+            ((header::CONTENT_ENCODING, ZSTD.into()), body::compressed(page, lane).boxed())
         }
-        None => ((header::CONTENT_LENGTH, length.to_string()), body::plain(runs).boxed()),
+        None => ((header::CONTENT_LENGTH, length.to_string()), body::plain(page).boxed()),
     };
-    let chunks = chunks.map(move |chunk| {
-        let _keeps_its_place = &reader;
-        Ok::<_, Infallible>(chunk)
-    });
     let json = [(header::CONTENT_TYPE, "application/json"), (header::VARY, "accept-encoding")];
     (json, [coding], Body::from_stream(chunks)).into_response()
-}
-
-fn event_stream(first: Step, reader: Reader) -> Response {
-    let later = stream::unfold(Some(reader), |reader| async {
-        let mut reader = reader?;
-        Some(match reader.step(HEARTBEAT).await {
-            Ok(step) => (framed(step), Some(reader)),
-            Err(error) => {
-                let body = to_json(&ErrorBody { error: error.to_string() });
-                (vec![Run::of(format!("event: problem\ndata: {body}\n\n"))], None)
-            }
-        })
-    });
-    let chunks = stream::iter([vec![Run::of("retry: 500\n\n")], framed(first)])
-        .chain(later)
-        .flat_map(body::plain)
-        .map(Ok::<_, Infallible>);
-    // The second header keeps nginx from holding events back.
-    let headers = [("content-type", EVENT_STREAM), ("x-accel-buffering", "no")];
-    (headers, Body::from_stream(chunks)).into_response()
-}
-
-fn framed(Step { mut runs, progress }: Step) -> Vec<Run> {
-    let (id, data) = (progress.next, to_json(&progress));
-    runs.push(Run::of(format!("event: published\nid: {id}\ndata: {data}\n\n")));
-    runs
 }
 
 fn to_json(value: &impl serde::Serialize) -> String {

@@ -1,10 +1,12 @@
 //! One reader's way through the feed: its cursor and filter over the shared slices.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::time::rfc3339;
-use convoy_core::{EventType, Kind, Settings};
+use convoy_core::{EventType, Kind, Settings, Slice};
 use convoy_service::wire::{Cursor, Progress};
 use convoy_service::{Result, ServiceError};
 
@@ -39,36 +41,38 @@ pub struct Reader {
     pub limit: usize,
     /// `None` is before the oldest slice retained.
     pub cursor: Option<Cursor>,
+    /// What is left of the last step.
+    pub unsent: VecDeque<Span>,
     pub stopping: Stopping,
     pub _place: crate::Share,
 }
 
-pub struct Step {
-    /// Runs of framed events.
-    pub runs: Vec<Run>,
-    pub progress: Progress,
+/// A stretch of one slice's bytes.
+pub struct Span {
+    slice: Slice,
+    rendered: Option<Arc<Rendered>>,
+    bytes: Range<usize>,
+    /// How many of them pass the filter.
+    length: usize,
 }
 
 impl Reader {
     /// Moves on, waiting up to `wait` for a slice, with or without events, if there is none yet.
-    pub async fn step(&mut self, wait: Duration) -> Result<Step> {
+    pub async fn step(&mut self, wait: Duration) -> Result<Progress> {
         let page = tokio::select! {
             page = self.next_page(wait) => page?,
             () = self.stopping.wait() => {
                 return Err(ServiceError::Unavailable("this node is stopping".into()));
             }
         };
-        let (mut runs, mut room) = (Vec::new(), self.limit);
-        let stop = page.slices.iter().find_map(|slice| self.take(slice, &mut room, &mut runs));
+        let mut room = self.limit;
+        let stop = page.slices.iter().find_map(|slice| self.take(slice, &mut room));
         // Another node may have taken the reader further than this one has come.
         let ahead = self.cursor.filter(|cursor| cursor.through() >= page.through);
         let next = stop.or(ahead).unwrap_or(Cursor::after_slice(page.through));
         self.cursor = Some(next);
         let published_slice_end = rfc3339(self.settings.end_of(page.published));
-        Ok(Step {
-            runs,
-            progress: Progress { next, published: page.published, published_slice_end },
-        })
+        Ok(Progress { next, published: page.published, published_slice_end })
     }
 
     async fn next_page(&self, wait: Duration) -> Result<Page> {
@@ -93,22 +97,53 @@ impl Reader {
     }
 
     /// Adds a slice's unread events that pass the filter. If room runs out, says where.
-    fn take(&self, slice: &Rendered, room: &mut usize, runs: &mut Vec<Run>) -> Option<Cursor> {
+    fn take(&mut self, slice: &Arc<Rendered>, room: &mut usize) -> Option<Cursor> {
         let read = self.cursor.filter(|cursor| cursor.slice == slice.slice).and_then(|it| it.index);
-        let mut start = read.map_or(0, |index| index as usize + 1);
-        while start < slice.classes.len() {
-            let rest = &slice.classes[start..];
-            start += rest.iter().position(|&class| self.filter.passes(class))?;
-            let rest = slice.classes[start..].iter().take(*room);
-            let end = start + rest.take_while(|&&class| self.filter.passes(class)).count();
-            slice.add_runs(start..end, runs);
-            *room -= end - start;
-            if *room == 0 {
-                let index = (end < slice.classes.len()).then_some(end as u32 - 1);
-                return Some(Cursor { slice: slice.slice, index });
-            }
-            start = end;
+        let unread = read.map_or(0, |index| index as usize + 1)..slice.classes.len();
+        let passing = unread.filter(|&index| self.filter.passes(slice.classes[index]));
+        let (mut events, mut length) = (None, 0);
+        for index in passing.take(*room) {
+            events.get_or_insert(index..index).end = index + 1;
+            length += slice.offsets[index + 1] - slice.offsets[index];
+            *room -= 1;
         }
-        None
+        let Range { start, end } = events?;
+        let comma = usize::from(self.framing == Framing::Array && self.unsent.is_empty());
+        self.unsent.push_back(Span {
+            slice: slice.slice,
+            rendered: Some(slice.clone()),
+            bytes: slice.offsets[start] + comma..slice.offsets[end],
+            length: length - comma,
+        });
+        let index = (end < slice.classes.len()).then_some(end as u32 - 1);
+        (*room == 0).then_some(Cursor { slice: slice.slice, index })
+    }
+
+    /// The bytes of the last step's events, before any is sent.
+    pub fn length(&self) -> usize {
+        self.unsent.iter().map(|span| span.length).sum()
+    }
+
+    /// The next bytes of the last step's events.
+    pub async fn next_run(&mut self) -> Result<Option<Run>> {
+        let Some(span) = self.unsent.front_mut() else { return Ok(None) };
+        let rendered = match &mut span.rendered {
+            Some(rendered) => rendered,
+            none => none.insert(self.source.slice(span.slice, self.framing).await?),
+        };
+        let run = if self.filter.is_none() {
+            rendered.take(&mut span.bytes)
+        } else {
+            rendered.take_passing(&mut span.bytes, |class| self.filter.passes(class))
+        };
+        if span.bytes.is_empty() {
+            self.unsent.pop_front();
+        }
+        Ok(Some(run))
+    }
+
+    /// A slice always renders to the same bytes, so it can be fetched again in mid-event.
+    pub fn let_go(&mut self) {
+        self.unsent.iter_mut().for_each(|span| span.rendered = None);
     }
 }

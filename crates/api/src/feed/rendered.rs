@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{Event, EventType, EventWriter, Kind, Settings, Slice, SliceEvents};
@@ -10,10 +9,11 @@ use convoy_service::wire::Cursor;
 
 use super::body::{Run, SharedFrame};
 
-/// A block is the unit of compression: about 250 kB.
-const BLOCK_EVENTS: usize = 1024;
-/// A little more than most events take.
-const EVENT_BYTES: usize = 288;
+/// A block is the unit of compression. Each is an allocation of its own, so a connection that is
+/// stuck in one keeps no more of the slice.
+const BLOCK_BYTES: usize = 128 << 10;
+/// The most that is copied for one reader at a time.
+const COPY_BYTES: usize = 32 << 10;
 
 /// How each event is wrapped.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -45,22 +45,20 @@ pub struct Rendered {
     pub slice: Slice,
     /// One for each event.
     pub classes: Vec<Class>,
-    pub size_bytes: usize,
-    bytes: Bytes,
     /// Where each event starts, and where the last one ends.
-    offsets: Vec<usize>,
-    /// One for each block. The first event is in none, since a page drops the comma before it.
-    frames: Vec<SharedFrame>,
+    pub offsets: Vec<usize>,
+    pub size_bytes: usize,
+    blocks: Vec<(Bytes, SharedFrame)>,
 }
 
 impl Rendered {
     pub fn new(settings: &Settings, events: &SliceEvents, framing: Framing) -> Self {
         let (slice, count) = (events.slice, events.events.len());
         let writer = EventWriter::new(settings, slice);
-        let mut bytes = Vec::with_capacity(count * EVENT_BYTES);
+        let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
         let (mut offsets, mut classes) = (Vec::with_capacity(count + 1), Vec::with_capacity(count));
+        offsets.push(0);
         for (index, event) in events.events.iter().enumerate() {
-            offsets.push(bytes.len());
             classes.push(Class::of(event));
             match framing {
                 Framing::Array => {
@@ -74,24 +72,48 @@ impl Rendered {
                     bytes.extend_from_slice(b"\n\n");
                 }
             }
+            offsets.push(blocks.len() * BLOCK_BYTES + bytes.len());
+            let is_last = index + 1 == count;
+            let ready = if is_last { bytes.len() } else { bytes.len() / BLOCK_BYTES * BLOCK_BYTES };
+            blocks.extend(
+                bytes[..ready]
+                    .chunks(BLOCK_BYTES)
+                    .map(|block| (Bytes::copy_from_slice(block), SharedFrame::default())),
+            );
+            bytes.drain(..ready);
         }
-        offsets.push(bytes.len());
-        let frames = (1..count).step_by(BLOCK_EVENTS).map(|_| Arc::default()).collect();
-        let size_bytes = size_of::<Self>() + bytes.capacity() + size_of_val(&offsets[..]);
-        Self { slice, classes, size_bytes, bytes: bytes.into(), offsets, frames }
+        let size_bytes = size_of::<Self>() + offsets[count] + size_of_val(&offsets[..]);
+        Self { slice, classes, offsets, size_bytes, blocks }
     }
 
-    /// Adds the bytes of some events, without copying them, cut where blocks end.
-    pub fn add_runs(&self, mut events: Range<usize>, runs: &mut Vec<Run>) {
-        while !events.is_empty() {
-            let Range { start, end } = events;
-            let block_end = (start.next_multiple_of(BLOCK_EVENTS) + 1).min(self.classes.len());
-            let is_whole = start % BLOCK_EVENTS == 1 && block_end <= end;
-            events.start = block_end.min(end);
-            runs.push(Run {
-                bytes: self.bytes.slice(self.offsets[start]..self.offsets[events.start]),
-                frame: is_whole.then(|| self.frames[start / BLOCK_EVENTS].clone()),
-            });
+    /// Takes the start of some bytes, up to the end of its block, without copying it.
+    pub fn take(&self, bytes: &mut Range<usize>) -> Run {
+        let (number, start) = (bytes.start / BLOCK_BYTES, bytes.start % BLOCK_BYTES);
+        let (block, frame) = &self.blocks[number];
+        let end = block.len().min(start + bytes.len());
+        bytes.start += end - start;
+        // Most pages begin with a slice, and drop the comma before its first event.
+        let is_usual = (start, end) == (usize::from(number == 0), block.len());
+        Run { bytes: block.slice(start..end), frame: is_usual.then(|| frame.clone()) }
+    }
+
+    /// Like [`Self::take`], but copies together the events that pass, since a write for each would
+    /// cost more.
+    pub fn take_passing(&self, bytes: &mut Range<usize>, passes: impl Fn(Class) -> bool) -> Run {
+        let mut index = self.offsets.partition_point(|&offset| offset <= bytes.start) - 1;
+        let mut copy = Vec::new();
+        while bytes.start < bytes.end && copy.len() < COPY_BYTES {
+            let event_end = self.offsets[index + 1];
+            if passes(self.classes[index]) {
+                let end = event_end.min(bytes.start + COPY_BYTES - copy.len());
+                let run = self.take(&mut (bytes.start..end));
+                copy.extend_from_slice(&run.bytes);
+                bytes.start += run.bytes.len();
+            } else {
+                bytes.start = event_end;
+            }
+            index += usize::from(bytes.start == event_end);
         }
+        Run::of(copy)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use convoy_core::{Slice, SliceEvents};
-use convoy_service::{Result, Service};
+use convoy_service::{Result, Service, ServiceError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
 use lru::LruCache;
@@ -19,8 +19,11 @@ use tokio::time::Instant;
 
 use super::rendered::{Framing, Rendered};
 use crate::limits::Lane;
+use crate::pieces::Evicted;
 
 const CACHE_BYTES_MAX: usize = 128 << 20;
+/// Slow readers may hold as much again, or this many slices of any size, before history is refused.
+const HELD_SLICES_MIN: usize = 4;
 /// After this long, a reader has to ask the service again, which may have deleted the slice.
 const CACHE_AGE_MAX: Duration = Duration::from_secs(30);
 /// Of a page that is put together from the cache.
@@ -63,7 +66,11 @@ impl Source {
         Arc::new(Self {
             service,
             flights: Mutex::default(),
-            cache: Mutex::new(Cache { slices: LruCache::unbounded(), bytes: 0 }),
+            cache: Mutex::new(Cache {
+                slices: LruCache::unbounded(),
+                bytes: 0,
+                evicted: Evicted::default(),
+            }),
             published: AtomicI64::new(Slice::MIN),
             backlog_fetches: Semaphore::new(BACKLOG_FETCHES_MAX),
             backlog_lane: Lane::new(1),
@@ -105,9 +112,19 @@ impl Source {
         flight.await
     }
 
+    /// A slice that is known to have events.
+    pub async fn slice(self: &Arc<Self>, slice: Slice, framing: Framing) -> Result<Arc<Rendered>> {
+        let page = self.page(Fetch { after: Some(slice - 1), framing, waits: false }).await?;
+        let found = page.slices.into_iter().find(|rendered| rendered.slice == slice);
+        found.ok_or_else(|| ServiceError::Unavailable(format!("cannot read slice {slice} again")))
+    }
+
     async fn fetch(self: Arc<Self>, Fetch { after, framing, waits }: Fetch) -> Result<Page> {
         let behind = after.is_none_or(|after| after + 1 < self.published.load(Ordering::Relaxed));
         let _turn = if behind { Some(self.backlog_fetches.acquire().await) } else { None };
+        if behind && self.cache.lock().is_outgrown() {
+            return Err(ServiceError::Overloaded("too much history is being read".into()));
+        }
         let wait = if waits && !behind { SERVICE_WAIT } else { Duration::ZERO };
         let page = self.service.feed(after, wait).await?;
         self.note_published(page.published);
@@ -151,9 +168,16 @@ impl Source {
 struct Cache {
     slices: LruCache<(Slice, Framing), (Arc<Rendered>, Instant)>,
     bytes: usize,
+    evicted: Evicted<Rendered>,
 }
 
 impl Cache {
+    fn is_outgrown(&self) -> bool {
+        let held = self.evicted.held();
+        let bytes: usize = held.iter().map(|rendered| rendered.size_bytes).sum();
+        held.len() >= HELD_SLICES_MIN && bytes > CACHE_BYTES_MAX
+    }
+
     fn put(&mut self, framing: Framing, rendered: Arc<Rendered>) {
         self.bytes += rendered.size_bytes;
         let replaced = self.slices.put((rendered.slice, framing), (rendered, Instant::now()));
@@ -168,6 +192,7 @@ impl Cache {
                 break;
             }
             self.bytes -= oldest.size_bytes;
+            self.evicted.push(oldest.clone());
             self.slices.pop_lru();
         }
     }

@@ -8,6 +8,7 @@ use convoy_service::wire::Cursor;
 use serde_json::Value;
 
 use crate::fake::{FIRST, Node, started};
+use crate::reading::large;
 use crate::{json, status, until};
 
 /// Eight slices, some of them empty, with every sort of event and awkward IDs.
@@ -232,4 +233,57 @@ async fn refuses_bad_queries_deleted_history_and_too_many_readers() {
     json(node.get("/v1/alerts"), 429).await;
     waiting.abort();
     while status(node.get("/v1/alerts")).await != 200 {}
+}
+
+#[tokio::test]
+async fn a_stream_tells_of_a_passing_trouble_in_an_event_and_of_a_lasting_one_by_its_status() {
+    let node = Node::open().await;
+    story(&node);
+    let stream =
+        |query| node.get(&format!("/v1/alerts?{query}")).header("accept", "text/event-stream");
+    for trouble in [ServiceError::Unavailable, ServiceError::Overloaded].map(|it| it("why".into()))
+    {
+        node.fake.script.lock().failure = Some(trouble.clone());
+        let response = stream("").send().await.unwrap();
+        assert_eq!(response.status(), 200);
+        assert_eq!(response.headers()["content-type"], "text/event-stream");
+        let expected =
+            format!("retry: 1000\n\nevent: problem\ndata: {{\"error\":\"{trouble}\"}}\n\n");
+        assert_eq!(response.text().await.unwrap(), expected);
+        assert!(matches!(status(node.get("/v1/alerts")).await, 429 | 503));
+    }
+    node.fake.script.lock().failure = None;
+    node.fake.script.lock().retained_from = FIRST + 4;
+    json(stream("after=1"), 404).await;
+    json(stream("after=x"), 400).await;
+}
+
+#[tokio::test]
+async fn events_longer_than_a_block_pass_through_a_filter_whole() {
+    let node = Node::open().await;
+    let sizes = [("a", 5), ("b", 3_000), ("c", 3_000), ("d", 5), ("e", 1_100), ("f", 5)];
+    let kinds = [Kind::Crowd, Kind::Convoy].into_iter().cycle();
+    node.fake.publish(Vec::from_iter(
+        sizes.iter().zip(kinds).map(|(&(name, size), kind)| large(FIRST, name, kind, size)),
+    ));
+    for kind in ["crowd", "convoy"] {
+        let expected = scanned_events(&node).into_iter().filter(|event| event["kind"] == kind);
+        let page = json(node.get(&format!("/v1/alerts?kind={kind}")), 200).await;
+        assert!(page["events"].as_array().unwrap().iter().cloned().eq(expected));
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_reader_lets_go_of_its_slice_and_resumes_in_mid_event() {
+    let node = Node::open().await;
+    node.fake.publish(vec![large(FIRST, "a", Kind::Crowd, 200_000)]);
+    let expected = node.get("/v1/alerts").send().await.unwrap().bytes().await.unwrap();
+    let stalled = node.get("/v1/alerts").send().await.unwrap();
+    // It takes the whole cache.
+    node.fake.publish(vec![large(FIRST + 1, "b", Kind::Crowd, 900_000)]);
+    assert_eq!(status(node.get(&format!("/v1/alerts?after={FIRST}"))).await, 200);
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let calls = node.fake.script.lock().feed_calls;
+    assert!(stalled.bytes().await.unwrap() == expected);
+    assert!(node.fake.script.lock().feed_calls > calls, "it has kept the slice");
 }

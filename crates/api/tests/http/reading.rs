@@ -1,5 +1,6 @@
-use convoy_core::{Fix, Kind, Millis, Point};
+use convoy_core::{Event, Fix, GroupChange, Kind, Millis, Point, Slice};
 use convoy_service::Order;
+use convoy_service::wire::GroupsPage;
 use futures::TryStreamExt;
 
 use crate::fake::{FIRST, NOW_MS, Node, started};
@@ -23,6 +24,36 @@ async fn pages_of_groups_stay_on_one_slice() {
     json(node.get(&format!("{next}&slice_end=2026-06-01T08:00:20Z")), 400).await;
     json(node.get("/v1/groups?slice_end=2026-06-01T08:00:11Z"), 400).await;
     json(node.get("/v1/groups?slice_end=2026-06-01T09:00:00Z"), 404).await;
+}
+
+/// The start of a group whose vehicles have IDs of 128 bytes.
+pub fn large(born: Slice, name: &str, kind: Kind, size: u32) -> Event {
+    let Event::Group(mut event) = started(born, name, kind) else { unreachable!() };
+    let vehicles = (0..size).map(|member| format!("{name}\"{member:0126}").into()).collect();
+    (event.size, event.change) = (size, GroupChange::Started { vehicles, from: Vec::new() });
+    Event::Group(event)
+}
+
+#[tokio::test]
+async fn a_page_of_groups_is_made_while_it_is_sent() {
+    let node = Node::open().await;
+    let small = (0..300).map(|group| started(FIRST, &format!("b{group:03}"), Kind::Convoy));
+    node.fake.publish([large(FIRST, "a", Kind::Crowd, 150_000)].into_iter().chain(small).collect());
+    let stalled = node.get("/v1/groups").send().await.unwrap();
+    assert_eq!(stalled.content_length(), None);
+    // Its roster leaves the cache.
+    for _ in 0..2 {
+        node.fake.publish(Vec::new());
+        json(node.get("/v1/groups?kind=convoy"), 200).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let bytes = stalled.bytes().await.unwrap();
+    let page: GroupsPage = serde_json::from_slice(&bytes).unwrap();
+    assert!(serde_json::to_vec(&page).unwrap() == bytes);
+    let (_, roster) = convoy_service::Service::groups(&*node.fake, Some(FIRST)).await.unwrap();
+    let listed = page.groups.iter().map(|group| &group.vehicles);
+    assert!(listed.eq(roster.groups.values().map(|group| &group.vehicles)));
+    assert_eq!((page.slice, page.total, page.next), (FIRST, 301, None));
 }
 
 #[tokio::test]

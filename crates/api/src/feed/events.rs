@@ -1,0 +1,74 @@
+//! The feed as server-sent events.
+//!
+//! A browser's `EventSource` reconnects after a stream that ends, but gives up for good at any
+//! status but 200. So a trouble that will pass is told inside a stream.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use convoy_service::wire::Progress;
+
+use super::body::{self, Run};
+use super::reader::Reader;
+use super::{EVENT_STREAM, Framed, to_json};
+use crate::pieces::Pieces;
+use crate::{ApiError, ErrorBody};
+
+/// An event stream repeats its `published` event this often, so silence means a dead connection.
+const HEARTBEAT: Duration = Duration::from_secs(15);
+
+pub fn answer(first_step: Result<(Progress, Reader), ApiError>) -> Result<Response, ApiError> {
+    let passing = [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE];
+    let body = match first_step {
+        Ok((progress, reader)) => {
+            let (opening, closing) = (Some(Run::of("retry: 500\n\n")), Some(published(&progress)));
+            let step = Framed { opening, reader, closing };
+            Body::from_stream(body::plain(Events { step, has_ended: false }))
+        }
+        Err(error) if passing.contains(&error.status) => {
+            format!("retry: 1000\n\n{}", problem(error)).into()
+        }
+        Err(error) => return Err(error),
+    };
+    // The second header keeps nginx from holding events back.
+    Ok(([("content-type", EVENT_STREAM), ("x-accel-buffering", "no")], body).into_response())
+}
+
+struct Events {
+    step: Framed,
+    has_ended: bool,
+}
+
+impl Pieces for Events {
+    type Piece = Run;
+
+    async fn next(&mut self) -> Result<Option<Run>, ApiError> {
+        while !self.has_ended {
+            if let Some(run) = self.step.next().await? {
+                return Ok(Some(run));
+            }
+            match self.step.reader.step(HEARTBEAT).await {
+                Ok(progress) => self.step.closing = Some(published(&progress)),
+                Err(error) => {
+                    self.has_ended = true;
+                    return Ok(Some(Run::of(problem(error.into()))));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn let_go(&mut self) {
+        self.step.let_go();
+    }
+}
+
+fn published(progress: &Progress) -> Run {
+    Run::of(format!("event: published\nid: {}\ndata: {}\n\n", progress.next, to_json(progress)))
+}
+
+fn problem(error: ApiError) -> String {
+    format!("event: problem\ndata: {}\n\n", to_json(&ErrorBody { error: error.message }))
+}
