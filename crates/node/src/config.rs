@@ -97,6 +97,8 @@ pub struct Env {
     pub background: Compute,
     /// A number that no earlier start has had. It is the ID to take if the disk has none.
     pub fresh_id: NodeId,
+    /// A longer command goes into a log in chunks of this size. Nodes need not agree on it.
+    pub chunk_bytes: usize,
 }
 
 impl Env {
@@ -111,6 +113,7 @@ impl Env {
             compute: Compute::threads("compute", cores, 5),
             background: Compute::threads("background", cores.min(4), 15),
             fresh_id: rand::random(),
+            chunk_bytes: crate::chunks::CHUNK_BYTES,
         }
     }
 }

@@ -10,6 +10,7 @@
 //!
 //! The world reaches a node only through its [`Env`], so a whole cluster can run in a simulation.
 
+mod chunks;
 mod clock;
 mod cluster;
 mod codec;

@@ -15,6 +15,7 @@ use tokio_util::sync::DropGuard;
 use super::founding::remember;
 use super::topology::{CONTROL, View};
 use crate::Node;
+use crate::chunks::{Proposer, Reassembled};
 use crate::control::alerts::Keeper;
 use crate::control::annex::{AnnexCopy, AnnexMachine};
 use crate::control::{ControlCopy, ControlMachine};
@@ -188,22 +189,23 @@ async fn start(
     let replica;
     if group == CONTROL {
         let machine = Arc::new(ControlMachine::new(node));
-        replica = node.host.start(group, machine.clone(), founders).await?;
+        replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
         node.copies.lock().control =
             Some(Arc::new(ControlCopy { replica: replica.clone(), machine }));
     } else if view.topology.annex_groups().contains(&group) {
         let charter = view.topology.charter.as_ref().expect("annexes come with a charter");
         let machine = Arc::new(AnnexMachine::new(node, charter.first_slice));
-        replica = node.host.start(group, machine.clone(), founders).await?;
-        let copy = Arc::new(AnnexCopy { replica: replica.clone(), machine });
+        replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
+        let proposer = Proposer::new(replica.clone(), &node.env);
+        let copy = Arc::new(AnnexCopy { replica: replica.clone(), machine, proposer });
         node.copies.lock().annexes.insert(group, copy);
     } else {
         let shard = group as usize - 1;
         let charter = view.topology.charter.clone().expect("shards come with a charter");
         let machine =
             Arc::new(ShardMachine::new(node, charter, shard, view.topology.shard_count()));
-        replica = node.host.start(group, machine.clone(), founders).await?;
-        let copy = Arc::new(ShardCopy::new(replica.clone(), machine));
+        replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
+        let copy = Arc::new(ShardCopy::new(replica.clone(), machine, &node.env));
         let lead = crate::ingest::leader::run(node.clone(), copy.clone());
         node.spawn(stop.clone().run_until_cancelled_owned(lead).map(drop));
         node.copies.lock().shards.insert(shard, copy);

@@ -23,7 +23,8 @@ use tokio::sync::watch;
 
 use super::alerts::{AlertLog, Keeper, Shelf, pack};
 use super::change_aside;
-use crate::codec::{decode, decode_stored, encode, entry, split_entry};
+use crate::chunks::{Proposer, scale_patience};
+use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::rpc::{Call, PATIENCE, Result};
 use crate::slice::mailbox::Run;
 use crate::{Compute, Node};
@@ -98,6 +99,7 @@ pub struct AnnexMachine {
 pub struct AnnexCopy {
     pub replica: Arc<Replica>,
     pub machine: Arc<AnnexMachine>,
+    pub proposer: Proposer,
 }
 
 impl AnnexMachine {
@@ -176,7 +178,7 @@ impl Call for Propose {
 
     async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Slice> {
         let annex = node.annex_copy(self.group)?;
-        Ok(decode(&annex.replica.propose(entry(&self.command, &body)).await?))
+        Ok(decode(&annex.proposer.propose(&self.command, &body).await?))
     }
 }
 
@@ -188,7 +190,9 @@ impl Node {
         payload: impl Fn(usize) -> Bytes,
     ) -> Result<Vec<Slice>> {
         let tell = async |(annex, group)| {
-            self.call_group(group, &Propose { group, command }, payload(annex), PATIENCE).await
+            let payload = payload(annex);
+            let patience = scale_patience(PATIENCE, payload.len());
+            self.call_group(group, &Propose { group, command }, payload, patience).await
         };
         let groups = self.view()?.topology.annex_groups();
         try_join_all(groups.enumerate().map(tell)).await

@@ -21,7 +21,7 @@ use crate::cluster::hosting::require_current;
 use crate::cluster::topology::CONTROL;
 use crate::codec::decode_stored;
 use crate::control::alerts::{FILE_VERSION, Keeper, Packed, Shelf, events_file};
-use crate::rpc::{Call, Fault, Result, Tagged, unavailable};
+use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged, unavailable};
 use crate::{Compute, Node};
 
 /// A page ends with the slice that takes it past this.
@@ -31,9 +31,22 @@ const POLL: Duration = Duration::from_millis(250);
 /// How long a copy may take to apply what is known to be committed.
 const LAG_MAX: Duration = Duration::from_millis(50);
 
+async fn file_bytes(replica: &Replica, name: &str) -> Result<Bytes> {
+    replica.files().read(name).await.map_err(|_| Fault::Elsewhere(None))
+}
+
 pub async fn read_file<T: DeserializeOwned>(replica: &Replica, name: &str) -> Result<T> {
-    let file = replica.files().read(name).await.map_err(|_| Fault::Elsewhere(None))?;
-    decode_stored(FILE_VERSION, &file).map_err(unavailable)
+    decode_stored(FILE_VERSION, &file_bytes(replica, name).await?).map_err(unavailable)
+}
+
+/// For a file that grows with the fleet.
+pub async fn read_long_file<T: DeserializeOwned + Send + 'static>(
+    node: &Node,
+    replica: &Replica,
+    name: &str,
+) -> Result<T> {
+    let file = file_bytes(replica, name).await?;
+    node.copy(file.len(), move || decode_stored(FILE_VERSION, &file)).await.map_err(unavailable)
 }
 
 /// Asks a log for its events in `(after, through]`, all of which are published.
@@ -55,9 +68,10 @@ impl ReadShare {
     async fn read(self, node: &Node, replica: &Replica, keeper: &dyn Keeper) -> Result<Share> {
         let (stored, mut through) = match keeper.shelf(self.after)? {
             Shelf::Memory(volume) => (volume.slices, self.through),
-            Shelf::Filed { after, through } => {
-                (read_file(replica, &events_file(after)).await?, through.min(self.through))
-            }
+            Shelf::Filed { after, through } => (
+                read_long_file(node, replica, &events_file(after)).await?,
+                through.min(self.through),
+            ),
         };
         let bytes_max = PAGE_BYTES / node.view()?.topology.annexes.max(1);
         let (wanted, mut slices, mut bytes) = (self.after + 1..=through, Vec::new(), 0);
@@ -163,8 +177,20 @@ impl Node {
         };
         tokio::select! {
             biased;
-            answer = self.ask(group, &call) => answer,
+            answer = self.ask_however_long(group, &call) => answer,
             Some(answer) = here_later => answer,
+        }
+    }
+
+    /// Nobody knows an answer's size beforehand. So each copy that takes the call and runs out of
+    /// time leaves twice as much to the next.
+    async fn ask_however_long<C: Tagged>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
+        let mut patience = PATIENCE;
+        loop {
+            match self.call_group(group, call, Bytes::new(), patience).await {
+                Err(Fault::Slow(_)) => patience *= 2,
+                answer => return answer,
+            }
         }
     }
 }

@@ -15,11 +15,12 @@ use convoy_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 pub use self::machine::{ShardMachine, State};
-use crate::Node;
+use crate::chunks::Proposer;
 use crate::codec::entry;
 use crate::ingest::queue::Queue;
 use crate::read::sight::Snapshot;
 use crate::rpc::{Call, Result};
+use crate::{Env, Node};
 
 /// An entry of a shard's log. Each is safe to repeat.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,14 +38,16 @@ pub enum Command {
 pub struct ShardCopy {
     pub replica: Arc<Replica>,
     pub machine: Arc<ShardMachine>,
+    proposer: Proposer,
     /// Fixes on their way into the log, while this copy leads.
     pub queue: Queue,
     pub snapshot: tokio::sync::Mutex<Option<Arc<Snapshot>>>,
 }
 
 impl ShardCopy {
-    pub fn new(replica: Arc<Replica>, machine: Arc<ShardMachine>) -> Self {
+    pub fn new(replica: Arc<Replica>, machine: Arc<ShardMachine>, env: &Env) -> Self {
         Self {
+            proposer: Proposer::new(replica.clone(), env),
             replica,
             machine,
             queue: crate::ingest::leader::queue(),
@@ -53,10 +56,9 @@ impl ShardCopy {
     }
 
     pub async fn propose(&self, command: Command, payload: &[u8]) -> Result<Bytes> {
-        let entry = entry(&command, payload);
         Ok(match command {
-            Command::Fixes { .. } => self.replica.propose_bulk(entry).await?,
-            _ => self.replica.propose(entry).await?,
+            Command::Fixes { .. } => self.replica.propose_bulk(entry(&command, payload)).await?,
+            _ => self.proposer.propose(&command, payload).await?,
         })
     }
 }

@@ -81,7 +81,9 @@ impl<'a> Attempt<'a> {
             ..SliceStatus::default()
         };
         reduced.retain(|part| !part.bytes.is_empty());
-        Ok(Detected { status, events: entry(&Bytes::new(), &pack(&contents(reduced))) })
+        let bytes = reduced.iter().map(|part| part.bytes.len()).sum();
+        let events = self.node.copy(bytes, move || entry(&Bytes::new(), &pack(&contents(reduced))));
+        Ok(Detected { status, events: events.await })
     }
 
     /// Has the owners commit their events to the annexes, if there are any, as they find them.

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::layout::Layout;
 use super::mailbox::Run;
 use crate::Node;
+use crate::chunks::scale_patience;
 use crate::rpc::{Call, Fault, Result};
 
 /// The kinds of data that pass between stages.
@@ -89,10 +90,13 @@ impl Node {
         }
         let deliver = async |(address, bag): (&Address, Vec<Letter>)| {
             let letters = bag.iter().map(|it| [it.from, it.to, it.bytes.len()]).collect();
-            let body = Vec::from_iter(bag.into_iter().map(|letter| letter.bytes)).concat();
+            let contents = Vec::from_iter(bag.into_iter().map(|letter| letter.bytes));
+            let bytes = contents.iter().map(Bytes::len).sum();
+            let body = self.copy(bytes, move || contents.concat()).await;
             let call = Deliver { run, post, letters };
             let delivery = self.insist(run.slice, address, &call, body.into());
-            let delivery = timeout(2 * self.patience(run.slice), delivery).await;
+            let delivery =
+                timeout(scale_patience(2 * self.patience(run.slice), bytes), delivery).await;
             delivery.unwrap_or_else(|_| Err(Fault::Unreachable(address.clone())))
         };
         try_join_all(bags.into_iter().map(deliver)).await.map(drop)

@@ -17,6 +17,7 @@ use super::post::{Letter, Post};
 use super::rehearsal::{self, segments};
 use super::task::{Done, Stage};
 use crate::Node;
+use crate::chunks::scale_patience;
 use crate::cluster::topology::group_of;
 use crate::codec::{decode, encode, entry};
 use crate::control::annex;
@@ -290,13 +291,17 @@ impl Step<'_> {
         let found =
             |part| self.node.mailbox.until(self.run, move |it| it.events.remove(&(round, part)));
         let dealt = self.each(found).await?.concat();
-        let share = |annex| {
+        let bytes = dealt.iter().map(|(_, chunk)| chunk.len()).sum();
+        let share = move |annex| {
             let chunks = dealt.iter().filter(|(to, _)| *to == annex).map(|(_, chunk)| chunk);
-            encode(&Vec::from_iter(chunks)).into()
+            Bytes::from(encode(&Vec::from_iter(chunks)))
         };
+        let annexes = 0..self.node.view()?.topology.annexes;
+        let shares = self.node.copy(bytes, move || Vec::from_iter(annexes.map(share))).await;
         let part = 2 * self.indices[0] + usize::from(round == Post::Recalled);
         let parts = 2 * self.layout.workers(Stage::Store).len();
-        self.node.tell_annexes(annex::Command::Store { run: self.run, part, parts }, share).await
+        let command = annex::Command::Store { run: self.run, part, parts };
+        self.node.tell_annexes(command, |annex| shares[annex].clone()).await
     }
 
     async fn assign(&self, part: usize) -> Result<Vec<Bytes>> {
@@ -313,7 +318,8 @@ impl Step<'_> {
             move || entry(&TripsOutcome { assessed, destinations }, &draft.finish(&assignments));
         let outcome = node.env.compute.run(finish).await;
         let stage = Propose { shard, command: Command::Stage(run.slice) };
-        node.call_group(group_of(shard), &stage, outcome, PATIENCE.max(run.patience)).await?;
+        let patience = scale_patience(PATIENCE.max(run.patience), outcome.len());
+        node.call_group(group_of(shard), &stage, outcome, patience).await?;
         Ok(Done { index: shard, count: 0, bytes: lesson })
     }
 }

@@ -39,6 +39,7 @@ pub struct Cluster {
     pub servers: Vec<Server>,
     pub machines: usize,
     annexes: usize,
+    chunk_bytes: usize,
     began: Instant,
     ids: AtomicU64,
     charter: std::sync::OnceLock<Arc<Charter>>,
@@ -51,6 +52,15 @@ impl Cluster {
     }
 
     pub async fn found_crowded(seed: u64, machines: usize, nodes_each: usize) -> Arc<Self> {
+        Self::found_chunking(seed, machines, nodes_each, usize::MAX).await
+    }
+
+    pub async fn found_chunking(
+        seed: u64,
+        machines: usize,
+        nodes_each: usize,
+        chunk_bytes: usize,
+    ) -> Arc<Self> {
         let server = |index| Server {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),
             machine: index % machines,
@@ -65,6 +75,7 @@ impl Cluster {
             servers: (0..machines * nodes_each).map(server).collect(),
             machines,
             annexes: if seed < PLAIN_SEEDS { 0 } else { [0, 3, 2, 0, 0][seed as usize % 5] },
+            chunk_bytes,
             began: Instant::now(),
             ids: AtomicU64::new(seed << 16),
             charter: Default::default(),
@@ -123,6 +134,7 @@ impl Cluster {
             urgent: Compute::inline(),
             background: Compute::inline(),
             fresh_id: xxhash_rust::xxh3::xxh3_64(&self.ids.fetch_add(1, Relaxed).to_le_bytes()),
+            chunk_bytes: self.chunk_bytes,
         };
         let node = Node::start(config, env).await.unwrap();
         self.net.serve(&server.address, node.clone());

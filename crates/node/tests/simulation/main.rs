@@ -9,6 +9,7 @@ mod crowded;
 mod faults;
 mod full;
 mod history;
+mod large;
 mod late;
 mod losses;
 mod moves;
