@@ -107,7 +107,7 @@ demands progress only at its end. The story demands it after each spell.
 With `RUSTFLAGS="--cfg tokio_unstable"`, a seed replays exactly: 16 seeds run twice give the same
 fixes, events, and sum of the times of all answers. Without it, tokio seeds the generator that orders
 some wake-ups from the system, and offers no stable way to set it. The flag is not in a checked-in
-cargo configuration, so that the tests build what users install. `.ci/run replay` builds with it.
+cargo configuration, so that `cargo build` makes what users install. `.ci/run` builds its tests with it.
 `openraft` needed no fork: its election timer, which is random, is switched off for our own.
 
 ## Cost

@@ -26,7 +26,7 @@ pub struct Args {
     list: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// How many scenarios to run at once [default: one a core]
+    /// How many scenarios to run at once [default: two for every three cores]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
     /// Also fail if alerts or ingest were slow, which a busy machine can cause
@@ -61,7 +61,10 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
     let scratch = args.scratch.canonicalize()?;
     let tools = tempfile::tempdir_in(&scratch)?;
     let shim = shim::build(tools.path())?;
-    let jobs = args.jobs.map_or(std::thread::available_parallelism()?.get(), usize::from);
+    // A scenario takes about a core, and must not be short of it.
+    let jobs = args
+        .jobs
+        .map_or((2 * std::thread::available_parallelism()?.get()).div_ceil(3), usize::from);
     let (room, mut playing) = (Arc::new(Semaphore::new(jobs)), JoinSet::new());
     for (scenario, port) in chosen.into_iter().zip((args.port..).step_by(machine::PORTS.into())) {
         let name = &scenario.name;

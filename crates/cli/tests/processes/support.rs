@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use convoy_client::ConnectArgs;
@@ -12,9 +12,11 @@ use convoy_core::time::TIME_END_MS;
 use convoy_service::ClusterStatus;
 use futures::StreamExt;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A cluster uses a few ports from its first, and a few from 50 higher.
 const BLOCK_PORTS: u16 = 60;
+const CORES_A_SITE: usize = 6;
 /// Only there to stop a broken test from hanging.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -23,7 +25,7 @@ pub struct Site {
     pub port: u16,
     /// The block's last port, held to keep other runs of the tests out of it.
     _claim: TcpListener,
-    _turn: MutexGuard<'static, ()>,
+    _turn: SemaphorePermit<'static>,
 }
 
 /// A line that `convoy up` prints.
@@ -37,8 +39,12 @@ pub struct Listed {
 impl Site {
     /// Sites take turns, so that a small machine runs one cluster at a time.
     pub fn new() -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+            Semaphore::new(
+                std::thread::available_parallelism().unwrap().get().div_ceil(CORES_A_SITE),
+            )
+        });
+        let turn = futures::executor::block_on(TURNS.acquire()).unwrap();
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |first: u16| {
             let last = first + BLOCK_PORTS - 1;

@@ -78,7 +78,7 @@ fn scenario(
     Scenario { name: name.into(), shape, story: Box::new(story) }
 }
 
-/// Every scenario: those that fill a small machine first, and then the long ones.
+/// Every scenario, in the order of starting: the large and the long ones first, so that the last ones end together.
 pub fn all() -> Vec<Scenario> {
     let outage = Shape { can_lose_power: true, ..UNTIMED };
     let mut all = vec![
@@ -86,11 +86,11 @@ pub fn all() -> Vec<Scenario> {
         scenario("burst", burst::SHAPE, |lab| burst::bursts(lab, burst::SHORT).boxed()),
         scenario("overload", burst::UNEVEN, |lab| burst::bursts(lab, burst::LASTING).boxed()),
         scenario("swamped", swamped::SHAPE, |lab| swamped::faults(lab).boxed()),
+        scenario("routes", routes::DEFAULT_SLICES, |lab| routes::seeded(lab, 4).boxed()),
         scenario("twenty-nodes", many_nodes::SHAPE, |lab| many_nodes::around_closes(lab).boxed()),
         scenario("twelve-nodes", Shape { nodes: 12, ..EVERY_FAULT }, |lab| {
             strikes::medley(lab).boxed()
         }),
-        scenario("routes", routes::DEFAULT_SLICES, |lab| routes::seeded(lab, 4).boxed()),
     ];
     all.extend(slow::all());
     all.extend([
