@@ -8,14 +8,16 @@ use convoy_core::{
     Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, RouteInput, Slice, Vehicle,
 };
 use convoy_service::{
-    Area, Charter, ClusterStatus, FeedPage, Health, Ingested, Order, Record, RecordChange, Result,
-    RouteInputsPage, Service, Sighting,
+    Append, Area, Charter, ClusterStatus, FeedPage, Health, Ingested, LedgerPage, LedgerQuery,
+    Order, Phrase, Record, RecordChange, Result, RouteInputsPage, Service, Sighting,
 };
 use futures::stream::BoxStream;
 
 use crate::cluster::topology::CONTROL;
 use crate::cluster::{backup, losses, steward};
+use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
+use crate::read::find::Wanted;
 use crate::routes::ReadPaths;
 use crate::routes::inputs::{AddInputs, ReadInputs};
 use crate::rpc::PATIENCE;
@@ -80,6 +82,23 @@ impl Service for Node {
 
     async fn sight(&self, area: Area, limit: usize) -> Result<Sighting> {
         Ok(read::sight::gather(self, area, limit).await?)
+    }
+
+    async fn neighbours(&self, places: Vec<Point>) -> Result<Vec<Sighting>> {
+        Ok(read::find::gather(self, Wanted::Near(places)).await?)
+    }
+
+    async fn vehicles_named(&self, phrase: Phrase) -> Result<Sighting> {
+        Ok(read::find::gather(self, Wanted::Named(phrase)).await?.pop().unwrap_or_default())
+    }
+
+    async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
+        let call = AppendEntries::new(ChangeRecords::new(self, changes)?, append)?;
+        Ok(self.ask(CONTROL, &call).await?)
+    }
+
+    async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
+        Ok(self.ask(CONTROL, &ReadLedger(query)).await?)
     }
 
     async fn records(

@@ -3,7 +3,9 @@
 //! Any node answers every call, asking its peers where it must.
 
 mod ingest;
+mod ledger;
 mod line;
+mod phrase;
 mod records;
 mod status;
 pub mod wire;
@@ -20,7 +22,9 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
+pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use line::Line;
+pub use phrase::Phrase;
 pub use records::{Record, RecordChange};
 pub use status::{
     CellStatus, ClusterStatus, Health, LostFile, NodeStatus, ReplicaSetStatus, RouteStatus,
@@ -99,6 +103,11 @@ pub struct Area {
     pub south_west: Point,
     pub north_east: Point,
 }
+
+/// How far from a place its neighbours may be.
+pub const NEIGHBOURS_RADIUS_M: f64 = 300.0;
+/// How many vehicles a search for neighbours or for a name lists.
+pub const NEIGHBOURS_NAMED: usize = 24;
 
 /// The latest positions in an area.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -179,6 +188,19 @@ pub trait Service: Send + Sync + 'static {
 
     /// At most `limit` of the vehicles last seen in an area.
     async fn sight(&self, area: Area, limit: usize) -> Result<Sighting>;
+
+    /// For each place, the nearest of the vehicles last seen around it.
+    async fn neighbours(&self, places: Vec<Point>) -> Result<Vec<Sighting>>;
+
+    /// Some of the vehicles seen lately whose IDs hold a phrase, the shortest IDs first.
+    async fn vehicles_named(&self, phrase: Phrase) -> Result<Sighting>;
+
+    /// Makes the changes and appends the entries, durably, or does neither. A version or a number
+    /// that does not match is `Rejected`.
+    async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()>;
+
+    /// A page of a ledger. It sees every entry that was acknowledged before the call.
+    async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage>;
 
     /// Up to `limit` records whose keys start with `prefix` and sort after `after`. It sees every
     /// change that was acknowledged before the call.

@@ -35,6 +35,7 @@ pub struct Script {
     pub is_follower: bool,
     pub records: BTreeMap<String, Record>,
     records_version: u64,
+    pub ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
 }
 
 pub struct Fake {
@@ -240,6 +241,33 @@ impl Service for Fake {
             };
         }
         Ok(())
+    }
+
+    async fn neighbours(&self, places: Vec<Point>) -> Result<Vec<Sighting>> {
+        Ok(vec![Sighting::default(); places.len()])
+    }
+
+    async fn vehicles_named(&self, _: Phrase) -> Result<Sighting> {
+        Ok(Sighting::default())
+    }
+
+    async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
+        let last = self.ledger(LedgerQuery::after(append.ledger, 0)).await?.last;
+        if append.if_last.is_some_and(|asked| asked != last) {
+            return Err(ServiceError::Rejected("the log has grown meanwhile".into()));
+        }
+        self.change_records(changes).await?;
+        self.script.lock().ledgers.entry(append.ledger).or_default().extend(append.entries);
+        Ok(())
+    }
+
+    async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
+        let all = self.script.lock().ledgers.get(&query.ledger).cloned().unwrap_or_default();
+        let last = all.len() as u64;
+        let wanted = (1..).zip(all).filter(|it| it.0 > query.after && query.wants(&it.1));
+        let entries: Vec<_> = wanted.take(query.limit).collect();
+        let through = entries.get(query.limit - 1).map_or(last, |it| it.0);
+        Ok(LedgerPage { entries, through, expired: 0, last })
     }
 
     async fn normal_paths(&self, _: convoy_core::Point) -> Result<Vec<Vec<convoy_core::Point>>> {

@@ -1,7 +1,9 @@
-//! The control log's state machine: the topology, the alert log, the records and the route model.
+//! The control log's state machine: the topology, the alert log, the records, the ledgers and the
+//! route model.
 
 pub mod alerts;
 pub mod annex;
+pub mod ledgers;
 pub mod records;
 
 use std::io;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::alerts::{AlertLog, Keeper, Shelf};
+use self::ledgers::{AppendEntries, Ledgers};
 use self::records::{ChangeRecords, Records};
 use crate::cluster::topology::Topology;
 use crate::codec::{decode, decode_stored, encode, entry, split_entry};
@@ -29,7 +32,9 @@ use crate::rpc::Result;
 use crate::{Compute, Node};
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 5;
+const STATE_VERSION: u8 = 6;
+/// That of release 0.3.0, which has no ledgers.
+const PARTED_STATE_VERSION: u8 = 5;
 /// That of release 0.2.0, which has the whole route model in it.
 const WHOLE_STATE_VERSION: u8 = 4;
 
@@ -53,6 +58,7 @@ pub enum Command {
     RouteInputs,
     /// Changes nothing. Once it is applied, so is every entry that was proposed before it.
     Barrier,
+    Append(AppendEntries),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,6 +67,7 @@ pub struct State {
     pub alerts: AlertLog,
     records: Records,
     pub school: School,
+    ledgers: Ledgers,
 }
 
 pub struct ControlMachine {
@@ -92,6 +99,23 @@ impl ControlCopy {
 }
 
 impl State {
+    /// The state that release 0.2.0 or 0.3.0 has saved.
+    fn upgraded(topology: Topology, alerts: AlertLog, records: Records, school: School) -> Self {
+        let mut state = Self { topology, alerts, records, school, ..Self::default() };
+        state.ledgers.adopt_old_actions(&state.records);
+        state
+    }
+
+    fn change_records(&mut self, changes: ChangeRecords) -> convoy_service::Result<()> {
+        self.records.change(changes)?;
+        self.ledgers.adopt_old_actions(&self.records);
+        Ok(())
+    }
+
+    fn append(&mut self, entries: AppendEntries) -> convoy_service::Result<()> {
+        self.ledgers.append(&mut self.records, entries)
+    }
+
     fn set_topology(&mut self, topology: Topology) -> convoy_service::Result<()> {
         if topology.version != self.topology.version + 1 {
             return Err(ServiceError::Unavailable("the topology has just changed".into()));
@@ -157,13 +181,17 @@ impl ControlMachine {
         }
     }
 
-    /// Moves the recent alerts and inputs to files.
+    /// Moves the recent alerts, inputs and entries of ledgers to files.
     async fn checkpoint(&self) -> BoxFuture<'static, Checkpoint> {
         let file_away = |state: &mut State| {
             let (mut add_files, mut remove_files) =
                 state.alerts.file_away(state.horizon().unwrap_or(Slice::MIN));
             let (file, expired) = state.school.inputs.file_away(state.alerts.retained_from());
             add_files.extend(file);
+            remove_files.extend(expired);
+            let (files, expired) =
+                state.ledgers.file_away(state.alerts.published, state.alerts.retained_from());
+            add_files.extend(files);
             remove_files.extend(expired);
             (state.clone(), add_files, remove_files)
         };
@@ -199,9 +227,14 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     if saved.first() == Some(&WHOLE_STATE_VERSION) {
         let (topology, alerts, records, knowledge, school): (_, _, _, Format2Knowledge, _) =
             decode_stored(WHOLE_STATE_VERSION, saved)?;
-        return Ok((State { topology, alerts, records, school }, knowledge.into(), 0));
+        return Ok((State::upgraded(topology, alerts, records, school), knowledge.into(), 0));
     }
-    let (state, head): (State, Bytes) = decode_stored(STATE_VERSION, saved)?;
+    let (state, head): (State, Bytes) = if saved.first() == Some(&PARTED_STATE_VERSION) {
+        let (topology, alerts, records, school, head) = decode_stored(PARTED_STATE_VERSION, saved)?;
+        (State::upgraded(topology, alerts, records, school), head)
+    } else {
+        decode_stored(STATE_VERSION, saved)?
+    };
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -235,7 +268,8 @@ impl Machine for ControlMachine {
                 Command::Settle(_) | Command::Barrier => {}
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),
-                Command::Records(changes) => reply = state.records.change(changes),
+                Command::Records(changes) => reply = state.change_records(changes),
+                Command::Append(entries) => reply = state.append(entries),
                 Command::RouteInputs => reply = state.school.inputs.push(&payload, room),
             }
             due && state.alerts.is_due_for_filing()

@@ -1,4 +1,4 @@
-//! The key-value store behind zones, mutes, acknowledgements and webhooks.
+//! The key-value store behind zones, mutes, tags and webhooks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -15,7 +15,7 @@ use crate::Node;
 use crate::rpc::{Call, Result};
 
 const STORE_BYTES_MAX: usize = 128 << 20;
-const CHANGE_BYTES_MAX: usize = 4 << 20;
+pub const CHANGE_BYTES_MAX: usize = 4 << 20;
 const PAGE_RECORDS_MAX: usize = 10_000;
 /// How many changes are remembered, so that a repeat after a failover is not made twice.
 const TOKENS_KEPT: usize = 4096;
@@ -42,11 +42,31 @@ fn bytes_added(changes: &[RecordChange]) -> usize {
 }
 
 impl Records {
+    pub fn has_made(&self, request: &ChangeRecords) -> bool {
+        self.made.contains(&request.token)
+    }
+
+    /// The records whose keys start with `prefix` and sort after `after`.
+    pub fn under(&self, prefix: &str, after: Option<String>) -> impl Iterator<Item = Record> {
+        let from = match after.filter(|after| after.as_str() >= prefix) {
+            Some(after) => Bound::Excluded(after),
+            None => Bound::Included(prefix.to_owned()),
+        };
+        let entries = self.entries.range((from, Bound::Unbounded));
+        entries.take_while(move |(key, _)| key.starts_with(prefix)).map(
+            |(key, (version, value))| Record {
+                key: key.clone(),
+                version: *version,
+                value: value.clone(),
+            },
+        )
+    }
+
     pub fn change(&mut self, request: ChangeRecords) -> convoy_service::Result<()> {
-        let ChangeRecords { token, changes } = request;
-        if self.made.contains(&token) {
+        if self.has_made(&request) {
             return Ok(());
         }
+        let ChangeRecords { token, changes } = request;
         let mut bytes_freed = 0;
         for change in &changes {
             let known = self.entries.get(&change.key);
@@ -95,22 +115,9 @@ impl Call for ReadRecords {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vec<Record>> {
         let control = node.leading_control()?;
         control.replica.read_barrier().await?;
-        let from = match self.after.filter(|after| *after >= self.prefix) {
-            Some(after) => Bound::Excluded(after),
-            None => Bound::Included(self.prefix.clone()),
-        };
         let state = control.machine.state.lock();
-        let entries = state.records.entries.range((from, Bound::Unbounded));
-        let page = entries
-            .take_while(|(key, _)| key.starts_with(&self.prefix))
-            .take(self.limit.min(PAGE_RECORDS_MAX));
-        Ok(page
-            .map(|(key, (version, value))| Record {
-                key: key.clone(),
-                version: *version,
-                value: value.clone(),
-            })
-            .collect())
+        let found = state.records.under(&self.prefix, self.after);
+        Ok(found.take(self.limit.min(PAGE_RECORDS_MAX)).collect())
     }
 }
 
@@ -127,6 +134,11 @@ impl ChangeRecords {
             return Err(ServiceError::Rejected(format!("one change holds at most {limit} MiB")));
         }
         Ok(Self { token: node.token(), changes })
+    }
+
+    #[cfg(test)]
+    pub fn numbered(request: u64, changes: Vec<RecordChange>) -> Self {
+        Self { token: (1, 1, request), changes }
     }
 }
 
@@ -145,7 +157,7 @@ mod tests {
     fn create(request: u64) -> ChangeRecords {
         let change =
             RecordChange { key: "zone".into(), if_version: Some(0), value: Some("x".into()) };
-        ChangeRecords { token: (1, 1, request), changes: vec![change] }
+        ChangeRecords::numbered(request, vec![change])
     }
 
     #[test]

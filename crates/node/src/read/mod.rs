@@ -4,6 +4,7 @@
 mod courtesy;
 pub mod export;
 pub mod feed;
+pub mod find;
 pub mod groups;
 pub mod pages;
 pub mod published;

@@ -28,12 +28,12 @@ const STEP_SLOTS: usize = 4_096;
 
 pub struct Snapshot {
     taken: Instant,
-    points: Vec<Point>,
-    vehicles: Vec<(Vehicle, Millis)>,
+    pub points: Vec<Point>,
+    pub vehicles: Vec<(Vehicle, Millis)>,
 }
 
 impl Snapshot {
-    async fn of(node: &Node, copy: &ShardCopy) -> Arc<Self> {
+    pub async fn of(node: &Node, copy: &ShardCopy) -> Arc<Self> {
         let age_max = real_span(SNAPSHOT_AGE_MS, copy.machine.charter.clock_speed)
             .max(Duration::from_secs(1));
         let age_max = if node.alerts_are_due() { age_max * 3 / 2 } else { age_max };

@@ -1,0 +1,275 @@
+//! The control log's [ledgers](convoy_service::Ledger).
+//!
+//! New entries are held in memory. Whenever the alerts are filed, they move to a file too, which
+//! expires with that file of alerts. The checkpoint keeps only which hours each file has entries
+//! for: about 30 bytes a file, however many entries there are.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use convoy_core::Slice;
+use convoy_service::{Append, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery, ServiceError};
+use serde::{Deserialize, Serialize};
+
+use super::Command;
+use super::records::{CHANGE_BYTES_MAX, ChangeRecords, Records};
+use crate::Node;
+use crate::codec::{decode_stored, encode};
+use crate::rpc::{Call, Fault, Result, unavailable};
+
+/// The first byte of a file.
+const FILE_VERSION: u8 = 1;
+/// Entries pile up only while no slice is published.
+const OPEN_BYTES_MAX: usize = 64 << 20;
+/// A page ends after so many files, or with the one that takes it past so many bytes.
+const PAGE_FILES: usize = 64;
+const PAGE_BYTES: usize = 4 << 20;
+/// Where releases before 0.4.0 kept their actions, each under its number.
+const OLD_ACTIONS: &str = "action/";
+
+type Run = Arc<Vec<LedgerEntry>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Book {
+    expired: u64,
+    /// Each file's last number, and the latest slice published when it was written.
+    files: VecDeque<(u64, Slice)>,
+    /// A file's last number with each hour that it has.
+    hours: VecDeque<(u64, Option<Hour>)>,
+    /// The entries after the last file, as they were appended.
+    open: Vec<Run>,
+    open_bytes: usize,
+    last: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledgers(BTreeMap<Ledger, Book>);
+
+fn file_name(ledger: Ledger, last: u64) -> String {
+    let name = match ledger {
+        Ledger::Actions => "actions",
+        Ledger::Assessments => "assessments",
+        Ledger::Meetings => "meetings",
+    };
+    format!("{name}-{last}")
+}
+
+fn bytes_of(entries: &[LedgerEntry]) -> usize {
+    entries.iter().map(|entry| entry.key.len() + entry.value.len()).sum()
+}
+
+impl Book {
+    fn push(&mut self, entries: Vec<LedgerEntry>) {
+        self.last += entries.len() as u64;
+        self.open_bytes += bytes_of(&entries);
+        self.open.extend((!entries.is_empty()).then(|| Arc::new(entries)));
+    }
+
+    /// The files that may hold what is asked for, each by its last number.
+    fn files_for(&self, query: &LedgerQuery) -> impl Iterator<Item = u64> {
+        let later = self.hours.range(self.hours.partition_point(|it| it.0 <= query.after)..);
+        let mut previous = 0;
+        (later.filter(|(_, hour)| query.wants_hour(*hour)).map(|(last, _)| *last))
+            .filter(move |&last| std::mem::replace(&mut previous, last) != last)
+    }
+}
+
+impl Ledgers {
+    /// Makes the changes and appends the entries, or neither.
+    pub fn append(
+        &mut self,
+        records: &mut Records,
+        AppendEntries(changes, append): AppendEntries,
+    ) -> convoy_service::Result<()> {
+        let book = self.0.entry(append.ledger).or_default();
+        if records.has_made(&changes) {
+            return Ok(());
+        }
+        if append.if_last.is_some_and(|last| last != book.last) {
+            return Err(ServiceError::Rejected("the log has grown meanwhile".into()));
+        }
+        if book.open_bytes > OPEN_BYTES_MAX {
+            return Err(ServiceError::Overloaded("the log waits for a slice to be filed".into()));
+        }
+        records.change(changes)?;
+        book.push(append.entries);
+        Ok(())
+    }
+
+    /// Copies in the actions that an older release has put in the records, under their numbers.
+    pub fn adopt_old_actions(&mut self, records: &Records) {
+        let book = self.0.entry(Ledger::Actions).or_default();
+        let after = format!("{OLD_ACTIONS}{:020}", book.last);
+        for record in records.under(OLD_ACTIONS, Some(after)) {
+            let Ok(number) = record.key[OLD_ACTIONS.len()..].parse::<u64>() else { continue };
+            if book.last == 0 {
+                (book.expired, book.last) = (number - 1, number - 1);
+            }
+            book.push(vec![LedgerEntry { hour: None, key: String::new(), value: record.value }]);
+        }
+    }
+
+    /// Moves the new entries to files. Returns those, and the names of the files that have expired.
+    pub fn file_away(
+        &mut self,
+        published: Slice,
+        retained_from: Slice,
+    ) -> (Vec<(String, Vec<u8>)>, Vec<String>) {
+        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        for (&ledger, book) in &mut self.0 {
+            while let Some((last, _)) = book.files.pop_front_if(|(_, at)| *at < retained_from) {
+                book.expired = last;
+                removed.push(file_name(ledger, last));
+            }
+            book.hours.drain(..book.hours.partition_point(|it| it.0 <= book.expired));
+            let open = std::mem::take(&mut book.open);
+            let entries: Vec<&LedgerEntry> = open.iter().flat_map(|run| run.iter()).collect();
+            if !entries.is_empty() {
+                let hours = BTreeSet::from_iter(entries.iter().map(|entry| entry.hour));
+                book.hours.extend(hours.into_iter().map(|hour| (book.last, hour)));
+                book.files.push_back((book.last, published));
+                book.open_bytes = 0;
+                added.push((file_name(ledger, book.last), encode(&(FILE_VERSION, entries))));
+            }
+        }
+        (added, removed)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AppendEntries(ChangeRecords, Append);
+
+impl AppendEntries {
+    pub fn new(changes: ChangeRecords, append: Append) -> convoy_service::Result<Self> {
+        if bytes_of(&append.entries) > CHANGE_BYTES_MAX {
+            let limit = CHANGE_BYTES_MAX >> 20;
+            return Err(ServiceError::Rejected(format!("one append holds at most {limit} MiB")));
+        }
+        Ok(Self(changes, append))
+    }
+}
+
+impl Call for AppendEntries {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        node.leading_control()?.propose(&Command::Append(self), &[]).await
+    }
+}
+
+/// Adds to a page what it wants of a run of entries that ends at `last`. Returns whether it is full.
+fn fill(page: &mut LedgerPage, query: &LedgerQuery, last: u64, run: &[&LedgerEntry]) -> bool {
+    let mut bytes: usize = page.entries.iter().map(|(_, entry)| entry.value.len()).sum();
+    for (number, &entry) in (last + 1 - run.len() as u64..).zip(run) {
+        if number > query.after && query.wants(entry) {
+            bytes += entry.value.len();
+            page.entries.push((number, entry.clone()));
+            if page.entries.len() >= query.limit || bytes > PAGE_BYTES {
+                page.through = number;
+                return true;
+            }
+        }
+    }
+    page.through = last;
+    false
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadLedger(pub LedgerQuery);
+
+impl Call for ReadLedger {
+    const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
+    type Reply = LedgerPage;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<LedgerPage> {
+        let (control, query) = (node.leading_control()?, Arc::new(self.0));
+        control.replica.read_barrier().await?;
+        let (mut page, files, open) = {
+            let state = control.machine.state.lock();
+            let Some(book) = state.ledgers.0.get(&query.ledger) else {
+                return Ok(LedgerPage::default());
+            };
+            let page = LedgerPage { expired: book.expired, last: book.last, ..Default::default() };
+            (page, Vec::from_iter(book.files_for(&query).take(PAGE_FILES)), book.open.clone())
+        };
+        for &last in &files {
+            let file = control.replica.files().read(&file_name(query.ledger, last)).await;
+            let (file, query) = (file.map_err(|_| Fault::Elsewhere(None))?, query.clone());
+            let read = move || {
+                let entries: Vec<LedgerEntry> = decode_stored(FILE_VERSION, &file)?;
+                let is_full = fill(&mut page, &query, last, &Vec::from_iter(&entries));
+                std::io::Result::Ok((page, is_full))
+            };
+            let is_full;
+            (page, is_full) = node.env.background.run(read).await.map_err(unavailable)?;
+            if is_full {
+                return Ok(page);
+            }
+        }
+        if files.len() < PAGE_FILES {
+            let last = page.last;
+            fill(&mut page, &query, last, &Vec::from_iter(open.iter().flat_map(|it| it.iter())));
+        }
+        Ok(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_service::RecordChange;
+
+    use super::*;
+
+    fn entries(hour: Hour, count: usize) -> Vec<LedgerEntry> {
+        vec![LedgerEntry { hour: Some(hour), key: "1-a".into(), value: vec![1; 80].into() }; count]
+    }
+
+    fn request(token: u64, if_last: Option<u64>) -> AppendEntries {
+        let append = Append { ledger: Ledger::Actions, if_last, entries: entries(1, 2) };
+        AppendEntries(ChangeRecords::numbered(token, Vec::new()), append)
+    }
+
+    #[test]
+    fn an_append_is_made_once_and_only_where_its_author_expects() {
+        let (mut ledgers, mut records) = (Ledgers::default(), Records::default());
+        assert_eq!(ledgers.append(&mut records, request(1, Some(0))), Ok(()));
+        assert_eq!(ledgers.append(&mut records, request(1, Some(0))), Ok(()));
+        assert!(ledgers.append(&mut records, request(2, Some(0))).is_err());
+        assert_eq!(ledgers.append(&mut records, request(3, None)), Ok(()));
+        assert_eq!(ledgers.0[&Ledger::Actions].last, 4);
+    }
+
+    #[test]
+    fn a_year_of_files_keeps_the_checkpoint_small_and_expires_with_the_alerts() {
+        const FILES: i64 = 365 * 24 * 20;
+        let (mut ledgers, first_hour) = (Ledgers::default(), 500_000);
+        for file in 0..FILES {
+            let book = ledgers.0.entry(Ledger::Actions).or_default();
+            book.last += 448;
+            book.push([0, 1].map(|ago| entries(first_hour + file / 20 - ago, 1)).concat());
+            assert_eq!(ledgers.file_away(180_000_000 + 18 * file, 0).0.len(), 1);
+        }
+        assert!(encode(&ledgers).len() < 30 * FILES as usize);
+        let all = LedgerQuery::after(Ledger::Actions, 0);
+        let hour = LedgerQuery { hours: first_hour + 7..=first_hour + 7, ..all.clone() };
+        assert_eq!(ledgers.0[&Ledger::Actions].files_for(&hour).count(), 40);
+
+        let (_, removed) = ledgers.file_away(0, 180_000_000 + 18 + 1);
+        assert_eq!(removed, ["actions-450", "actions-900"]);
+        assert_eq!(ledgers.0[&Ledger::Actions].files_for(&all).next(), Some(1350));
+    }
+
+    #[test]
+    fn the_actions_of_an_older_release_keep_their_numbers() {
+        let (mut ledgers, mut records) = (Ledgers::default(), Records::default());
+        for number in 70_001..70_004 {
+            let key = format!("action/{number:020}");
+            let change = RecordChange { key, if_version: None, value: Some("x".into()) };
+            records.change(ChangeRecords::numbered(number, vec![change])).unwrap();
+            ledgers.adopt_old_actions(&records);
+        }
+        let book = &ledgers.0[&Ledger::Actions];
+        assert_eq!((book.expired, book.last, book.open.len()), (70_000, 70_003, 3));
+    }
+}

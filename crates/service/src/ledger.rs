@@ -1,0 +1,77 @@
+//! Ledgers: numbered entries that are never changed, and are kept for as long as alerts are.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use convoy_core::Millis;
+use serde::{Deserialize, Serialize};
+
+/// Hours since 1970.
+pub type Hour = i64;
+pub const HOUR_MS: Millis = 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ledger {
+    /// What people have done: actions on incidents, changes and exports.
+    Actions,
+    /// What the coordinator has found out about incidents.
+    Assessments,
+    /// The members of each alert.
+    Meetings,
+}
+
+/// An entry is found again by its number, or by its hour and key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerEntry {
+    /// `None` matches every hour and key. Actions from before release 0.4.0 have none.
+    pub hour: Option<Hour>,
+    pub key: String,
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub ledger: Ledger,
+    /// The number that the ledger's last entry must have; 0 if it must never have had one.
+    pub if_last: Option<u64>,
+    pub entries: Vec<LedgerEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LedgerQuery {
+    pub ledger: Ledger,
+    /// The number of the last entry read.
+    pub after: u64,
+    pub hours: RangeInclusive<Hour>,
+    /// Sorted. Any key, if it is empty.
+    pub keys: Vec<String>,
+    pub limit: usize,
+}
+
+impl LedgerQuery {
+    /// Every entry after a number.
+    pub fn after(ledger: Ledger, after: u64) -> Self {
+        Self { ledger, after, hours: Hour::MIN..=Hour::MAX, keys: Vec::new(), limit: usize::MAX }
+    }
+
+    pub fn wants_hour(&self, hour: Option<Hour>) -> bool {
+        hour.is_none_or(|hour| self.hours.contains(&hour))
+    }
+
+    pub fn wants(&self, entry: &LedgerEntry) -> bool {
+        let has_key = || self.keys.is_empty() || self.keys.binary_search(&entry.key).is_ok();
+        self.wants_hour(entry.hour) && (entry.hour.is_none() || has_key())
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LedgerPage {
+    /// With their numbers, in order.
+    pub entries: Vec<(u64, LedgerEntry)>,
+    /// The page has all that was asked for up to this number. It may be short, or even empty.
+    pub through: u64,
+    /// The entries up to this number have expired.
+    pub expired: u64,
+    /// The number of the ledger's last entry.
+    pub last: u64,
+}
