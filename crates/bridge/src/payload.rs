@@ -50,7 +50,7 @@ impl PayloadOptions {
             _ if payload.trim_ascii().starts_with(b"{")
                 && serde_json::from_slice::<Forwarded>(payload).is_ok() =>
             {
-                Ok(Parsed::from_iter([trackers::traccar(payload)]))
+                Ok(Parsed::from_iter([trackers::traccar(payload, &self.read)]))
             }
             _ => body::parse(BodyFormat::JsonArray, payload, &self.read),
         };

@@ -11,6 +11,9 @@ use crate::{Error, ReadOptions, Result, binary};
 /// A body with more bad rows than this is refused whole, which bounds the answer's size.
 pub const REFUSED_ROWS_MAX: usize = 100_000;
 
+const JOINED_LINES: &str = "the body is a single line, but a header and each row need their own; \
+    curl's -d joins a file's lines, so use --data-binary";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum BodyFormat {
     Csv,
@@ -80,11 +83,23 @@ fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<
     Ok(match (format, text.trim_ascii()) {
         (BodyFormat::Binary, _) => binary::parse(body, REFUSED_ROWS_MAX)?,
         (BodyFormat::Csv, []) => Rows::default(),
+        (BodyFormat::Csv, line) if options.columns.is_none() && csv::has_lost_line_ends(line) => {
+            return Err(Error::unreadable(JOINED_LINES));
+        }
         (BodyFormat::Csv, _) => {
             let layout = csv::Layout::find(text, options, false)?;
             layout.parse(&text[layout.header_bytes..], options, REFUSED_ROWS_MAX)
         }
-        (BodyFormat::JsonLines, _) => json.lines(text, REFUSED_ROWS_MAX),
+        (BodyFormat::JsonLines, _) => {
+            let rows = json.lines(text, REFUSED_ROWS_MAX);
+            let only_line_is_bad = rows.place == 1 && rows.batch.fixes.is_empty();
+            let values =
+                serde_json::Deserializer::from_slice(text).into_iter::<serde::de::IgnoredAny>();
+            if only_line_is_bad && values.map_while(|value| value.ok()).nth(1).is_some() {
+                return Err(Error::unreadable(JOINED_LINES));
+            }
+            rows
+        }
         (BodyFormat::JsonArray, text @ [b'[', elements @ .., b']']) => {
             let rows = json.elements(elements, REFUSED_ROWS_MAX);
             // If each element gave a fix, the syntax has been checked already.

@@ -9,6 +9,7 @@
 pub mod archive;
 mod binary;
 pub mod body;
+mod census;
 mod error;
 pub mod file;
 mod options;
@@ -19,7 +20,8 @@ mod text;
 pub mod trackers;
 pub mod write;
 
+pub use census::Census;
 pub use error::{Error, Result};
-pub use options::{DateOrder, ReadOptions, SpeedUnit};
+pub use options::{DateOrder, ReadOptions, SpeedUnit, TimeFormat};
 pub use refusal::{Tally, explain};
 pub use replay::{Epoch, Epochs, Replay};

@@ -2,6 +2,9 @@
 
 use jiff::tz::{Offset, TimeZone};
 
+/// Worse than a phone's GPS or Wi-Fi position, and better than most positions from a cell tower.
+const ACCURACY_M_MAX_DEFAULT: u32 = 200;
+
 /// How to read positions. The defaults read convoy's own files and most others.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading positions")]
@@ -14,6 +17,19 @@ pub struct ReadOptions {
     /// How to read a date such as 01/02/2026
     #[arg(long, value_name = "ORDER")]
     pub date_order: Option<DateOrder>,
+    /// How times are written, where that is not clear from them: the unit of Unix times (s, ms, us
+    /// or ns), or a strftime pattern such as %y%m%d%H%M%S
+    #[arg(long, value_name = "FORMAT")]
+    pub time_format: Option<TimeFormat>,
+    /// Refuse positions whose stated accuracy is worse than this [default: 200]
+    #[arg(long, value_name = "METRES")]
+    pub accuracy_m_max: Option<u32>,
+    /// The names of the columns, in order, for CSV that has no header: vehicle,time,lon,lat
+    #[arg(long, value_name = "NAMES")]
+    pub columns: Option<String>,
+    /// Ignore the file's received times, so that no fix is late
+    #[arg(long, conflicts_with = "received_column")]
+    pub no_received: bool,
     /// The unit of speeds [default: the one in the column's name, or else mps]
     #[arg(long, value_name = "UNIT")]
     pub speed_unit: Option<SpeedUnit>,
@@ -41,6 +57,12 @@ pub struct ReadOptions {
     /// The column that says whether the device had a fix
     #[arg(long, value_name = "NAME")]
     pub valid_column: Option<String>,
+    /// The column that holds the position's accuracy, in metres
+    #[arg(long, value_name = "NAME")]
+    pub accuracy_column: Option<String>,
+    /// The column that holds the day, where the time column has only the time of day
+    #[arg(long, value_name = "NAME")]
+    pub date_column: Option<String>,
     /// For JSON from a source that names the vehicle outside its rows.
     #[arg(skip)]
     pub vehicle: Option<convoy_core::Vehicle>,
@@ -54,6 +76,33 @@ pub enum DateOrder {
     Mdy,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TimeFormat {
+    /// Unix time, in units of `10^exponent` ms.
+    Unix { exponent: i32 },
+    /// A `strftime` pattern.
+    Pattern(String),
+}
+
+impl std::str::FromStr for TimeFormat {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(match text {
+            "s" => Self::Unix { exponent: 3 },
+            "ms" => Self::Unix { exponent: 0 },
+            "us" => Self::Unix { exponent: -3 },
+            "ns" => Self::Unix { exponent: -6 },
+            pattern if pattern.contains('%') => Self::Pattern(pattern.into()),
+            _ => {
+                return Err(
+                    "a time format is s, ms, us, ns or a pattern such as %y%m%d%H%M%S".into()
+                );
+            }
+        })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum SpeedUnit {
     Mps,
@@ -63,6 +112,15 @@ pub enum SpeedUnit {
 }
 
 impl SpeedUnit {
+    pub(crate) fn symbol(self) -> &'static str {
+        match self {
+            Self::Mps => "m/s",
+            Self::Kmh => "km/h",
+            Self::Mph => "mph",
+            Self::Knots => "knots",
+        }
+    }
+
     /// The metres that one unit covers in an hour, times 1,000.
     pub(crate) fn mm_per_hour(self) -> i64 {
         match self {
@@ -75,6 +133,12 @@ impl SpeedUnit {
 }
 
 impl ReadOptions {
+    /// Whether a position of this accuracy can show who is near whom.
+    #[inline]
+    pub(crate) fn is_accurate(&self, accuracy_cm: i64) -> bool {
+        accuracy_cm <= 100 * i64::from(self.accuracy_m_max.unwrap_or(ACCURACY_M_MAX_DEFAULT))
+    }
+
     /// Reads a zone's name or offset. The host's own zone is never used.
     pub fn parse_zone(text: &str) -> Result<TimeZone, String> {
         let offset =
@@ -84,8 +148,8 @@ impl ReadOptions {
         })
     }
 
-    /// Reads one instant, in any form that a time column may have.
+    /// Reads one instant, in any form that a time column may have without a `time_format`.
     pub fn parse_time(&self, text: &str) -> Result<convoy_core::Millis, String> {
-        crate::row::time::parse(text.trim().as_bytes(), self).map_err(|why| why.to_string())
+        crate::row::time::parse_usual(text.trim().as_bytes(), self).map_err(|why| why.to_string())
     }
 }

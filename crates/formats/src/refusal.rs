@@ -5,8 +5,8 @@ use std::fmt;
 
 use convoy_core::{Fix, Invalid, Millis, Verdict};
 
-use crate::row::Field;
 use crate::row::time::TimeFault;
+use crate::row::{Chosen, Field};
 
 const EXAMPLES_MAX: usize = 3;
 const SHOWN_CHARS_MAX: usize = 60;
@@ -18,17 +18,38 @@ pub(crate) enum Cause {
     Missing(Field),
     #[error("{0} is given twice")]
     Twice(Field),
+    #[error("two keys could be the {0}; choose with --{0}-column")]
+    Rivals(Field),
     #[error("{0} is not a number")]
     NotNumber(Field),
     #[error("{0} {1}")]
     Time(Field, TimeFault),
     #[error("the vehicle ID is neither text nor a whole number")]
     VehicleType,
+    #[error(
+        "the vehicle ID has lost digits to a spreadsheet's scientific notation; format the \
+         column as text"
+    )]
+    RoundedId,
     #[error("valid is neither true nor false")]
     NotBoolean,
     #[error("the device flagged the position as not valid")]
     Flagged,
+    #[error("the position is marked as approximate, as one from a cell tower is")]
+    Approximate,
+    #[error(
+        "the position's accuracy is too poor, as that of one from a cell tower is; allow it with \
+         --accuracy-m-max"
+    )]
+    Inaccurate,
+    #[error("a negative lat or lon is marked as north or east")]
+    Hemisphere,
     #[error("the row has more fields than the header; is a decimal comma outside quotes?")]
+    DecimalComma,
+    #[error(
+        "the row has more fields than the header; text that holds the delimiter, such as an \
+         address, must be in quotes"
+    )]
     LongRow,
     #[error("the row has fewer fields than the header")]
     ShortRow,
@@ -36,6 +57,10 @@ pub(crate) enum Cause {
     Quote,
     #[error("location is not two numbers with a comma between")]
     Location,
+    #[error("the request has no lat and lon, but has parameters that are not understood")]
+    NotUnderstood,
+    #[error("speed_unit must be one of mps, kmh, mph, knots")]
+    SpeedUnit,
     #[error("the row is longer than {} KiB", crate::text::ROW_BYTES_MAX >> 10)]
     TooLong,
     #[error("the row is not a JSON object")]
@@ -52,6 +77,14 @@ pub(crate) struct Fault {
 }
 
 impl Cause {
+    /// Whether it comes from how a whole column is written, not from a slip in one row.
+    pub fn is_of_column(self) -> bool {
+        match self {
+            Self::Time(_, why) => why.is_of_column(),
+            other => other == Self::RoundedId,
+        }
+    }
+
     #[cold]
     pub fn at(self, value: &[u8]) -> Fault {
         let text = String::from_utf8_lossy(&value[..value.len().min(4 * SHOWN_CHARS_MAX)]);
@@ -72,6 +105,8 @@ impl fmt::Display for Fault {
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     pub accepted: u64,
+    /// Those of a table's header, or of the first JSON row.
+    pub(crate) columns: Option<Chosen>,
     reasons: BTreeMap<String, Reason>,
 }
 
@@ -82,6 +117,11 @@ struct Reason {
 }
 
 impl Tally {
+    /// The column that the received times come from, if there is one.
+    pub fn received_column(&self) -> Option<&str> {
+        self.columns.as_ref()?.name(Field::Received)
+    }
+
     pub fn refused(&self) -> u64 {
         self.reasons.values().map(|reason| reason.count).sum()
     }
@@ -104,6 +144,9 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(columns) = &self.columns {
+            writeln!(f, "columns: {columns}")?;
+        }
         write!(f, "read {} rows, refused {}", self.accepted + self.refused(), self.refused())?;
         for (text, Reason { count, examples }) in &self.reasons {
             write!(f, "\n{count:>9}  {text}")?;

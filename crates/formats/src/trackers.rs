@@ -2,16 +2,37 @@
 //!
 //! Both follow Traccar's own code (`OsmAndProtocolDecoder`, `PositionForwarderJson`). Nothing here
 //! fails: these senders repeat a request for ever unless it succeeds, so a bad one is a report too.
+//! A request is a heartbeat only if all of it is understood, since the rest might be a position.
 
 use std::borrow::Cow;
 
+use clap::ValueEnum;
 use convoy_core::{Fix, Millis, Vehicle, check_vehicle};
 
 use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields};
+use crate::row::{Field, Fields, Mapping};
 use crate::text::json::{Object, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
+
+/// What senders add to a request, and what is known to hold neither a position nor its time.
+const ASIDES: [&str; 15] = [
+    "token",
+    "time_zone",
+    "accuracy_m_max",
+    "batt",
+    "battery",
+    "charge",
+    "alarm",
+    "event",
+    "activity",
+    "is_moving",
+    "odometer",
+    "altitude",
+    "hdop",
+    "driverUniqueId",
+    "notificationToken",
+];
 
 /// What a request says about one vehicle.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +70,11 @@ impl FromIterator<Report> for Parsed {
 #[derive(Clone, Default)]
 struct Request<'a> {
     texts: [Cow<'a, str>; Field::COUNT],
+    /// Names and values that are not the protocol's.
+    others: Vec<(Cow<'a, str>, Cow<'a, str>)>,
+    /// Whether it has a place for a position, even an empty one.
+    means_position: bool,
+    speed_unit: Option<SpeedUnit>,
     fault: Option<Fault>,
 }
 
@@ -80,11 +106,23 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
     let mut common = Request::default();
     common.take_form(query.as_bytes());
     common.take_json(&root, &[(Field::Vehicle, "device_id")]);
-    if check_vehicle(common.texts[Field::Vehicle as usize].as_bytes()).is_err() {
+    let has_vehicle = check_vehicle(common.texts[Field::Vehicle as usize].as_bytes()).is_ok();
+    let Some(location) = root.get("location").filter(|_| has_vehicle).map(|raw| raw.get()) else {
+        common.take_json(
+            &root,
+            &[
+                (Field::Speed, "speed"),
+                (Field::Heading, "heading"),
+                (Field::Accuracy, "accuracy"),
+                (Field::Valid, "valid"),
+            ],
+        );
+        common.take_others(&root, &["device_id"]);
         return vec![common.report(Some(now_ms), options, SpeedUnit::Mps)];
-    }
+    };
+    common.others.clear();
+    common.take_json(&root, &[(Field::Time, "timestamp")]);
     // An app that syncs in batches sends an array of locations.
-    let location = root.get("location").map_or("{}", |raw| raw.get());
     let batch = serde_json::from_str::<Vec<&serde_json::value::RawValue>>(location);
     let locations =
         batch.map_or(vec![location], |batch| batch.iter().map(|raw| raw.get()).collect());
@@ -95,6 +133,8 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
                 request.take_json(&location, &[(Field::Time, "timestamp")]);
                 request.take_json(&location.child("coords"), &COORDINATES);
                 request.take_json(&location.child("coords"), &[(Field::Heading, "heading")]);
+                request.take_others(&location, &["timestamp", "coords"]);
+                request.means_position |= location.get("coords").is_some();
             }
             Err(fault) => request.fault = Some(fault),
         }
@@ -103,11 +143,15 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
     locations.into_iter().map(report).collect()
 }
 
-const COORDINATES: [(Field, &str); 3] =
-    [(Field::Lat, "latitude"), (Field::Lon, "longitude"), (Field::Speed, "speed")];
+const COORDINATES: [(Field, &str); 4] = [
+    (Field::Lat, "latitude"),
+    (Field::Lon, "longitude"),
+    (Field::Speed, "speed"),
+    (Field::Accuracy, "accuracy"),
+];
 
 /// Reads one position forwarded by a Traccar server.
-pub fn traccar(body: &[u8]) -> Report {
+pub fn traccar(body: &[u8], options: &ReadOptions) -> Report {
     let mut request = Request::default();
     match Object::parse(body) {
         Ok(root) => {
@@ -117,14 +161,17 @@ pub fn traccar(body: &[u8]) -> Report {
             let rest =
                 [(Field::Time, "fixTime"), (Field::Heading, "course"), (Field::Valid, "valid")];
             request.take_json(&position, &rest);
+            request
+                .take_json(&position.child("attributes"), &[(Field::Approximate, "approximate")]);
         }
         Err(fault) => request.fault = Some(fault),
     }
-    request.report(None, &ReadOptions::default(), SpeedUnit::Knots)
+    request.report(None, options, SpeedUnit::Knots)
 }
 
 impl<'a> Request<'a> {
     fn take_form(&mut self, form: &'a [u8]) {
+        let mut seen = [false; Field::COUNT];
         for (key, value) in form_urlencoded::parse(form) {
             let field = match &*key {
                 "id" | "deviceid" => Field::Vehicle,
@@ -134,19 +181,74 @@ impl<'a> Request<'a> {
                 "speed" => Field::Speed,
                 "bearing" | "heading" => Field::Heading,
                 "valid" => Field::Valid,
-                "location" => {
-                    self.take_location(&value);
+                "accuracy" => Field::Accuracy,
+                "location" => Field::Lat,
+                "speed_unit" => {
+                    self.speed_unit = SpeedUnit::from_str(&value, true).ok();
+                    if self.speed_unit.is_none() {
+                        self.fault = Some(Cause::SpeedUnit.at(value.as_bytes()));
+                    }
                     continue;
                 }
-                _ => continue,
+                _ => {
+                    self.take_other(key, value);
+                    continue;
+                }
             };
+            self.means_position |= matches!(field, Field::Lat | Field::Lon);
+            let before = std::mem::replace(&mut seen[field as usize], true)
+                .then(|| self.texts[field as usize].clone());
             // The form decoder puts this character for bytes that are not UTF-8.
             if field == Field::Vehicle && value.contains(char::REPLACEMENT_CHARACTER) {
                 self.fault = Some(Cause::from(convoy_core::Invalid::VehicleNotText).at(b""));
                 continue;
             }
+            match field {
+                Field::Lat if key == "location" => self.take_location(&value),
+                Field::Time => self.texts[field as usize] = restore_plus(value),
+                _ => self.texts[field as usize] = value,
+            }
+            // Several positions in one form: to save the last would lose the rest unseen.
+            if matches!(field, Field::Time | Field::Lat | Field::Lon)
+                && before.is_some_and(|before| before != self.texts[field as usize])
+            {
+                self.fault = Some(Cause::Twice(field).at(b""));
+            }
+        }
+    }
+
+    fn take_other(&mut self, key: Cow<'a, str>, value: Cow<'a, str>) {
+        if !ASIDES.contains(&&*key) {
+            self.others.push((key, value));
+        }
+    }
+
+    fn take_others(&mut self, object: &Object<'a>, taken: &[&str]) {
+        for (key, raw) in object.members().filter(|(key, _)| !taken.contains(&&***key)) {
+            self.take_other(key.clone(), value_text(raw));
+        }
+    }
+
+    /// Fills a missing time or position from the names that a file's columns may have.
+    fn take_aliases(&mut self, options: &ReadOptions) {
+        let lacks = |field: Field| self.texts[field as usize].is_empty();
+        if self.others.is_empty() || ![Field::Time, Field::Lat, Field::Lon].into_iter().any(lacks) {
+            return;
+        }
+        let names: Vec<_> = self.others.iter().map(|(name, _)| name).collect();
+        let mapping = Mapping::new(&names, options, false);
+        for field in [Field::Time, Field::Date, Field::Lat, Field::Lon] {
+            let (Some(at), "") = (mapping.column(field), &*self.texts[field as usize]) else {
+                continue;
+            };
+            let value = self.others[at].1.clone();
             self.texts[field as usize] =
                 if field == Field::Time { restore_plus(value) } else { value };
+            self.means_position |= matches!(field, Field::Lat | Field::Lon);
+            let is_in_doubt = |fault: &Fault| fault.cause == Cause::Rivals(field);
+            if let Some(fault) = mapping.ambiguity(&names).filter(is_in_doubt) {
+                self.fault = Some(Fault { cause: Cause::Twice(field), ..fault });
+            }
         }
     }
 
@@ -171,7 +273,8 @@ impl<'a> Request<'a> {
     }
 
     /// `now_ms` is the time of a fix that gives none, where the protocol allows that.
-    fn report(self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
+    fn report(mut self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
+        self.take_aliases(options);
         let mut digits = itoa::Buffer::new();
         let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes());
         if let Some(now_ms) = now_ms.filter(|_| self.texts[Field::Time as usize].is_empty()) {
@@ -179,12 +282,14 @@ impl<'a> Request<'a> {
         }
         let id = &self.texts[Field::Vehicle as usize];
         let vehicle = check_vehicle(id.as_bytes()).map(|()| Vehicle::new(id));
-        let no_position = [Field::Lat, Field::Lon].iter().all(|&field| fields.get(field).is_none());
         let (vehicle, fault) = match (vehicle, self.fault.clone()) {
             (vehicle, Some(fault)) => (vehicle.ok(), fault),
             (Err(why), None) => (None, Cause::from(why).at(b"")),
-            (Ok(_), None) if no_position && now_ms.is_some() => return Report::Heartbeat,
-            (Ok(vehicle), None) => match fields.read(options, unit) {
+            (Ok(vehicle), None) if !self.means_position && now_ms.is_some() => {
+                let Some((name, _)) = self.others.first() else { return Report::Heartbeat };
+                (Some(vehicle), Cause::NotUnderstood.at(name.as_bytes()))
+            }
+            (Ok(vehicle), None) => match fields.read(options, self.speed_unit.unwrap_or(unit)) {
                 Ok((fix, _)) => return Report::Position { vehicle, fix },
                 Err(fault) => (Some(vehicle), fault),
             },

@@ -60,6 +60,9 @@ impl Access {
     /// Notes in a request who sent it, and answers it. A read may last for ever, so it ends when its
     /// token is revoked. A write is left to finish, since a refusal must mean that nothing was saved.
     pub(crate) async fn answer(&self, mut request: Request, next: Next) -> Response {
+        if let Some(refusal) = crate::ingest::trackers::misdirected(request.uri()) {
+            return refusal.into_response();
+        }
         let identity = self.identify(&request);
         let reads = request.method() == Method::GET && !is_from_tracker(&request);
         let caller = identity.as_ref().ok().filter(|it| reads && it.scopes.contains(&Scope::Read));
@@ -83,7 +86,8 @@ impl Access {
             return Ok(Caller { name: None, scopes: Scope::ALL.to_vec(), revoked: None });
         };
         let unknown = |why: &str| ApiError::new(StatusCode::UNAUTHORIZED, why);
-        let token = header_token(request).or_else(|| query_token(request).filter(|_| from_tracker));
+        let in_url = || path_token(request).map(Into::into).or_else(|| query_token(request));
+        let token = header_token(request).or_else(|| in_url().filter(|_| from_tracker));
         let token =
             token.ok_or_else(|| unknown("send a token as `Authorization: Bearer TOKEN`"))?;
         let (entry, revoked) =
@@ -94,7 +98,12 @@ impl Access {
 }
 
 fn is_from_tracker(request: &Request) -> bool {
-    TRACKER_PATHS.contains(&request.uri().path())
+    TRACKER_PATHS.contains(&request.uri().path()) || path_token(request).is_some()
+}
+
+/// For an app that replaces its URL's query. Metrics name the route's pattern, never its path.
+fn path_token(request: &Request) -> Option<&str> {
+    request.uri().path().strip_prefix("/v1/osmand/")
 }
 
 /// A body that has begun ends in an error, which cuts the connection, so that it never looks whole.

@@ -22,6 +22,12 @@ pub struct ReadQuery {
     date_order: Option<String>,
     #[param(pattern = "^(mps|kmh|mph|knots)$")]
     speed_unit: Option<String>,
+    /// `s`, `ms`, `us`, `ns`, or a strftime pattern.
+    time_format: Option<String>,
+    /// A position whose stated accuracy is worse is refused; 200 by default.
+    accuracy_m_max: Option<u32>,
+    /// The names of the columns, in order and separated by commas, for CSV that has no header.
+    columns: Option<String>,
     vehicle_column: Option<String>,
     time_column: Option<String>,
     lat_column: Option<String>,
@@ -29,6 +35,8 @@ pub struct ReadQuery {
     speed_column: Option<String>,
     heading_column: Option<String>,
     valid_column: Option<String>,
+    accuracy_column: Option<String>,
+    date_column: Option<String>,
 }
 
 impl ReadQuery {
@@ -44,6 +52,11 @@ impl ReadQuery {
             speed_column: self.speed_column,
             heading_column: self.heading_column,
             valid_column: self.valid_column,
+            accuracy_column: self.accuracy_column,
+            date_column: self.date_column,
+            time_format: self.time_format.as_deref().map(str::parse).transpose()?,
+            accuracy_m_max: self.accuracy_m_max,
+            columns: self.columns,
             ..ReadOptions::default()
         })
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::RawQuery;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use convoy_formats::ReadOptions;
 use convoy_formats::body::Parsed;
@@ -22,7 +22,7 @@ use crate::{Allowed, Api, ApiError, ApiState, scope};
 const BODY_BYTES_MAX: usize = 1 << 20;
 const QUERY_BYTES_MAX: usize = 8 << 10;
 
-/// Unknown parameters are ignored.
+/// Unknown parameters are ignored beside a position, and refused without one.
 #[derive(utoipa::IntoParams, utoipa::ToSchema)]
 #[into_params(parameter_in = Query)]
 #[expect(dead_code, reason = "it is only described")]
@@ -36,8 +36,14 @@ struct OsmandFields {
     /// By default, now.
     timestamp: Option<String>,
     valid: Option<bool>,
-    /// In knots.
+    /// In knots, unless `speed_unit` says otherwise.
     speed: Option<f64>,
+    /// `mps`, `kmh`, `mph` or `knots`.
+    speed_unit: Option<String>,
+    /// In metres.
+    accuracy: Option<f64>,
+    /// A position with a worse accuracy is refused; 200 by default. Only in the query.
+    accuracy_m_max: Option<u32>,
     /// In degrees. `heading` means the same.
     bearing: Option<f64>,
     /// The zone of a timestamp that names none. Only in the query.
@@ -57,6 +63,8 @@ pub async fn osmand_get(
 }
 
 /// Send positions in the OsmAnd protocol, as a query, a form or JSON
+///
+/// A sender that can set neither a header nor a query may use `/v1/osmand/TOKEN`.
 #[utoipa::path(post, path = "/v1/osmand", tag = "positions", params(OsmandFields),
     request_body(content(
         (Option<OsmandFields> = "application/x-www-form-urlencoded"),
@@ -73,13 +81,7 @@ pub async fn osmand_post(
 ) -> Response {
     let (query, now_ms) = (query.unwrap_or_default(), api.service.now_ms());
     let read = move |media_type: &str, body: &[u8]| {
-        if query.len() > QUERY_BYTES_MAX {
-            return Err(format!("a query may have {QUERY_BYTES_MAX} bytes"));
-        }
-        let zone = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "time_zone");
-        let time_zone = zone.map(|(_, zone)| ReadOptions::parse_zone(&zone)).transpose()?;
-        let options = ReadOptions { time_zone, ..ReadOptions::default() };
-        Ok(trackers::osmand(&query, Some(media_type), body, now_ms, &options))
+        Ok(trackers::osmand(&query, Some(media_type), body, now_ms, &options(&query)?))
     };
     answer(&api, upload, read).await
 }
@@ -93,9 +95,40 @@ pub async fn osmand_post(
 pub async fn traccar(
     _: Allowed<scope::Ingest>,
     api: ApiState,
+    RawQuery(query): RawQuery,
     upload: Result<Upload, ApiError>,
 ) -> Response {
-    answer(&api, upload, |_, body| Ok(vec![trackers::traccar(body)])).await
+    let query = query.unwrap_or_default();
+    answer(&api, upload, move |_, body| Ok(vec![trackers::traccar(body, &options(&query)?)])).await
+}
+
+/// The refusal of a position that was sent to `/`, as Traccar's own address would take it. The
+/// console's page would come with a 200, which tells a tracker that the position is saved.
+pub fn misdirected(uri: &Uri) -> Option<ApiError> {
+    let query = uri.query().filter(|_| uri.path() == "/")?;
+    let is_of_tracker =
+        |name: &str| ["id", "deviceid", "lat", "latitude", "location"].contains(&name);
+    form_urlencoded::parse(query.as_bytes()).any(|(name, _)| is_of_tracker(&name)).then(|| {
+        ApiError::new(StatusCode::NOT_FOUND, "nothing was saved: send positions to /v1/osmand")
+    })
+}
+
+fn options(query: &str) -> Result<ReadOptions, String> {
+    if query.len() > QUERY_BYTES_MAX {
+        return Err(format!("a query may have {QUERY_BYTES_MAX} bytes"));
+    }
+    let mut options = ReadOptions::default();
+    for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+        match &*name {
+            "time_zone" => options.time_zone = Some(ReadOptions::parse_zone(&value)?),
+            "accuracy_m_max" => {
+                let metres = value.parse().map_err(|_| "accuracy_m_max must be a whole number")?;
+                options.accuracy_m_max = Some(metres);
+            }
+            _ => {}
+        }
+    }
+    Ok(options)
 }
 
 async fn answer(

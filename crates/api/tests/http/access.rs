@@ -154,3 +154,11 @@ async fn positions_count_against_their_tokens_share() {
     }
     assert_eq!(node.fake.script.lock().senders, ["ingest", "admin"]);
 }
+
+#[tokio::test]
+async fn a_position_sent_to_the_console_gets_no_200() {
+    let node = Node::open().await;
+    let refusal = json(node.get("/?id=a0&lat=52.5&lon=13.4"), 404).await;
+    assert!(refusal["error"].as_str().unwrap().contains("/v1/osmand"));
+    assert_eq!(status(node.get("/?utm_source=mail")).await, 200);
+}

@@ -11,7 +11,8 @@ use anyhow::{Context, Result};
 use convoy_core::time::rfc3339;
 use convoy_core::{Event, Roster, Settings, Slice, SliceEvents, Verdict};
 use convoy_detect::local::{Local, Stage};
-use convoy_formats::Replay;
+use convoy_detect::track::is_possible;
+use convoy_formats::{Census, Replay, Tally};
 use convoy_routes::local::{Scorer, fleets};
 
 use crate::detection::{self, FileArgs};
@@ -50,6 +51,8 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
         roster: Roster::default(),
         waiting: VecDeque::new(),
         slices: 0,
+        census: Census::judging(settings, is_possible),
+        has_found: false,
         watch,
     };
     for epoch in epochs {
@@ -59,7 +62,7 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
             break;
         }
         scan.close(epoch.epoch)?;
-        scan.local.ingest(&epoch.batches);
+        rayon::join(|| scan.local.ingest(&epoch.batches), || scan.census.add(&epoch.batches));
         drop(epoch);
         scan.watch.lap("ingest");
     }
@@ -69,6 +72,7 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
 
     eprintln!("{tally}");
     scan.summarise();
+    scan.explain(&tally);
     if timings {
         scan.watch.report(tally.accepted, scan.slices);
     }
@@ -90,6 +94,9 @@ struct Scan {
     /// Slices that may turn out to be beyond the last.
     waiting: VecDeque<SliceEvents>,
     slices: u64,
+    census: Census,
+    /// Whether a group has been reported.
+    has_found: bool,
     watch: Stopwatch,
 }
 
@@ -157,6 +164,7 @@ impl Scan {
                 rfc3339(needed_ms)
             )
         })?;
+        self.has_found = !known.groups.is_empty();
         self.roster = known;
         Ok(())
     }
@@ -164,6 +172,7 @@ impl Scan {
     fn print(&mut self) -> Result<()> {
         let last = self.last_so_far();
         while let Some(events) = self.waiting.pop_front_if(|events| Some(events.slice) <= last) {
+            self.has_found |= events.events.iter().any(|event| !matches!(event, Event::Trip(_)));
             if self.groups {
                 self.roster.apply(&events.events);
             }
@@ -186,6 +195,41 @@ impl Scan {
         let counts = counts.iter().filter(|&&(count, name)| count > 0 || name == "saved");
         let counts: Vec<_> = counts.map(|(count, name)| format!("{count} {name}")).collect();
         eprintln!("fixes: {}", counts.join(", "));
+    }
+
+    /// Says what the file held, and what may have hidden a group.
+    fn explain(&self, tally: &Tally) {
+        let (census, verdicts) = (&self.census, self.local.verdicts());
+        eprintln!("{census}");
+        if let Some(column) = tally.received_column()
+            && verdicts.count(Verdict::Late) + verdicts.count(Verdict::Ahead) > 0
+        {
+            eprintln!(
+                "note: fixes that are late or ahead by the times in {column:?} are left out, as \
+                 a cluster would; --no-received ignores that column"
+            );
+        }
+        if verdicts.count(Verdict::Conflict) > 0 && !census.has_seconds() {
+            eprintln!(
+                "note: the times have no seconds, so a vehicle's fixes within a minute conflict; \
+                 save the file again with seconds"
+            );
+        }
+        if self.has_found {
+            return;
+        }
+        let Settings { group_size, duration_ms, radius_m, .. } = self.settings;
+        let (needed_s, span_s) = (duration_ms / 1000, census.span_ms() / 1000);
+        let why = if census.vehicles() < group_size.into() {
+            format!("a group needs {group_size} vehicles (--group-size)")
+        } else if census.span_ms() < duration_ms {
+            format!("the fixes span {span_s} s, and a group needs {needed_s} s (--duration-ms)")
+        } else {
+            format!(
+                "no {group_size} vehicles kept together for {needed_s} s (neighbours are within {radius_m} m)"
+            )
+        };
+        eprintln!("no group was found: {why}");
     }
 }
 

@@ -7,7 +7,8 @@ use anyhow::{anyhow, ensure};
 use convoy_client::{Clock, ConnectArgs, SendOptions, Sender};
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, FixBatch, Millis, Settings};
-use convoy_formats::{ReadOptions, Replay, file};
+use convoy_detect::track::is_possible;
+use convoy_formats::{Census, ReadOptions, Replay, file};
 use tokio::time::{Instant, interval_at, sleep_until};
 
 use crate::process::StopSignals;
@@ -96,18 +97,21 @@ async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
 async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     let (path, options) = (args.file.clone(), args.read.clone());
     let mut reader = off_thread(move || file::open(&path, &options)).await?;
+    let mut census = Census::default();
     loop {
         let chunk;
         (chunk, reader) = off_thread(move || (reader.next(), reader)).await;
         let Some(chunk) = chunk else { break };
-        let (fixes, mut rows) = (chunk?.fixes, 0..);
+        let chunk = chunk?;
+        census.add(std::slice::from_ref(&chunk));
+        let (fixes, mut rows) = (chunk.fixes, 0..);
         let batch = args.send.batch as usize;
         let count = fixes.len().div_ceil(batch).max(1);
         for fixes in fixes.split(count, |_| rows.next().unwrap_or_default() / batch) {
             sender.send(fixes).await?;
         }
     }
-    eprintln!("{}", reader.tally());
+    eprintln!("{}\n{census}", reader.tally());
     Ok(())
 }
 
@@ -128,8 +132,11 @@ async fn at_its_pace(
         sender.offer(std::mem::take(fixes), clock.instant_of(due_ms))
     };
     let (mut fixes, mut shift_ms, mut last_ms) = (FixBatch::default(), 0, None::<Millis>);
+    let mut census = Census::judging(settings, is_possible);
     for epoch in epochs {
-        for (vehicle, fix, received_ms) in epoch?.batches.iter().flat_map(|batch| batch.iter()) {
+        let batches = epoch?.batches;
+        census.add(&batches);
+        for (vehicle, fix, received_ms) in batches.iter().flat_map(|batch| batch.iter()) {
             let received_ms = received_ms.max(start_ms.unwrap_or(Millis::MIN));
             if let Some(last_ms) = last_ms
                 && (last_ms / tick_ms != received_ms / tick_ms
@@ -155,5 +162,6 @@ async fn at_its_pace(
     if let Some(last_ms) = last_ms {
         offer(&mut fixes, last_ms + shift_ms).await?;
     }
+    eprintln!("{census}");
     Ok(())
 }

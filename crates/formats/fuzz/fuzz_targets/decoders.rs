@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         }
     }
     trackers::osmand("", None, bytes, 1_780_315_200_000, &options);
-    trackers::traccar(bytes);
+    trackers::traccar(bytes, &ReadOptions::default());
     if let Ok(batch) = archive::decode(bytes) {
         let mut buffer = archive::Buffer::default();
         batch.iter().for_each(|(vehicle, fix, received)| buffer.push(vehicle, &fix, received));

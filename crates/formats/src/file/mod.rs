@@ -14,8 +14,7 @@ use convoy_core::ReceivedBatch;
 use self::parquet::ParquetFile;
 use self::source::{Content, Source};
 use self::text::TextFile;
-use crate::refusal::Cause;
-use crate::row::Rows;
+use crate::row::{Chosen, Rows};
 use crate::{Error, ReadOptions, Result, Tally};
 
 /// A file in some format.
@@ -23,7 +22,7 @@ trait Table: Send {
     /// The next few runs of rows, in order, parsed on the current rayon pool; none at the end.
     fn read(&mut self) -> Result<Vec<Rows>>;
 
-    fn has_received(&self) -> bool;
+    fn chosen(&self) -> Option<Chosen>;
 
     /// What a row's place counts, and how many of them come before the first row.
     fn places(&self) -> (&'static str, usize);
@@ -31,14 +30,14 @@ trait Table: Send {
 
 /// Gives a file's good rows in the file's order, and counts the bad ones.
 ///
-/// It ends with an error if the file has rows but none is good, or as soon as most times
-/// need an option that was not given.
+/// It ends with an error if the file has rows but none is good, or as soon as most rows are
+/// refused for the way in which a whole column is written.
 pub struct Reader {
     table: Box<dyn Table>,
     ready: VecDeque<ReceivedBatch>,
     tally: Tally,
     places_read: usize,
-    /// Rows refused for the way in which the time column is written.
+    /// Rows refused for the way in which a whole column is written.
     misread: u64,
     ended: bool,
 }
@@ -53,15 +52,9 @@ pub fn open(path: &Path, options: &ReadOptions) -> Result<Reader> {
 
 impl Reader {
     fn new(table: Box<dyn Table>) -> Self {
-        let places_read = table.places().1;
-        Self {
-            table,
-            ready: VecDeque::new(),
-            tally: Tally::default(),
-            places_read,
-            misread: 0,
-            ended: false,
-        }
+        let (places_read, mut tally) = (table.places().1, Tally::default());
+        tally.columns = table.chosen();
+        Self { table, ready: VecDeque::new(), tally, places_read, misread: 0, ended: false }
     }
 
     /// The rows read so far.
@@ -71,7 +64,7 @@ impl Reader {
 
     /// Whether the file gives received times. If not, each is the fix's own time.
     pub fn has_received(&self) -> bool {
-        self.table.has_received()
+        self.tally.received_column().is_some()
     }
 
     fn refill(&mut self) -> Result<()> {
@@ -81,8 +74,7 @@ impl Reader {
         let unit = self.table.places().0;
         for rows in runs {
             for row in rows.refused {
-                self.misread +=
-                    u64::from(matches!(row.fault.cause, Cause::Time(_, why) if why.is_of_column()));
+                self.misread += u64::from(row.fault.cause.is_of_column());
                 let place = self.places_read + row.place + 1;
                 self.tally.refuse(row.fault.cause.to_string(), || match &*row.fault.value {
                     "" => format!("{unit} {place}"),
@@ -97,12 +89,12 @@ impl Reader {
             self.ended = true;
             self.ready.clear();
             return Err(Error::unreadable(format!(
-                "the times cannot be read as they are: {}",
+                "most rows cannot be read as they are\n{}",
                 self.tally
             )));
         }
         if self.ended && self.tally.accepted == 0 && self.tally.refused() > 0 {
-            return Err(Error::unreadable(format!("no row could be used: {}", self.tally)));
+            return Err(Error::unreadable(format!("no row could be used\n{}", self.tally)));
         }
         Ok(())
     }

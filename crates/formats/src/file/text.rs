@@ -6,12 +6,15 @@ use rayon::prelude::*;
 
 use super::Table;
 use super::source::Stream;
-use crate::row::{Field, Rows};
+use crate::row::{Chosen, Rows};
 use crate::text::{csv, json, split_line, whole_lines};
 use crate::{Error, ReadOptions, Result};
 
 /// Small enough to be parsed from the cache that reading has just filled.
 const BLOCK_BYTES: usize = 512 << 10;
+
+const FORMS: &str = "the forms that are read are CSV, JSON Lines, a JSON array of flat objects, \
+    and Parquet, each with one row for each fix";
 
 enum Syntax {
     Csv(Box<csv::Layout>),
@@ -22,7 +25,7 @@ enum Syntax {
 pub(super) struct TextFile {
     syntax: Syntax,
     options: ReadOptions,
-    has_received: bool,
+    chosen: Option<Chosen>,
     blocks: Blocks,
     /// Blocks that have been read but not parsed.
     waiting: Vec<Vec<u8>>,
@@ -42,27 +45,38 @@ impl TextFile {
         let mut blocks = Blocks { stream, pending: Vec::new(), ended: false, spare: Vec::new() };
         blocks.fill()?;
         let text = blocks.pending.trim_ascii_start();
-        let (syntax, has_received, skipped) = match text {
-            [] | [b'{', ..] => {
-                (Syntax::JsonLines, json::has_received(split_line(text).0, options), 0)
+        let (syntax, chosen, skipped) = match text {
+            [b'{', ..] if json::is_document(text, options) => {
+                return Err(Error::unreadable(format!(
+                    "this is one JSON object, not a list of fixes; {FORMS}. To take an array out \
+                     of an object, use jq .KEY"
+                )));
             }
+            [] | [b'{', ..] => (Syntax::JsonLines, json::chosen(split_line(text).0, options), 0),
             [b'[', rest @ ..] if matches!(rest.trim_ascii_start(), [b'{' | b']', ..]) => {
                 let last = || rest.trim_ascii_end().strip_suffix(b"]").unwrap_or(rest);
                 let first = json::element_end(rest).map_or_else(last, |end| &rest[..end]);
                 let skipped = blocks.pending.len() - rest.len();
-                (Syntax::JsonArray, json::has_received(first, options), skipped)
+                (Syntax::JsonArray, json::chosen(first, options), skipped)
             }
             _ => {
-                let layout = csv::Layout::find(&blocks.pending, options, true)
-                    .map_err(|error| json_under_text(text).unwrap_or(error))?;
-                let has_received = layout.mapping.column(Field::Received).is_some();
+                let layout =
+                    csv::Layout::find(&blocks.pending, options, true).map_err(|error| {
+                        xml(text).or_else(|| json_under_text(text)).unwrap_or(error)
+                    })?;
+                let chosen = Some(layout.mapping.chosen(&layout.names));
                 let skipped = layout.header_bytes;
-                (Syntax::Csv(Box::new(layout)), has_received, skipped)
+                (Syntax::Csv(Box::new(layout)), chosen, skipped)
             }
         };
         blocks.pending.drain(..skipped);
-        Ok(Self { syntax, options: options.clone(), has_received, blocks, waiting: Vec::new() })
+        Ok(Self { syntax, options: options.clone(), chosen, blocks, waiting: Vec::new() })
     }
+}
+
+fn xml(text: &[u8]) -> Option<Error> {
+    let complaint = || Error::unreadable(format!("this is XML, such as GPX or KML; {FORMS}"));
+    text.starts_with(b"<").then(complaint)
 }
 
 /// A better complaint than a missing CSV header, if a comment or title stands above JSON.
@@ -96,8 +110,8 @@ impl Table for TextFile {
         Ok(rows)
     }
 
-    fn has_received(&self) -> bool {
-        self.has_received
+    fn chosen(&self) -> Option<Chosen> {
+        self.chosen.clone()
     }
 
     fn places(&self) -> (&'static str, usize) {

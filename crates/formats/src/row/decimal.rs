@@ -3,7 +3,7 @@
 /// Reads a number in units of `10^-places`, rounding halves away from zero and saturating.
 ///
 /// It takes a sign, a point or a comma as the decimal mark, and an exponent.
-pub(crate) fn parse(text: &[u8], places: u32) -> Option<i64> {
+pub(crate) fn parse(text: &[u8], places: i32) -> Option<i64> {
     let (negative, text) = split_sign(text);
     let (whole, rest) = split_digits(text);
     let (fraction, rest) = match rest {

@@ -5,7 +5,7 @@ mod names;
 pub(crate) mod time;
 
 use convoy_core::{Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
-pub(crate) use names::{Field, Mapping};
+pub(crate) use names::{Chosen, Field, Mapping};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
@@ -44,9 +44,16 @@ impl<'a> Fields<'a> {
 
     /// The checked fix and its received time, which is its own time if the row gives none.
     pub fn read(&self, options: &ReadOptions, unit: SpeedUnit) -> Result<(Fix, Millis), Fault> {
-        self.check_flag()?;
+        self.check_quality(options)?;
         let time_ms = self.fix_time(options)?;
-        let point = Point { lat_e7: self.degrees(Field::Lat)?, lon_e7: self.degrees(Field::Lon)? };
+        let point = Point {
+            lat_e7: self.signed(
+                self.degrees(Field::Lat)?,
+                Field::NorthSouth,
+                ["north", "south"],
+            )?,
+            lon_e7: self.signed(self.degrees(Field::Lon)?, Field::EastWest, ["east", "west"])?,
+        };
         let fix = Fix {
             time_ms,
             point,
@@ -62,27 +69,45 @@ impl<'a> Fields<'a> {
         Ok((fix, received.unwrap_or(Ok(time_ms))?))
     }
 
-    fn check_flag(&self) -> Result<(), Fault> {
-        let Some(text) = self.get(Field::Valid) else { return Ok(()) };
-        // A and V are NMEA's "active" and "void".
-        match &text.to_ascii_lowercase()[..] {
-            b"true" | b"t" | b"1" | b"yes" | b"y" | b"a" => Ok(()),
-            b"false" | b"f" | b"0" | b"no" | b"n" | b"v" => Err(Cause::Flagged.at(b"")),
-            _ => Err(Cause::NotBoolean.at(text)),
+    fn check_quality(&self, options: &ReadOptions) -> Result<(), Fault> {
+        match self.get(Field::Valid).map(|text| (boolean(text), text)) {
+            Some((Some(false), _)) => return Err(Cause::Flagged.at(b"")),
+            Some((None, text)) => return Err(Cause::NotBoolean.at(text)),
+            _ => {}
         }
+        if self.get(Field::Approximate).and_then(boolean) == Some(true) {
+            return Err(Cause::Approximate.at(b""));
+        }
+        // An accuracy that is a word, such as `high`, says nothing in metres.
+        let is_poor =
+            |text: &&[u8]| decimal::parse(text, 2).is_some_and(|cm| !options.is_accurate(cm));
+        self.get(Field::Accuracy)
+            .filter(is_poor)
+            .map_or(Ok(()), |text| Err(Cause::Inaccurate.at(text)))
     }
 
     fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
-        match self.get(Field::Date) {
-            Some(date) if text.iter().take(3).any(|&byte| byte == b':') => {
-                instant(Field::Time, &[date, b" ", text].concat(), options)
-            }
-            _ => instant(Field::Time, text, options),
+        let Some(date) = self.get(Field::Date) else { return instant(Field::Time, text, options) };
+        time::parse_on(date, text, options)
+            .map_err(|why| Cause::Time(Field::Time, why).at(&[date, b" ", text].concat()))
+    }
+
+    /// Gives degrees the sign of their hemisphere. Any other value means that the column holds
+    /// something else, as one named `ns` may.
+    fn signed(&self, degrees: i32, field: Field, [plus, minus]: [&str; 2]) -> Result<i32, Fault> {
+        let Some(text) = self.get(field) else { return Ok(degrees) };
+        let is = |word: &str| {
+            [word, &word[..1]].iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()))
+        };
+        match degrees {
+            0.. if is(minus) => Ok(-degrees),
+            ..0 if is(plus) => Err(Cause::Hemisphere.at(text)),
+            _ => Ok(degrees),
         }
     }
 
-    fn number(&self, field: Field, places: u32) -> Result<Option<i64>, Fault> {
+    fn number(&self, field: Field, places: i32) -> Result<Option<i64>, Fault> {
         let parse =
             |text| decimal::parse(text, places).ok_or_else(|| Cause::NotNumber(field).at(text));
         self.get(field).map(parse).transpose()
@@ -104,6 +129,23 @@ impl<'a> Fields<'a> {
             |speed| (i128::from(speed) * i128::from(unit.mm_per_hour()) + PER_CMS / 2) / PER_CMS;
         Ok(millionths.and_then(|speed| cms(speed).try_into().ok()))
     }
+}
+
+fn boolean(text: &[u8]) -> Option<bool> {
+    // A and V are NMEA's "active" and "void".
+    match &text.to_ascii_lowercase()[..] {
+        b"true" | b"t" | b"1" | b"yes" | b"y" | b"a" => Some(true),
+        b"false" | b"f" | b"0" | b"no" | b"n" | b"v" => Some(false),
+        _ => None,
+    }
+}
+
+/// Whether an ID is what a spreadsheet leaves of twelve digits or more, such as `3.56001E+14`.
+#[inline(always)]
+pub(crate) fn is_rounded_id(id: &[u8]) -> bool {
+    matches!(id, [.., b'E' | b'e', b'+', _, _])
+        && id.len() <= "3.56001E+14".len()
+        && decimal::parse(id, 0).is_some_and(|number| number >= 100_000_000_000)
 }
 
 /// 360 degrees is north; a heading outside 0 to 360 means "unknown".

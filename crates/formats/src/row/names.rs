@@ -1,11 +1,12 @@
 //! Which column is which.
 //!
 //! Names are compared without case, spaces or punctuation. Each field has convoy's own name, the
-//! usual ones, and vague ones such as `id` that count only when nothing better is there. Two
-//! equally good columns are an error, never a guess.
+//! usual ones, vague ones such as `id` that count only when nothing better is there, and last
+//! resorts. Two equally good columns are an error, never a guess.
 
 use std::fmt;
 
+use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,10 +21,20 @@ pub(crate) enum Field {
     Valid,
     /// The day, where the time column holds only the time of day.
     Date,
+    /// The radius of the position's error, in metres.
+    Accuracy,
+    /// Traccar's mark on a position that comes from cell towers or Wi-Fi.
+    Approximate,
+    /// The hemispheres, where lat and lon have no sign.
+    NorthSouth,
+    EastWest,
 }
 
+/// The rank of a name that counts only if no other does.
+const LAST_RESORT: usize = 3;
+
 impl Field {
-    pub const COUNT: usize = 9;
+    pub const COUNT: usize = 13;
     pub const REQUIRED: [Self; 4] = [Self::Vehicle, Self::Time, Self::Lat, Self::Lon];
     pub const ALL: [Self; Self::COUNT] = [
         Self::Vehicle,
@@ -35,30 +46,40 @@ impl Field {
         Self::Heading,
         Self::Valid,
         Self::Date,
+        Self::Accuracy,
+        Self::Approximate,
+        Self::NorthSouth,
+        Self::EastWest,
     ];
 
-    /// Its own name, the usual names and the vague ones, each list separated by spaces.
-    fn names(self) -> [&'static str; 3] {
+    /// Its own name, the usual names, the vague ones and the last resorts, each separated by spaces.
+    fn names(self) -> &'static [&'static str] {
         match self {
-            Self::Vehicle => [
+            Self::Vehicle => &[
                 "vehicle",
                 "vehicleid vehiclenumber vehicleno vehid deviceid uniqueid truckid unitid assetid \
                  trackerid",
                 "id device imei truck unit asset tracker plate vin trip tripid",
+                "trackid trajectoryid trajid",
             ],
-            Self::Time => [
+            Self::Time => &[
                 "time",
                 "timestamp datetime fixtime gpstime timeutc utctime timelocal localtime timems \
                  timestampms timestamputc unixtime recordedat",
-                "t ts tst epoch devicetime",
+                "ts tst epoch devicetime",
+                "t",
             ],
-            Self::Lat => ["lat", "latitude latdeg latitudedeg gpslat gpslatitude", ""],
-            Self::Lon => ["lon", "longitude lng long londeg longitudedeg gpslon gpslongitude", ""],
-            Self::Received => ["received", "receivedat receivedtime receivedms servertime", ""],
-            Self::Speed => ["speed", "speedmps speedms speedkmh speedkph speedmph speedknots", ""],
-            Self::Heading => ["heading", "bearing course headingdeg", ""],
-            Self::Valid => ["valid", "", ""],
-            Self::Date => ["date", "", ""],
+            Self::Lat => &["lat", "latitude latdeg latitudedeg gpslat gpslatitude"],
+            Self::Lon => &["lon", "longitude lng long londeg longitudedeg gpslon gpslongitude"],
+            Self::Received => &["received", "receivedat receivedtime receivedms servertime"],
+            Self::Speed => &["speed", "speedmps speedms speedkmh speedkph speedmph speedknots"],
+            Self::Heading => &["heading", "bearing course headingdeg"],
+            Self::Valid => &["valid"],
+            Self::Date => &["date"],
+            Self::Accuracy => &["accuracy", "accuracym horizontalaccuracy", "gpsaccuracy"],
+            Self::Approximate => &["approximate"],
+            Self::NorthSouth => &["ns", "northsouth latns latdir latdirection lathemisphere"],
+            Self::EastWest => &["ew", "eastwest lonew londir londirection lonhemisphere"],
         }
     }
 
@@ -72,7 +93,9 @@ impl Field {
             Self::Speed => options.speed_column.as_deref(),
             Self::Heading => options.heading_column.as_deref(),
             Self::Valid => options.valid_column.as_deref(),
-            Self::Date => None,
+            Self::Date => options.date_column.as_deref(),
+            Self::Accuracy => options.accuracy_column.as_deref(),
+            Self::Approximate | Self::NorthSouth | Self::EastWest => None,
         }
     }
 
@@ -100,6 +123,31 @@ fn simplify(name: &str) -> String {
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
+/// Which columns a file is read from.
+#[derive(Clone, Debug)]
+pub(crate) struct Chosen {
+    names: Vec<(Field, String)>,
+    unit: SpeedUnit,
+}
+
+impl Chosen {
+    pub fn name(&self, field: Field) -> Option<&str> {
+        self.names.iter().find(|(known, _)| *known == field).map(|(_, name)| name.as_str())
+    }
+}
+
+impl fmt::Display for Chosen {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (at, (field, name)) in self.names.iter().enumerate() {
+            write!(f, "{}{field}={name:?}", if at == 0 { "" } else { ", " })?;
+            if *field == Field::Speed {
+                write!(f, " in {}", self.unit.symbol())?;
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Where each field is among a header's columns or an object's keys.
 #[derive(Clone, Debug)]
 pub(crate) struct Mapping {
@@ -107,6 +155,8 @@ pub(crate) struct Mapping {
     /// A field that two columns fit equally well, and the second of them.
     rival: Option<(Field, usize)>,
     pub speed_unit: SpeedUnit,
+    /// Whether each value stands alone, in its usual unit, as the fast paths need.
+    pub is_plain: bool,
 }
 
 impl Mapping {
@@ -114,13 +164,15 @@ impl Mapping {
     pub fn new(names: &[impl AsRef<str>], options: &ReadOptions, with_received: bool) -> Self {
         let plain: Vec<String> = names.iter().map(|name| simplify(name.as_ref())).collect();
         let (mut columns, mut rival) = ([None; Field::COUNT], None);
+        let with_received = with_received && !options.no_received;
         for field in Field::ALL.into_iter().filter(|&f| with_received || f != Field::Received) {
             let rank = |at: usize| Some((field.rank(names[at].as_ref(), &plain[at], options)?, at));
             let mut fits: Vec<(usize, usize)> = (0..names.len()).filter_map(rank).collect();
             fits.sort_unstable();
             columns[field as usize] = fits.first().map(|&(_, at)| at);
-            if let [(best, _), (next, at), ..] = fits[..]
-                && best == next
+            // Beside a `track_id`, an `id` is as likely to number the rows as to name the vehicle.
+            if let [(best, first), (next, at), ..] = fits[..]
+                && (best == next || (next == LAST_RESORT && plain[first] == "id"))
             {
                 rival = rival.or(Some((field, at)));
             }
@@ -134,7 +186,12 @@ impl Mapping {
             name if name.ends_with("knots") => SpeedUnit::Knots,
             _ => SpeedUnit::Mps,
         };
-        Self { columns, rival, speed_unit: options.speed_unit.unwrap_or(named_unit) }
+        let speed_unit = options.speed_unit.unwrap_or(named_unit);
+        let qualifiers = [Field::Valid, Field::Approximate, Field::NorthSouth, Field::EastWest];
+        let is_plain = speed_unit == SpeedUnit::Mps
+            && options.time_format.is_none()
+            && qualifiers.iter().all(|&field| columns[field as usize].is_none());
+        Self { columns, rival, speed_unit, is_plain }
     }
 
     #[inline]
@@ -142,8 +199,18 @@ impl Mapping {
         self.columns[field as usize]
     }
 
-    pub fn ambiguous(&self) -> Option<Field> {
-        self.rival.map(|(field, _)| field)
+    /// The refusal of a row in which two keys fit one field equally well.
+    pub fn ambiguity(&self, names: &[impl AsRef<str>]) -> Option<Fault> {
+        let (field, second) = self.rival?;
+        let both =
+            format!("{} and {}", names[self.column(field)?].as_ref(), names[second].as_ref());
+        Some(Cause::Rivals(field).at(both.as_bytes()))
+    }
+
+    /// The name of each field's column.
+    pub fn chosen(&self, names: &[impl AsRef<str>]) -> Chosen {
+        let name = |field| Some((field, names[self.column(field)?].as_ref().to_owned()));
+        Chosen { names: Field::ALL.into_iter().filter_map(name).collect(), unit: self.speed_unit }
     }
 
     /// How many of the four required fields it has.
@@ -162,6 +229,10 @@ impl Mapping {
             let found: Vec<String> = (0..names.len().min(30)).map(name).collect();
             return Err(match field.flagged(options) {
                 Some(flag) => format!("no column is named {flag:?}; the columns are {found:?}"),
+                None if self.required_found() == 0 => format!(
+                    "no header names vehicle, time, lat and lon; the widest line near the top is \
+                     {found:?}; if there is no header, name the columns in order with --columns"
+                ),
                 None => format!(
                     "no {field} column among {found:?}; the header must name vehicle, time, lat \
                      and lon, or name the column with --{field}-column"

@@ -8,7 +8,7 @@ use jiff::fmt::temporal::{Pieces, PiecesOffset};
 use jiff::tz::TimeZone;
 
 use super::decimal;
-use crate::{DateOrder, ReadOptions};
+use crate::{DateOrder, ReadOptions, TimeFormat};
 
 /// Numbers from here up are milliseconds. It is 1973 in milliseconds, and 5138 in seconds.
 pub(crate) const MILLISECONDS_FROM: i64 = 100_000_000_000;
@@ -19,6 +19,12 @@ const RUN_TOGETHER_UNTIL: i64 = 21_000_000_000_000;
 /// count of milliseconds needs, such a number is hardly a time on the first day of 1970.
 const DAY_COUNTS_FROM: i64 = 36_526_000;
 const DAY_COUNTS_UNTIL: i64 = 73_051_000;
+/// `YYMMDDhhmmss` and `YYYYMMDDhhmm` are below this until 2070. As milliseconds, it is 1992.
+const TWELVE_DIGIT_DATES_UNTIL: i64 = 700_000_000_000;
+/// September 2001 in microseconds, and beyond the year 9998 in milliseconds.
+const MICROSECONDS_FROM: i64 = 1_000_000_000_000_000;
+/// Any time of day as `hhmmssSSS`, or as milliseconds since midnight, is below this.
+const TIMES_OF_DAY_UNTIL: i64 = 240_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum TimeFault {
@@ -40,17 +46,88 @@ pub(crate) enum TimeFault {
         "has lost digits to a spreadsheet's scientific notation; format the column as a number"
     )]
     Rounded,
+    #[error(
+        "is outside the years 1970 to 9998; if it counts microseconds (us) or nanoseconds (ns), \
+         say which with --time-format"
+    )]
+    FineUnit,
+    #[error(
+        "could be Unix milliseconds (ms) or a date (such as %y%m%d%H%M%S); say which with \
+         --time-format"
+    )]
+    TwelveDigits,
+    #[error("looks like a time of day; write it as hh:mm:ss or hhmmss, beside a date column")]
+    TimeOfDay,
+    #[error("does not fit the time format that was given")]
+    Format,
 }
 
 impl TimeFault {
     /// Whether it comes from how a whole column is written, not from a slip in one row.
     pub fn is_of_column(self) -> bool {
-        matches!(self, Self::NoZone | Self::DateOrder | Self::DayCount | Self::Rounded)
+        !matches!(self, Self::Unreadable | Self::OutOfRange | Self::ClockChange | Self::Format)
     }
 }
 
 pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFault> {
+    let time_ms = match &options.time_format {
+        None => return parse_usual(text, options),
+        Some(TimeFormat::Unix { exponent }) => {
+            decimal::parse(text, *exponent).ok_or(TimeFault::Format)?
+        }
+        Some(TimeFormat::Pattern(pattern)) => {
+            let parts = jiff::fmt::strtime::parse(pattern, text).map_err(|_| TimeFault::Format)?;
+            match (parts.to_timestamp(), parts.to_datetime()) {
+                (Ok(instant), _) => rounded_ms(instant),
+                (_, Ok(local)) => in_zone(local, options.time_zone.as_ref())?,
+                _ => return Err(TimeFault::Format),
+            }
+        }
+    };
+    in_range(time_ms)
+}
+
+/// Reads a time that has a date column beside it, which counts if the time has no date of its own.
+pub(crate) fn parse_on(
+    date: &[u8],
+    text: &[u8],
+    options: &ReadOptions,
+) -> Result<Millis, TimeFault> {
+    let has_colon = text.iter().take(3).any(|&byte| byte == b':');
+    let is_small = decimal::parse(text, 0).is_some_and(|number| number < TIMES_OF_DAY_UNTIL);
+    match (&options.time_format, decimal::split_digits(text)) {
+        (Some(TimeFormat::Unix { .. }), _) => parse(text, options),
+        _ if !has_colon && !is_small => parse(text, options),
+        (format, _) if has_colon || format.is_some() => {
+            parse(&[date, b" ", text].concat(), options)
+        }
+        (_, (&[h, hh, m, mm, s, ss], fraction)) => {
+            parse(&[date, &[b' ', h, hh, b':', m, mm, b':', s, ss], fraction].concat(), options)
+        }
+        _ => Err(TimeFault::TimeOfDay),
+    }
+}
+
+/// Whether a time beside a date column surely has a date of its own.
+#[inline]
+pub(crate) fn is_beyond_a_day(time_ms: Millis) -> bool {
+    time_ms >= TIMES_OF_DAY_UNTIL * 1000
+}
+
+fn spells_a_date(text: &[u8]) -> bool {
+    let fits = |form| DateTime::strptime(form, text).is_ok();
+    text.len() == 12
+        && decimal::parse(text, 0).is_some_and(|number| number < TWELVE_DIGIT_DATES_UNTIL)
+        && (fits("%y%m%d%H%M%S") || (text.starts_with(b"20") && fits("%Y%m%d%H%M")))
+}
+
+/// Reads a time in any form that is clear without a format.
+pub(crate) fn parse_usual(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFault> {
     let time_ms = match decimal::parse(text, 3) {
+        Some(_) if spells_a_date(text) => return Err(TimeFault::TwelveDigits),
+        Some(_) if matches!(decimal::split_digits(text).0, [b'0', _, _, _, _, _]) => {
+            return Err(TimeFault::TimeOfDay);
+        }
         Some(DAY_COUNTS_FROM..DAY_COUNTS_UNTIL) if text.len() > "46174.375".len() => {
             return Err(TimeFault::DayCount);
         }
@@ -64,6 +141,7 @@ pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFa
             {
                 in_zone(local, options.time_zone.as_ref())?
             }
+            MICROSECONDS_FROM.. => return Err(TimeFault::FineUnit),
             time_ms => time_ms,
         },
         None => parse_calendar(text, options)?,
@@ -76,7 +154,8 @@ pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFa
 pub(crate) fn take_unix(text: &mut &[u8]) -> Option<Millis> {
     // A smaller number is padded with zeros, and may be a count of days.
     let (high @ 100_000.., 8) = decimal::take_digits(text)? else { return None };
-    let (low, count @ ..8) = decimal::take_digits(text)? else { return None };
+    // Twelve digits may be a date.
+    let (low, count @ (0..=3 | 5..=7)) = decimal::take_digits(text)? else { return None };
     match high * decimal::POWERS[count] + low {
         RUN_TOGETHER_FROM.. => None,
         time_ms @ MILLISECONDS_FROM.. => in_range(time_ms).ok(),
@@ -112,8 +191,11 @@ pub(crate) fn in_zone(local: DateTime, zone: Option<&TimeZone>) -> Result<Millis
     if candidates.is_ambiguous() {
         return Err(TimeFault::ClockChange);
     }
-    let instant = candidates.unambiguous().map_err(|_| TimeFault::OutOfRange)?;
-    Ok(instant.as_second() * 1000 + (i64::from(instant.subsec_nanosecond()) + 500_000) / 1_000_000)
+    candidates.unambiguous().map(rounded_ms).map_err(|_| TimeFault::OutOfRange)
+}
+
+fn rounded_ms(instant: jiff::Timestamp) -> Millis {
+    instant.as_second() * 1000 + (i64::from(instant.subsec_nanosecond()) + 500_000) / 1_000_000
 }
 
 /// Rewrites a spreadsheet's date and time, such as `19.2.2024 3:41:54 PM UTC`, as ISO 8601.

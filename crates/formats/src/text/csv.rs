@@ -4,7 +4,7 @@ use super::plain::PlainRows;
 use super::record::{self, Record};
 use super::{ROW_BYTES_MAX, split_line, whole_lines};
 use crate::refusal::Cause;
-use crate::row::{Field, Fields, Mapping, Rows};
+use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -15,7 +15,7 @@ const TITLE_LINES_MAX: usize = 50;
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     delimiter: u8,
-    names: Vec<String>,
+    pub names: Vec<String>,
     pub mapping: Mapping,
     /// The length of the header and of everything above it.
     pub header_bytes: usize,
@@ -26,6 +26,9 @@ impl Layout {
     /// The header is the first line that, under some delimiter, names every required field.
     pub fn find(text: &[u8], options: &ReadOptions, with_received: bool) -> Result<Self> {
         let text = &text[..text.len().min(2 * ROW_BYTES_MAX)];
+        if let Some(names) = &options.columns {
+            return Self::without_header(text, names, options, with_received);
+        }
         let (mut rest, mut record) = (text, Record::new());
         let mut best: Option<Self> = None;
         'lines: for _ in 0..TITLE_LINES_MAX {
@@ -54,6 +57,39 @@ impl Layout {
         let layout = best.ok_or_else(|| Error::unreadable("no CSV header was found"))?;
         layout.mapping.check(&layout.names, options).map_err(Error::Unreadable)?;
         Ok(layout)
+    }
+
+    /// The delimiter is the first that cuts a line near the top into as many fields as are named.
+    fn without_header(
+        text: &[u8],
+        names: &str,
+        options: &ReadOptions,
+        with_received: bool,
+    ) -> Result<Self> {
+        let names: Vec<String> = names.split(',').map(|name| name.trim().into()).collect();
+        let mapping = Mapping::new(&names, options, with_received);
+        mapping.check(&names, options).map_err(Error::Unreadable)?;
+        let (mut rest, mut record) = (text, Record::new());
+        for _ in 0..TITLE_LINES_MAX {
+            for delimiter in DELIMITERS {
+                if record::take(&mut { rest }, delimiter, None, &mut record)
+                    && record.len() == names.len()
+                {
+                    return Ok(Self {
+                        delimiter,
+                        names,
+                        mapping,
+                        header_bytes: 0,
+                        header_lines: 0,
+                    });
+                }
+            }
+            rest = split_line(rest).1;
+        }
+        Err(Error::unreadable(format!(
+            "no line near the top has {} fields; name every column, needed or not, with --columns",
+            names.len()
+        )))
     }
 
     /// The length of the records in `text` that no later text can change.
@@ -122,12 +158,34 @@ impl Layout {
             fields.get(field).is_some_and(|text| text.contains(&b'.') || text.contains(&b','))
         };
         let padded = || surplus.iter().all(|field| field.is_empty());
-        if surplus.is_empty() || (padded() && is_whole(Field::Lat) && is_whole(Field::Lon)) {
-            rows.add(&fields, options, self.mapping.speed_unit);
-        } else {
-            rows.refuse(Cause::LongRow.at(source));
+        let fits = surplus.is_empty() || (padded() && is_whole(Field::Lat) && is_whole(Field::Lon));
+        if !fits {
+            let is_cut = |field| {
+                !is_whole(field) && fields.get(field).and_then(|it| decimal::parse(it, 0)).is_some()
+            };
+            let comma = self.delimiter == b',' && (is_cut(Field::Lat) || is_cut(Field::Lon));
+            return rows
+                .refuse(if comma { Cause::DecimalComma } else { Cause::LongRow }.at(source));
         }
+        // An apostrophe in front marks it as text, as in an export.
+        let id = fields.vehicle();
+        if is_rounded_id(id) && memchr::memmem::find(source, &[b"'", id].concat()).is_none() {
+            return rows.refuse(Cause::RoundedId.at(id));
+        }
+        rows.add(&fields, options, self.mapping.speed_unit);
     }
+}
+
+/// Whether a text is one line in which a header runs on into its rows.
+pub(crate) fn has_lost_line_ends(text: &[u8]) -> bool {
+    let (line, rest) = split_line(text);
+    let fields = || line.split(|byte| DELIMITERS.contains(byte));
+    let is_number = |field: &[u8]| {
+        let field =
+            field.strip_prefix(b"\"").and_then(|it| it.strip_suffix(b"\"")).unwrap_or(field);
+        decimal::parse(field.trim_ascii(), 0).is_some()
+    };
+    rest.is_empty() && !fields().take(1).any(is_number) && fields().skip(4).any(is_number)
 }
 
 fn count_lines(mut text: &[u8]) -> usize {
@@ -146,7 +204,7 @@ mod tests {
 
     fn row() -> impl Strategy<Value = String> {
         let odd = "[-+.,e \"\t\r0-9é:]{0,4}";
-        let text = || prop_oneof![9 => " ?[a-z!é]{1,12} ?", 1 => odd];
+        let text = || prop_oneof![9 => " ?[a-z!é]{1,12} ?", 1 => odd, 1 => "3\\.5E\\+[01]4"];
         let number =
             || prop_oneof![20 => "-?[0-7]?[0-9](\\.[0459]{0,12})?", 1 => "[0-9]{3,9}", 1 => odd];
         let time = || {
@@ -160,10 +218,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn the_fast_path_changes_nothing(rows in prop::collection::vec(row(), 60)) {
+        fn the_fast_path_changes_nothing(rows in prop::collection::vec(row(), 60), last in "heading,note|accuracy,date") {
             let options = ReadOptions::default();
-            let header = b"vehicle,time,lat,lon,received,speed,heading,note";
-            let (layout, text) = (Layout::find(header, &options, true).unwrap(), rows.concat());
+            let header = format!("vehicle,time,lat,lon,received,speed,{last}");
+            let (layout, text) = (Layout::find(header.as_bytes(), &options, true).unwrap(), rows.concat());
             let fast = layout.parse(text.as_bytes(), &options, usize::MAX);
             let general = layout.parse_with(None, text.as_bytes(), &options, usize::MAX);
             prop_assert!(!general.batch.fixes.is_empty());

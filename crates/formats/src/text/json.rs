@@ -13,7 +13,7 @@ use super::plain_json::PlainObjects;
 use super::{ROW_BYTES_MAX, split_line};
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, Mapping, Rows};
+use crate::row::{Chosen, Field, Fields, Mapping, Rows};
 
 /// An object's keys and unparsed values, in order.
 #[derive(Default)]
@@ -58,6 +58,10 @@ impl<'a> Object<'a> {
 
     pub fn get(&self, key: &str) -> Option<&'a RawValue> {
         self.keys.iter().position(|known| known == key).map(|at| self.values[at])
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (&Cow<'a, str>, &'a RawValue)> {
+        self.keys.iter().zip(self.values.iter().copied())
     }
 
     /// The object under a key, or an empty one.
@@ -197,8 +201,8 @@ impl<'a> Parser<'a> {
         });
         self.shapes[..=shape].rotate_right(1);
         let mapping = &self.shapes[0].mapping;
-        if let Some(field) = mapping.ambiguous() {
-            return Err(Cause::Twice(field).at(text));
+        if let Some(fault) = mapping.ambiguity(keys) {
+            return Err(fault);
         }
         if self.options.vehicle.is_none() {
             let vehicle = mapping.column(Field::Vehicle);
@@ -215,10 +219,31 @@ impl<'a> Parser<'a> {
     }
 }
 
-/// Whether the first line of JSON Lines, or an array's first element, has a received time.
-pub(crate) fn has_received(row: &[u8], options: &ReadOptions) -> bool {
-    let mapping = Object::parse(row).map(|object| Mapping::new(&object.keys, options, true));
-    mapping.is_ok_and(|mapping| mapping.column(Field::Received).is_some())
+/// The keys that are read in the first line of JSON Lines, or an array's first element.
+pub(crate) fn chosen(row: &[u8], options: &ReadOptions) -> Option<Chosen> {
+    let keys = Object::parse(row).ok()?.keys;
+    Some(Mapping::new(&keys, options, true).chosen(&keys))
+}
+
+/// Whether the start of a file is one object that holds the rest, not the first of JSON Lines.
+pub(crate) fn is_document(text: &[u8], options: &ReadOptions) -> bool {
+    let (line, rest) = split_line(text);
+    match Object::parse(line) {
+        Ok(Object { keys, values }) => {
+            rest.trim_ascii().is_empty()
+                && values.iter().any(|value| value.get().starts_with('['))
+                && Mapping::new(&keys, options, true).column(Field::Lat).is_none()
+        }
+        // The text is only the file's first block, so it may end inside the object.
+        Err(_) => {
+            let values = serde_json::Deserializer::from_slice(text);
+            let first = values.into_iter::<serde::de::IgnoredAny>().next();
+            first.is_some_and(|first| match first {
+                Ok(_) => !rest.is_empty() && !line.trim_ascii_end().ends_with(b"}"),
+                Err(why) => why.is_eof() && text.len() > ROW_BYTES_MAX,
+            })
+        }
+    }
 }
 
 /// Where the comma after the first element is.

@@ -5,20 +5,22 @@
 
 use convoy_core::{Fix, Millis};
 
-use crate::row::{Field, Mapping, decimal, heading_cdeg, time};
-use crate::{ReadOptions, SpeedUnit};
+use crate::ReadOptions;
+use crate::row::{Field, Mapping, decimal, heading_cdeg, is_rounded_id, time};
 
 #[derive(Clone, Debug)]
 pub(super) struct PlainRows {
     delimiter: u8,
     /// What each column holds.
     columns: Vec<Option<Field>>,
+    has_date: bool,
 }
 
 impl PlainRows {
     /// `None` if no row under this header can take the fast path.
     pub fn new(mapping: &Mapping, width: usize, delimiter: u8) -> Option<Self> {
-        Some(Self { delimiter, columns: columns(mapping, width)? })
+        let has_date = mapping.column(Field::Date).is_some();
+        Some(Self { delimiter, columns: columns(mapping, width)?, has_date })
     }
 
     /// Reads the first row: its vehicle, its unchecked fix, its received time, and the text after it.
@@ -50,11 +52,20 @@ impl PlainRows {
                 Some(Field::Heading) => {
                     fix.heading_cdeg = decimal::take::<2>(&mut text).and_then(heading_cdeg);
                 }
+                Some(Field::Accuracy) => {
+                    if decimal::take::<2>(&mut text).is_some_and(|cm| !options.is_accurate(cm)) {
+                        return None;
+                    }
+                }
                 _ => _ = self.take_text(&mut text)?,
             }
         }
         let ([b'\n', rest @ ..] | [b'\r', b'\n', rest @ ..]) = text else { return None };
-        Some((vehicle.trim_ascii(), fix, received_ms.unwrap_or(fix.time_ms), rest))
+        let vehicle = vehicle.trim_ascii();
+        if is_rounded_id(vehicle) || (self.has_date && !time::is_beyond_a_day(fix.time_ms)) {
+            return None;
+        }
+        Some((vehicle, fix, received_ms.unwrap_or(fix.time_ms), rest))
     }
 
     #[inline(always)]
@@ -71,7 +82,7 @@ impl PlainRows {
             *text = rest;
             return Some(time_ms);
         }
-        time::parse(self.take_text(text)?, options).ok()
+        time::parse_usual(self.take_text(text)?, options).ok()
     }
 }
 
@@ -83,8 +94,7 @@ pub(super) fn columns(mapping: &Mapping, width: usize) -> Option<Vec<Option<Fiel
             return None;
         }
     }
-    let suits = mapping.speed_unit == SpeedUnit::Mps && mapping.column(Field::Valid).is_none();
-    suits.then_some(columns)
+    mapping.is_plain.then_some(columns)
 }
 
 /// Takes everything up to `stop`, a quote or a control character such as a line end.

@@ -19,7 +19,7 @@ impl PlainObjects {
     /// `None` if no object with these keys can take the fast path.
     pub fn new(keys: &[impl AsRef<str>], mapping: &Mapping, options: &ReadOptions) -> Option<Self> {
         let suits = options.vehicle.is_none()
-            && mapping.ambiguous().is_none()
+            && mapping.ambiguity(keys).is_none()
             && mapping.required_found() == Field::REQUIRED.len()
             && mapping.column(Field::Date).is_none();
         let quoted = |key: &str| serde_json::to_vec(key).expect("text is JSON");
@@ -52,6 +52,9 @@ impl PlainObjects {
                 _ if take_word(text, b"null") => {}
                 Some(Field::Speed) => fix.speed_cms = take_decimal::<2>(text)?.try_into().ok(),
                 Some(Field::Heading) => fix.heading_cdeg = heading_cdeg(take_decimal::<2>(text)?),
+                Some(Field::Accuracy) => {
+                    take_decimal::<2>(text).filter(|&cm| options.is_accurate(cm))?;
+                }
                 _ if take_word(text, b"true") || take_word(text, b"false") => {}
                 _ if take_string(text).is_some() || take_decimal::<2>(text).is_some() => {}
                 _ => _ = take_integer(text)?,

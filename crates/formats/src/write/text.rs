@@ -4,6 +4,7 @@
 use convoy_core::{Fix, Millis, ReceivedBatch};
 
 use super::Columns;
+use crate::row::is_rounded_id;
 use crate::row::time::MILLISECONDS_FROM;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,9 +92,11 @@ fn fixed<const PLACES: u32>(value: i64, out: &mut Vec<u8>) {
     out[point] = b'.';
 }
 
-/// Whether a spreadsheet would run this text, once any leading apostrophes are gone.
+/// Whether a spreadsheet would run this text or take it for a rounded number, once any leading
+/// apostrophes are gone.
 pub(crate) fn looks_like_formula(text: &[u8]) -> bool {
-    text.iter().find(|&&byte| byte != b'\'').is_some_and(|byte| b"=+-@\t\r".contains(byte))
+    let text = &text[text.iter().take_while(|&&byte| byte == b'\'').count()..];
+    text.first().is_some_and(|byte| b"=+-@\t\r".contains(byte)) || is_rounded_id(text)
 }
 
 #[inline]

@@ -29,7 +29,7 @@ proptest! {
                 prop_assert!(all.into_iter().eq(0..parsed.fixes.len() + parsed.refused.len()));
             }
             trackers::osmand("", None, &bytes, NOON_MS, &options);
-            trackers::traccar(&bytes);
+            trackers::traccar(&bytes, &ReadOptions::default());
             let _ = read(bytes, &options);
         }
         let _ = archive::decode(&damaged(buffer_of(&rows).encode(), &edits));

@@ -66,7 +66,10 @@ fn outcomes(row: Texts, options: &ReadOptions) -> Vec<(String, Outcome)> {
     if options.time_zone.is_none() {
         let position = json!({"fixTime": time, "latitude": lat, "longitude": lon, "valid": valid});
         let forwarded = json!({"device": {"uniqueId": id}, "position": position});
-        reports.push(("traccar", vec![trackers::traccar(forwarded.to_string().as_bytes())]));
+        reports.push((
+            "traccar",
+            vec![trackers::traccar(forwarded.to_string().as_bytes(), &ReadOptions::default())],
+        ));
     }
     all.extend(
         reports.into_iter().map(|(way, reports)| (way.into(), first(&Parsed::from_iter(reports)))),
@@ -205,4 +208,30 @@ fn a_bad_binary_row_costs_no_other() {
 fn a_body_cannot_set_its_received_time() {
     let text = b"vehicle,time,lat,lon,received\na,1780315200,1,2,never\n";
     assert_eq!(body::parse(BodyFormat::Csv, text, &ReadOptions::default()).unwrap().indexes, [0]);
+}
+
+#[test]
+fn a_body_whose_lines_curl_has_joined_is_refused_whole() {
+    let parse = |format, text: &str| body::parse(format, text.as_bytes(), &ReadOptions::default());
+    let csv = include_str!("../../../../tests/inputs/curl-d.csv");
+    let lines = "{\"id\":1,\"time\":1780315200,\"lat\":1,\"lon\":2}\n".repeat(2);
+    for (format, text) in [
+        (BodyFormat::Csv, csv),
+        (BodyFormat::Csv, "vehicle,time,lat,lon\na,1780315200,1,2\n"),
+        (BodyFormat::JsonLines, &lines),
+    ] {
+        assert!(!parse(format, text).unwrap().fixes.is_empty());
+        let refusal = parse(format, &text.replace('\n', "")).unwrap_err();
+        assert!(refusal.to_string().contains("--data-binary"), "{refusal}");
+    }
+    assert_eq!(parse(BodyFormat::Csv, "vehicle,time,lat,lon,speed").unwrap(), Parsed::default());
+}
+
+#[test]
+fn accuracy_counts_on_the_fast_paths_too() {
+    let row = |metres| {
+        format!("{{\"id\":1,\"time\":1780315200,\"lat\":1,\"lon\":2,\"accuracy\":{metres}}}\n")
+    };
+    let (rows, tally) = read([5, 200, 201, 5].map(row).concat(), &ReadOptions::default()).unwrap();
+    assert_eq!((rows.len(), tally.refused()), (3, 1));
 }

@@ -102,3 +102,24 @@ fn an_id_is_never_written_as_a_formula() {
     rows[0].0 = "=1+1".into();
     assert!(String::from_utf8(written("a.csv", &rows)).unwrap().contains("\n\"'=1+1\","));
 }
+
+#[test]
+fn an_exported_id_that_looks_rounded_reads_back() {
+    let mut rows = traffic(1, 1);
+    rows[0].0 = "3.56001E+14".into();
+    assert_eq!(read(written("a.csv", &rows), &ReadOptions::default()).unwrap().0, rows);
+}
+
+#[test]
+fn a_small_number_beside_a_date_is_no_unix_time() {
+    let text =
+        |time| format!("vehicle,date,time,lat,lon,note\na,2026-06-01,{time},1,2,long enough\n");
+    let options =
+        ReadOptions { time_zone: ReadOptions::parse_zone("UTC").ok(), ..Default::default() };
+    for time in ["120000", "120000.000", "1780315200"] {
+        assert_eq!(read(text(time), &options).unwrap().0[0].1.time_ms, 1_780_315_200_000);
+    }
+    for time in ["43200", "120000000"] {
+        assert!(message(text(time), &options).contains("time of day"));
+    }
+}

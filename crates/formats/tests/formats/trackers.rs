@@ -50,6 +50,59 @@ fn forwarding_uses_the_fix_time_and_the_unique_id() {
     let body = br#"{"position":{"id":0,"deviceId":4,"serverTime":"2026-06-01T12:09:00.000+00:00",
         "fixTime":"2026-06-01T12:00:00.000+00:00","valid":true,"latitude":52.5,"longitude":13.4,
         "speed":10.0,"course":90.5,"address":null},"device":{"id":4,"uniqueId":"a 1"}}"#;
-    assert_eq!(trackers::traccar(body), position(NOON_MS, Some(514), Some(9050)));
-    assert!(matches!(trackers::traccar(br#"{"device":{"uniqueId":"a"}}"#), Report::Refused { .. }));
+    assert_eq!(
+        trackers::traccar(body, &ReadOptions::default()),
+        position(NOON_MS, Some(514), Some(9050))
+    );
+    assert!(matches!(
+        trackers::traccar(br#"{"device":{"uniqueId":"a"}}"#, &ReadOptions::default()),
+        Report::Refused { .. }
+    ));
+}
+
+fn reason(reports: &[Report]) -> &str {
+    let [Report::Refused { vehicle: Some(_), reason }] = reports else { panic!("{reports:?}") };
+    reason
+}
+
+#[test]
+fn other_names_and_units_are_read_as_meant() {
+    let noon = [position(NOON_MS, None, None)];
+    assert_eq!(osmand("id=a+1&latitude=52.5&longitude=13.4&timestamp=1780315200", ""), noon);
+    assert_eq!(osmand("id=a+1&lat=52.5&lng=13.4&time=1780315200", ""), noon);
+    assert_eq!(osmand("id=a+1&lat=52.5&lon=13.4&time=9&timestamp=1780315200", ""), noon);
+    assert_eq!(osmand("", r#"{"device_id":"a 1","lat":52.5,"lon":13.4,"tst":1780315200}"#), noon);
+    assert_eq!(
+        osmand("id=a+1&lat=52.5&lon=13.4&timestamp=1780315200&speed=13.9&speed_unit=mps", ""),
+        [position(NOON_MS, Some(1390), None)]
+    );
+}
+
+#[test]
+fn what_may_be_a_position_is_never_a_heartbeat() {
+    for (query, cause) in [
+        ("id=a&gprmc=$GPRMC,080000.0,A,4854.0000,N,01115.0000,E,0.0,,140626,,,A*00", "gprmc"),
+        ("id=a&cell=262,1,100,7", "cell"),
+        ("id=a&lat=NaN&lon=NaN", "lat is missing"),
+        ("id=a&lat=1&lon=2&lat=3&lon=4", "given twice"),
+        ("id=a&lat=1&lon=2&fixtime=1780315200&gpstime=1780315201", "fixtime and gpstime"),
+        ("id=a&lat=1&lon=2&speed=3&speed_unit=fps", "speed_unit"),
+    ] {
+        assert!(reason(&osmand(query, "")).contains(cause), "{query}");
+    }
+    assert!(reason(&osmand("id=a", r#"{"locations":[{}]}"#)).contains("locations"));
+    assert!(reason(&osmand("id=a", r#"{"location":{"coords":[1,2]}}"#)).contains("lat is missing"));
+}
+
+#[test]
+fn a_position_from_a_cell_tower_is_refused() {
+    assert!(reason(&osmand("id=a&lat=1&lon=2&accuracy=2000", "")).contains("accuracy"));
+    assert!(matches!(osmand("id=a&lat=1&lon=2&accuracy=65", "")[0], Report::Position { .. }));
+    let app = r#"{"location":{"coords":{"latitude":1,"longitude":2,"accuracy":1414}}}"#;
+    assert!(reason(&osmand("id=a", app)).contains("accuracy"));
+    let forwarded = br#"{"device":{"uniqueId":"a"},"position":{"fixTime":1780315200,"valid":true,
+        "latitude":1,"longitude":2,"accuracy":0.0,"attributes":{"approximate":true}}}"#;
+    assert!(
+        reason(&[trackers::traccar(forwarded, &ReadOptions::default())]).contains("approximate")
+    );
 }

@@ -82,15 +82,18 @@ pub(super) struct Cells {
 }
 
 impl Column {
-    pub fn new(group: &dyn RowGroupReader, at: usize) -> Result<Self> {
+    /// `has_zone` says that the user has named the zone of times that name none.
+    pub fn new(group: &dyn RowGroupReader, at: usize, has_zone: bool) -> Result<Self> {
         let column = group.metadata().column(at).column_descr();
         if column.max_rep_level() > 0 {
             return Err(ParquetError::General(format!("column {} holds lists", column.path())));
         }
         let reader = group.get_column_reader(at)?;
         let meaning = match reader {
-            // Spark's and Hive's old timestamps.
-            ColumnReader::Int96ColumnReader(_) => Meaning::Timestamp { tick_ns: 1000, utc: true },
+            // This old type does not say whether it is UTC, as Spark writes it, or local time.
+            ColumnReader::Int96ColumnReader(_) => {
+                Meaning::Timestamp { tick_ns: 1000, utc: !has_zone }
+            }
             _ => Meaning::of(column),
         };
         Ok(Self { reader, meaning, present: column.max_def_level() })

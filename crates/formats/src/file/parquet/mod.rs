@@ -16,8 +16,8 @@ use rayon::prelude::*;
 
 use self::column::{Cells, Column};
 use super::Table;
-use crate::row::{Field, Fields, Mapping, Rows, heading_cdeg};
-use crate::{Error, ReadOptions, Result, SpeedUnit};
+use crate::row::{Chosen, Field, Fields, Mapping, Rows, heading_cdeg};
+use crate::{Error, ReadOptions, Result};
 
 const RUN_ROWS: usize = 8192;
 
@@ -25,6 +25,7 @@ pub(super) struct ParquetFile {
     file: SerializedFileReader<File>,
     options: ReadOptions,
     mapping: Mapping,
+    chosen: Chosen,
     next_group: usize,
     /// The current row group's reader for each field, and how many rows they have left.
     columns: Vec<Option<Column>>,
@@ -47,8 +48,17 @@ impl ParquetFile {
             schema.columns().iter().map(|column| column.path().string()).collect();
         let mapping = Mapping::new(&names, options, true);
         mapping.check(&names, options).map_err(Error::Unreadable)?;
-        let options = options.clone();
-        Ok(Self { file, options, mapping, next_group: 0, columns: vec![], rows_left: 0, progress })
+        let (options, chosen) = (options.clone(), mapping.chosen(&names));
+        Ok(Self {
+            file,
+            options,
+            mapping,
+            chosen,
+            next_group: 0,
+            columns: vec![],
+            rows_left: 0,
+            progress,
+        })
     }
 
     /// Each field's cells in the next run of rows, and the length of the run.
@@ -58,8 +68,10 @@ impl ParquetFile {
                 return Ok(None);
             }
             let group = self.file.get_row_group(self.next_group)?;
-            let open =
-                |&field| self.mapping.column(field).map(|at| Column::new(&*group, at)).transpose();
+            let has_zone = self.options.time_zone.is_some();
+            let open = |&field| {
+                self.mapping.column(field).map(|at| Column::new(&*group, at, has_zone)).transpose()
+            };
             self.columns = Field::ALL.iter().map(open).collect::<parquet::errors::Result<_>>()?;
             self.rows_left = group.metadata().num_rows().try_into()?;
             self.progress.inc(group.metadata().compressed_size() as u64);
@@ -80,12 +92,11 @@ impl Table for ParquetFile {
         let runs = (0..rayon::current_num_threads())
             .map_while(|_| guarded(|| self.next_run()).transpose());
         let runs = runs.collect::<Result<Vec<Run>>>()?;
-        let (options, unit) = (&self.options, self.mapping.speed_unit);
-        Ok(runs.par_iter().map(|run| run.parse(options, unit)).collect())
+        Ok(runs.par_iter().map(|run| run.parse(&self.options, &self.mapping)).collect())
     }
 
-    fn has_received(&self) -> bool {
-        self.mapping.column(Field::Received).is_some()
+    fn chosen(&self) -> Option<Chosen> {
+        Some(self.chosen.clone())
     }
 
     fn places(&self) -> (&'static str, usize) {
@@ -100,12 +111,11 @@ struct Run {
 }
 
 impl Run {
-    fn parse(&self, options: &ReadOptions, unit: SpeedUnit) -> Rows {
-        let mut rows = Rows::default();
+    fn parse(&self, options: &ReadOptions, mapping: &Mapping) -> Rows {
+        let (mut rows, unit) = (Rows::default(), mapping.speed_unit);
         let mut texts: [Vec<u8>; Field::COUNT] = Default::default();
-        let plain = unit == SpeedUnit::Mps && self.cells[Field::Valid as usize].is_none();
         for at in 0..self.rows {
-            let typed = self.typed(at).filter(|_| plain);
+            let typed = self.typed(at, options).filter(|_| mapping.is_plain);
             // The vehicle is the first field, and the only one that a typed row needs as text.
             let needed = if typed.is_some() { 1 } else { Field::COUNT };
             for (text, cells) in texts.iter_mut().zip(&self.cells).take(needed) {
@@ -121,7 +131,7 @@ impl Run {
         rows
     }
 
-    fn typed(&self, at: usize) -> Option<(Fix, Millis)> {
+    fn typed(&self, at: usize, options: &ReadOptions) -> Option<(Fix, Millis)> {
         let cells =
             |field: Field| self.cells[field as usize].as_ref().filter(|cells| !cells.is_null(at));
         let degrees = |field| cells(field)?.scaled(at, 1e7)?.try_into().ok();
@@ -132,6 +142,9 @@ impl Run {
         }
         if let Some(heading) = cells(Field::Heading) {
             fix.heading_cdeg = heading_cdeg(heading.scaled(at, 100.0)?);
+        }
+        if let Some(accuracy) = cells(Field::Accuracy) {
+            accuracy.scaled(at, 100.0).filter(|&cm| options.is_accurate(cm))?;
         }
         fix.check().ok()?;
         Some((fix, cells(Field::Received).map_or(Some(fix.time_ms), |cells| cells.instant(at))?))
