@@ -114,6 +114,12 @@ pub struct TrafficOptions {
     /// The share of customers whose busiest path is closed for one hour in eight [default: 0]
     #[arg(long)]
     pub closure_share: Option<f64>,
+    /// The share of junctions with a traffic light, at which half of all trips wait up to a minute [default: 0]
+    #[arg(long)]
+    pub light_share: Option<f64>,
+    /// How much longer or shorter than usual a normal trip takes, at most, as a share [default: 0.1]
+    #[arg(long)]
+    pub driver_spread: Option<f64>,
 }
 
 /// The options with every default filled in and every range checked.
@@ -136,6 +142,8 @@ pub(crate) struct Recipe {
     pub stuck_share: f64,
     pub rush_share: f64,
     pub closure_share: f64,
+    pub light_share: f64,
+    pub driver_spread: f64,
     /// The most vehicles that shuttle between one depot and one customer.
     pub pair_vehicles_max: usize,
     /// The share of customers that are a long haul away.
@@ -185,6 +193,8 @@ impl TrafficOptions {
             stuck_share: self.stuck_share.unwrap_or(if routes { 0.02 } else { 0.0 }),
             rush_share: self.rush_share.unwrap_or(0.0),
             closure_share: self.closure_share.unwrap_or(0.0),
+            light_share: self.light_share.unwrap_or(0.0),
+            driver_spread: self.driver_spread.unwrap_or(0.1),
             pair_vehicles_max: if routes { 12 } else { 18 },
             long_haul_share: if routes { 0.0 } else { 0.08 },
         };
@@ -212,6 +222,8 @@ impl Recipe {
             ("stuck-share", self.stuck_share, 0.0, 1.0),
             ("rush-share", self.rush_share, 0.0, 1.0),
             ("closure-share", self.closure_share, 0.0, 1.0),
+            ("light-share", self.light_share, 0.0, 1.0),
+            ("driver-spread", self.driver_spread, 0.0, 0.5),
         ];
         match ranges.iter().find(|(_, value, least, most)| !(least..=most).contains(&value)) {
             Some((flag, value, least, most)) => {

@@ -104,6 +104,21 @@ impl Path {
         Self::of(before.iter().copied().chain(halt).chain(after).collect())
     }
 
+    /// Also waits at each junction on the way, for as long as `wait_s` says.
+    pub fn with_waits(&self, mut wait_s: impl FnMut(Point) -> f32) -> Self {
+        let (mut waypoints, mut waited_s) = (Vec::with_capacity(2 * self.waypoints.len()), 0.0);
+        for (index, way) in self.waypoints.iter().enumerate() {
+            waypoints.push(Waypoint { at_s: way.at_s + waited_s, ..*way });
+            let goes_on = self.waypoints.get(index + 1).is_some_and(|next| next.point != way.point);
+            let more_s = if index > 0 && goes_on { wait_s(way.point) } else { 0.0 };
+            if more_s > 0.0 {
+                waited_s += more_s;
+                waypoints.push(Waypoint { at_s: way.at_s + waited_s, ..*way });
+            }
+        }
+        Self::of(waypoints.into())
+    }
+
     /// Whether the path passes within a distance of a point.
     pub fn passes(&self, point: Point, within_m: f64) -> bool {
         let [low, high] = [-within_m, within_m].map(|by_m| moved(point, [by_m; 2]));

@@ -16,7 +16,7 @@ use convoy_traffic::{Anomaly, AnomalyKind};
 use rand::SeedableRng;
 
 use crate::iboat::{self, Grid};
-use crate::tally::{self, Alert, Tally, share};
+use crate::tally::{self, Alert, Tally};
 use crate::{plant, run};
 
 /// The fewest past trips between a trip's ends for the comparison with iBOAT.
@@ -48,24 +48,28 @@ struct Case {
     anomaly: Option<Anomaly>,
 }
 
+/// The first columns of a gzipped CSV file's rows.
+pub fn rows<const N: usize>(path: &Path) -> Result<Vec<[String; N]>> {
+    let lines = BufReader::new(flate2::read::GzDecoder::new(File::open(path)?)).lines().skip(1);
+    let row = |line: String| Vec::from_iter(line.split(',').take(N).map(String::from)).try_into();
+    lines.map(|line| row(line?).ok().context("a row has too few columns")).collect()
+}
+
 fn read(path: &Path) -> Result<Vec<Vec<Fix>>> {
     let mut trips: BTreeMap<String, Vec<Fix>> = BTreeMap::new();
-    for line in BufReader::new(flate2::read::GzDecoder::new(File::open(path)?)).lines().skip(1) {
-        let line = line?;
-        let fields: Vec<_> = line.split(',').collect();
-        let [trip, time, lat, lon] = *fields.first_chunk().context("a row has too few columns")?;
+    for [trip, time, lat, lon] in rows(path)? {
         let fix = Fix::new(
             time.parse::<Millis>()? * 1_000,
             Point::from_degrees(lat.parse()?, lon.parse()?),
         );
-        trips.entry(trip.to_owned()).or_default().push(fix);
+        trips.entry(trip).or_default().push(fix);
     }
     let mut trips: Vec<_> = trips.into_values().collect();
     trips.sort_by_key(|trip| trip[0].time_ms);
     Ok(trips)
 }
 
-fn thin(mut fixes: Vec<Fix>, interval_s: i64) -> Vec<Fix> {
+pub fn thin(mut fixes: Vec<Fix>, interval_s: i64) -> Vec<Fix> {
     fixes.dedup_by(|next, kept| next.time_ms - kept.time_ms < interval_s * 1_000);
     fixes
 }
@@ -98,37 +102,22 @@ pub fn run(args: &Args) -> Result<()> {
             });
         }
     }
-    let can_score = |case: &&Case| model.can_score(case.fixes[0].point, case.fixes[0].time_ms);
-    let scorable = cases.iter().filter(can_score).filter(|case| case.anomaly.is_none()).count();
-    println!("{from} trips taught {} places in {} bytes", model.places(), model.bytes());
-    println!("later trips that can be scored: {}", share([scorable as u32, (until - from) as u32]));
+    println!("{from} trips taught {} bytes", model.bytes());
 
     for declare in [false, true] {
         let alerts = score(&cases, &teacher.knowledge, declare);
         let of = |case: &Case| alerts.get(&case.name).map_or(&[][..], Vec::as_slice);
-        let (mut all, mut some) = (Tally::default(), Tally::default());
+        let mut tally = Tally::default();
         for case in &cases {
-            all.add(case.anomaly, of(case));
-            if can_score(&case) && !some.add(case.anomaly, of(case)) && args.mistakes {
+            if !tally.add(case.anomaly, of(case)) && args.mistakes {
                 let said: Vec<_> = of(case).iter().map(|alert| &alert.1.explanation).collect();
                 println!("{} {:?} {said:?}", case.name, case.anomaly.map(|anomaly| anomaly.kind));
             }
         }
-        let given = if declare { "declared" } else { "unknown" };
-        println!(
-            "destination {given}, all trips\n{all}\ndestination {given}, those scored\n{some}"
-        );
+        println!("destination {}\n{tally}", if declare { "declared" } else { "unknown" });
         if declare {
-            let strays = |case: &Case| {
-                of(case).iter().any(|a| a.1.event_type == TripEventType::RouteStarted)
-            };
-            compare("every pair with history", cases.iter(), &history, strays);
-            compare(
-                "those of them that we score",
-                cases.iter().filter(can_score),
-                &history,
-                strays,
-            );
+            let is_route = |alert: &Alert| alert.1.event_type == TripEventType::RouteStarted;
+            compare(&cases, &history, |case| of(case).iter().any(is_route));
         }
     }
     Ok(())
@@ -150,13 +139,9 @@ fn score(cases: &[Case], knowledge: &Knowledge, declare: bool) -> BTreeMap<Strin
 
 /// Counts both methods' errors on normal trips and detours. iBOAT gets whichever threshold does best
 /// on these very trips, and sees each trip whole.
-fn compare<'a>(
-    title: &str,
-    cases: impl Iterator<Item = &'a Case>,
-    history: &[Vec<Fix>],
-    strays: impl Fn(&Case) -> bool,
-) {
-    let cases = cases.filter(|case| case.anomaly.is_none_or(|a| a.kind == AnomalyKind::Detour));
+fn compare(cases: &[Case], history: &[Vec<Fix>], strays: impl Fn(&Case) -> bool) {
+    let cases =
+        cases.iter().filter(|case| case.anomaly.is_none_or(|a| a.kind == AnomalyKind::Detour));
     let cases = cases.map(|case| (case, iboat::between(history, &case.fixes)));
     let cases: Vec<_> = cases.filter(|(_, past)| past.len() >= PAIR_TRIPS_MIN).collect();
     let errors = |flags: &dyn Fn(usize) -> bool| {
@@ -165,19 +150,13 @@ fn compare<'a>(
         (false_alarms.len() + misses.len(), misses.len(), false_alarms.len())
     };
     let detours = cases.iter().filter(|(case, _)| case.anomaly.is_some()).count();
-    println!("{title}: {detours} detours, {} normal trips", cases.len() - detours);
+    println!("pairs with history: {detours} detours, {} normal trips", cases.len() - detours);
     println!("  convoy: (errors, missed, false) {:?}", errors(&|at| strays(cases[at].0)));
     for (cell_m, reach) in [(250.0, 0), (250.0, 1), (125.0, 1)] {
         let (grid, zero) = (Grid { cell_m, reach }, history[0][0].point);
         let scores: Vec<_> =
             cases.iter().map(|(case, past)| grid.score(zero, past, &case.fixes)).collect();
         let best = scores.iter().map(|&least| errors(&|at| scores[at] >= least)).min();
-        let (odd, normal): (Vec<_>, Vec<_>) =
-            (0..cases.len()).partition(|&at| cases[at].0.anomaly.is_some());
-        let order =
-            |a: usize, b: usize| f64::from(scores[a].total_cmp(&scores[b]) as i32 + 1) / 2.0;
-        let wins: f64 = odd.iter().flat_map(|&a| normal.iter().map(move |&b| order(a, b))).sum();
-        let auc = wins / (odd.len() * normal.len()) as f64;
-        println!("  iBOAT {grid:?}: {:?}, AUC {auc:.3}", best.unwrap_or_default());
+        println!("  iBOAT {grid:?}: {:?}", best.unwrap_or_default());
     }
 }

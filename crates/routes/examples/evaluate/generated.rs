@@ -9,7 +9,6 @@ use convoy_routes::local::Scorer;
 use convoy_traffic::{Planted, TrafficOptions, Trip, World};
 use rayon::prelude::*;
 
-use crate::late::Tracks;
 use crate::run;
 use crate::tally::{self, Alert, Tally};
 
@@ -39,9 +38,7 @@ pub fn run(args: &Args) -> Result<()> {
     let seeds = args.traffic.seed..args.traffic.seed + args.seeds;
     let runs: Result<Vec<_>> = seeds.into_par_iter().map(|seed| run_seed(args, seed)).collect();
     let (mut tally, mut troubled) = (Tally::default(), BTreeMap::new());
-    let mut hidden = [0; 2];
-    for (seed, (trips, [near, late])) in (args.traffic.seed..).zip(runs?) {
-        hidden = [hidden[0] + near, hidden[1] + late];
+    for (seed, trips) in (args.traffic.seed..).zip(runs?) {
         for (trip, alerts) in trips {
             let trouble = trip.upset.map(|upset| format!("{upset:?}"));
             if let Some(trouble) = trouble.or(trip.stuck_ms.map(|_| "Stuck".into())) {
@@ -63,17 +60,13 @@ pub fn run(args: &Args) -> Result<()> {
         }
     }
     println!("{tally}");
-    println!("  of the late ones, still by a normal route {}", tally::share(hidden));
     for (trouble, counts) in troubled {
         println!("  {trouble} flagged {}", tally::share(counts));
     }
     Ok(())
 }
 
-/// The trips with their alerts, and how many of how many late detours were hidden.
-type Outcome = (Vec<(Trip, Vec<Alert>)>, [u32; 2]);
-
-fn run_seed(args: &Args, seed: u64) -> Result<Outcome> {
+fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, Vec<Alert>)>> {
     let (settings, span_ms) = (Settings::default(), START_MS..START_MS + args.duration_s * 1_000);
     let world = World::new(&TrafficOptions { seed, ..args.traffic.clone() })?;
     let planted = world.trips(span_ms.clone(), true);
@@ -87,10 +80,7 @@ fn run_seed(args: &Args, seed: u64) -> Result<Outcome> {
         scorer
             .add_input(from, RouteInput::Destination { vehicle: trip.vehicle.as_str().into(), to });
     }
-    let mut tracks = Tracks::of_detours(&trips);
-    let batches = run::batches(world.stream(span_ms.clone()).inspect(|reports| {
-        reports.iter().for_each(|report| tracks.add(report.vehicle.as_bytes(), report.fix()));
-    }));
+    let batches = run::batches(world.stream(span_ms.clone()));
     let events =
         run::replay(batches, &mut scorer, |scorer, slice, fleets| scorer.score(slice, fleets));
     let mut alerts = tally::alerts(events);
@@ -103,10 +93,5 @@ fn run_seed(args: &Args, seed: u64) -> Result<Outcome> {
         let counts = trip.from_ms >= START_MS + args.after_s * 1_000 && trip.until_ms < span_ms.end;
         counts.then_some((trip, own))
     };
-    let trips: Vec<_> = trips.into_iter().filter_map(claim).collect();
-    let late =
-        trips.iter().filter(|(trip, own)| trip.anomaly.is_some_and(|a| tally::is_late(a, own)));
-    let hidden = late.clone().filter(|(trip, _)| tracks.is_hidden(trip, scorer.knowledge.model()));
-    let counts = [hidden.count() as u32, late.count() as u32];
-    Ok((trips, counts))
+    Ok(trips.into_iter().filter_map(claim).collect())
 }

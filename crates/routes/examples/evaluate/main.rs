@@ -4,11 +4,12 @@ mod chicago;
 mod cost;
 mod generated;
 mod iboat;
-mod late;
 mod plant;
 #[path = "../../tests/routes/run.rs"]
 mod run;
+mod streets;
 mod tally;
+mod warsaw;
 
 use clap::Parser;
 
@@ -22,6 +23,8 @@ enum Command {
     Generated(generated::Args),
     /// Accuracy on real shuttle trips with planted anomalies, beside iBOAT
     Chicago(chicago::Args),
+    /// Accuracy on real buses with planted detours, learning as it goes
+    Warsaw(warsaw::Args),
     /// Time and memory on the generator's traffic
     Cost(cost::Args),
 }
@@ -30,6 +33,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Generated(args) => generated::run(&args),
         Command::Chicago(args) => chicago::run(&args),
+        Command::Warsaw(args) => warsaw::run(&args),
         Command::Cost(args) => cost::run(&args),
     }
 }

@@ -32,10 +32,8 @@ pub fn plant(trip: &[Fix], kind: AnomalyKind, rng: &mut impl Rng) -> Option<(Vec
     let (mut fixes, from_ms) = (trip[..=onset].to_vec(), trip[onset].time_ms);
     let (rest, stretch) = match kind {
         AnomalyKind::Detour => {
-            let [east, north] = trip[onset].point.offset_m(trip[rejoin].point);
-            let aside = rng.random_range(600.0..1_000.0) * if rng.random() { 1.0 } else { -1.0 };
-            let aside = [-north, east].map(|m| m * aside / east.hypot(north).max(1.0));
-            let corners = [onset, rejoin].map(|at| moved(trip[at].point, aside));
+            let ends = [onset, rejoin].map(|at| trip[at].point);
+            let corners = corners(ends, rng.random_range(600.0..1_000.0), rng);
             for to in [corners[0], corners[1], trip[rejoin].point] {
                 let span_s = fixes[fixes.len() - 1].point.distance_m(to) / DETOUR_MPS;
                 drive(&mut fixes, to, span_s, rng);
@@ -66,7 +64,7 @@ pub fn plant(trip: &[Fix], kind: AnomalyKind, rng: &mut impl Rng) -> Option<(Vec
 }
 
 /// Goes straight from the last fix to a point.
-fn drive(fixes: &mut Vec<Fix>, to: Point, span_s: f64, rng: &mut impl Rng) {
+pub fn drive(fixes: &mut Vec<Fix>, to: Point, span_s: f64, rng: &mut impl Rng) {
     let from = fixes[fixes.len() - 1];
     let (steps, offset) = ((span_s * 1e3) as Millis / INTERVAL_MS + 1, from.point.offset_m(to));
     for step in 1..=steps {
@@ -74,4 +72,11 @@ fn drive(fixes: &mut Vec<Fix>, to: Point, span_s: f64, rng: &mut impl Rng) {
             offset.map(|m| m * step as f64 / steps as f64 + rng.random_range(-NOISE_M..NOISE_M));
         fixes.push(Fix::new(from.time_ms + step * INTERVAL_MS, moved(from.point, noisy)));
     }
+}
+
+/// The corners of a way between two points that runs so far to one side.
+pub fn corners(ends: [Point; 2], aside_m: f64, rng: &mut impl Rng) -> [Point; 2] {
+    let [east, north] = ends[0].offset_m(ends[1]);
+    let aside_m = if rng.random() { aside_m } else { -aside_m };
+    ends.map(|end| moved(end, [-north, east].map(|m| m * aside_m / east.hypot(north).max(1.0))))
 }

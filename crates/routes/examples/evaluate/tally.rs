@@ -9,7 +9,7 @@ use convoy_traffic::{Anomaly, AnomalyKind};
 /// An alert may come this long after an anomaly is over.
 const SLACK_MS: Millis = 180_000;
 /// A detour is to be flagged within this long of being 500 m off.
-pub const IN_TIME_MS: Millis = 60_000;
+const IN_TIME_MS: Millis = 60_000;
 
 /// An episode's start, and the end of its slice.
 pub type Alert = (Millis, TripEvent);
@@ -38,7 +38,7 @@ fn is_of_kind(alert: &TripEvent, kind: AnomalyKind) -> bool {
 }
 
 /// Whether an anomaly is a detour, and was found too late.
-pub fn is_late(anomaly: Anomaly, alerts: &[Alert]) -> bool {
+fn is_late(anomaly: Anomaly, alerts: &[Alert]) -> bool {
     let Anomaly { kind, from_ms, until_ms } = anomaly;
     let found = alerts.iter().find(|alert| is_of_kind(&alert.1, kind));
     kind == AnomalyKind::Detour
@@ -60,6 +60,11 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// The anomalies found, and those planted.
+    pub fn found(&self) -> [u32; 2] {
+        self.kinds.values().fold([0, 0], |sum, kind| [sum[0] + kind[0], sum[1] + kind[1]])
+    }
+
     /// Counts a trip and its alerts. Returns whether they were just right.
     pub fn add(&mut self, anomaly: Option<Anomaly>, alerts: &[Alert]) -> bool {
         self.alerts[1] += alerts.len() as u32;
@@ -91,11 +96,9 @@ pub fn share([part, whole]: [u32; 2]) -> String {
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let all =
-            self.kinds.values().fold([0, 0], |sum, kind| [sum[0] + kind[0], sum[1] + kind[1]]);
         let kinds: Vec<_> =
             self.kinds.iter().map(|(kind, [a, b])| format!("{kind} {a}/{b}")).collect();
-        writeln!(f, "  found           {}: {}", share(all), kinds.join(", "))?;
+        writeln!(f, "  found           {}: {}", share(self.found()), kinds.join(", "))?;
         writeln!(f, "  normal flagged  {}", share(self.normal))?;
         writeln!(f, "  alerts on one   {}, {} of them repeats", share(self.alerts), self.repeats)?;
         let mut delays = self.detour_delays_ms.clone();

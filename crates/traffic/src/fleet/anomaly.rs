@@ -43,7 +43,7 @@ impl Ground<'_> {
             Fast => (dice.between(0.0, 0.1), 0.0, dice.between(0.5, 0.6)),
             Halt => (dice.between(0.3, 0.7), dice.between(420.0, 900.0), 1.0),
         };
-        let normal = self.as_driven(self.pair.paths[self.run.path].clone());
+        let normal = self.as_driven(&self.pair.paths[self.run.path]);
         let from_s = onset * normal.duration_s();
         let path = normal.retimed(from_s, halt_s, stretch);
         let until_s = if kind == Halt { from_s + halt_s } else { path.duration_s() };
@@ -56,8 +56,9 @@ impl Ground<'_> {
         (0..ATTEMPTS).filter_map(attempt).map(|trip| trip.path)
     }
 
-    fn as_driven(&self, outward: Path) -> Path {
-        if self.run.homeward { outward.reversed() } else { outward }
+    fn as_driven(&self, outward: &Path) -> Path {
+        let outward = self.pair.as_lit(outward, &self.run);
+        if self.run.homeward { outward.reversed() } else { outward.into_owned() }
     }
 
     fn stray(&self, kind: AnomalyKind, mut dice: Dice) -> Option<OddTrip> {
@@ -80,7 +81,7 @@ impl Ground<'_> {
             ([&out[..], &back[1..]].concat(), 2.0 * OFF_M)
         };
         let steps = [&first[..=leave], &between[1..], &second[rejoin + 1..]].concat();
-        let path = self.as_driven(Path::along(&steps));
+        let path = self.as_driven(&Path::along(&steps));
 
         let is_clear = |probe: usize| {
             let point = path.at(path.duration_s() * probe as f64 / PROBES as f64);

@@ -1,5 +1,6 @@
 //! One depot's vehicles: where each is at any time, and the trips that it makes.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -73,7 +74,7 @@ impl Driver {
 impl Depot {
     pub fn new(plan: DepotPlan, roads: Arc<dyn Roads>, recipe: &Recipe) -> Self {
         let (site, pair_dice) = (roads.site(plan.dice.about("site")), plan.dice.about("pair"));
-        let pair = |n| Pair::new(&*roads, site, recipe.long_haul_share, pair_dice.branch(n));
+        let pair = |n| Pair::new(&*roads, site, recipe, pair_dice.branch(n));
         let ranks = |(pair, &size)| (0..size as u8).map(move |rank| (pair, rank));
         let pairs: Vec<_> = (0..plan.pair_vehicles.len() as u64).map(pair).collect();
         Self {
@@ -155,11 +156,11 @@ impl Depot {
 
     /// A trip with no anomaly, and its outward path.
     #[inline]
-    fn normal_trip(&self, driver: &Driver, turn: i64) -> (Run, &Path, Option<Upset>) {
+    fn normal_trip(&self, driver: &Driver, turn: i64) -> (Run, Cow<'_, Path>, Option<Upset>) {
         let pair = &self.pairs[driver.pair];
         let mut run = pair.run(driver.dice, turn);
         let (path, upset) = self.upsets.apply((driver.pair, pair), &mut run, driver.start_of(turn));
-        (run, path, upset)
+        (run, pair.as_lit(path, &run), upset)
     }
 
     /// When in a turn the tracker is stuck. That may start in the yard, and last into the next stop.

@@ -3,14 +3,17 @@
 //! A vehicle's time is cut into *turns* of equal length, each holding one trip and the stop after
 //! it. Even turns go out, and odd ones come home.
 
-use convoy_core::Millis;
+use std::borrow::Cow;
+
+use convoy_core::{Millis, Point};
 
 use crate::dice::Dice;
+use crate::options::Recipe;
 use crate::path::Path;
 use crate::roads::{Junction, Roads, Step};
 
-/// How much longer or shorter than usual a normal trip takes.
-const PACE_SPREAD: f64 = 0.1;
+/// A traffic light is red for so long, and then green for as long.
+const RED_S: f64 = 60.0;
 const DEPARTURE_SPREAD_S: f64 = 180.0;
 pub const STOP_S_MIN: f64 = 720.0;
 const STOP_S_MAX: f64 = 1_200.0;
@@ -24,6 +27,8 @@ pub struct Pair {
     pub turn_ms: Millis,
     /// How many of its vehicles drive nose to tail.
     pub platoon: usize,
+    light_share: f64,
+    driver_spread: f64,
 }
 
 /// One trip, as the timetable has it.
@@ -37,10 +42,13 @@ pub struct Run {
     pub stretch: f64,
     /// How much its speed swings on the way, as a share of the speed.
     pub swing: f64,
+    /// Decides how it finds each traffic light.
+    pub luck: Dice,
 }
 
 impl Pair {
-    pub fn new(roads: &dyn Roads, depot: Junction, long_haul_share: f64, mut dice: Dice) -> Self {
+    pub fn new(roads: &dyn Roads, depot: Junction, recipe: &Recipe, mut dice: Dice) -> Self {
+        let &Recipe { long_haul_share, light_share, driver_spread, .. } = recipe;
         let distance_m = match dice.chance(long_haul_share) {
             true => dice.between(35_000.0, 60_000.0),
             false => dice.between(4_000.0, 13_000.0),
@@ -48,10 +56,12 @@ impl Pair {
         let ends = [depot, roads.near(depot, distance_m, dice.about("customer"))];
         let (path_count, stop_s) = (1 + dice.below(3), dice.between(STOP_S_MIN, STOP_S_MAX));
         let platoon = if dice.chance(PLATOON_SHARE) { 3 + dice.below(6) } else { 0 };
-        let mut pair = Self { dice, ends, paths: Vec::new(), turn_ms: 0, platoon };
+        let mut pair =
+            Self { dice, ends, paths: Vec::new(), turn_ms: 0, platoon, light_share, driver_spread };
         pair.paths = (0..path_count).map(|path| Path::along(&pair.steps(roads, path))).collect();
-        let longest_s = pair.paths.iter().map(Path::duration_s).fold(0.0, f64::max);
-        let turn_s = DEPARTURE_SPREAD_S + longest_s * (1.0 + PACE_SPREAD) + stop_s;
+        let slow_s = |path| pair.at_lights(path, |_| RED_S / 2.0).duration_s();
+        let longest_s = pair.paths.iter().map(slow_s).fold(0.0, f64::max);
+        let turn_s = DEPARTURE_SPREAD_S + longest_s * (1.0 + driver_spread) + stop_s;
         pair.turn_ms = (turn_s * 1_000.0) as Millis;
         pair
     }
@@ -64,6 +74,27 @@ impl Pair {
     /// The junctions of a normal path, from the depot.
     pub fn steps(&self, roads: &dyn Roads, path: usize) -> Vec<Step> {
         roads.route(self.ends[0], self.ends[1], self.dice.branch(path as u64))
+    }
+
+    /// A path with a run's waits at traffic lights.
+    #[inline]
+    pub fn as_lit<'a>(&self, path: &'a Path, run: &Run) -> Cow<'a, Path> {
+        self.at_lights(path, |light| run.luck.branch(light).between(-RED_S, RED_S))
+    }
+
+    #[inline]
+    fn at_lights<'a>(&self, path: &'a Path, wait_s: impl Fn(u64) -> f64) -> Cow<'a, Path> {
+        if self.light_share == 0.0 {
+            return Cow::Borrowed(path);
+        }
+        Cow::Owned(path.with_waits(|Point { lat_e7, lon_e7 }| {
+            let light = (lat_e7 as u64) << 32 | u64::from(lon_e7 as u32);
+            if Dice::new(0).branch(light).chance(self.light_share) {
+                wait_s(light) as f32
+            } else {
+                0.0
+            }
+        }))
     }
 
     /// A driver's trip in a turn.
@@ -80,8 +111,9 @@ impl Pair {
             homeward: turn & 1 == 1,
             path,
             departure_s: dice.unit() * DEPARTURE_SPREAD_S,
-            stretch: 1.0 + dice.between(-PACE_SPREAD, PACE_SPREAD),
+            stretch: 1.0 + dice.between(-self.driver_spread, self.driver_spread),
             swing: dice.between(-0.2, 0.2),
+            luck: dice,
         }
     }
 }
