@@ -3,15 +3,19 @@
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rumqttc::v5::mqttbytes::v5::{ConnectReturnCode, Filter, Packet, Publish, SubscribeReasonCode};
-use rumqttc::v5::mqttbytes::{QoS, valid_filter};
-use rumqttc::v5::{AsyncClient, ConnectionError, Event, EventLoop, MqttOptions};
+use rumqttc::v5::mqttbytes::QoS;
+use rumqttc::v5::mqttbytes::v5::{
+    ConnectReturnCode, DisconnectReasonCode, Packet, Publish, SubscribeReasonCode,
+};
+use rumqttc::v5::{AsyncClient, ConnectionError, Event, EventLoop, MqttOptions, StateError};
 use rumqttc::{NetworkOptions, Transport};
 use tokio::sync::{Semaphore, mpsc};
 use url::Url;
+
+use crate::TopicOptions;
 
 /// How many messages the broker may send before the first is acknowledged.
 pub(crate) const WINDOW: u16 = 16_384;
@@ -27,9 +31,6 @@ pub struct BrokerOptions {
     /// The MQTT 5 broker: mqtt://HOST:1883, or mqtts://HOST:8883 for TLS; the port is optional
     #[arg(long, value_name = "URL")]
     pub broker: Url,
-    /// A topic filter, such as fleet/+/position. Repeat it for several
-    #[arg(long = "topic", value_name = "FILTER", required = true)]
-    pub topics: Vec<String>,
     /// Names the session in which the broker keeps messages. Each bridge needs its own
     #[arg(long, value_name = "ID", default_value = "convoy-bridge")]
     pub client_id: String,
@@ -49,7 +50,12 @@ pub struct BrokerOptions {
 
 /// Why a connection ended.
 pub(crate) enum Fault {
-    Passing { cause: String, was_connected: bool },
+    Passing {
+        cause: String,
+        was_connected: bool,
+        /// Whether another client with this ID may have taken the session.
+        may_be_evicted: bool,
+    },
     Final(anyhow::Error),
 }
 
@@ -77,21 +83,20 @@ pub(crate) struct Inbox {
 
 impl BrokerOptions {
     /// Nothing is sent until the connection runs.
-    pub(crate) fn connect(&self) -> Result<(Connection, Inbox)> {
-        if let Some(topic) = self.topics.iter().find(|topic| !valid_filter(topic)) {
-            bail!("--topic {topic:?} is not a topic filter");
-        }
+    pub(crate) fn connect(&self, topics: &TopicOptions) -> Result<(Connection, Inbox)> {
         let (client, events) = AsyncClient::new(self.mqtt_options()?, WINDOW.into());
-        client.try_subscribe_many(
-            self.topics.iter().map(|topic| Filter::new(topic, QoS::AtLeastOnce)),
-        )?;
+        // In this order, so that no message falls between an old filter and a new one.
+        client.try_subscribe_many(topics.subscriptions())?;
+        for filter in topics.unwanted() {
+            client.try_unsubscribe(filter)?;
+        }
         let (sender, messages) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(HELD_BYTES_MAX));
         let connection = Connection {
             events,
             messages: sender,
             room: room.clone(),
-            topics: self.topics.clone(),
+            topics: topics.wanted().map(String::from).collect(),
         };
         Ok((connection, Inbox { client, messages, room }))
     }
@@ -151,12 +156,12 @@ fn weight(message: &Publish) -> usize {
 
 impl Connection {
     pub async fn run(mut self) -> Result<Infallible, Fault> {
-        let (mut was_connected, mut warned) = (false, false);
+        let (mut connected_at, mut warned) = (None, false);
         loop {
-            let event = self.events.poll().await.map_err(|error| classify(error, was_connected))?;
+            let event = self.events.poll().await.map_err(|error| classify(error, connected_at))?;
             match event {
                 Event::Incoming(Packet::ConnAck(answer)) => {
-                    was_connected = true;
+                    connected_at = Some(Instant::now());
                     let session = if answer.session_present {
                         "resuming its session"
                     } else {
@@ -190,7 +195,7 @@ impl Connection {
     }
 }
 
-fn classify(error: ConnectionError, was_connected: bool) -> Fault {
+fn classify(error: ConnectionError, connected_at: Option<Instant>) -> Fault {
     use ConnectReturnCode::*;
     match error {
         ConnectionError::ConnectionRefused(
@@ -203,7 +208,17 @@ fn classify(error: ConnectionError, was_connected: bool) -> Fault {
             | RefusedProtocolVersion
             | UnsupportedProtocolVersion),
         ) => Fault::Final(anyhow!("the broker refused the connection: {code:?}")),
-        error => Fault::Passing { cause: error.to_string(), was_connected },
+        error => {
+            let may_be_evicted = match &error {
+                ConnectionError::MqttState(StateError::ServerDisconnect {
+                    reason_code, ..
+                }) => *reason_code == DisconnectReasonCode::SessionTakenOver,
+                // Mosquitto 2.0.11 gives no reason, but a rival bridge comes back within a second or so.
+                _ => connected_at.is_some_and(|at| at.elapsed() < KEEP_ALIVE),
+            };
+            let was_connected = connected_at.is_some();
+            Fault::Passing { cause: error.to_string(), was_connected, may_be_evicted }
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod broker;
 mod deliver;
 mod payload;
 mod record;
+mod topics;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ use convoy_core::FixBatch;
 use convoy_service::RefusalStatus;
 pub use payload::PayloadOptions;
 use rumqttc::v5::mqttbytes::v5::Publish;
+pub use topics::TopicOptions;
 
 use self::broker::{Fault, Inbox};
 use self::record::Recorder;
@@ -30,6 +32,7 @@ use self::record::Recorder;
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 /// A round ends with the message that brings it to this many fixes.
 const ROUND_FIXES: usize = 20_000;
+const UNWANTED: &str = "no --topic covers it; remove the session's old filter with --unsubscribe";
 
 #[derive(clap::Args)]
 pub struct BridgeOptions {
@@ -38,6 +41,8 @@ pub struct BridgeOptions {
     pub refusals: Option<PathBuf>,
     #[command(flatten)]
     pub broker: BrokerOptions,
+    #[command(flatten)]
+    pub topics: TopicOptions,
     #[command(flatten)]
     pub payload: PayloadOptions,
 }
@@ -51,6 +56,7 @@ pub struct Bridge {
 
 impl Bridge {
     pub fn new(options: BridgeOptions, cluster: Client) -> Result<Self> {
+        options.topics.check()?;
         let recorder = Recorder::open(options.refusals.as_deref())?;
         Ok(Self { options, cluster, recorder, saved: 0 })
     }
@@ -64,16 +70,22 @@ impl Bridge {
     pub async fn run(&mut self) -> Result<Infallible> {
         let mut last_cause = String::new();
         loop {
-            let (connection, inbox) = self.options.broker.connect()?;
+            let (connection, inbox) = self.options.broker.connect(&self.options.topics)?;
             let Err(fault) = tokio::select! {
                 ended = connection.run() => ended,
                 ended = self.forward(inbox) => ended,
             };
             match fault {
                 Fault::Final(error) => return Err(error),
-                Fault::Passing { cause, was_connected } => {
+                Fault::Passing { cause, was_connected, may_be_evicted } => {
                     if was_connected || cause != last_cause {
                         eprintln!("no connection to the broker ({cause}); retrying");
+                    }
+                    if may_be_evicted {
+                        let id = &self.options.broker.client_id;
+                        eprintln!(
+                            "is another bridge connected as {id:?}? Each needs its own --client-id"
+                        );
                     }
                     last_cause = cause;
                 }
@@ -108,7 +120,10 @@ impl Bridge {
     }
 
     fn add(&mut self, message: Publish, round: &mut Round) {
-        let parsed = self.options.payload.read(&message.topic, &message.payload);
+        let parsed = match self.options.topics.covers(&message.topic) {
+            true => self.options.payload.read(&message.topic, &message.payload),
+            false => payload::refused(UNWANTED.into()),
+        };
         for ((index, reason), vehicle) in parsed.refused.iter().zip(&parsed.refused_vehicles) {
             let line = record::Line::new(&message, *index, RefusalStatus::Invalid, reason);
             self.recorder.add(&line.of_payload(vehicle.as_deref(), &message.payload));

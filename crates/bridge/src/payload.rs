@@ -27,10 +27,14 @@ struct Forwarded {
     device: IgnoredAny,
 }
 
+/// A message that is refused whole.
+pub(crate) fn refused(reason: String) -> Parsed {
+    Parsed::from_iter([Report::Refused { vehicle: None, reason }])
+}
+
 impl PayloadOptions {
     /// A message that cannot be read at all counts as one refused row.
     pub(crate) fn read(&self, topic: &[u8], payload: &[u8]) -> Parsed {
-        let refused = |reason| Parsed::from_iter([Report::Refused { vehicle: None, reason }]);
         self.try_read(topic, payload).unwrap_or_else(refused)
     }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::process::{Command, Stdio};
 
@@ -23,7 +24,9 @@ fn start_broker(site: &Site) -> Running {
     let path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap());
     let mut command = Command::new("mosquitto");
     command.env("PATH", path).arg("-c").arg(site.path("mosquitto.conf")).stderr(Stdio::null());
-    Running(command.spawn().expect("mosquitto is installed"))
+    let broker = Running(command.spawn().expect("mosquitto is installed"));
+    eventually("the broker listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+    broker
 }
 
 fn urls(nodes: &[Listed]) -> String {
@@ -31,19 +34,26 @@ fn urls(nodes: &[Listed]) -> String {
 }
 
 fn start_bridge(site: &Site, nodes: &[Listed]) -> Running {
+    start_named(site, nodes, "bridge.log", "--topic fleet/#")
+}
+
+fn start_named(site: &Site, nodes: &[Listed], log_name: &str, flags: &str) -> Running {
     let (port, urls) = (broker_port(site), urls(nodes));
-    let flags =
-        format!("--broker mqtt://127.0.0.1:{port} --topic fleet/# --refusals refusals.jsonl");
-    let log = File::create(site.path("bridge.log")).unwrap();
+    let flags = format!("--broker mqtt://127.0.0.1:{port} {flags} --refusals refusals.jsonl");
+    let log = File::create(site.path(log_name)).unwrap();
     let bridge =
         Running(site.command(&format!("bridge --url {urls} {flags}")).stderr(log).spawn().unwrap());
-    eventually("the bridge subscribes", || site.read("bridge.log").contains("subscribed"));
+    eventually("the bridge subscribes", || site.read(log_name).contains("subscribed"));
     bridge
 }
 
 /// Publishes each line as a message, and waits until the broker has them all.
 fn publish(site: &Site, lines: &str) {
-    let flags = format!("-h 127.0.0.1 -p {} -q 1 -t fleet/all -l", broker_port(site));
+    publish_with(site, "-t fleet/all", lines);
+}
+
+fn publish_with(site: &Site, flags: &str, lines: &str) {
+    let flags = format!("-h 127.0.0.1 -p {} -q 1 {flags} -l", broker_port(site));
     let mut child =
         Command::new("mosquitto_pub").args(flags.split(' ')).stdin(Stdio::piped()).spawn().unwrap();
     child.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
@@ -128,4 +138,67 @@ fn refusals_are_recorded_and_block_nothing() {
     assert_eq!(lines.len(), 2, "{record}");
     assert!(lines[0]["status"] == "invalid" && lines[0]["payload"] == "online", "{record}");
     assert!(lines[1]["status"] == "late" && lines[1]["vehicle"] == "old", "{record}");
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn a_dead_bridge_takes_no_share_from_a_living_one() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1"), start_broker(&site));
+    let flags = |id| format!("--topic $share/convoy/fleet/# --client-id {id}");
+    let _living = start_named(&site, &nodes, "a.log", &flags("a"));
+    drop(start_named(&site, &nodes, "b.log", &flags("b")));
+    publish(&site, &positions(0..100));
+    await_saved(&site, &nodes, 100);
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn a_filter_of_an_earlier_run_saves_nothing_and_can_be_removed() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1"), start_broker(&site));
+    drop(start_named(&site, &nodes, "bridge.log", "--topic test/#"));
+    let bridge = start_bridge(&site, &nodes);
+    // The second round shows that the first has been acknowledged.
+    publish_with(&site, "-t test/all", &positions(900..901));
+    for count in [10, 20] {
+        publish(&site, &positions(count - 10..count));
+        await_saved(&site, &nodes, count);
+    }
+    drop(bridge);
+
+    let _bridge = start_named(&site, &nodes, "bridge.log", "--topic fleet/# --unsubscribe test/#");
+    publish(&site, &positions(20..30));
+    await_saved(&site, &nodes, 30);
+    publish_with(&site, "-t test/all", &positions(901..902));
+    publish(&site, &positions(30..40));
+    await_saved(&site, &nodes, 40);
+    let record = site.read("refusals.jsonl");
+    assert!(record.lines().count() == 1 && record.contains("--unsubscribe"), "{record}");
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn a_retained_message_is_taken_once() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1"), start_broker(&site));
+    publish_with(&site, "-t fleet/state -r", "online\n");
+    for first in [0, 20] {
+        let _bridge = start_bridge(&site, &nodes);
+        for count in [first + 10, first + 20] {
+            publish(&site, &positions(count - 10..count));
+            await_saved(&site, &nodes, count);
+        }
+    }
+    assert_eq!(site.read("refusals.jsonl").lines().count(), 1);
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn bridges_that_evict_each_other_name_the_cause() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1"), start_broker(&site));
+    let logs = ["a.log", "b.log"];
+    let _bridges = logs.map(|log| start_named(&site, &nodes, log, "--topic fleet/#"));
+    eventually("both say so", || logs.iter().all(|log| site.read(log).contains("--client-id")));
 }
