@@ -53,3 +53,35 @@ their key would have to be the same after a failover, and the format is one even
 Both end with every event of the feed, in order. Its first run passed one check for nothing, because
 the test read a single page of the feed, which may be empty; it now follows the cursor and demands at
 least 24 events.
+
+## Slow receivers
+
+A receiver that takes 300 ms gets 33 messages a slice, which the default filter exceeds at 2M vehicles.
+
+| option | why not |
+|---|---|
+| batches | every receiver needs new code, and a batch's ID must survive a failover |
+| a queue for each hash of the incident | the cursor becomes one for each queue, and changing their number breaks the order |
+| **a sliding window over the one feed** | chosen |
+
+The cursor passes a message when all before it are taken, so what is saved is unchanged. The window
+drains at the end of each slice and never holds two messages of one incident. `parallel` is 1 by
+default, because 0.3.0 promised the order of the whole feed.
+
+Lag is a problem in status, but one that `status --wait` ignores: a receiver that is down must not stop a
+rolling restart. The same holds for a certificate that is about to expire, whose cure is a restart.
+
+## Remembering every open alert
+
+An endpoint must remember the alerts that it was told of, since a convoy may end as a standing group or
+outside the filter's zones. They were kept in one record, capped at 20,000 to fit the size of a change,
+on the wrong guess that an endpoint past the cap would hear more and not less. It lost the ends.
+A higher cap moves the fault, and sending every end once past the cap floods the receiver with standing
+groups. Now each alert has its own record, and a slice writes only those that it changed.
+
+## Rosters
+
+Asking the node for the roster of each slice made a copy each time, and endpoints at different places
+evicted each other from its cache of three, which then rebuilt rosters from storage. Each endpoint now
+carries its roster forward by the events that it reads, and those at the same slice share one. The price
+is a roster in memory for each endpoint that is at a place of its own.

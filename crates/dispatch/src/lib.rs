@@ -59,8 +59,9 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     rules::mutes::post,
     rules::mutes::delete,
     webhooks::endpoints::list,
-    webhooks::endpoints::put,
-    webhooks::endpoints::delete,
+    webhooks::change::put,
+    webhooks::change::patch,
+    webhooks::change::delete,
 ))]
 struct Document;
 
@@ -85,7 +86,7 @@ impl Dispatch {
 
     /// The routes to pass to [`convoy_api::router`] as `extra`.
     pub fn routes(self: &Arc<Self>) -> Router {
-        use webhooks::endpoints;
+        use webhooks::{change, endpoints};
         Router::new()
             .route("/v1/incidents", get(incidents::list))
             .route("/v1/incidents/{id}", get(incidents::get))
@@ -97,7 +98,10 @@ impl Dispatch {
             .route("/v1/mutes", get(rules::mutes::list).post(rules::mutes::post))
             .route("/v1/mutes/{id}", delete(rules::mutes::delete))
             .route("/v1/webhooks", get(endpoints::list))
-            .route("/v1/webhooks/{name}", put(endpoints::put).delete(endpoints::delete))
+            .route(
+                "/v1/webhooks/{name}",
+                put(change::put).patch(change::patch).delete(change::delete),
+            )
             .merge(console::routes())
             .with_state(self.clone())
     }

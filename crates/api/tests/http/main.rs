@@ -7,6 +7,7 @@ mod fake;
 mod feed;
 mod ingest;
 mod reading;
+mod webhooks;
 
 use convoy_client::{Client, ConnectArgs};
 use fake::Node;

@@ -18,7 +18,7 @@ use rstar::primitives::{GeomWithData, Rectangle};
 
 use self::mutes::Mute;
 use self::shape::Shape;
-use crate::{Dispatch, board, store};
+use crate::{Dispatch, board, store, webhooks};
 
 const HEAD_KEY: &str = "rules";
 
@@ -44,6 +44,8 @@ pub struct Rules {
     /// By name.
     pub zones: Vec<Zone>,
     pub mutes: Vec<Mute>,
+    /// Each zone that a webhook filters by, and that webhook.
+    webhook_zones: BTreeMap<String, String>,
     bounds: RTree<GeomWithData<Rectangle<[f64; 2]>, usize>>,
     muted_vehicles: HashMap<Vehicle, Spans>,
 }
@@ -75,7 +77,12 @@ impl Rules {
             GeomWithData::new(Rectangle::from_corners(low, high), index)
         });
         let bounds = RTree::bulk_load(boxes.collect());
-        Self { version, zones, mutes, bounds, muted_vehicles }
+        Self { version, zones, mutes, webhook_zones: BTreeMap::new(), bounds, muted_vehicles }
+    }
+
+    /// Makes a change fail if zones, mutes or webhooks have changed since these rules were read.
+    pub fn guard(&self) -> RecordChange {
+        store::swap(HEAD_KEY, self.version, &())
     }
 
     pub fn zone(&self, name: &str) -> Option<&Zone> {
@@ -121,11 +128,13 @@ impl Cache {
         if kept.version < version {
             let zones = store::all(service, zones::PREFIX).await?.into_iter();
             let mutes = store::all(service, mutes::PREFIX).await?.into_iter();
-            *kept = Arc::new(Rules::new(
+            let webhook_zones = webhooks::endpoints::by_zone(service).await?;
+            let rules = Rules::new(
                 version,
                 zones.map(|zone| (zone.name, zone.value)).collect(),
                 mutes.map(|mute| mute.value).collect(),
-            ));
+            );
+            *kept = Arc::new(Rules { webhook_zones, ..rules });
         }
         Ok(kept.clone())
     }
@@ -140,7 +149,7 @@ async fn change(
     let guarded = || async {
         let rules = dispatch.rules.current(service).await?;
         let mut changes = plan(&rules)?;
-        changes.push(store::swap(HEAD_KEY, rules.version, &()));
+        changes.push(rules.guard());
         Ok((changes, ()))
     };
     store::change(service, guarded).await?;

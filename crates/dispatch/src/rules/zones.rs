@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::Rules;
 use super::shape::{GeoJson, Shape};
 use crate::input::{Named, check_name};
-use crate::{Shared, store, webhooks};
+use crate::{Shared, store};
 
 pub const PREFIX: &str = "zone/";
 const ZONES_MAX: usize = 10_000;
@@ -98,13 +98,12 @@ pub async fn delete(
     dispatch: Shared,
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
-    let endpoints = webhooks::endpoints::all(&*dispatch.service).await?;
-    if let Some(user) = endpoints.iter().find(|it| it.value.filter.zones.contains(&name)) {
-        let why = format!("the webhook {:?} filters by this zone", user.name);
-        return Err(ServiceError::Rejected(why).into());
-    }
     let plan = |rules: &Rules| {
         rules.zone(&name).ok_or_else(|| unknown(&name))?;
+        if let Some(user) = rules.webhook_zones.get(&name) {
+            let why = format!("the webhook {user:?} filters by this zone");
+            return Err(ServiceError::Rejected(why));
+        }
         let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(&name));
         let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
         Ok(keys.map(store::remove).collect())

@@ -4,12 +4,16 @@
 //! space and loses nothing. The coordinator runs a task for each, and saves its progress in the
 //! records; the next coordinator carries on from there, and may repeat a few messages.
 
+pub mod change;
+mod delivery;
 pub mod endpoints;
 mod policy;
 #[cfg(test)]
 mod policy_tests;
+mod rosters;
 mod runner;
 mod send;
+mod state;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -42,7 +46,7 @@ pub async fn supervise(dispatch: Arc<Dispatch>) {
 
 /// Keeps one task running for the current version of each endpoint.
 async fn run_endpoints(dispatch: &Arc<Dispatch>) {
-    let mut tasks = JoinSet::new();
+    let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
     loop {
         let Ok(wanted) = endpoints::all(&*dispatch.service).await else {
@@ -59,9 +63,9 @@ async fn run_endpoints(dispatch: &Arc<Dispatch>) {
         });
         for endpoint in wanted {
             let key = (endpoint.name.clone(), endpoint.version);
-            running
-                .entry(key)
-                .or_insert_with(|| tasks.spawn(runner::run(dispatch.clone(), endpoint)));
+            running.entry(key).or_insert_with(|| {
+                tasks.spawn(runner::run(dispatch.clone(), rosters.clone(), endpoint))
+            });
         }
         sleep(ENDPOINTS_GAP).await;
     }

@@ -17,10 +17,9 @@ use utoipa::ToSchema;
 use crate::board::incident::{IncidentId, IncidentKind, Subject, change_members, is_end};
 use crate::rules::Rules;
 
-/// These keep an endpoint's memory within one record. Past them an endpoint hears more, not less:
-/// a muted event is sent at once, and a convoy that stops may be announced again.
+/// This keeps an endpoint's held events within one record. Past it an endpoint hears more, not less:
+/// a muted event is sent at once.
 const HELD_MAX: usize = 4_000;
-const TOLD_MAX: usize = 20_000;
 
 /// An empty list of types or zones allows all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -51,9 +50,9 @@ pub struct Held {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memory {
     /// The alerts that it has been told of.
-    told: BTreeSet<IncidentId>,
+    pub told: BTreeSet<IncidentId>,
     /// Those of them that have stopped in a muted zone, and are raised anew when they set off.
-    parked: BTreeSet<IncidentId>,
+    pub parked: BTreeSet<IncidentId>,
     pub held: BTreeMap<IncidentId, Held>,
 }
 
@@ -138,7 +137,7 @@ impl Memory {
         self.held.remove(&id);
         if is_alert {
             self.parked.remove(&id);
-            self.told.extend((self.told.len() < TOLD_MAX).then_some(id));
+            self.told.insert(id);
         }
     }
 

@@ -1,11 +1,12 @@
 //! Signs and posts one message, as the Standard Webhooks specification says.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, Mac};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Certificate, Client, redirect};
+use reqwest::{Certificate, Client, Url, redirect};
 use sha2::Sha256;
 
 const SECRET_PREFIX: &str = "whsec_";
@@ -16,6 +17,11 @@ const ANSWER_BYTES_MAX: usize = 64 << 10;
 
 pub fn new_secret() -> String {
     format!("{SECRET_PREFIX}{}", BASE64_STANDARD.encode(rand::random::<[u8; 32]>()))
+}
+
+pub fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 pub struct Failure {
@@ -40,6 +46,10 @@ impl Sender {
             .redirect(redirect::Policy::none())
             .connect_timeout(CONNECT_TIME_MAX)
             .timeout(ANSWER_TIME_MAX);
+        // A proxy would get the alerts unencrypted, and pass them to its own loopback.
+        if Url::parse(url).is_ok_and(|url| is_loopback(&url)) {
+            builder = builder.no_proxy();
+        }
         if let Some(pem) = ca {
             let roots =
                 Certificate::from_pem_bundle(pem.as_bytes()).ok().filter(|it| !it.is_empty());
