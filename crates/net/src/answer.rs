@@ -20,10 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Handler;
 use crate::frame::{CALLS_MAX, CallId, Frame, Inbox, Kind, violation};
+use crate::greetings::Greetings;
 use crate::link::Outcome;
 use crate::network::{Shared, Timing};
 use crate::outbox::Outbox;
-use crate::stream::{self, Meter};
+use crate::stream::{self, Meter, Stream};
 
 /// Three lanes from each of 1,000 nodes, with room to spare.
 const CONNECTIONS_MAX: usize = 8_192;
@@ -33,41 +34,57 @@ const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 
 /// Serves until dropped, which drops every connection and handler too.
 pub async fn serve(listener: TcpListener, shared: Arc<Shared>, handler: Arc<dyn Handler>) {
-    let mut connections = JoinSet::new();
+    let (mut greetings, mut connections) = (Greetings::new(), JoinSet::new());
     let mut log_from = Instant::now();
     loop {
-        tokio::select! {
-            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
-                Ok((socket, from)) => {
-                    let served = serve_connection(socket, shared.clone(), handler.clone());
-                    connections.spawn(served.map(move |result| (from, result)));
+        let has_room = greetings.has_room() && connections.len() < CONNECTIONS_MAX;
+        let (from, error) = tokio::select! {
+            accepted = listener.accept(), if has_room => {
+                match accepted {
+                    Ok((socket, from)) => {
+                        greetings.begin(greet(socket, shared.clone()).map(move |it| (from, it)));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a peer");
+                        sleep(shared.timing.silence).await;
+                    }
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a peer");
-                    sleep(shared.timing.silence).await;
-                }
-            },
-            Some(ended) = connections.join_next() => {
-                if let Ok((from, Err(error))) = ended
-                    && error.kind() == io::ErrorKind::InvalidData
-                    && Instant::now() >= log_from
-                {
-                    tracing::warn!(%from, %error, "refused a connection to the peer port");
-                    log_from = Instant::now() + REFUSAL_LOG_GAP;
-                }
+                continue;
             }
+            greeted = greetings.next() => match greeted {
+                None => continue,
+                Some((from, Ok((stream, meter)))) => {
+                    let served = serve_connection(stream, meter, shared.clone(), handler.clone());
+                    connections.spawn(served.map(move |result| (from, result)));
+                    continue;
+                }
+                Some((from, Err(error))) => (from, error),
+            },
+            Some(ended) = connections.join_next() => match ended {
+                Ok((from, Err(error))) => (from, error),
+                _ => continue,
+            },
+        };
+        if error.kind() == io::ErrorKind::InvalidData && Instant::now() >= log_from {
+            tracing::warn!(%from, %error, "refused a connection to the peer port");
+            log_from = Instant::now() + REFUSAL_LOG_GAP;
         }
     }
 }
 
+async fn greet(socket: TcpStream, shared: Arc<Shared>) -> io::Result<(Stream, Arc<Meter>)> {
+    let meter = Arc::<Meter>::default();
+    let accepted = stream::accept(socket, shared.keys.as_ref(), meter.clone());
+    Ok((timeout(GREETING_WAIT, accepted).await??, meter))
+}
+
 async fn serve_connection(
-    socket: TcpStream,
+    stream: Stream,
+    meter: Arc<Meter>,
     shared: Arc<Shared>,
     handler: Arc<dyn Handler>,
 ) -> io::Result<()> {
-    let meter = Arc::<Meter>::default();
-    let accepted = stream::accept(socket, shared.keys.as_ref(), meter.clone());
-    let (reader, writer) = tokio::io::split(timeout(GREETING_WAIT, accepted).await??);
+    let (reader, writer) = tokio::io::split(stream);
     let session =
         Arc::new(Session { handler, outbox: Outbox::default(), running: Mutex::default() });
     let _abort = AbortCalls(&session);

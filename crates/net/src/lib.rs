@@ -12,6 +12,7 @@
 mod answer;
 mod call;
 mod frame;
+mod greetings;
 mod keys;
 mod link;
 mod network;

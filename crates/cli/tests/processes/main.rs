@@ -7,6 +7,7 @@ mod export;
 mod feeds;
 mod keys;
 mod node;
+mod open_files;
 mod releases;
 mod routes;
 mod support;
