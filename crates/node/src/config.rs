@@ -78,6 +78,9 @@ pub struct Gauges {
     pub memory_bytes: u64,
     pub disk_free_bytes: u64,
     pub disk_total_bytes: u64,
+    pub disk_free_inodes: u64,
+    /// 0 on a file system that makes them as needed.
+    pub disk_total_inodes: u64,
 }
 
 /// Everything outside the node.
@@ -126,5 +129,7 @@ fn read_gauges(folder: &std::path::Path) -> Gauges {
         memory_bytes: memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64),
         disk_free_bytes: disk.as_ref().map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         disk_total_bytes: disk.as_ref().map_or(0, |disk| disk.f_blocks * disk.f_frsize),
+        disk_free_inodes: disk.as_ref().map_or(0, |disk| disk.f_favail),
+        disk_total_inodes: disk.as_ref().map_or(0, |disk| disk.f_files),
     }
 }

@@ -17,6 +17,7 @@ use crate::{Gauges, Node};
 const STATUSES: [&str; 5] = ["saved", "invalid", "conflict", "late", "retry"];
 /// Room that is kept for the log and checkpoints, on all but the smallest disks.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
+const DISK_RESERVE_INODES: u64 = 10_000;
 
 /// A node whose disk is further behind gives up its leads.
 const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
@@ -88,6 +89,15 @@ impl Rate {
     }
 }
 
+fn disk_pressure(disk: &Gauges) -> Option<&'static str> {
+    let is_short = |free, total: u64, reserve: u64| free < reserve.min(total / 5);
+    if is_short(disk.disk_free_bytes, disk.disk_total_bytes, DISK_RESERVE_BYTES) {
+        return Some("the disk is nearly full");
+    }
+    is_short(disk.disk_free_inodes, disk.disk_total_inodes, DISK_RESERVE_INODES)
+        .then_some("the disk is nearly out of inodes")
+}
+
 pub async fn watch(node: Arc<Node>) {
     let (mut saved, mut archived) = (Rate::over(5), Rate::over(600));
     loop {
@@ -135,9 +145,8 @@ impl Node {
 
     /// Why this node should store no more fixes.
     pub(crate) fn pressure(&self) -> Option<&'static str> {
-        let disk = self.meters.readings.lock().gauges;
-        let full = disk.disk_free_bytes < DISK_RESERVE_BYTES.min(disk.disk_total_bytes / 5);
-        full.then_some("the disk is nearly full").or_else(|| self.memory_pressure())
+        let gauges = self.meters.readings.lock().gauges;
+        disk_pressure(&gauges).or_else(|| self.memory_pressure())
     }
 
     fn clock_offset_ms(&self) -> i64 {
@@ -235,5 +244,22 @@ impl Node {
             clock_offset_ms,
             published: Some(meters.published.load(Relaxed)).filter(|&slice| slice != 0),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_with_space_but_few_inodes_takes_no_more_fixes() {
+        let pressure = |disk_free_inodes, disk_total_inodes| {
+            let roomy =
+                Gauges { disk_free_bytes: 1 << 39, disk_total_bytes: 1 << 40, ..Gauges::default() };
+            disk_pressure(&Gauges { disk_free_inodes, disk_total_inodes, ..roomy })
+        };
+        let short = Some("the disk is nearly out of inodes");
+        assert_eq!([pressure(9_999, 1 << 20), pressure(199, 1000)], [short; 2]);
+        assert_eq!([pressure(10_000, 1 << 20), pressure(200, 1000), pressure(0, 0)], [None; 3]);
     }
 }

@@ -11,10 +11,12 @@ const FILES: usize = 256;
 #[test]
 fn idle_connections_take_neither_the_nodes_own_files_nor_a_senders_place() {
     let site = Site::new();
-    let limited = format!("ulimit -n {FILES} && exec \"$0\" node --shards 2 {}", site.node_flags(0));
+    let limited =
+        format!("ulimit -n {FILES} && exec \"$0\" node --shards 2 {}", site.node_flags(0));
     let mut command = Command::new("sh");
     command.args(["-c", &limited, env!("CARGO_BIN_EXE_convoy")]).current_dir(site.path(""));
-    let mut node = Running(command.stderr(File::create(site.path("log")).unwrap()).spawn().unwrap());
+    let mut node =
+        Running(command.stderr(File::create(site.path("log")).unwrap()).spawn().unwrap());
     let connect = ConnectArgs::of_urls([format!("http://127.0.0.1:{}", site.port)]);
     status(&connect);
 
