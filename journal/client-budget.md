@@ -44,10 +44,12 @@ get an eighth of the files, and the oldest is closed.
 | 1,000 stuck readers on each of two nodes: most resident | 1,156 MiB | 235 MiB |
 | positions meanwhile | 429 from 750 readers on | saved |
 | 1,100 idle connections a node, 1,024 files: nodes that ended | 2 of 3 | none |
+| a good sender's posts saved, beside 5,000 unfinished uploads | 0 of 78 | 75 of 75 |
+| most resident after those, then 600 unfinished JSON bodies and 8,000 long headers | 1,257 MiB | 318 MiB |
 | 10,000 trackers on TLS: growth of the process | 325 MiB | 334 MiB |
 | the HTTP threads' time for one tracker's request, four rounds | 48 to 53 µs | 52 to 59 µs |
 
-The fourth row is where the charge of 32 KiB for a connection was checked. We did not measure the parts of the design alone.
+The trackers' row is where the charge of 32 KiB for a connection was checked. We did not measure the parts of the design alone.
 
 ## What it does not cover
 
