@@ -35,7 +35,7 @@ groups:
       - alert: ConvoyPushingBack
         expr: >-
           sum by (job) (rate(convoy_fixes_total{status="retry"}[1m])) > 0
-          or sum by (job) (rate(convoy_http_requests_total{route=~"/v1/(positions|osmand|traccar)",code=~"429|503"}[1m])) > 0
+          or sum by (job) (rate(convoy_http_requests_total{route=~"/v1/(positions|osmand.*|traccar)",code=~"429|503"}[1m])) > 0
         for: 3m
         labels: {severity: page}
         annotations:

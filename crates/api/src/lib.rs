@@ -86,9 +86,11 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
     });
     let wrong_method =
         async || ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "this path takes other methods");
+    let osmand = get(ingest::trackers::osmand_get).post(ingest::trackers::osmand_post);
     Router::new()
         .route("/v1/positions", post(ingest::positions::post))
-        .route("/v1/osmand", get(ingest::trackers::osmand_get).post(ingest::trackers::osmand_post))
+        .route("/v1/osmand", osmand.clone())
+        .route("/v1/osmand/{token}", osmand)
         .route("/v1/traccar", post(ingest::trackers::traccar))
         .route("/v1/refusals", get(ingest::refusals::get))
         .route("/v1/alerts", get(feed::get))

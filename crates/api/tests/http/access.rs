@@ -59,6 +59,20 @@ async fn only_trackers_may_put_the_token_in_the_url() {
 }
 
 #[tokio::test]
+async fn a_token_in_the_path_works_and_is_never_shown() {
+    let (node, [ingest, read, ..]) = with_tokens().await;
+    let send =
+        |token| node.request(Method::POST, &format!("/v1/osmand/{token}?id=a0&lat=52.5&lon=13.4"));
+    assert_eq!(json(send(ingest.clone()), 200).await["saved"], 1);
+    assert_eq!(status(send(read.clone())).await, 403);
+    assert!(!json(send(format!("{ingest}x")), 401).await.to_string().contains(&ingest));
+    assert_eq!(status(send(format!("{ingest}/more"))).await, 404);
+    let metrics = node.get("/metrics").bearer_auth(&read).send().await.unwrap();
+    let metrics = metrics.text().await.unwrap();
+    assert!(metrics.contains("/v1/osmand/{token}") && !metrics.contains(&ingest), "{metrics}");
+}
+
+#[tokio::test]
 async fn readiness_names_its_causes_only_to_readers() {
     let (node, [_, read, ..]) = with_tokens().await;
     node.fake.script.lock().failure = Some(ServiceError::Overloaded("disk".into()));
