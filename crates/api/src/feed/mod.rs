@@ -49,7 +49,7 @@ impl Feed {
     pub fn new(service: Arc<dyn Service>, limits: &Limits) -> Self {
         let followers = Places::new(limits.followers_max, "readers of the feed");
         let compression = Arc::new(Lane::new(body::COMPRESSORS));
-        Self { source: Source::new(service), compression, followers }
+        Self { source: Source::new(service, limits.alert_bytes_max), compression, followers }
     }
 }
 

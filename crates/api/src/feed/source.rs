@@ -21,8 +21,7 @@ use super::rendered::{Framing, Rendered};
 use crate::limits::Lane;
 use crate::pieces::Evicted;
 
-const CACHE_BYTES_MAX: usize = 128 << 20;
-/// Slow readers may hold as much again, or this many slices of any size, before history is refused.
+/// Besides the cache, slow readers may hold as much again, or this many slices of any size, before history is refused.
 const HELD_SLICES_MIN: usize = 4;
 /// After this long, a reader has to ask the service again, which may have deleted the slice.
 const CACHE_AGE_MAX: Duration = Duration::from_secs(30);
@@ -62,13 +61,14 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
+    pub fn new(service: Arc<dyn Service>, cache_bytes_max: usize) -> Arc<Self> {
         Arc::new(Self {
             service,
             flights: Mutex::default(),
             cache: Mutex::new(Cache {
                 slices: LruCache::unbounded(),
                 bytes: 0,
+                bytes_max: cache_bytes_max,
                 evicted: Evicted::default(),
             }),
             published: AtomicI64::new(Slice::MIN),
@@ -168,6 +168,7 @@ impl Source {
 struct Cache {
     slices: LruCache<(Slice, Framing), (Arc<Rendered>, Instant)>,
     bytes: usize,
+    bytes_max: usize,
     evicted: Evicted<Rendered>,
 }
 
@@ -175,7 +176,7 @@ impl Cache {
     fn is_outgrown(&self) -> bool {
         let held = self.evicted.held();
         let bytes: usize = held.iter().map(|rendered| rendered.size_bytes).sum();
-        held.len() >= HELD_SLICES_MIN && bytes > CACHE_BYTES_MAX
+        held.len() >= HELD_SLICES_MIN && bytes > self.bytes_max
     }
 
     fn put(&mut self, framing: Framing, rendered: Arc<Rendered>) {
@@ -187,7 +188,7 @@ impl Cache {
 
     fn trim(&mut self) {
         while let Some((_, (oldest, made))) = self.slices.peek_lru() {
-            let too_big = self.bytes > CACHE_BYTES_MAX && self.slices.len() > 1;
+            let too_big = self.bytes > self.bytes_max && self.slices.len() > 1;
             if !too_big && made.elapsed() < CACHE_AGE_MAX {
                 break;
             }
