@@ -190,8 +190,9 @@ async fn start(
     if group == CONTROL {
         let machine = Arc::new(ControlMachine::new(node));
         replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
+        let proposer = Proposer::new(replica.clone(), &node.env);
         node.copies.lock().control =
-            Some(Arc::new(ControlCopy { replica: replica.clone(), machine }));
+            Some(Arc::new(ControlCopy { replica: replica.clone(), machine, proposer }));
     } else if view.topology.annex_groups().contains(&group) {
         let charter = view.topology.charter.as_ref().expect("annexes come with a charter");
         let machine = Arc::new(AnnexMachine::new(node, charter.first_slice));

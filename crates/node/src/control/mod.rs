@@ -25,8 +25,9 @@ use tokio::sync::watch;
 use self::alerts::{AlertLog, Keeper, Shelf};
 use self::ledgers::{AppendEntries, Ledgers};
 use self::records::{ChangeRecords, Records};
+use crate::chunks::Proposer;
 use crate::cluster::topology::Topology;
-use crate::codec::{decode, decode_stored, encode, entry, split_entry};
+use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::routes::school::{self, Learning, School};
 use crate::rpc::Result;
 use crate::{Compute, Node};
@@ -83,11 +84,12 @@ pub struct ControlMachine {
 pub struct ControlCopy {
     pub replica: Arc<Replica>,
     pub machine: Arc<ControlMachine>,
+    pub proposer: Proposer,
 }
 
 impl ControlCopy {
     pub async fn propose(&self, command: &Command, payload: &[u8]) -> Result<()> {
-        let reply = self.replica.propose(entry(command, payload)).await?;
+        let reply = self.proposer.propose(command, payload).await?;
         Ok(decode::<convoy_service::Result<()>>(&reply)?)
     }
 

@@ -16,5 +16,6 @@ fn promises_hold_under_random_faults_when_commands_go_in_chunks() {
         faults::inflict(&cluster, seed, seconds(45.0)).await;
         promises::check(&cluster, clients).await
     });
-    assert!(summaries.iter().all(|summary| summary.events > 0), "{summaries:?}");
+    let events: usize = summaries.iter().map(|summary| summary.events).sum();
+    assert!(events > 5 * summaries.len(), "the runs had too few events to prove anything");
 }
