@@ -83,7 +83,7 @@ So nothing was spread over threads. What changed:
   at 634 MB/s, and undid it at 2,777 MB/s. Its `--fast=3` gave a fifth at 1,044 MB/s, and `gzip -1` a sixth.
   (The repeated events gave a 22nd to a 47th, which we discarded.) That adds about 4 ms of CPU at 2M and
   46 ms at 20M, so on loopback it is a loss. At 1 Gbit/s, by arithmetic, it saves 15 and 165 ms on the wire.
-  Each block of 1,024 events is a frame of its own, made once for all readers, two at a time, while
+  Each block (then of 1,024 events, [now](large-slices.md) of 128 KiB) is a frame of its own, made once for all readers, two at a time, while
   earlier ones are on their way. We could not be sure that every HTTP library reads past a first frame, so
   only a request that lists zstd alone gets it.
 - The slice that leaves a node's window was freed before the readers of the new one were woken. It is

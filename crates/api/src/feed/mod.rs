@@ -5,7 +5,7 @@
 //! others nothing and misses nothing. `journal/alert-feed.md` has the reasons and the figures.
 
 mod body;
-mod events;
+pub mod events;
 mod reader;
 mod rendered;
 pub mod schema;
@@ -34,7 +34,7 @@ use rendered::Framing;
 use schema::AlertsPage;
 use source::Source;
 
-const EVENT_STREAM: &str = "text/event-stream";
+pub const EVENT_STREAM: &str = "text/event-stream";
 const ZSTD: &str = "zstd";
 const COMPRESSED_BYTES_MIN: usize = 64 << 10;
 const WAIT_S_MAX: f64 = 60.0;
