@@ -45,3 +45,17 @@ tests:
           - exp_labels: {job: convoy, severity: page}
             exp_annotations:
               summary: No position is being saved, so silence does not mean that all is well.
+
+  - name: a webhook that falls behind pages
+    interval: 15s
+    input_series:
+      - series: 'convoy_cluster_webhook_lag_seconds{job="convoy",instance="a",webhook="pager"}'
+        values: "10x8 25+15x20"
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ConvoyWebhookBehind, exp_alerts: []}
+      - eval_time: 5m
+        alertname: ConvoyWebhookBehind
+        exp_alerts:
+          - exp_labels: {job: convoy, webhook: pager, severity: page}
+            exp_annotations:
+              summary: The webhook pager is over a minute behind. `GET /v1/webhooks` says why.

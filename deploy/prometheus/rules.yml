@@ -84,3 +84,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }}'s clock is more than 2 s from the cluster's."
+
+      - alert: ConvoyWebhookBehind
+        expr: max by (job, webhook) (convoy_cluster_webhook_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The webhook {{ $labels.webhook }} is over a minute behind. `GET /v1/webhooks` says why."
+
+      - alert: ConvoyWebhookLostAlerts
+        expr: max by (job, webhook) (delta(convoy_cluster_webhook_lost_slices[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Retention deleted alerts before the webhook {{ $labels.webhook }} took them."
+
+      - alert: ConvoyCertificateExpiring
+        expr: convoy_certificate_left_seconds < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 21 days."

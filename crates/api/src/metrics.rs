@@ -64,6 +64,7 @@ pub async fn get(_: Allowed<scope::Read>, api: ApiState) -> Response {
     if let Some(status) = status {
         scrape.cluster(&status);
         scrape.latest_slice(&status);
+        scrape.webhooks(&status);
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &scrape.0).expect("a String takes all");
@@ -107,6 +108,9 @@ impl Scrape {
         if let Some(days) = health.disk_days_left {
             self.gauge("disk_left_seconds", "How long the free space lasts", days * 86_400.0);
         }
+        if let Some(left_s) = health.certificate_left_s {
+            self.gauge("certificate_left_seconds", "Until a certificate expires", left_s as f64);
+        }
         let offset_s = health.clock_offset_ms as f64 / 1e3;
         self.gauge("clock_offset_seconds", "This node's clock less the cluster's", offset_s);
     }
@@ -133,6 +137,19 @@ impl Scrape {
         ] {
             self.gauge(&format!("cluster_{name}"), help, value);
         }
+    }
+
+    fn webhooks(&mut self, status: &ClusterStatus) {
+        let [lag_s, lost] = [(); 2].map(|()| Family::<Labels<1>, Gauge>::default());
+        let settings = &status.charter.settings;
+        let slice_s = (settings.end_of(0) - settings.start_of(0)) / 1000;
+        for webhook in &status.webhooks {
+            let label = [("webhook", webhook.name.clone())];
+            lag_s.get_or_create(&label).set(webhook.lag_slices * slice_s);
+            lost.get_or_create(&label).set(webhook.lost_slices);
+        }
+        self.0.register("cluster_webhook_lag_seconds", "How far a webhook is behind", lag_s);
+        self.0.register("cluster_webhook_lost_slices", "Slices that expired undelivered", lost);
     }
 
     fn latest_slice(&mut self, status: &ClusterStatus) {

@@ -2,11 +2,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use convoy_api::tokens::Entry;
+use convoy_core::Millis;
 use convoy_net::{NodeKeys, PemPair};
 use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::certificate::Certificate;
 
 pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const CERTIFICATE_FILE: &str = "node.pem";
@@ -16,7 +21,7 @@ const TOKENS_VERSION: u32 = 1;
 
 pub struct KeyFolder {
     pub peer: NodeKeys,
-    pub own: PemPair,
+    own: PemPair,
     pub tokens: Vec<Entry>,
 }
 
@@ -33,6 +38,30 @@ impl KeyFolder {
         let peer = peer.context(flag.clone())?;
         peer.check(address).with_context(|| format!("{flag}: not usable at {address}"))?;
         Ok(Self { peer, own, tokens: read_tokens(&folder.join(TOKENS_FILE))? })
+    }
+
+    /// How to serve clients at `url`: with the node's own certificate, or with the given one and its
+    /// key. Also gives the time at which the first of the node's certificates expires.
+    pub fn https(
+        &self,
+        public: Option<(&Path, &Path)>,
+        url: &str,
+        address: &str,
+    ) -> Result<(Arc<rustls::ServerConfig>, Millis)> {
+        let own_end = *Certificate::from_pem(&self.own.certificate)?.valid.end();
+        let Some((chain, key)) = public else {
+            return Ok((self.own.https()?, own_end.as_millisecond()));
+        };
+        let read = || {
+            let pair = read_pair(chain, key)?;
+            let certificate = Certificate::from_pem(&pair.certificate)?;
+            // A proxy at the public URL may know the node by its address.
+            let urls = [Url::parse(url)?, Url::parse(&format!("https://{address}"))?];
+            let hosts = urls.each_ref().map(|url| url.host_str().unwrap_or_default());
+            certificate.check(&hosts.map(|host| host.trim_matches(['[', ']'])))?;
+            anyhow::Ok((pair.https()?, own_end.min(*certificate.valid.end()).as_millisecond()))
+        };
+        read().with_context(|| format!("--https-certificate {}", chain.display()))
     }
 }
 
@@ -54,7 +83,7 @@ pub fn tokens_text(token: Vec<Entry>) -> Result<String> {
     Ok(toml::to_string(&TokensFile { version: TOKENS_VERSION, token })?)
 }
 
-pub fn read_pair(certificate: &Path, key: &Path) -> Result<PemPair> {
+fn read_pair(certificate: &Path, key: &Path) -> Result<PemPair> {
     Ok(PemPair { certificate: read_text(certificate)?, key: read_text(key)? })
 }
 

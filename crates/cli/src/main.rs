@@ -1,6 +1,7 @@
 //! The `convoy` command. Data goes to standard output, everything else to standard error.
 
 mod allocator;
+mod certificate;
 mod commands;
 mod config;
 mod detection;

@@ -41,6 +41,8 @@ pub struct Meters {
     /// Why this node is not in touch with the coordinator.
     pub isolation: Mutex<Option<String>>,
     pub lost_files: Mutex<Vec<LostFile>>,
+    pub webhooks: Mutex<Vec<convoy_service::WebhookStatus>>,
+    pub certificate_expiry_ms: Mutex<Option<i64>>,
 }
 
 #[derive(Default)]
@@ -242,6 +244,8 @@ impl Node {
                 .then(|| gauges.disk_free_bytes as f64 / archived_per_s / 86_400.0),
             calls: meters.calls.load(Relaxed),
             clock_offset_ms,
+            certificate_left_s: (meters.certificate_expiry_ms.lock())
+                .map(|expiry_ms| (expiry_ms - self.wall_ms()) / 1000),
             published: Some(meters.published.load(Relaxed)).filter(|&slice| slice != 0),
         }
     }

@@ -9,7 +9,7 @@ use convoy_core::{
 };
 use convoy_service::{
     Append, Area, Charter, ClusterStatus, FeedPage, Health, Ingested, LedgerPage, LedgerQuery,
-    Order, Phrase, Record, RecordChange, Result, RouteInputsPage, Service, Sighting,
+    Order, Phrase, Record, RecordChange, Report, Result, RouteInputsPage, Service, Sighting,
 };
 use futures::stream::BoxStream;
 
@@ -36,6 +36,13 @@ impl Service for Node {
 
     fn health(&self) -> Health {
         self.own_health()
+    }
+
+    fn report(&self, report: Report) {
+        match report {
+            Report::Webhooks(webhooks) => *self.meters.webhooks.lock() = webhooks,
+            Report::CertificateExpiry(ms) => *self.meters.certificate_expiry_ms.lock() = Some(ms),
+        }
     }
 
     fn is_coordinator(&self) -> bool {

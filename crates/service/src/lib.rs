@@ -8,6 +8,7 @@ mod line;
 mod phrase;
 mod records;
 mod status;
+mod warnings;
 pub mod wire;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use status::{
     CellStatus, ClusterStatus, Health, LostFile, NodeStatus, ReplicaSetStatus, RouteStatus,
     SliceStatus,
 };
+pub use warnings::{Report, WebhookStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ServiceError {
@@ -146,6 +148,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// This node's own state. It asks no peer.
     fn health(&self) -> Health;
+
+    /// Has the status show what a front end knows, until its next report of that kind.
+    fn report(&self, _: Report) {}
 
     /// Whether this node should run the cluster's one-at-a-time duties, such as webhooks. During a
     /// failover, two nodes may briefly both think so.

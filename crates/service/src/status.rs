@@ -8,7 +8,7 @@ use convoy_core::time::rfc3339;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Charter;
+use crate::{Charter, WebhookStatus};
 
 /// One node's own state. Counters start at 0 with the process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -35,6 +35,9 @@ pub struct Health {
     pub clock_offset_ms: i64,
     /// The latest slice that this node knows to be published.
     pub published: Option<i64>,
+    /// How long until the first of its certificates expires, if it has any.
+    #[serde(default)]
+    pub certificate_left_s: Option<i64>,
 }
 
 /// A file that is damaged or missing on every copy of its log.
@@ -133,6 +136,8 @@ pub struct ClusterStatus {
     pub replicas: Vec<ReplicaSetStatus>,
     pub cells: Vec<CellStatus>,
     pub routes: RouteStatus,
+    #[serde(default)]
+    pub webhooks: Vec<WebhookStatus>,
     /// The latest slices that this coordinator drove, oldest first.
     pub slices: Vec<SliceStatus>,
 }

@@ -128,7 +128,15 @@ impl Service for Fake {
         let published = Some(*self.published.borrow());
         let fixes = [("saved".into(), self.script.lock().saved.fixes.len() as u64)].into();
         let (ready, disk_days_left) = (problems.is_empty(), Some(30.0));
-        Health { ready, problems, published, fixes, disk_days_left, ..Health::default() }
+        Health {
+            ready,
+            problems,
+            published,
+            fixes,
+            disk_days_left,
+            certificate_left_s: Some(1 << 25),
+            ..Health::default()
+        }
     }
 
     fn is_coordinator(&self) -> bool {
@@ -297,6 +305,7 @@ impl Service for Fake {
             replicas: Vec::new(),
             cells: Vec::new(),
             routes: Default::default(),
+            webhooks: vec![WebhookStatus { name: "pager".into(), ..WebhookStatus::default() }],
             slices: vec![SliceStatus { close_to_alert_ms: 250, ..SliceStatus::default() }],
         })
     }

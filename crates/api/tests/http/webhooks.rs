@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::Json;
 use convoy_core::{Event, GroupChange, GroupEvent, Kind};
+use convoy_service::{RecordChange, Service};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -139,4 +140,20 @@ async fn a_change_keeps_what_it_does_not_name() {
         assert_eq!(status(patch(bad)).await, 400);
     }
     assert_eq!(listed(&node).await, expected);
+}
+
+#[tokio::test]
+async fn an_alert_that_0_3_0_announced_has_its_end_sent() {
+    let (node, (url, messages, _)) = (Node::open().await, receiver(9).await);
+    node.fake.script.lock().is_follower = true;
+    node.fake.publish(vec![convoy(0)]);
+    json(node.request(Method::PUT, PAGER).json(&json!({ "url": url })), 200).await;
+    // The format's version; one alert told, by its slice, vehicle and subject; none parked or held.
+    let value = Some(b"\x01\x01\x80\x98\xe4\xa9\x01\x04c0-0\x00\x00\x00"[..].into());
+    let memory = RecordChange { key: "webhook-memory/pager".into(), if_version: None, value };
+    node.fake.change_records(vec![memory]).await.unwrap();
+    node.fake.script.lock().is_follower = false;
+    node.fake.publish(vec![end(0)]);
+    reach(&node, FIRST + 1).await;
+    assert!(messages.lock().iter().map(|it| &it["type"]).eq([&json!("group.ended")]));
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use convoy_api::tokens::{self, Entry, Scope};
 use convoy_net::Authority;
 
+use crate::certificate::Certificate;
 use crate::key_folder::{
     AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TOKENS_FILE, read_text, read_tokens, tokens_text,
 };
@@ -17,6 +18,9 @@ use crate::whole_file;
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// In every certificate, so that a machine's own tools can reach its node.
 const LOOPBACK_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
+/// Apple's systems refuse a server's certificate that spans over 825 days, and ours start two days
+/// early. This leaves room for any way of counting.
+const APPLE_DAYS_MAX: u16 = 820;
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
@@ -26,6 +30,9 @@ pub struct Args {
     /// commas, as in node1.example,10.0.0.1 [default in a new folder: localhost]
     #[arg(value_name = "HOST")]
     hosts: Vec<String>,
+    /// Renew the certificate of every machine in the folder, for the names that it has
+    #[arg(long, conflicts_with = "hosts")]
+    renew: bool,
     /// The folder to create or add to
     #[arg(long, value_name = "DIR", default_value = "keys")]
     out: PathBuf,
@@ -37,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_parser = parse_name)]
     revoke: Vec<String>,
     /// How long the machines' certificates last
-    #[arg(long, default_value_t = 3_650, value_parser = clap::value_parser!(u16).range(1..=7_300))]
+    #[arg(long, default_value_t = APPLE_DAYS_MAX, value_parser = clap::value_parser!(u16).range(1..=7_300))]
     days: u16,
 }
 
@@ -70,6 +77,9 @@ pub fn run(mut args: Args) -> Result<()> {
     let out = args.out.clone();
     let is_new = ![AUTHORITY_FILE, AUTHORITY_KEY_FILE].iter().any(|name| out.join(name).exists());
     let mut entries = Vec::new();
+    if args.renew {
+        args.hosts = known_hosts(&out)?;
+    }
     if is_new {
         let authority = Authority::generate()?;
         files.add(out.join(AUTHORITY_KEY_FILE), &authority.key, SECRET);
@@ -104,13 +114,34 @@ pub fn run(mut args: Args) -> Result<()> {
             write(&folder.join(TOKENS_FILE), &list, SECRET)?;
         }
     }
+    if !args.hosts.is_empty() && args.days > APPLE_DAYS_MAX {
+        eprintln!(
+            "Apple's devices may refuse these certificates: --days is over {APPLE_DAYS_MAX}."
+        );
+    }
     let out = out.display();
     eprintln!(
-        "Copy {out}/hosts/HOST to each machine, for its node's --keys. SIGHUP loads new tokens."
+        "Copy {out}/hosts/HOST to each machine, for its node's --keys. SIGHUP loads new tokens, \
+        and a restart new certificates."
     );
     eprintln!("Give each client {out}/{AUTHORITY_FILE} and one token from {out}/tokens.");
     eprintln!("Keep {out}/{AUTHORITY_KEY_FILE} off the nodes: it can admit any machine.");
     Ok(())
+}
+
+/// Each machine of a folder, as it would be named on the command line.
+fn known_hosts(out: &Path) -> Result<Vec<String>> {
+    let (folder, mut hosts) = (out.join("hosts"), Vec::new());
+    for entry in fs::read_dir(&folder).with_context(|| format!("--renew: {}", folder.display()))? {
+        let entry = entry?;
+        if entry.path().is_dir() {
+            let path = entry.path().join(CERTIFICATE_FILE);
+            let old =
+                Certificate::from_pem(&read_text(&path)?).context(path.display().to_string())?;
+            hosts.push(format!("{},{}", entry.file_name().display(), old.names.join(",")));
+        }
+    }
+    Ok(hosts)
 }
 
 fn add_hosts(args: &Args, pair: &convoy_net::PemPair, files: &mut Files) -> Result<()> {

@@ -11,13 +11,14 @@ use convoy_api::{Access, ApiConfig, Limits, tokens};
 use convoy_dispatch::Dispatch;
 use convoy_net::{NodeKeys, TcpNetwork};
 use convoy_node::{Env, Founding, Node, NodeConfig};
+use convoy_service::{Report, Service};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{self, NodeOptions};
 use crate::detection::SettingsArgs;
-use crate::key_folder::{KeyFolder, TOKENS_FILE, read_pair, read_tokens};
+use crate::key_folder::{KeyFolder, TOKENS_FILE, read_tokens};
 use crate::process::{self, StopSignals};
 
 /// A node that cannot hand over, as when its peers are stopping too, stops anyway.
@@ -50,6 +51,8 @@ pub struct Args {
 struct Security {
     peer: Option<NodeKeys>,
     https: Option<Arc<rustls::ServerConfig>>,
+    /// When the first of its certificates expires.
+    expiry_ms: Option<i64>,
     access: Access,
 }
 
@@ -108,19 +111,17 @@ fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
 
 fn security(options: &NodeOptions) -> Result<Security> {
     let Some(folder) = &options.common.keys else {
-        return Ok(Security { peer: None, https: None, access: Access::Loopback });
+        return Ok(Security { peer: None, https: None, expiry_ms: None, access: Access::Loopback });
     };
-    let KeyFolder { peer, own, tokens } = KeyFolder::read(folder, &options.address()?)?;
-    let https = match (&options.own.https_certificate, &options.own.https_key) {
-        (Some(chain), Some(key)) => {
-            read_pair(chain, key)?.https().context("--https-certificate")?
-        }
-        _ => own.https()?,
-    };
+    let address = options.address()?;
+    let keys = KeyFolder::read(folder, &address)?;
+    let public = options.own.https_certificate.as_deref().zip(options.own.https_key.as_deref());
+    let (https, expiry_ms) = keys.https(public, &options.url()?, &address)?;
     Ok(Security {
-        peer: Some(peer),
+        peer: Some(keys.peer),
+        expiry_ms: Some(expiry_ms),
         https: Some(https),
-        access: Access::Tokens(tokens::List::new(tokens)),
+        access: Access::Tokens(tokens::List::new(keys.tokens)),
     })
 }
 
@@ -176,6 +177,9 @@ async fn serve(
     folder.recursive(true).mode(0o700).create(&data).context(data.display().to_string())?;
     let env = Env::real(&data, network.clone(), cores);
     let node = Node::start(config, env).await.context(data.display().to_string())?;
+    if let Some(expiry_ms) = security.expiry_ms {
+        node.report(Report::CertificateExpiry(expiry_ms));
+    }
     network.serve(node.clone());
 
     let stop_http = CancellationToken::new();

@@ -88,7 +88,8 @@ async fn ask_all(client: &Client) -> Result<ClusterStatus, ClientError> {
 /// Why it is not yet safe to stop another node, if it is not.
 fn unfinished(status: &ClusterStatus) -> Option<String> {
     let moving = status.replicas.iter().filter(|set| set.current.len() != set.wanted.len()).count();
-    match (status.problems.first(), moving, status.lag_slices) {
+    let warnings = status.warnings();
+    match (status.problems.iter().find(|it| !warnings.contains(it)), moving, status.lag_slices) {
         (Some(problem), ..) => Some(problem.clone()),
         (None, 1.., _) => Some(format!("{moving} replica sets are being moved")),
         (None, 0, lag @ 1..) => Some(format!("{lag} closed slices are not yet published")),

@@ -90,3 +90,67 @@ fn a_cluster_with_keys_takes_only_its_own_clients_and_peers() {
     }
     assert!(site.read("cluster/node-0.log").contains("refused a connection"));
 }
+
+#[test]
+fn a_certificate_near_its_end_is_a_problem_until_it_is_renewed() {
+    let site = Site::new();
+    site.run("keys localhost a.example,192.0.2.1,2001:db8::1 --days 5");
+    let connect = ConnectArgs {
+        token: Some(site.read("keys/tokens/read")),
+        ca: Some(site.path("keys/ca.pem")),
+        ..ConnectArgs::of_urls([format!("https://127.0.0.1:{}", site.port)])
+    };
+    site.up("--nodes 1 --keys keys/hosts/localhost");
+    let warns = |it: &String| it.contains("a certificate expires within 5 days");
+    eventually("a warning", || status(&connect).problems.iter().any(warns));
+
+    site.run("up --stop --data cluster");
+    let authority = site.read("keys/ca.pem");
+    site.run("keys --renew");
+    assert_eq!(site.read("keys/ca.pem"), authority);
+    for host in ["a.example", "192.0.2.1", "2001:db8::1"] {
+        site.run(&format!(
+            "node --check --data d --keys keys/hosts/a.example --host {host} --seeds a:1"
+        ));
+    }
+    site.up("--nodes 1 --keys keys/hosts/localhost");
+    eventually("no warning", || {
+        let status = status(&connect);
+        status.nodes[0].health.certificate_left_s.is_some() && status.problems.is_empty()
+    });
+}
+
+#[test]
+fn certificates_span_no_more_than_apple_allows() {
+    let site = Site::new();
+    site.run("keys");
+    let pem = site.read("keys/hosts/localhost/node.pem");
+    let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).unwrap();
+    let validity = pem.parse_x509().unwrap().validity.clone();
+    // Both ends count.
+    let span_s = validity.not_after.timestamp() - validity.not_before.timestamp() + 1;
+    assert!((800 * 86_400..=825 * 86_400).contains(&span_s), "{span_s}");
+}
+
+#[test]
+fn an_https_certificate_that_clients_would_refuse_is_refused() {
+    let site = Site::new();
+    site.run("keys a.example");
+    let check = "node --check --data d --keys keys/hosts/a.example --host a.example --seeds a:1 \
+        --https-certificate https.pem --https-key https.key --public-url https://www.example";
+    let write = |name: &str, last_year| {
+        let mut params = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+        params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        fs::write(site.path("https.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(site.path("https.key"), key.serialize_pem()).unwrap();
+    };
+    write("www.example", 2020);
+    site.refuse(check, "it expired at 2020-01-01");
+    write("other.example", 4000);
+    site.refuse(check, "clients are sent to www.example");
+    write("www.example", 4000);
+    site.run(check);
+    fs::copy(site.path("keys/ca.key"), site.path("https.key")).unwrap();
+    site.refuse(check, "--https-certificate");
+}

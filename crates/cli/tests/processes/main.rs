@@ -14,3 +14,4 @@ mod support;
 mod traffic;
 mod up;
 mod verify;
+mod webhooks;

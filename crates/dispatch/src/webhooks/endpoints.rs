@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use convoy_api::{Allowed, ApiError, scope};
 use convoy_service::wire::Cursor;
-use convoy_service::{Result, Service};
+use convoy_service::{Result, Service, WebhookStatus};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -48,6 +48,19 @@ pub async fn by_zone(service: &dyn Service) -> Result<BTreeMap<String, String>> 
         value.filter.zones.into_iter().map(move |zone| (zone, name.clone()))
     });
     Ok(uses.collect())
+}
+
+/// What any reader of the cluster's status may know of the endpoints.
+pub async fn statuses(service: &dyn Service) -> Result<Vec<WebhookStatus>> {
+    let progress = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
+    let published = service.published().await?;
+    let statuses = progress.into_iter().map(|Stored { name, value, .. }| WebhookStatus {
+        name,
+        lag_slices: value.lag_slices(published),
+        is_failing: value.problem.is_some(),
+        lost_slices: value.lost_slices,
+    });
+    Ok(statuses.collect())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -19,6 +19,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use convoy_service::Report;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -44,7 +45,7 @@ pub async fn supervise(dispatch: Arc<Dispatch>) {
     }
 }
 
-/// Keeps one task running for the current version of each endpoint.
+/// Keeps one task running for the current version of each endpoint, and reports how they are doing.
 async fn run_endpoints(dispatch: &Arc<Dispatch>) {
     let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
@@ -66,6 +67,9 @@ async fn run_endpoints(dispatch: &Arc<Dispatch>) {
             running.entry(key).or_insert_with(|| {
                 tasks.spawn(runner::run(dispatch.clone(), rosters.clone(), endpoint))
             });
+        }
+        if let Ok(statuses) = endpoints::statuses(&*dispatch.service).await {
+            dispatch.service.report(Report::Webhooks(statuses));
         }
         sleep(ENDPOINTS_GAP).await;
     }

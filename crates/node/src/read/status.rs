@@ -46,7 +46,7 @@ impl Call for ReadStatus {
                 .filter(|_| lag_slices > 0)
                 .map(|why| format!("alerts are held up: {why}")),
         );
-        Ok(ClusterStatus {
+        let mut status = ClusterStatus {
             charter: (*charter).clone(),
             now_ms,
             coordinator: node.config.address.clone(),
@@ -59,8 +59,11 @@ impl Call for ReadStatus {
             replicas,
             cells: history.layout.as_deref().map(cells).unwrap_or_default(),
             routes,
+            webhooks: node.meters.webhooks.lock().clone(),
             slices: history.slices.iter().cloned().collect(),
-        })
+        };
+        status.problems.extend(status.warnings());
+        Ok(status)
     }
 }
 

@@ -1,0 +1,50 @@
+//! Problems that need an operator but endanger no data, so that a restart or a backup may go ahead.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ClusterStatus;
+
+/// A working webhook is often a slice or two behind, since its place is saved afterwards.
+const WEBHOOK_LAG_SLICES_MAX: i64 = 6;
+/// Public certificates are commonly renewed with 30 days left, which must raise no warning.
+const CERTIFICATE_NOTICE_DAYS: i64 = 21;
+
+/// How far a webhook has come.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct WebhookStatus {
+    pub name: String,
+    /// Published slices that it has not finished.
+    pub lag_slices: i64,
+    /// Whether its latest attempt failed.
+    pub is_failing: bool,
+    /// Slices that retention deleted before they could be delivered.
+    pub lost_slices: i64,
+}
+
+/// What a node's front ends know, and its status should show.
+pub enum Report {
+    Webhooks(Vec<WebhookStatus>),
+    /// When the first of the node's certificates expires, in real time.
+    CertificateExpiry(convoy_core::Millis),
+}
+
+impl ClusterStatus {
+    /// Those of the `problems` that leave the cluster whole.
+    pub fn warnings(&self) -> Vec<String> {
+        let behind = self.webhooks.iter().filter(|it| it.lag_slices > WEBHOOK_LAG_SLICES_MAX);
+        let webhooks = behind.map(|WebhookStatus { name, lag_slices, is_failing, .. }| {
+            let cause = if *is_failing { "cannot deliver" } else { "is still delivering" };
+            format!("the webhook {name:?} is {lag_slices} slices behind, and {cause}")
+        });
+        let certificates = self.nodes.iter().filter_map(|node| {
+            let when = match node.health.certificate_left_s?.div_euclid(86_400) {
+                ..0 => "has expired".into(),
+                days @ ..CERTIFICATE_NOTICE_DAYS => format!("expires within {} days", days + 1),
+                _ => return None,
+            };
+            Some(format!("{}: a certificate {when}; renew it and restart the node", node.address))
+        });
+        webhooks.chain(certificates).collect()
+    }
+}
