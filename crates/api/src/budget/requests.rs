@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::Method;
+use axum::http::{Method, header};
 use axum::response::Response;
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use tokio::time::timeout;
 
 use super::{Client, Places, Share};
+use crate::feed::{EVENT_STREAM, events};
 use crate::{ApiError, Limits};
 
 /// The connection's own share covers an answer of this size.
@@ -71,12 +72,14 @@ impl Requests {
             Some("alerts") => &self.alerts,
             _ => &self.others,
         };
-        let place = kind.requests.take(1)?;
-        // A body is held as text and as what is parsed from it.
-        let announced = request.body().size_hint().upper().unwrap_or(BODY_BYTES_MAX);
-        let body_bytes = 2 * announced.min(BODY_BYTES_MAX) as usize;
-        timeout(kind.wait_max, kind.bytes.room_for(body_bytes)).await.ok();
-        let body = kind.bytes.take(body_bytes)?;
+        let accept = request.headers().get(header::ACCEPT).and_then(|value| value.to_str().ok());
+        let wants_events = accept.is_some_and(|accept| accept.contains(EVENT_STREAM));
+        let (place, body) = match kind.admit(request.body().size_hint()).await {
+            Err(refusal) if wants_events && route == "/v1/alerts" => {
+                return events::answer(Err(refusal));
+            }
+            admitted => admitted?,
+        };
         let only_reads = request.method() == Method::GET;
         let response = handler(request).await;
         drop(body);
@@ -85,6 +88,15 @@ impl Requests {
 }
 
 impl Kind {
+    /// The request's place, and the share for its body.
+    async fn admit(&self, announced: SizeHint) -> Result<(Share, Share), ApiError> {
+        let place = self.requests.take(1)?;
+        // A body is held as text and as what is parsed from it.
+        let bytes = 2 * announced.upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX) as usize;
+        timeout(self.wait_max, self.bytes.room_for(bytes)).await.ok();
+        Ok((place, self.bytes.take(bytes)?))
+    }
+
     /// An answer that is whole and finds no room is refused, unless the request changed something.
     /// A stream has begun, so it goes on, and pays for each piece until the client has taken it.
     fn charge(

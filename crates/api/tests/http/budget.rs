@@ -136,3 +136,12 @@ async fn long_headers_are_charged_to_their_connection() {
         .await;
     assert_eq!(status(node.get("/healthz").header("long", "x".repeat(30_000))).await, 200);
 }
+
+#[tokio::test]
+async fn an_event_stream_that_finds_no_room_is_told_so_inside_a_200() {
+    let node = limited(Limits { connections_max: 1, ..Limits::default() }).await;
+    json(node.get("/v1/alerts"), 429).await;
+    let stream = node.get("/v1/alerts").header("accept", "text/event-stream").send().await.unwrap();
+    assert_eq!(stream.status(), 200);
+    assert!(stream.text().await.unwrap().contains("event: problem"));
+}
