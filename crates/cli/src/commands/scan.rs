@@ -19,6 +19,8 @@ use crate::detection::{self, FileArgs};
 use crate::{allocator, config};
 
 const PARTS_MIN: usize = 16;
+/// Detection pushes the census out of the cache, so the census takes many small slices at once.
+const CENSUS_FIXES_MIN: usize = 200_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,6 +57,7 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
         has_found: false,
         watch,
     };
+    let (mut uncounted, mut uncounted_fixes) = (Vec::new(), 0);
     for epoch in epochs {
         let epoch = epoch?;
         scan.watch.lap("order");
@@ -62,10 +65,16 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
             break;
         }
         scan.close(epoch.epoch)?;
-        rayon::join(|| scan.local.ingest(&epoch.batches), || scan.census.add(&epoch.batches));
-        drop(epoch);
+        scan.local.ingest(&epoch.batches);
+        uncounted_fixes += epoch.batches.iter().map(|batch| batch.fixes.len()).sum::<usize>();
+        uncounted.extend(epoch.batches);
+        if uncounted_fixes >= CENSUS_FIXES_MIN {
+            uncounted_fixes = 0;
+            scan.census.add(&std::mem::take(&mut uncounted));
+        }
         scan.watch.lap("ingest");
     }
+    scan.census.add(&uncounted);
     if let Some(last) = scan.last_so_far() {
         scan.close(last)?;
     }
