@@ -63,7 +63,10 @@ async fn sweep(lab: &mut Lab, steps: &[Slowness], in_spells: bool) -> Result<()>
             } else {
                 lab.slow_down(how, node, HOLD).await?;
             }
+            // What it costs to recover counts too.
+            let recovered = lab.healthy().await;
             report(lab, format!("{how:?} on node {node}{role}"), from_ms);
+            recovered?;
         }
     }
     Ok(())
