@@ -9,12 +9,14 @@
 //! - `fleet` shuttles the ordinary vehicles between depots and customers.
 //! - `scenes` adds the hot spot, the jam, convoys and near misses.
 //! - `tracker` turns true positions into reports, and `stream` orders them as they are received.
+//! - `outage` holds some reports back.
 //! - `live` sends that stream to a cluster, on the cluster's clock.
 
 mod dice;
 mod fleet;
 mod live;
 mod options;
+mod outage;
 mod path;
 mod planted;
 mod roads;
@@ -25,6 +27,7 @@ mod world;
 
 pub use live::Live;
 pub use options::{Part, Preset, TrafficError, TrafficOptions};
+pub use outage::Outage;
 pub use planted::{Anomaly, AnomalyKind, Company, Planted, Shape, Throng, Trip, Upset};
 pub use stream::Stream;
 pub use tracker::{Name, Report};

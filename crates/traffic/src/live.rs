@@ -9,8 +9,9 @@ use convoy_client::{ClientError, Clock, Sender};
 use convoy_core::{FixBatch, Millis};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
-use crate::{Report, Stream, World};
+use crate::{Outage, Report, Stream, World};
 
 /// Reports that arrive within this much real time share a request.
 const TICK_MS: Millis = 20;
@@ -32,14 +33,34 @@ impl Live {
     /// Lays the paths, which blocks for about a second for each million vehicles, and schedules the
     /// run to start just after. Without a duration, it never ends.
     pub fn new(world: &World, clock: Clock, duration_s: Option<u32>) -> Self {
+        Self::scheduled(world, clock, |lead_ms| {
+            let from_ms = clock.now_ms() + lead_ms;
+            from_ms..from_ms + Millis::from(duration_s.unwrap_or(ENDLESS_S)) * 1_000
+        })
+    }
+
+    /// Like [`Self::new`], for a run at a time of the caller's choice.
+    pub fn during(world: &World, clock: Clock, span_ms: Range<Millis>) -> Self {
+        Self::scheduled(world, clock, |_| span_ms)
+    }
+
+    pub fn with_outage(self, outage: Option<Outage>) -> Self {
+        Self { stream: self.stream.with_outage(outage), ..self }
+    }
+
+    /// `schedule` is told how long the first batches take to make.
+    fn scheduled(
+        world: &World,
+        clock: Clock,
+        schedule: impl FnOnce(Millis) -> Range<Millis>,
+    ) -> Self {
         let depots = world.lay_paths();
         let vehicles = world.vehicles() as usize / world.part().count;
         let threads = 1 + vehicles * clock.speed() as usize / VEHICLES_A_THREAD;
         let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "traffic".into());
         let pool = pool.build().expect("threads can be started");
         let lead_ms = (50 + vehicles / threads / 1_000) as Millis * Millis::from(clock.speed());
-        let from_ms = clock.now_ms() + lead_ms;
-        let span_ms = from_ms..from_ms + Millis::from(duration_s.unwrap_or(ENDLESS_S)) * 1_000;
+        let span_ms = schedule(lead_ms);
         Self { stream: world.stream_on(depots, span_ms.clone()), pool, clock, span_ms }
     }
 
@@ -51,8 +72,17 @@ impl Live {
     /// Offers every report that arrives within the span, and stops if the future is dropped. It
     /// does not wait for the last answers: [`Sender::finish`] does.
     pub async fn drive(self, sender: &Sender) -> Result<(), ClientError> {
+        self.drive_into(sender.options().batch, |fixes, due| sender.offer(fixes, due)).await
+    }
+
+    /// Like [`Self::drive`], but hands each batch of at most `batch` fixes to a function.
+    pub async fn drive_into<E>(
+        self,
+        batch: u32,
+        offer: impl Fn(FixBatch, Instant) -> Result<(), E>,
+    ) -> Result<(), E> {
         let Self { stream, pool, clock, span_ms } = self;
-        let (tick_ms, batch) = (TICK_MS * Millis::from(clock.speed()), sender.options().batch);
+        let tick_ms = TICK_MS * Millis::from(clock.speed());
         let seconds = ((span_ms.end - span_ms.start) / 1_000) as usize;
         let (made, mut to_send) = mpsc::channel(SECONDS_AHEAD);
         pool.spawn(move || {
@@ -66,7 +96,7 @@ impl Live {
             for (due_ms, fixes) in second {
                 let due = clock.instant_of(due_ms);
                 tokio::time::sleep_until(due).await;
-                sender.offer(fixes, due)?;
+                offer(fixes, due)?;
             }
         }
         Ok(())

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use convoy_core::{Millis, Point};
 use rayon::prelude::*;
 
+use crate::Outage;
 use crate::dice::Dice;
 use crate::tracker::{Make, Name, Report, Tracker};
 
@@ -76,6 +77,7 @@ pub struct Stream {
     under_way: VecDeque<Vec<Report>>,
     /// One buffer for each task.
     made: Vec<Vec<Report>>,
+    outage: Option<Outage>,
 }
 
 impl Stream {
@@ -88,7 +90,12 @@ impl Stream {
             until_ms,
             under_way: VecDeque::new(),
             made,
+            outage: None,
         }
+    }
+
+    pub fn with_outage(self, outage: Option<Outage>) -> Self {
+        Self { outage, ..self }
     }
 
     fn make_fixes(&mut self) {
@@ -97,7 +104,10 @@ impl Stream {
         self.troops.par_chunks_mut(TROOPS_A_TASK).zip(&mut self.made).for_each(|(troops, out)| {
             troops.iter_mut().for_each(|troop| troop.report_until(until_ms, out));
         });
-        for report in self.made.iter_mut().flat_map(|made| made.drain(..)) {
+        for mut report in self.made.iter_mut().flat_map(|made| made.drain(..)) {
+            if let Some(outage) = &self.outage {
+                outage.delay(&mut report);
+            }
             let second = ((report.received_ms - self.now_ms) / SECOND_MS) as usize;
             if second >= self.under_way.len() {
                 self.under_way.resize(second + 1, Vec::new());

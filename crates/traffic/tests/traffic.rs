@@ -7,7 +7,7 @@ use std::ops::Range;
 use convoy_core::{Millis, Point, Roster, Settings, Verdict};
 use convoy_reference::Reference;
 use convoy_traffic::{
-    AnomalyKind, Part, Planted, Preset, Report, Shape, TrafficOptions, Upset, World,
+    AnomalyKind, Outage, Part, Planted, Preset, Report, Shape, TrafficOptions, Upset, World,
 };
 
 const START_MS: Millis = 1_780_300_800_000;
@@ -237,4 +237,29 @@ fn a_bad_option_is_named_with_its_range() {
     let roads = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml").into());
     assert!(error(TrafficOptions { roads, ..options(10) }).contains(".osm.pbf"));
     assert!("3/3".parse::<Part>().is_err());
+}
+
+#[test]
+fn a_carriers_backlog_comes_whole_newest_first_and_at_nine_times_the_rate() {
+    let fleet =
+        TrafficOptions { late_share: Some(0.0), duplicate_share: Some(0.0), ..options(5_000) };
+    let outage = Outage { span_ms: START_MS + 10_000..START_MS + 74_000, share: 0.5 };
+    let stream = World::new(&fleet).unwrap().stream(span(90)).with_outage(Some(outage.clone()));
+    let (held, usual) = (stream.flatten().collect::<Vec<_>>(), reports(&fleet, span(90)));
+    assert!(held.len() == usual.len() && tracks(&held) == tracks(&usual));
+    assert!(held.is_sorted_by_key(|report| report.received_ms));
+
+    let times_usual = |span_ms: Range<Millis>| {
+        let count =
+            |all: &[Report]| all.iter().filter(|it| span_ms.contains(&it.received_ms)).count();
+        count(&held) as f64 / count(&usual) as f64
+    };
+    assert!((0.45..0.55).contains(&times_usual(outage.span_ms.clone())));
+    assert!((8.0..10.0).contains(&times_usual(outage.backlog_ms())));
+    let backlog = held.iter().filter(|report| report.received_ms - report.time_ms > 1_000);
+    let backlog: Vec<_> = backlog.filter(|it| it.vehicle.as_bytes()[0] == b'v').collect();
+    assert!(
+        backlog[0].time_ms > START_MS + 70_000
+            && backlog.last().unwrap().time_ms < START_MS + 11_000
+    );
 }

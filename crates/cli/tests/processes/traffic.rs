@@ -43,3 +43,20 @@ fn the_benchmark_times_every_slice_and_finds_the_convoys_while_a_node_is_killed(
     assert_eq!(report["verified"], true);
     assert!((0..3).all(|node| crate::support::is_free(site.port + node)));
 }
+
+#[test]
+fn the_benchmark_reports_a_carriers_backlog_and_a_retry_storm() {
+    let site = Site::new();
+    let flags = "--nodes 1 --clock-speed 10 --vehicles 800 --warm-up-s 0 --duration-s 70 --json";
+    let bench = |surge: &str| -> Value {
+        serde_json::from_str(&site.run(&format!("bench --port {} {flags} {surge}", site.port)))
+            .unwrap()
+    };
+    site.refuse(&format!("bench {flags} --outage-s 80"), "needs at least 110");
+    let surge = &bench("--outage-s 35")["surge"];
+    assert!(surge["kind"] == "outage" && surge["ack_ms"]["p99"].as_f64() > Some(0.0), "{surge}");
+    // Three quarters of 800 vehicles send about 75 points a second, on a clock ten times as fast.
+    let surge = &bench("--storm-s 40")["surge"];
+    let [offered, saved] = ["offered_per_s", "saved_per_s"].map(|it| surge[it].as_f64().unwrap());
+    assert!((400.0..1_100.0).contains(&offered) && saved > 0.0 && saved <= offered, "{surge}");
+}

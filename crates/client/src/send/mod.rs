@@ -8,11 +8,12 @@ mod nodes;
 mod tally;
 mod window;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::FixBatch;
+use convoy_core::{FixBatch, Millis};
 use convoy_formats::body::{self, BodyFormat};
 use convoy_service::{IngestAnswer, RefusalStatus};
 use futures::StreamExt;
@@ -63,11 +64,13 @@ impl Default for SendOptions {
 }
 
 /// One answer from the cluster.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Receipt {
     /// When the batch was meant to be sent first.
     pub due: Instant,
     pub saved: usize,
+    /// The times of the fixes that were refused as `late`.
+    pub late_ms: Vec<Millis>,
     /// Whether nothing of the batch is left to retry.
     pub settled: bool,
 }
@@ -181,6 +184,12 @@ fn weight(fixes: &FixBatch) -> u32 {
     (fixes.as_bytes().len() + TASK_BYTES).min(WAITING_BYTES_MAX as usize) as u32
 }
 
+fn late_times_ms(fixes: &FixBatch, answer: &IngestAnswer) -> Vec<Millis> {
+    let late = answer.refused.iter().filter(|refusal| refusal.status == RefusalStatus::Late);
+    let times_ms = LazyCell::new(|| fixes.iter().map(|(_, fix)| fix.time_ms).collect::<Vec<_>>());
+    late.map(|refusal| times_ms[refusal.index]).collect()
+}
+
 impl Shared {
     /// Sends until `fixes` is empty, leaving in it what is not yet settled.
     async fn deliver(&self, fixes: &mut FixBatch, due: Instant) -> Result<(), ClientError> {
@@ -189,8 +198,14 @@ impl Shared {
         while !fixes.is_empty() {
             let wait = match self.attempt(node, fixes).await {
                 Ok(answer) => {
+                    let late_ms = late_times_ms(fixes, &answer);
                     *fixes = self.settle(fixes, &answer);
-                    (self.observe)(Receipt { due, saved: answer.saved, settled: fixes.is_empty() });
+                    (self.observe)(Receipt {
+                        due,
+                        saved: answer.saved,
+                        late_ms,
+                        settled: fixes.is_empty(),
+                    });
                     if fixes.is_empty() {
                         break;
                     }

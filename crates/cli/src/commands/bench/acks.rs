@@ -5,12 +5,16 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use convoy_client::Receipt;
+use convoy_core::Millis;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 use tokio::time::Instant;
 
 use super::Run;
 use super::report::Waits;
+
+/// An answer that takes longer shows that the cluster has not yet recovered from a surge.
+const NORMAL_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 pub struct Ingest {
@@ -20,6 +24,8 @@ pub struct Ingest {
     pub ack_ms: Waits,
     /// The longest time in which no batch was saved to its last fix.
     pub stall_ms_max: f64,
+    /// Fixes that were due to be sent before their slice's close, and ended as `late`.
+    pub late_though_in_time: u64,
 }
 
 pub struct Acks {
@@ -32,12 +38,14 @@ struct State {
     saved: u64,
     settled_at: Instant,
     stall_max: Duration,
+    late_though_in_time: u64,
+    /// When the last answer came that took longer than is normal.
+    slow_at: Option<Instant>,
 }
 
 impl Acks {
-    pub fn new(run: &Run) -> Self {
-        let [start, end] = [run.window_ms.start, run.window_ms.end];
-        Self::over(run.clock.instant_of(start)..run.clock.instant_of(end))
+    pub fn new(run: &Run, window_ms: Range<Millis>) -> Self {
+        Self::over(run.clock.instant_of(window_ms.start)..run.clock.instant_of(window_ms.end))
     }
 
     fn over(window: Range<Instant>) -> Self {
@@ -46,16 +54,28 @@ impl Acks {
             saved: 0,
             settled_at: window.start,
             stall_max: Duration::ZERO,
+            late_though_in_time: 0,
+            slow_at: None,
         };
         Self { window, state: Mutex::new(state) }
     }
 
-    pub fn record(&self, receipt: Receipt) {
-        self.record_at(receipt, Instant::now());
+    pub fn record(&self, run: &Run, receipt: &Receipt) {
+        let close =
+            |time_ms| run.clock.instant_of(run.settings.close_of(run.settings.slice_of(time_ms)));
+        self.record_at(receipt, Instant::now(), close);
     }
 
-    fn record_at(&self, Receipt { due, saved, settled }: Receipt, now: Instant) {
+    fn record_at(&self, receipt: &Receipt, now: Instant, close: impl Fn(Millis) -> Instant) {
+        let Receipt { due, saved, settled, .. } = *receipt;
         let state = &mut *self.state.lock().expect("no holder panics");
+        if self.window.contains(&due) {
+            let in_time = receipt.late_ms.iter().filter(|time_ms| due < close(**time_ms));
+            state.late_though_in_time += in_time.count() as u64;
+        }
+        if now - due > NORMAL_WAIT {
+            state.slow_at = Some(now);
+        }
         if saved == 0 {
             return;
         }
@@ -72,6 +92,12 @@ impl Acks {
         }
     }
 
+    /// From the end of the window until the last slow answer.
+    pub fn recovery_ms(&self) -> f64 {
+        let slow_at = self.state.lock().expect("no holder panics").slow_at;
+        slow_at.map_or(0.0, |at| (at - self.window.end).as_secs_f64() * 1_000.0)
+    }
+
     pub fn summary(&self) -> Ingest {
         let state = self.state.lock().expect("no holder panics");
         let stall = state.stall_max.max(self.window.end - state.settled_at);
@@ -79,6 +105,7 @@ impl Acks {
             points_per_s: state.saved as f64 / (self.window.end - self.window.start).as_secs_f64(),
             ack_ms: Waits::by(|share| state.waits_us.value_at_quantile(share) as f64 / 1_000.0),
             stall_ms_max: stall.as_secs_f64() * 1_000.0,
+            late_though_in_time: state.late_though_in_time,
         }
     }
 }
@@ -99,11 +126,23 @@ mod tests {
             (11_000, 13_000, 20, true),
         ];
         for (due_ms, now_ms, saved, settled) in answers {
-            acks.record_at(Receipt { due: at(due_ms), saved, settled }, at(now_ms));
+            let receipt = Receipt { due: at(due_ms), saved, late_ms: Vec::new(), settled };
+            acks.record_at(&receipt, at(now_ms), |_| zero);
         }
-        let Ingest { points_per_s, ack_ms, stall_ms_max } = acks.summary();
+        let Ingest { points_per_s, ack_ms, stall_ms_max, .. } = acks.summary();
         assert_eq!(points_per_s, 250.0);
         assert_eq!([ack_ms.p50, ack_ms.p99, ack_ms.max].map(f64::floor), [1.0, 2_000.0, 2_000.0]);
         assert_eq!(stall_ms_max.round(), 2_999.0);
+    }
+
+    #[test]
+    fn a_late_fix_is_the_clusters_fault_only_if_it_was_due_before_its_close() {
+        let zero = Instant::now();
+        let at = |ms| zero + Duration::from_millis(ms as u64);
+        let acks = Acks::over(at(0)..at(4_000));
+        let receipt =
+            Receipt { due: at(2_000), saved: 0, late_ms: vec![500, 1_500], settled: true };
+        acks.record_at(&receipt, at(7_000), |time_ms: Millis| at(time_ms + 1_000));
+        assert_eq!((acks.summary().late_though_in_time, acks.recovery_ms()), (1, 3_000.0));
     }
 }

@@ -9,6 +9,8 @@ mod fault;
 mod feed;
 mod planted;
 mod report;
+mod storm;
+mod surge;
 mod usage;
 
 use std::ops::Range;
@@ -20,7 +22,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use convoy_client::{Client, Clock, ConnectArgs, SendOptions, Sender};
 use convoy_core::{Millis, Settings};
-use convoy_traffic::{Live, TrafficOptions, World};
+use convoy_traffic::{Live, Outage, TrafficOptions, World};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::time::sleep_until;
 
 use self::acks::Acks;
@@ -28,6 +32,8 @@ use self::fault::{FaultArgs, Local};
 use self::feed::Feed;
 use self::planted::Check;
 use self::report::Report;
+use self::storm::Storm;
+use self::surge::{Surge, SurgeArgs};
 use super::send::with_progress;
 use crate::local_cluster::Layout;
 use crate::process::{StopSignals, raise_open_file_limit};
@@ -37,6 +43,7 @@ const LAST_SLICE_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "The full load: convoy bench --preset peak")]
+#[command(mut_arg("body", |body| body.default_value_if("preset", "peak", "csv")))]
 pub struct Args {
     /// Seconds of load to leave out of the figures. Groups begin to be reported after about 250
     #[arg(long, default_value_t = 290)]
@@ -68,6 +75,8 @@ pub struct Args {
     send: SendOptions,
     #[command(flatten)]
     faults: FaultArgs,
+    #[command(flatten)]
+    surges: SurgeArgs,
     /// Keep the local cluster's data and logs in this new folder [default: a temporary one]
     #[arg(long, value_name = "DIR", conflicts_with = "urls", help_heading = "Local cluster")]
     data: Option<PathBuf>,
@@ -105,7 +114,13 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn bench(args: &Args) -> Result<Report> {
-    let world = World::new(&args.traffic)?;
+    args.surges.check(args.duration_s)?;
+    let mut storming = if args.surges.has_storm() {
+        storm::quarters(&args.traffic)?
+    } else {
+        vec![World::new(&args.traffic)?]
+    };
+    let world = storming.remove(0);
     let mut connect = args.connect.clone();
     let mut local = None;
     if connect.urls.is_empty() {
@@ -116,7 +131,7 @@ async fn bench(args: &Args) -> Result<Report> {
         ensure!(args.layout.nodes.is_none(), "--nodes is for a local cluster: leave out --url");
     }
     args.faults.check(connect.urls.len())?;
-    let mut report = measure(args, &world, &connect, local.as_mut()).await?;
+    let mut report = measure(args, &world, storming, &connect, local.as_mut()).await?;
     if args.verify {
         report.verified = Some(verify(&connect).await?);
     }
@@ -126,6 +141,7 @@ async fn bench(args: &Args) -> Result<Report> {
 async fn measure(
     args: &Args,
     world: &World,
+    storming: Vec<World>,
     connect: &ConnectArgs,
     local: Option<&mut Local>,
 ) -> Result<Report> {
@@ -140,9 +156,11 @@ async fn measure(
     let run = Run { client, clock, settings, window_ms };
     eprintln!("warming up for {} s, then measuring for {} s", args.warm_up_s, args.duration_s);
 
-    let acks = Arc::new(Acks::new(&run));
-    let observer = acks.clone();
-    let sender = Sender::observed(spread, args.send, move |receipt| observer.record(receipt));
+    let (outage, storm_ms) =
+        (args.surges.outage(&run.window_ms), args.surges.storm_ms(&run.window_ms));
+    let surge_ms = outage.as_ref().map(Outage::backlog_ms).or(storm_ms.clone());
+    let (sender, acks) = observed_sender(&run, spread, args.send, surge_ms);
+    let live = live.with_outage(outage);
     // Of several parts, one watches the cluster, and the others only send.
     let watches = world.part().index == 0;
     let check = || Check::new(world.scenes(span_ms.clone()), settings);
@@ -154,7 +172,10 @@ async fn measure(
     };
     let usage = async { Ok(if watches { Some(usage::watch(&run).await) } else { None }) };
     let faults = args.faults.inject(&run, local);
-    let (whole, warm_up, usage, faults) = tokio::try_join!(load, warm_up, usage, faults)?;
+    let storm =
+        OptionFuture::from(storm_ms.map(|span| Storm::rage(&run, storming, args.send, span)));
+    let (whole, warm_up, usage, faults, storm) =
+        tokio::try_join!(load, warm_up, usage, faults, storm.map(Option::transpose))?;
     ensure!(whole, "interrupted");
 
     let (mut alerts, mut planted) = (None, None);
@@ -170,14 +191,29 @@ async fn measure(
         duration_s: args.duration_s,
         clock_speed: clock.speed(),
         clock_offset_ms,
-        ingest: acks.summary(),
+        ingest: acks[0].summary(),
         fixes: sender.tally().since(&warm_up),
         alerts,
         cluster: usage,
         planted,
         faults,
+        surge: acks.get(1).map(|acks| Surge::of(acks, storm)),
         verified: None,
     })
+}
+
+/// A sender, and its acknowledgements: those of the measured time, and then those of any surge.
+fn observed_sender(
+    run: &Run,
+    client: Client,
+    options: SendOptions,
+    surge_ms: Option<Range<Millis>>,
+) -> (Sender, Arc<[Acks]>) {
+    let windows_ms = std::iter::once(run.window_ms.clone()).chain(surge_ms);
+    let acks: Arc<[Acks]> = windows_ms.map(|window_ms| Acks::new(run, window_ms)).collect();
+    let (run, observers) = (run.clone(), acks.clone());
+    let observe = move |receipt| observers.iter().for_each(|acks| acks.record(&run, &receipt));
+    (Sender::observed(client, options, observe), acks)
 }
 
 /// Each mention of a URL has its own connections, and the sender takes them in turn.

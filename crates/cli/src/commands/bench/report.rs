@@ -9,6 +9,7 @@ use super::acks::Ingest;
 use super::fault::Fault;
 use super::feed::Alerts;
 use super::planted::Outcome;
+use super::surge::Surge;
 use super::usage::Usage;
 
 /// Of the JSON. Fields may be added within a version.
@@ -62,6 +63,7 @@ pub struct Report {
     pub cluster: Option<Usage>,
     pub planted: Option<Outcome>,
     pub faults: Vec<Fault>,
+    pub surge: Option<Surge>,
     pub verified: Option<bool>,
 }
 
@@ -141,6 +143,10 @@ impl fmt::Display for Report {
         writeln!(f, "sent again      {retries} fixes retried, {hedges} requests hedged")?;
         writeln!(f, "ack             {}", ingest.ack_ms)?;
         writeln!(f, "longest stall   {:.0} ms", ingest.stall_ms_max)?;
+        let lost = ingest.late_though_in_time;
+        let percent = 100.0 * lost as f64 / (saved + lost).max(1) as f64;
+        writeln!(f, "sent in time    {lost} ended as late ({percent:.3}%)")?;
+        self.surge.iter().try_for_each(|surge| surge.fmt(f))?;
         if let Some(Outcome {
             convoys,
             missed,
