@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 
-use super::strikes::{self, Moment};
 use super::{PROXIED, Scenario, scenario};
 use crate::clock::real_now_ms;
 use crate::lab::fault::{Fault, Role};
@@ -16,6 +15,10 @@ use crate::lab::slowness::Slowness::{self, *};
 use crate::lab::{Lab, Shape};
 
 const SHAPE: Shape = Shape { is_about_time: true, ..PROXIED };
+/// On a real clock, since a slice has many round trips and a fast clock would multiply only their
+/// number. The groups' duration is short so that there are events.
+const SITES: Shape =
+    Shape { flags: &["--cores=2", "--memory=1GiB", "--duration-ms=30000"], ..SHAPE };
 /// Longer than an alert may take, so that a cluster cannot pass by waiting for the end.
 const HOLD: Duration = Duration::from_secs(12);
 
@@ -43,7 +46,7 @@ pub fn all() -> Vec<Scenario> {
         }));
     }
     for (name, round_trips_ms) in [("near", &[30, 65, 100]), ("far", &[100, 100, 100])] {
-        let shape = Shape { round_trips_ms, ..SHAPE };
+        let shape = Shape { round_trips_ms, ..SITES };
         all.push(scenario(format!("three-sites-{name}"), shape, |lab| sites(lab).boxed()));
     }
     all
@@ -63,26 +66,34 @@ async fn sweep(lab: &mut Lab, steps: &[Slowness], in_spells: bool) -> Result<()>
             } else {
                 lab.slow_down(how, node, HOLD).await?;
             }
-            // What it costs to recover counts too.
-            let recovered = lab.healthy().await;
-            report(lab, format!("{how:?} on node {node}{role}"), from_ms);
-            recovered?;
+            report_recovery(lab, format!("{how:?} on node {node}{role}"), from_ms).await?;
         }
     }
     Ok(())
 }
 
-/// The sites are apart from the founding on. They run undisturbed, and then each role is lost.
+/// The sites are apart from the founding on. They run undisturbed, until their first groups are
+/// reported, and then each role is lost.
 async fn sites(lab: &mut Lab) -> Result<()> {
-    let from_ms = real_now_ms();
-    tokio::time::sleep(HOLD).await;
+    let (from_ms, recorder) = (real_now_ms(), lab.recorder.clone());
+    let first_groups =
+        (recorder.started_ms + recorder.settings.duration_ms) / recorder.settings.slice_ms;
+    recorder.clock.sleep_until(recorder.close_ms(first_groups)).await;
     report(lab, "no fault".into(), from_ms);
-    for fault in [Fault::Kill, Fault::Cut] {
-        let from_ms = real_now_ms();
-        strikes::each_role(lab, fault, Moment::Close).await?;
-        report(lab, format!("{fault:?} of each role"), from_ms);
+    for (fault, role) in [Fault::Kill, Fault::Cut, Fault::Pause].into_iter().zip(Role::ALL) {
+        let (node, from_ms) = (lab.holder(role).await?, real_now_ms());
+        recorder.clock.sleep_until(recorder.close_ms(recorder.closing())).await;
+        lab.suffer(fault, node, HOLD).await?;
+        report_recovery(lab, format!("{fault:?} of node {node}, a {role:?}"), from_ms).await?;
     }
     Ok(())
+}
+
+/// Like [`report`], but includes the time until the cluster is whole again.
+async fn report_recovery(lab: &mut Lab, name: String, from_ms: i64) -> Result<()> {
+    let recovered = lab.healthy().await;
+    report(lab, name, from_ms);
+    recovered.map(drop)
 }
 
 /// Has the verdict give figures of their own for the time since then.
