@@ -17,7 +17,7 @@ pub enum Preset {
     /// 2,000 vehicles in one city, for 10 minutes
     #[default]
     Town,
-    /// 2,000,000 vehicles with the hot spot and the jam, for 260 s
+    /// 2,000,000 vehicles with IDs of 15 to 17 bytes, the hot spot and the jam, for 260 s
     Peak,
     /// 400 vehicles for 10 hours: tens of trips a pair, with anomalies in the second half
     Routes,
@@ -144,6 +144,8 @@ pub(crate) struct Recipe {
     pub closure_share: f64,
     pub light_share: f64,
     pub driver_spread: f64,
+    /// Whether ordinary vehicles have IDs as long as real ones.
+    pub long_ids: bool,
     /// The most vehicles that shuttle between one depot and one customer.
     pub pair_vehicles_max: usize,
     /// The share of customers that are a long haul away.
@@ -195,6 +197,7 @@ impl TrafficOptions {
             closure_share: self.closure_share.unwrap_or(0.0),
             light_share: self.light_share.unwrap_or(0.0),
             driver_spread: self.driver_spread.unwrap_or(0.1),
+            long_ids: self.preset == Preset::Peak,
             pair_vehicles_max: if routes { 12 } else { 18 },
             long_haul_share: if routes { 0.0 } else { 0.08 },
         };

@@ -15,7 +15,7 @@ const INTERVAL_BEND: f64 = 0.127;
 /// A vehicle's ID, short enough to copy freely.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name {
-    bytes: [u8; 15],
+    bytes: [u8; 17],
     len: u8,
 }
 
@@ -31,6 +31,14 @@ impl Name {
         }
         self.len += 1 + digits as u8;
         self
+    }
+
+    /// Adds digits that follow from a number, to make 15 to 17 bytes, like an IMEI or a VIN.
+    #[inline]
+    pub(crate) fn lengthened(self, number: u64) -> Self {
+        let mut dice = Dice::new(number);
+        let digits = 14 + dice.below(3) as u32 - u32::from(self.len);
+        self.with(b'-', dice.below(10_usize.pow(digits)) as u32, digits)
     }
 
     #[inline]

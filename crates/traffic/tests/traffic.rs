@@ -263,3 +263,14 @@ fn a_carriers_backlog_comes_whole_newest_first_and_at_nine_times_the_rate() {
             && backlog.last().unwrap().time_ms < START_MS + 11_000
     );
 }
+
+#[test]
+fn the_peak_has_the_same_vehicles_under_ids_as_long_as_real_ones() {
+    let ordinary = |preset| {
+        let tracks = tracks(&reports(&TrafficOptions { preset, ..options(3_000) }, span(40)));
+        tracks.into_iter().filter(|(id, _)| id.starts_with('v')).collect::<(Vec<_>, Vec<_>)>()
+    };
+    let ((ids, tracks), (_, usual_tracks)) = (ordinary(Preset::Peak), ordinary(Preset::Town));
+    assert_eq!(ids.iter().map(String::len).collect::<BTreeSet<_>>(), [15, 16, 17].into());
+    assert!(tracks == usual_tracks);
+}

@@ -42,6 +42,7 @@ pub struct Depot {
     /// Half the side of the depot's yard.
     yard_m: f64,
     name_digits: u32,
+    long_ids: bool,
     anomaly_share: f64,
     stuck_share: f64,
     calm_s: Option<u32>,
@@ -83,6 +84,7 @@ impl Depot {
             members: (0..).zip(&plan.pair_vehicles).flat_map(ranks).collect(),
             yard_m: BAY_M / 2.0 * (plan.vehicles() as f64).sqrt(),
             name_digits: (recipe.vehicles.max(1).ilog10() + 1).max(7),
+            long_ids: recipe.long_ids,
             anomaly_share: recipe.anomaly_share,
             stuck_share: recipe.stuck_share,
             calm_s: recipe.calm_s,
@@ -104,7 +106,8 @@ impl Depot {
     fn name(&self, member: usize) -> Name {
         let number = u64::from(self.plan.first_vehicle) + member as u64;
         let shuffled = number * SHUFFLE % 10u64.pow(self.name_digits);
-        Name::default().with(b'v', shuffled as u32, self.name_digits)
+        let name = Name::default().with(b'v', shuffled as u32, self.name_digits);
+        if self.long_ids { name.lengthened(number) } else { name }
     }
 
     #[inline]
