@@ -142,7 +142,7 @@ impl Checks {
         );
         let mut reference = Reference::start(
             &self.convoy,
-            &recorder.settings,
+            &recorder.settings_json,
             &inputs.stdout,
             last,
             events.into(),

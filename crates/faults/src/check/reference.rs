@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use convoy_core::{Settings, Slice};
+use convoy_core::Slice;
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,7 +24,7 @@ pub struct Reference {
 impl Reference {
     pub fn start(
         convoy: &Path,
-        settings: &Settings,
+        settings_json: &str,
         route_inputs: &[u8],
         last: Slice,
         feed: Vec<(Place, u64)>,
@@ -32,7 +32,7 @@ impl Reference {
         let folder = TempDir::new()?;
         let [settings_path, inputs_path, log] =
             ["settings.json", "inputs.jsonl", LOG].map(|name| folder.path().join(name));
-        fs::write(&settings_path, serde_json::to_vec(settings)?)?;
+        fs::write(&settings_path, settings_json)?;
         fs::write(&inputs_path, route_inputs)?;
         let mut command = Command::new(convoy);
         command.args(["reference", "-", "--last-slice", &last.to_string()]);

@@ -45,6 +45,8 @@ pub struct Recorder {
     pub cluster: String,
     pub clock: Clock,
     pub settings: Settings,
+    /// The settings as the cluster gave them, since another release may have other fields.
+    pub settings_json: String,
     pub first_slice: Slice,
     /// When the recording began. Fixes received earlier are somebody else's.
     pub started_ms: Millis,
@@ -67,10 +69,12 @@ pub struct Recorder {
 impl Recorder {
     /// Starts to follow the feed through every node, and through all of them in turn.
     pub async fn start(nodes: Nodes, tolerance_real_ms: i64) -> Result<Arc<Self>> {
-        let Status { charter, published, .. } = nodes.status().await?;
+        let status: serde_json::Value = nodes.status().await?;
+        let Status { charter, published, .. } = Status::deserialize(&status)?;
         let clock = Clock::of(&charter);
         let recorder = Arc::new(Self {
             settings: charter.settings,
+            settings_json: status["charter"]["settings"].to_string(),
             first_slice: charter.first_slice,
             started_ms: clock.now_ms(),
             tolerance_ms: tolerance_real_ms * clock.speed(),
