@@ -66,7 +66,8 @@ A receiver that takes 300 ms gets 33 messages a slice, which the default filter 
 
 The cursor passes a message when all before it are taken, so what is saved is unchanged. The window
 drains at the end of each slice and never holds two messages of one incident. `parallel` is 1 by
-default, because 0.3.0 promised the order of the whole feed.
+default, because 0.3.0 promised the order of the whole feed. With a receiver that takes 300 ms and a slice of 1,000
+events, one node on a busy shared machine delivered 3.3 messages a second with 1, and 202 with 64.
 
 Lag is a problem in status, but one that `status --wait` ignores: a receiver that is down must not stop a
 rolling restart. The same holds for a certificate that is about to expire, whose cure is a restart.
