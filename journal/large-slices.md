@@ -33,8 +33,16 @@ These were considered, and not built:
 | a command for a part of a slice, in each machine | Three machines would each need the logic and a new checkpoint. Parts cut between events fail on one huge group. |
 | reading a slice by byte ranges | A file is read and checked whole, so each range would read it again. |
 
-With three local nodes of two cores, that slice was published 7.7 s after its close, at the first attempt. The coordinator
-peaked at 2.4 GiB, and the others at 1.8. That is one run, on a shared machine with a load of five times its cores.
+Each of these ran once, on local nodes of two cores, on a shared machine with a load of about five times its cores:
+
+| 2M vehicles | nodes | close to alerts | attempts | peak memory | read back |
+|---|---|---|---|---|---|
+| yards of five | 3 | 7.7 s | 1 | 2.4 GiB | not tried |
+| yards of five | 4 | 14.1 s | 2 | 2.7 GiB | 388 MB of events, and all groups; the events again after a restart |
+| one group, two annexes | 3 | 14.2 s | 4 | 3.1 GiB | one event of 262 MB, and the group; both again after a restart |
+
+So such a slice no longer stops the cluster, but it can miss the 10 s. The one group lost two attempts because its only owner
+was taken for a straggler.
 
 ## Readers that stop
 
@@ -52,3 +60,4 @@ piece. Readers that are slow and never stall can still hold what the cache has d
 ## What is still not bounded
 
 A node holds a whole slice, and a whole roster, in memory. Only the transfers and the entries are cut.
+An attempt still gives a stage 80 s at most.
