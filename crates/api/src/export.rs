@@ -4,18 +4,23 @@
 //! connection is cut without HTTP's last chunk, which every client reports as an error, and the
 //! binary form also lacks its end frame.
 
+use std::time::Duration;
+
 use axum::body::Body;
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use convoy_core::ReceivedBatch;
-use convoy_core::time::TIME_END_MS;
+use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_formats::write::{self, Columns, TextFormat};
 use convoy_service::wire::export as binary;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
 use crate::limits::Lane;
-use crate::{Allowed, ApiError, ApiState, ErrorBody, Params, Time, scope};
+use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, Params, Time, scope};
+
+/// An export must be possible while the control log is down, so it does not wait long for that.
+const LOG_TIME_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -85,6 +90,17 @@ pub struct ExportQuery {
     format: ExportFormat,
 }
 
+/// Enters an export in the cluster's log, or failing that in the node's.
+async fn log(api: &ApiState, by: Option<String>, window: [Option<Time>; 2]) {
+    let [from, until] = window.map(|end| end.map_or("any time".into(), |it| rfc3339(it.0)));
+    let change = Change::new(by, api.service.now_ms(), "positions.exported", "")
+        .with(format!("received from {from} until {until}"));
+    let appended = api.service.append(Vec::new(), change.append());
+    if tokio::time::timeout(LOG_TIME_MAX, appended).await != Ok(Ok(())) {
+        tracing::warn!(by = change.by, change.detail, "an export is not in the cluster's log");
+    }
+}
+
 /// Read every saved fix
 ///
 /// Rows come in no particular order. If the export fails midway, the connection is cut.
@@ -99,7 +115,7 @@ pub struct ExportQuery {
         (status = 409, description = "Fixes of the window are lost on every copy", body = ErrorBody),
     ))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::Read>,
     api: ApiState,
     version: Version,
     Params(ExportQuery { from, until, format }): Params<ExportQuery>,
@@ -114,6 +130,7 @@ pub async fn get(
     }
     let place = api.exports.take(1)?;
     let batches = api.service.export(from_ms, until_ms).await?;
+    log(&api, caller.name, [from, until]).await;
     let start = Some((batches, 0, Lane::new(1), place));
     let rest = stream::try_unfold(start, move |state| async move {
         let Some((mut batches, rows, lane, place)) = state else { return Ok(None) };

@@ -7,6 +7,7 @@
 mod access;
 mod admin;
 mod budget;
+mod change;
 mod error;
 mod export;
 mod extract;
@@ -34,6 +35,7 @@ use convoy_service::Service;
 
 pub use access::{Access, Allowed, scope, tokens};
 pub use budget::{Places, Share};
+pub use change::Change;
 pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
 pub use limits::{Lane, Limits};

@@ -6,7 +6,7 @@ import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
 import { after, test } from "node:test";
-import { Cluster, PORT, Receiver, convoy, openBrowser } from "./support.js";
+import { Cluster, PORT, Receiver, convoy, handsOn, openBrowser } from "./support.js";
 
 const cluster = new Cluster();
 const keys = path.join(cluster.folder, "keys");
@@ -30,8 +30,7 @@ const receiver = await new Receiver().listen();
 
 /** @param {string} name */
 const token = (name) => fs.readFileSync(path.join(keys, "tokens", name), "utf8").trim();
-/** @param {string} name */
-const click = (name) => page.getByRole("button", { name, exact: true }).click();
+const { click } = handsOn(page);
 /** @param {string} secret */
 async function signIn(secret) {
   await page.getByLabel("Token").fill(secret);
@@ -84,7 +83,41 @@ test("an admin adds a webhook and a base map", async (t) => {
   await page.getByRole("link", { name: "Alerts" }).click();
   await asked;
   await page.getByText("© the tile maker").waitFor();
+});
+
+test("changing a webhook's URL keeps its CA and its filters, and the log has no URL", async () => {
+  const headers = { authorization: `Bearer ${token("admin")}` };
+  const read = async (/** @type {string} */ target) =>
+    (await page.request.get(url + target, { headers })).json();
+  const ca = fs.readFileSync(path.join(keys, "hosts/localhost/ca.pem"), "utf8");
+  const filter = { types: ["group.ended"], kinds: ["crowd"], every_change: true };
+  await page.request.put(`${url}/v1/webhooks/pager`, {
+    headers,
+    data: { url: receiver.url, ca, filter },
+  });
+  const [before] = (await read("/v1/webhooks")).webhooks;
+  await page.getByRole("link", { name: "Settings" }).click();
+  await page.getByText("crowd, group.ended").waitFor();
+  await click("Edit");
+  await page.getByLabel("URL", { exact: true }).fill(`${receiver.url}moved`);
+  await click("Save webhook");
+  await page.getByRole("cell").getByText(`${receiver.url}moved`).waitFor();
+  const [changed] = (await read("/v1/webhooks")).webhooks;
+  assert.deepEqual([changed.filter, changed.has_ca], [before.filter, true]);
+  const log = JSON.stringify(await read("/v1/log"));
+  assert(log.includes('"by":"admin","what":"webhook.saved"') && !log.includes(receiver.url), log);
+});
+
+test("signing out signs out the other tabs too", async () => {
+  const other = await page.context().newPage();
+  await other.goto(url);
+  await other.getByLabel("Token").fill(token("admin"));
+  await handsOn(other).click("Sign in");
+  await other.getByText("Nothing needs attention.").waitFor();
+  await page.getByRole("link", { name: "Alerts" }).click();
   await click("Sign out");
+  await other.getByLabel("Token").waitFor();
+  await other.close();
 });
 
 test("a dispatcher stays signed in when the node dies, and acts under the token's name", async () => {
@@ -103,5 +136,13 @@ test("a dispatcher stays signed in when the node dies, and acts under the token'
     .waitFor();
   await click("Unmute");
   await page.getByText("No mutes.").waitFor();
+});
+
+test("with two nodes dead, the cluster page says so", async () => {
+  await page.getByRole("link", { name: "Cluster", exact: true }).click();
+  await page.getByText("2 of 3", { exact: true }).waitFor();
+  process.kill(cluster.nodes[1].pid, "SIGKILL");
+  await page.getByText("1 of 3", { exact: true }).waitFor();
+  assert.equal(await page.getByText("Up", { exact: true }).count(), 0);
   assert.deepEqual(faults, []);
 });

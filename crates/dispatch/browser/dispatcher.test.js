@@ -1,10 +1,18 @@
 // A dispatcher's shift, in a real browser against three real nodes. Each test builds on the last.
 
 import assert from "node:assert/strict";
-import fs from "node:fs";
 import { after, test } from "node:test";
 import { parse } from "csv-parse/sync";
-import { Cluster, Fleet, PORT, degrees, eventually, five, openBrowser } from "./support.js";
+import {
+  Cluster,
+  Fleet,
+  PORT,
+  degrees,
+  eventually,
+  five,
+  handsOn,
+  openBrowser,
+} from "./support.js";
 
 const MARKUP = `<img src=x onerror="window.ran=1">/#?%`;
 const FORMULA = `=HYPERLINK("x","y")`;
@@ -24,18 +32,9 @@ fleet.add(five("parked-"), () => [0, 3000]);
 
 const rows = page.locator(".incident");
 const banner = page.getByRole("alert");
-/** @param {string} name */
-const click = (name) => page.getByRole("button", { name, exact: true }).click();
-/** @param {string} name @param {number} count */
-const counted = (name, count) =>
-  page.getByRole("tab", { name: new RegExp(`^${count} ?${name}`) }).waitFor();
+const { click, counted, exported } = handsOn(page);
 const picture = () =>
   page.locator("canvas").evaluate((it) => /** @type {HTMLCanvasElement} */ (it).toDataURL());
-/** @param {string} format */
-async function exported(format) {
-  const [download] = await Promise.all([page.waitForEvent("download"), click(format)]);
-  return fs.readFileSync(await download.path(), "utf8");
-}
 
 const first = await cluster.coordinator();
 let id = "";
@@ -189,6 +188,9 @@ test("zones are drawn and imported, and a mute hides a group without changing th
 test("a banner tells of a silent feed, and goes when positions return", async () => {
   fleet.isSilent = true;
   await banner.getByText("The feed is silent").waitFor();
+  await page.reload();
+  await page.locator(".light:is(.good, .bad)").waitFor();
+  assert.match(await banner.innerText({ timeout: 1000 }), /The feed is silent/, "after a reload");
   fleet.isSilent = false;
   await banner.waitFor({ state: "hidden" });
 });

@@ -15,7 +15,7 @@ import { Webhook } from "standardwebhooks";
 const CONVOY =
   process.env.CONVOY ?? path.join(import.meta.dirname, "../../../target/release/convoy");
 export const PORT = Number(process.env.CONSOLE_PORT ?? 7810);
-const PATIENCE_MS = 120_000;
+const PATIENCE_MS = Number(process.env.CONSOLE_PATIENCE_MS ?? 120_000);
 
 /** @param {...string} words */
 export async function convoy(...words) {
@@ -169,6 +169,29 @@ export class Fleet {
   }
 }
 
+/** A square zone around a place. @param {Pair} metres */
+export function square([east, north], halfM = 500) {
+  const corners = [-1, 1, 1, -1, -1].map((x, index) =>
+    degrees([east + x * halfM, north + [-1, -1, 1, 1, -1][index] * halfM]),
+  );
+  return { type: "Polygon", coordinates: [corners] };
+}
+
+/** What tests do on a page. @param {import("playwright-core").Page} page */
+export const handsOn = (page) => ({
+  /** @param {string} name */
+  click: (name) => page.getByRole("button", { name, exact: true }).click(),
+  /** @param {string} name @param {number} count */
+  counted: (name, count) =>
+    page.getByRole("tab", { name: new RegExp(`^${count} ?${name}`) }).waitFor(),
+  /** @param {string} format */
+  async exported(format) {
+    const download = page.waitForEvent("download");
+    await page.getByRole("button", { name: format, exact: true }).click();
+    return fs.readFileSync(await (await download).path(), "utf8");
+  },
+});
+
 /** @param {string} prefix */
 export const five = (prefix) => [0, 1, 2, 3, 4].map((number) => `${prefix}${number}`);
 
@@ -246,5 +269,12 @@ export async function openBrowser() {
       return route.abort();
     },
   );
+  // Lets the pages be worked on without building the binary again.
+  if (process.env.CONSOLE_FROM_DISK) {
+    await context.route(/\/console\/.*\.(js|css)$/, (route) => {
+      const name = route.request().url().split("/console/")[1];
+      return route.fulfill({ path: path.join(import.meta.dirname, "../web", name) });
+    });
+  }
   return { browser, page: await context.newPage(), faults };
 }

@@ -12,6 +12,7 @@ mod board;
 mod console;
 mod incidents;
 mod input;
+mod ledger;
 mod locate;
 mod rules;
 mod store;
@@ -20,8 +21,10 @@ mod testing;
 mod webhooks;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
+use axum::extract::DefaultBodyLimit;
 use axum::routing::{delete, get, post, put};
 use convoy_api::{Lane, Places};
 use convoy_service::Service;
@@ -30,6 +33,8 @@ use utoipa::OpenApi;
 /// Replays that may run or wait at once.
 const REPLAYS_MAX: usize = 64;
 const PULSES_MAX: usize = 1024;
+/// How soon a node notices that it has become the coordinator.
+const ROLE_GAP: Duration = Duration::from_millis(50);
 
 pub struct Dispatch {
     service: Arc<dyn Service>,
@@ -38,7 +43,13 @@ pub struct Dispatch {
     status: console::StatusCache,
     overview: console::map::Overview,
     history: incidents::history::History,
+    last_saved: console::last_saved::LastSaved,
+    /// Taken to add actions, which would otherwise refuse each other.
+    acting: tokio::sync::Mutex<()>,
     pulses: Places,
+    uploads: Places,
+    /// For reading files and the past.
+    bulk: Lane,
     /// For rendering tracks and maps.
     lane: Lane,
 }
@@ -51,7 +62,10 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     incidents::get,
     incidents::replay::get,
     actions::post,
-    actions::list,
+    actions::post_many,
+    actions::log::actions,
+    actions::log::log,
+    rules::import::post,
     rules::zones::list,
     rules::zones::put,
     rules::zones::delete,
@@ -75,6 +89,10 @@ impl Dispatch {
             overview: console::map::Overview::default(),
             history: incidents::history::History::new(REPLAYS_MAX),
             pulses: Places::new(PULSES_MAX, "consoles"),
+            last_saved: Default::default(),
+            acting: Default::default(),
+            uploads: Places::new(1, "large file"),
+            bulk: Lane::new(1),
             lane: Lane::new(1),
         })
     }
@@ -92,8 +110,14 @@ impl Dispatch {
             .route("/v1/incidents/{id}", get(incidents::get))
             .route("/v1/incidents/{id}/tracks", get(incidents::replay::get))
             .route("/v1/incidents/{id}/actions", post(actions::post))
-            .route("/v1/actions", get(actions::list))
-            .route("/v1/zones", get(rules::zones::list))
+            .route("/v1/actions", get(actions::log::actions).post(actions::post_many))
+            .route("/v1/log", get(actions::log::log))
+            .route(
+                "/v1/zones",
+                get(rules::zones::list)
+                    .post(rules::import::post)
+                    .layer(DefaultBodyLimit::max(rules::import::BODY_BYTES_MAX)),
+            )
             .route("/v1/zones/{name}", put(rules::zones::put).delete(rules::zones::delete))
             .route("/v1/mutes", get(rules::mutes::list).post(rules::mutes::post))
             .route("/v1/mutes/{id}", delete(rules::mutes::delete))
@@ -115,6 +139,23 @@ impl Dispatch {
     /// Keeps the board current while it is wanted, and delivers webhooks while this node is the
     /// coordinator. It never returns; drop it to stop.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(board::follow(self.clone()), webhooks::supervise(self));
+        tokio::join!(board::follow(self.clone()), self.coordinate());
+    }
+
+    /// Does the coordinator's duties, whenever this node is that.
+    async fn coordinate(self: &Arc<Self>) {
+        let until = async |coordinating: bool| {
+            while self.service.is_coordinator() != coordinating {
+                tokio::time::sleep(ROLE_GAP).await;
+            }
+        };
+        loop {
+            until(true).await;
+            tokio::select! {
+                () = until(false) => {}
+                () = webhooks::run_endpoints(self) => {}
+                () = actions::pins::sweep_for_ever(&*self.service) => {}
+            }
+        }
     }
 }

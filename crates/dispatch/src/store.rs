@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use convoy_api::Change;
 use convoy_service::{Record, RecordChange, Result, Service, ServiceError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The first byte of every value.
 const FORMAT: u8 = 1;
+const ADDED_FIELDS_MAX: usize = 8;
 const PAGE_RECORDS: usize = 2_000;
 const CHANGE_TRIES: u32 = 24;
 
@@ -18,11 +20,18 @@ pub struct Stored<T> {
     pub value: T,
 }
 
+pub fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("a vector has room")
+}
+
+/// A type may gain fields at its end. An older value is read as if zeros followed it, which in
+/// postcard are `false`, `None`, 0 and empty lists.
+pub fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(&[bytes.strip_prefix(&[FORMAT])?, &[0; ADDED_FIELDS_MAX]].concat()).ok()
+}
+
 fn decode<T: DeserializeOwned>(record: &Record, prefix: &str) -> Result<Stored<T>> {
-    let value = match record.value.split_first() {
-        Some((&FORMAT, body)) => postcard::from_bytes(body).ok(),
-        _ => None,
-    };
+    let value = from_bytes(&record.value);
     let unreadable =
         || ServiceError::Unavailable(format!("this version cannot read the record {}", record.key));
     let name = record.key[prefix.len()..].to_owned();
@@ -74,8 +83,7 @@ pub async fn all<T: DeserializeOwned>(
 }
 
 pub fn put(key: impl Into<String>, value: &impl Serialize) -> RecordChange {
-    let bytes = postcard::to_extend(value, vec![FORMAT]).expect("a vector has room");
-    RecordChange { key: key.into(), if_version: None, value: Some(bytes.into()) }
+    RecordChange { key: key.into(), if_version: None, value: Some(to_bytes(value).into()) }
 }
 
 /// Like [`put`], if the record still has this version.
@@ -87,20 +95,32 @@ pub fn remove(key: impl Into<String>) -> RecordChange {
     RecordChange { key: key.into(), if_version: None, value: None }
 }
 
-/// Commits the changes that `plan` makes from what it reads, and plans again if another writer has
-/// come between. A writer that keeps losing is told to try again later.
-pub async fn change<T, F>(service: &dyn Service, plan: impl Fn() -> F) -> Result<T>
+/// Commits the changes that `plan` makes from what it reads, and enters them in the log.
+pub async fn change<T, F>(service: &dyn Service, logged: &Change, plan: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<(Vec<RecordChange>, T)>>,
 {
+    let attempt = || async {
+        let (changes, outcome) = plan().await?;
+        Ok(service.append(changes, logged.append()).await.map(|()| outcome))
+    };
+    retry(attempt).await
+}
+
+/// Repeats an attempt, whose inner result is that of a commit, while other writers come between. A
+/// writer that keeps losing is told to try again later.
+pub async fn retry<T, E, F>(attempt: impl Fn() -> F) -> std::result::Result<T, E>
+where
+    E: From<ServiceError>,
+    F: Future<Output = std::result::Result<Result<T>, E>>,
+{
     let mut tries = 0;
     loop {
-        let (changes, outcome) = plan().await?;
         tries += 1;
-        match service.change_records(changes).await {
+        match attempt().await? {
             Err(ServiceError::Rejected(_)) if tries < CHANGE_TRIES => {}
-            Err(ServiceError::Rejected(why)) => return Err(ServiceError::Unavailable(why)),
-            result => return result.map(|()| outcome),
+            Err(ServiceError::Rejected(why)) => return Err(ServiceError::Unavailable(why).into()),
+            committed => return Ok(committed?),
         }
         let pause_ms = rand::random_range(0..10 * u64::from(tries));
         tokio::time::sleep(Duration::from_millis(pause_ms)).await;

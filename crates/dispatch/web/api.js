@@ -25,7 +25,7 @@ export class Refusal extends Error {
 /** @typedef {{method?: string, query?: Query, body?: unknown, timeoutMs?: number}} Options */
 
 /** @param {string} node @param {string} path @param {Options} options */
-async function once(node, path, { method, query = {}, body, timeoutMs = TIMEOUT_MS }) {
+export async function once(node, path, { method, query = {}, body, timeoutMs = TIMEOUT_MS }) {
   const url = new URL(node + path);
   for (const [name, value] of Object.entries(query)) {
     if (value !== undefined && value !== "") url.searchParams.set(name, String(value));
@@ -33,10 +33,11 @@ async function once(node, path, { method, query = {}, body, timeoutMs = TIMEOUT_
   const headers = new Headers();
   if (session.token) headers.set("authorization", `Bearer ${session.token}`);
   if (body) headers.set("content-type", "application/json");
+  const content = body instanceof Blob ? body : JSON.stringify(body);
   let response, blob;
   try {
     const signal = AbortSignal.timeout(timeoutMs);
-    response = await fetch(url, { method, headers, signal, body: JSON.stringify(body) });
+    response = await fetch(url, { method, headers, signal, body: content });
     blob = await response.blob();
   } catch {
     throw new Error(`${url.host} does not answer`);
@@ -92,9 +93,17 @@ export const incidentLink = (id) => `#/incident/${encodeURIComponent(id)}`;
 /** Who is acting, where no token says so. */
 export const ownName = () => localStorage.getItem("name") || undefined;
 
-/** @param {string} id @param {State} state */
-export const act = (id, state, note = "") =>
-  send("POST", `${incidentPath(id)}/actions`, { state, note, by: ownName() });
+/**
+ * Changes an incident's state, unless a colleague has changed it since it was shown.
+ * @param {Summary} shown @param {State | undefined} state none, to add only a note
+ */
+export const act = (shown, state, note = "") =>
+  send("POST", `${incidentPath(shown.id)}/actions`, {
+    state,
+    if_state: state && shown.state,
+    note,
+    by: ownName(),
+  });
 
 /** @param {string} scope */
 export const may = (scope) => session.scopes.includes(scope);

@@ -11,10 +11,7 @@ const LOST_MS = 4000;
 /** Real time from a slice's close, within which its alerts are promised. */
 const STALE_MS = 10_000;
 /** The cluster's time without a saved position: a little over the longest gap between reports. */
-const SILENT_MS = 35_000;
-
-/** @type {number | null} */
-let silentSince = null;
+const SILENT_MS = 40_000;
 
 /** @returns {[headline: string, detail: string] | null} */
 function trouble() {
@@ -36,11 +33,8 @@ function trouble() {
       `They are ${span(overdueMs)} overdue, and end at ${clock(shownUntil)}. ${causes}`,
     ];
   }
-  if (silentSince !== null && pulse.now_ms - silentSince > SILENT_MS) {
-    return [
-      "The feed is silent",
-      `No position has arrived since ${clock(silentSince)} or earlier.`,
-    ];
+  if (!pulse.saved_per_s && pulse.now_ms - pulse.saved_at_ms > SILENT_MS) {
+    return ["The feed is silent", `No position has arrived since ${clock(pulse.saved_at_ms)}.`];
   }
   const [cause] = troubles.values();
   return cause ? ["Part of this page is out of date", cause] : null;
@@ -72,7 +66,6 @@ export function showCondition() {
   on("pulse", undefined, () => {
     const { pulse } = live;
     if (!pulse) return;
-    silentSince = pulse.saved_per_s > 0 ? null : (silentSince ?? pulse.now_ms);
     if (pulse.surfaced > surfaced) chime();
     surfaced = surfaced === Infinity ? pulse.surfaced : Math.max(surfaced, pulse.surfaced);
     show();

@@ -74,6 +74,33 @@ async function perform(control, job) {
   }
 }
 
+/**
+ * Makes a double click, or a key that is held down, act once. By the second time, another control
+ * may have taken the place of the first. Those of the class `repeats` take every click.
+ */
+export function ignoreRepeats() {
+  /** @param {Event} event @param {boolean} isRepeat */
+  const drop = (event, isRepeat) => {
+    const control = event.target instanceof Element && event.target.closest("button, a");
+    if (!isRepeat || !control || control.matches(".repeats")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", (event) => drop(event, event.detail > 1), true);
+  addEventListener("keydown", (event) => drop(event, event.repeat && event.key === "Enter"), true);
+}
+
+/**
+ * Saves what a field holds, and then clears that, but not what has been typed meanwhile.
+ * @param {HTMLInputElement | HTMLTextAreaElement} control @param {(text: string) => unknown} save
+ */
+export async function consume(control, save) {
+  const sent = control.value;
+  await save(sent.trim());
+  if (control.value.startsWith(sent)) control.value = control.value.slice(sent.length).trimStart();
+  control.dispatchEvent(new Event("input"));
+}
+
 /** @param {string} label @param {() => unknown} job */
 export function button(label, job, className = "") {
   const control = h("button", { type: "button", className }, label);

@@ -2,12 +2,13 @@
 
 import { Refusal, get, may, ownName, session } from "./api.js";
 import { showCondition } from "./banner.js";
-import { button, byId, causeOf, field, fill, form, h, tick } from "./dom.js";
+import { button, byId, causeOf, field, fill, form, h, ignoreRepeats, tick } from "./dom.js";
 import { followPulse } from "./live.js";
 import { loadBaseMap } from "./map/tiles.js";
 import { alertsPage } from "./pages/alerts.js";
 import { clusterPage } from "./pages/cluster.js";
 import { incidentPage } from "./pages/incident.js";
+import { logPage } from "./pages/log.js";
 import { settingsPage } from "./pages/settings.js";
 import { zonesPage } from "./pages/zones.js";
 import { offerSound } from "./sound.js";
@@ -16,6 +17,7 @@ import { offerSound } from "./sound.js";
 const PAGES = new Map([
   ["incident", incidentPage],
   ["zones", zonesPage],
+  ["log", logPage],
   ["cluster", clusterPage],
   ["settings", settingsPage],
 ]);
@@ -39,9 +41,17 @@ function showPage() {
   }
 }
 
-function signOut() {
+/** Tells this site's other tabs of a sign-out. */
+const signOuts = new BroadcastChannel("sign-out");
+
+function forgetToken() {
   [sessionStorage, localStorage].forEach((storage) => storage.removeItem("token"));
   location.reload();
+}
+
+function signOut() {
+  signOuts.postMessage(null);
+  forgetToken();
 }
 
 /** @param {string} problem @returns {Promise<void>} */
@@ -95,6 +105,8 @@ function showUser() {
   fill(byId("user"), name);
 }
 
+signOuts.onmessage = forgetToken;
+ignoreRepeats();
 offerSound();
 await signIn();
 showUser();
@@ -103,4 +115,4 @@ loadBaseMap();
 addEventListener("hashchange", showPage);
 showPage();
 await followPulse();
-signOut();
+forgetToken();

@@ -25,6 +25,7 @@ interface Pulse {
   now_ms: number;
   charter: Charter;
   saved_per_s: number;
+  saved_at_ms: number;
   problems: string[];
   nodes: string[];
 }
@@ -34,6 +35,16 @@ interface Action {
   by: string;
   at: string;
   note: string;
+  note_only?: true;
+}
+
+interface LogEntry {
+  number: number;
+  at: string;
+  by: string;
+  what: string;
+  subject: string;
+  detail: string;
 }
 
 interface Summary {
@@ -52,6 +63,8 @@ interface Summary {
   ended: string | null;
   reason: string | null;
   explanation: string | null;
+  raised_at: { lat: number; lon: number } | null;
+  decision: Action | null;
   last_action: Action | null;
 }
 
@@ -144,6 +157,8 @@ interface Webhook {
   name: string;
   url: string;
   filter: { types: string[]; kinds: Kind[]; zones: string[]; every_change: boolean };
+  has_ca: boolean;
+  parallel: number;
   lag_slices: number;
   delivered: number;
   problem: string | null;

@@ -72,25 +72,3 @@ async fn a_webhook_counts_the_slices_that_expired_undelivered_and_goes_on() {
     let ids: Vec<_> = calls.lock().iter().map(|(_, id)| id.clone()).collect();
     assert_eq!(ids, [3, 3, 4].map(|later| format!("fake_{}_0", FIRST + later)));
 }
-
-#[tokio::test]
-async fn the_latest_50_000_actions_are_kept_and_no_others() {
-    let node = Node::open().await;
-    node.fake.publish(vec![started(FIRST, "a", Kind::Convoy)]);
-    let act = node.request(Method::POST, &format!("/v1/incidents/{FIRST}-a0/actions"));
-    for number in 1..=50_003 {
-        let action = json!({ "state": "acknowledged", "note": number.to_string() });
-        json(act.try_clone().unwrap().json(&action), 200).await;
-    }
-    let mut kept = Vec::new();
-    loop {
-        let path = format!("/v1/actions?after={}", kept.last().unwrap_or(&0));
-        let page = json(node.get(&path), 200).await;
-        let Some(actions) = page["actions"].as_array().filter(|it| !it.is_empty()) else { break };
-        assert!(actions.iter().all(|it| it["note"] == it["number"].to_string().as_str()));
-        kept.extend(actions.iter().map(|action| action["number"].as_u64().unwrap()));
-    }
-    assert!(kept.into_iter().eq(4..=50_003));
-    // The one more is the counter.
-    assert_eq!(node.fake.script.lock().records.len(), 50_001);
-}

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use convoy_api::Lane;
 use convoy_core::Slice;
-use convoy_service::{Result, ServiceError};
+use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Board, RECENT_MS};
-use crate::{Dispatch, actions, locate};
+use crate::actions::{Action, pins};
+use crate::ledger::{self, Found};
+use crate::{Dispatch, locate};
 
 /// How long the board is kept after the last request.
 const LINGER: Duration = Duration::from_secs(300);
@@ -35,6 +37,15 @@ pub struct Beat {
     pub rules: u64,
     pub attention: usize,
     pub surfaced: Slice,
+}
+
+impl Beat {
+    fn renew(&mut self, board: &mut Board) {
+        board.pages.get_mut().clear();
+        (self.attention, self.surfaced) = board.attention();
+        (self.revision, self.published) = (rand::random(), board.published);
+        self.rules = board.rules.version;
+    }
 }
 
 pub struct Shared {
@@ -103,10 +114,7 @@ impl Shared {
         self.work(move |board| {
             let mut beat = beats.borrow().unwrap_or_default();
             if job(board, &mut beat) {
-                board.pages.get_mut().clear();
-                (beat.attention, beat.surfaced) = board.attention();
-                (beat.revision, beat.published) = (rand::random(), board.published);
-                beat.rules = board.rules.version;
+                beat.renew(board);
                 beats.send_if_modified(|slot| slot.as_mut().map(|slot| *slot = beat).is_some());
             }
         })
@@ -183,11 +191,33 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     let rules = dispatch.rules.current(service).await?;
     shared.replace(move || Some(Board::new(settings, start, &roster, rules))).await;
     while !read_feed(dispatch, Duration::ZERO).await? {}
-    read_records(dispatch).await?;
-    shared.beat.send_replace(Some(Beat::default()));
-    shared.change(|_, _| true).await?;
+    let actions = actions_since(service, ledger::hour_of(&settings, start)).await?;
+    let (rules, now_ms) = (dispatch.rules.current(service).await?, service.now_ms());
+    shared.work(move |board| board.learn(rules, actions, now_ms)).await?;
+    // A convoy may have driven far since its last event.
+    let located = read_places(dispatch).await?;
+    let beats = shared.beat.clone();
+    let open = move |board: &mut Board| {
+        let mut beat = Beat { located, ..Beat::default() };
+        beat.renew(board);
+        beats.send_replace(Some(beat));
+    };
+    shared.work(open).await?;
     tracing::debug!(took = ?began.elapsed(), "built the board");
     Ok(())
+}
+
+/// The actions on every incident that was open in an hour or later.
+async fn actions_since(service: &dyn Service, hour: Hour) -> Result<Found<Action>> {
+    let query = LedgerQuery { hours: hour..=Hour::MAX, ..LedgerQuery::after(Ledger::Actions, 0) };
+    let mut found = ledger::read::<Action>(service, query).await?;
+    let retained = found.expired + 1..=found.through;
+    found
+        .entries
+        .extend(pins::all(service).await?.into_iter().filter(|it| retained.contains(&it.number)));
+    found.entries.sort_by_key(|action| action.number);
+    found.entries.dedup_by_key(|action| action.number);
+    Ok(found)
 }
 
 /// Takes one page of the feed. Returns whether the board has caught up.
@@ -207,9 +237,13 @@ async fn read_feed(dispatch: &Dispatch, wait: Duration) -> Result<bool> {
 
 async fn read_records(dispatch: &Dispatch) -> Result<()> {
     let service = &*dispatch.service;
+    if dispatch.board.beat.borrow().is_none() {
+        return Err(not_built());
+    }
     let last = dispatch.board.work(|board| board.last_action).await?;
     let rules = dispatch.rules.current(service).await?;
-    let (actions, now_ms) = (actions::after(service, last, usize::MAX).await?, service.now_ms());
+    let actions = ledger::read(service, LedgerQuery::after(Ledger::Actions, last)).await?;
+    let now_ms = service.now_ms();
     // The board may have been rebuilt meanwhile, and must not skip the actions up to `last`.
     let learn = move |board: &mut Board, _: &mut Beat| {
         board.last_action >= last && board.learn(rules, actions, now_ms)
@@ -217,7 +251,8 @@ async fn read_records(dispatch: &Dispatch) -> Result<()> {
     dispatch.board.change(learn).await
 }
 
-async fn read_places(dispatch: &Dispatch) -> Result<()> {
+/// Returns the slice after which they were looked up.
+async fn read_places(dispatch: &Dispatch) -> Result<Slice> {
     let look = |board: &mut Board| (board.settings, board.published, board.moving());
     let (settings, slice, (ids, sets)) = dispatch.board.work(look).await?;
     let places = locate::places(&*dispatch.service, &settings, slice, &sets).await;
@@ -228,7 +263,13 @@ async fn read_places(dispatch: &Dispatch) -> Result<()> {
         beat.located = slice;
         true
     };
-    dispatch.board.change(relocate).await
+    dispatch.board.change(relocate).await.map(|()| slice)
+}
+
+/// Puts every action so far on the board, and returns the number of the ledger's last entry.
+pub async fn catch_up(dispatch: &Dispatch) -> Result<u64> {
+    read_records(dispatch).await?;
+    dispatch.board.read(|board| board.last_action).await
 }
 
 /// Puts a change that this node has just made on its board, so that its author sees it at once.

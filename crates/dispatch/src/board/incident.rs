@@ -102,6 +102,12 @@ impl IncidentKind {
     }
 }
 
+impl fmt::Display for IncidentKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
 impl From<Kind> for IncidentKind {
     fn from(kind: Kind) -> Self {
         match kind {
@@ -172,6 +178,8 @@ pub struct Incident {
     pub alert_until: Option<Slice>,
     /// When and where it last began to call for a dispatcher, or else its birth.
     pub raised: (Slice, Point),
+    /// Whether that was before the events that have been read, so that `raised` is a guess.
+    pub raised_unseen: bool,
     /// When it was raised, or later came out from under a mute.
     pub surfaced: Slice,
     pub ended: Option<Slice>,
@@ -192,6 +200,7 @@ impl Incident {
             place,
             alert_until: kind.is_alert().then_some(Slice::MAX),
             raised: (born, place),
+            raised_unseen: false,
             surfaced: born,
             ended: None,
             muted: false,
@@ -205,7 +214,7 @@ impl Incident {
     /// A group whose earlier events have not been read.
     pub fn under_way(born: Slice, group: &Group) -> Self {
         let known = Self::new(group.kind.into(), group.vehicles.clone(), born, group.place);
-        Self { abridged: true, ..known }
+        Self { abridged: true, raised_unseen: true, ..known }
     }
 
     /// The incident that an event starts, if it starts one.
@@ -273,6 +282,7 @@ impl Incident {
         if self.kind.is_alert() && !was.is_alert() {
             if !self.is_alert() || rested_muted {
                 (self.raised, self.surfaced) = ((slice, event.place), slice);
+                self.raised_unseen = false;
             }
             self.alert_until = Some(Slice::MAX);
         } else if was.is_alert() && !self.kind.is_alert() {

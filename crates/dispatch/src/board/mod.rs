@@ -17,10 +17,11 @@ use convoy_core::{
     Event, GroupChange, Millis, Point, Roster, Settings, Slice, SliceEvents, Vehicle,
 };
 
-pub use self::follow::{Beat, Shared, follow, show_own_change};
+pub use self::follow::{Beat, Shared, catch_up, follow, show_own_change};
 use self::incident::{Happening, Incident, IncidentId};
 use self::query::{Listing, Page};
-use crate::actions::{self, Action, State};
+use crate::actions::{Action, State};
+use crate::ledger::Found;
 use crate::locate::WITNESSES;
 use crate::rules::Rules;
 
@@ -40,7 +41,10 @@ pub struct Board {
     rules: Arc<Rules>,
     /// Each incident's, oldest first.
     actions: HashMap<IncidentId, Vec<Action>>,
+    /// The number up to which the ledger of actions has been read.
     pub last_action: u64,
+    /// The number up to which it has expired.
+    expired_action: u64,
     /// The pages made since consoles were last told of a change.
     pages: RefCell<VecDeque<(Listing, Arc<Page>)>>,
 }
@@ -58,6 +62,7 @@ impl Board {
             rules,
             actions,
             last_action: 0,
+            expired_action: 0,
             pages: RefCell::default(),
         }
     }
@@ -111,25 +116,25 @@ impl Board {
                 true
             }
         });
+        // An action may come before the board has read its incident's first slice.
+        self.actions.retain(|id, _| id.born > self.published || self.incidents.contains_key(id));
     }
 
     /// Takes newer rules and actions. Returns whether there were any.
-    pub fn learn(&mut self, rules: Arc<Rules>, actions: Vec<Action>, now_ms: Millis) -> bool {
+    pub fn learn(&mut self, rules: Arc<Rules>, actions: Found<Action>, now_ms: Millis) -> bool {
         let before = (self.rules.version, self.last_action);
-        for action in actions.into_iter().filter(|action| action.number > before.1) {
-            self.last_action = action.number;
-            let Ok(id) = action.incident.parse() else { continue };
+        for action in actions.entries.into_iter().filter(|action| action.number > before.1) {
+            let Ok(id) = action.incident.parse::<IncidentId>() else { continue };
+            let all = self.actions.entry(id.clone()).or_default();
+            all.push(action);
             if let Some(incident) = self.incidents.get_mut(&id) {
-                incident.state = state(incident, Some(&action));
+                incident.state = state(incident, all);
             }
-            self.actions.entry(id).or_default().push(action);
         }
-        if self.last_action / 1000 != before.1 / 1000 {
-            let deleted = self.last_action.saturating_sub(actions::KEPT);
-            self.actions.retain(|_, actions| {
-                actions.retain(|action| action.number > deleted);
-                !actions.is_empty()
-            });
+        self.last_action = self.last_action.max(actions.through);
+        if actions.expired > self.expired_action {
+            self.expired_action = actions.expired;
+            self.actions.values_mut().for_each(|all| all.retain(|it| it.number > actions.expired));
         }
         if rules.version > before.0 {
             self.rules = rules;
@@ -141,7 +146,7 @@ impl Board {
     /// Works out every incident's state, and whether it is muted.
     pub fn settle(&mut self, now_ms: Millis) {
         for (id, incident) in &mut self.incidents {
-            incident.state = state(incident, self.actions.get(id).and_then(|all| all.last()));
+            incident.state = state(incident, self.actions.get(id).map_or(&[], Vec::as_slice));
             let raised_at = if incident.is_alert() { incident.raised.1 } else { incident.place };
             let is_muted_at = |time_ms| {
                 self.rules.mutes_places(raised_at, incident.place, time_ms)
@@ -189,10 +194,21 @@ impl Board {
     }
 }
 
-/// An action counts only if its author could have seen the alert.
-fn state(incident: &Incident, last: Option<&Action>) -> State {
+/// The action that put an incident in its present state. One counts only if its author could have
+/// seen the alert.
+fn decision<'a>(incident: &Incident, actions: &'a [Action]) -> Option<&'a Action> {
     let saw_it = |action: &&Action| {
         !incident.is_alert() || (action.of_alert && action.slice >= incident.raised.0)
     };
-    last.filter(saw_it).map_or(State::New, |action| action.state)
+    let mut decided: Option<&Action> = None;
+    for action in actions.iter().filter(saw_it).filter(|action| !action.note_only) {
+        if action.state != decided.map_or(State::New, |it| it.state) {
+            decided = Some(action);
+        }
+    }
+    decided
+}
+
+fn state(incident: &Incident, actions: &[Action]) -> State {
+    decision(incident, actions).map_or(State::New, |action| action.state)
 }

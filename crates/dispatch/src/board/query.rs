@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::incident::{Happening, Incident, IncidentId, IncidentKind};
-use super::{Board, state};
+use super::{Board, decision};
 use crate::actions::{Action, State};
 use crate::input::stamp;
 use crate::rules::zones;
@@ -65,6 +65,18 @@ pub struct Listing {
     pub limit: usize,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+pub struct Place {
+    pub lat: f64,
+    pub lon: f64,
+}
+
+impl From<Point> for Place {
+    fn from(point: Point) -> Self {
+        Self { lat: point.lat(), lon: point.lon() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = IncidentSummary)]
 pub struct Summary {
@@ -92,6 +104,11 @@ pub struct Summary {
     /// Of a route or pace episode, as in its first event.
     pub reason: Option<String>,
     pub explanation: Option<String>,
+    /// Where it was raised, if that is known.
+    pub raised_at: Option<Place>,
+    /// The action that put it in its state.
+    pub decision: Option<Action>,
+    /// That, or a later note.
     pub last_action: Option<Action>,
 }
 
@@ -135,6 +152,9 @@ pub struct Detail {
     pub actions: Vec<Action>,
     /// The latest slice published.
     pub published: i64,
+    /// The end of that slice.
+    #[serde(skip)]
+    pub shown_until: Timestamp,
     #[serde(skip)]
     pub origin: Option<Point>,
 }
@@ -194,7 +214,8 @@ impl Board {
             found.extend((of == section).then_some(entry));
         }
         let shown = first(found, offset.saturating_add(limit)).into_iter().skip(offset);
-        Ok(Page { counts, incidents: shown.map(|(id, it)| self.summary(id, it)).collect() })
+        let incidents = shown.map(|(id, it)| self.summary(id, it, self.actions_on(id))).collect();
+        Ok(Page { counts, incidents })
     }
 
     /// The open incidents in view: the first `limit` that somebody has to deal with, and the rest
@@ -229,18 +250,18 @@ impl Board {
         waiting.fold((0, 0), |(count, latest), it| (count + 1, latest.max(it.surfaced)))
     }
 
-    fn actions_on(&self, id: &IncidentId) -> &[Action] {
+    pub fn actions_on(&self, id: &IncidentId) -> &[Action] {
         self.actions.get(id).map_or(&[], Vec::as_slice)
     }
 
-    fn summary(&self, id: &IncidentId, incident: &Incident) -> Summary {
+    fn summary(&self, id: &IncidentId, incident: &Incident, actions: &[Action]) -> Summary {
         let end_of = |slice| stamp(self.settings.end_of(slice));
-        let last_action = self.actions_on(id).last();
+        let decision = decision(incident, actions);
         Summary {
             id: id.to_string(),
             kind: incident.kind,
             alert: incident.is_alert(),
-            state: state(incident, last_action),
+            state: decision.map_or(State::New, |action| action.state),
             muted: incident.muted,
             size: incident.vehicles.len(),
             vehicles: incident.vehicles.iter().take(SUMMARY_VEHICLES).cloned().collect(),
@@ -252,24 +273,26 @@ impl Board {
             ended: incident.ended.map(end_of),
             reason: incident.trip.as_ref().map(|trip| trip.reason.clone()),
             explanation: incident.trip.as_ref().map(|trip| trip.explanation.clone()),
-            last_action: last_action.cloned(),
+            raised_at: (!incident.raised_unseen).then(|| incident.raised.1.into()),
+            decision: decision.cloned(),
+            last_action: actions.last().cloned(),
         }
     }
 
     /// Describes an incident, which need not be on the board.
-    pub fn detail(&self, id: &IncidentId, incident: &Incident) -> Detail {
+    pub fn detail(&self, id: &IncidentId, incident: &Incident, actions: &[Action]) -> Detail {
         let entry = |(slice, what): &(Slice, Happening)| TimelineEntry {
             at: stamp(self.settings.end_of(*slice)),
             what: what.clone(),
         };
-        let actions = self.actions_on(id);
         Detail {
-            summary: self.summary(id, incident),
+            summary: self.summary(id, incident, actions),
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
             timeline: incident.timeline.iter().map(entry).collect(),
             abridged: incident.abridged,
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published: self.published,
+            shown_until: stamp(self.settings.end_of(self.published)),
             origin: incident.trip.as_ref().and_then(|trip| trip.origin),
         }
     }

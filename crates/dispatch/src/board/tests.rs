@@ -26,13 +26,12 @@ impl Board {
             number: self.last_action + 1,
             incident: incident.into(),
             state,
-            by: "ana".into(),
-            at: Default::default(),
-            note: String::new(),
             slice: self.published,
             of_alert: self.get(&incident.parse().unwrap()).unwrap().is_alert(),
+            ..Action::default()
         };
-        assert!(self.learn(self.rules.clone(), vec![action], self.now_ms()));
+        let found = Found { through: action.number, entries: vec![action], expired: 0 };
+        assert!(self.learn(self.rules.clone(), found, self.now_ms()));
     }
 
     fn ids(&self, filter: &Filter, section: Section) -> Vec<String> {

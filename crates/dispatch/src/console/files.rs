@@ -32,9 +32,11 @@ const FILES: &[(&str, &str)] = files![
     "pages/alerts.js",
     "pages/cluster.js",
     "pages/incident.js",
+    "pages/log.js",
     "pages/pages.css",
     "pages/replay.js",
     "pages/settings.js",
+    "pages/webhooks.js",
     "pages/zones.js",
 ];
 

@@ -16,6 +16,10 @@ use crate::board::incident::IncidentKind;
 use crate::board::query::Mark;
 use crate::{Shared, incidents};
 
+pub const WORLD: Area = Area {
+    south_west: Point { lat_e7: -900_000_000, lon_e7: -1_800_000_000 },
+    north_east: Point { lat_e7: 900_000_000, lon_e7: 1_800_000_000 },
+};
 const OVERVIEW_VEHICLES: usize = 40_000;
 /// The most vehicles in an answer, and the fewest of the overview's that will do for one.
 const DOTS_MAX: usize = 12_000;
@@ -39,9 +43,7 @@ impl Overview {
         if let Some((_, sample)) = kept.as_ref().filter(|(taken, _)| *taken >= slice) {
             return Ok(sample.clone());
         }
-        let (south_west, north_east) =
-            (Point::from_degrees(-90.0, -180.0), Point::from_degrees(90.0, 180.0));
-        let sample = service.sight(Area { south_west, north_east }, OVERVIEW_VEHICLES).await?;
+        let sample = service.sight(WORLD, OVERVIEW_VEHICLES).await?;
         Ok(kept.insert((slice, Arc::new(sample))).1.clone())
     }
 }

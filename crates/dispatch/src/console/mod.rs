@@ -5,6 +5,7 @@
 //! comes just after a slice is published, when the node has the most time.
 
 mod files;
+pub mod last_saved;
 pub mod map;
 pub mod origins;
 mod settings;
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::board::Beat;
-use crate::{Dispatch, Shared};
+use crate::{Dispatch, Shared, incidents};
 
 /// A console that hears nothing for much longer than this tries another node.
 const PULSE_WAIT: Duration = Duration::from_secs(2);
@@ -34,6 +35,7 @@ pub fn routes() -> Router<Arc<Dispatch>> {
     files::routes()
         .route("/console/pulse", get(pulse))
         .route("/console/status", get(status))
+        .route("/console/replay/{id}", get(incidents::replay::show))
         .route("/console/map", get(map::get))
         .route("/console/settings", get(settings::get).put(settings::put))
 }
@@ -86,6 +88,8 @@ struct Pulse {
     now_ms: Millis,
     charter: Charter,
     saved_per_s: f64,
+    /// About when a position was last saved.
+    saved_at_ms: Millis,
     problems: Vec<String>,
     /// The URLs of the nodes, those that are up first.
     nodes: Vec<String>,
@@ -111,6 +115,7 @@ async fn pulse(
     nodes.sort_by_key(|node| !node.up);
     Ok(Json(Pulse {
         beat,
+        saved_at_ms: dispatch.last_saved.get(&*dispatch.service, &status).await,
         now_ms: dispatch.service.now_ms(),
         charter: status.charter.clone(),
         saved_per_s: nodes.iter().map(|node| node.health.saved_per_s).sum(),

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use convoy_api::{Allowed, ApiError, JsonBody, scope};
+use convoy_api::{Allowed, ApiError, Change, JsonBody, scope};
 use serde::{Deserialize, Serialize};
 
 use crate::input::{NOTE_BYTES_MAX, check_length};
@@ -23,7 +23,7 @@ pub async fn get(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Json<Setti
 }
 
 pub async fn put(
-    _: Allowed<scope::Admin>,
+    caller: Allowed<scope::Admin>,
     dispatch: Shared,
     JsonBody(settings): JsonBody<Settings>,
 ) -> Result<StatusCode, ApiError> {
@@ -35,6 +35,7 @@ pub async fn put(
     if !url.is_empty() && !is_template {
         return Err(ApiError::bad_request("a tile URL is HTTP or HTTPS, with {z}, {x} and {y}"));
     }
-    dispatch.service.change_records(vec![store::put(KEY, &settings)]).await?;
+    let logged = Change::new(caller.name, dispatch.service.now_ms(), "base_map.saved", "");
+    dispatch.service.append(vec![store::put(KEY, &settings)], logged.append()).await?;
     Ok(StatusCode::NO_CONTENT)
 }

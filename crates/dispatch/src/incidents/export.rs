@@ -7,7 +7,8 @@ use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Point, Vehicle};
 use serde_json::{Value, json};
 
-use crate::board::query::Detail;
+use crate::board::incident::{Happening, Names};
+use crate::board::query::{Detail, TimelineEntry};
 
 pub struct Replay {
     pub detail: Detail,
@@ -67,18 +68,52 @@ impl Replay {
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
     }
 
+    /// An event in words.
+    fn cause(&self, what: &Happening) -> String {
+        let list = |Names { count, names }: &Names| match count - names.len() {
+            0 => names.join(", "),
+            more => format!("{} and {more} more", names.join(", ")),
+        };
+        match what {
+            Happening::Started { kind, size, from } => match &self.detail.summary.explanation {
+                Some(explanation) => explanation.clone(),
+                None if from.count > 0 => format!("{kind} of {size}, split from {}", list(from)),
+                None => format!("{kind} of {size}"),
+            },
+            Happening::Changed { kind, was, size, joined, left } => {
+                let was = if was == kind { String::new() } else { format!(", was {was}") };
+                format!("{kind} of {size}{was}: {} joined, {} left", joined.count, left.count)
+            }
+            Happening::Split { into } => format!("some members split off as {into}"),
+            Happening::Absorbed { group } => format!("joined by the group {group}"),
+            Happening::Ended { reason, into: Some(heir) } => format!("{reason} into {heir}"),
+            Happening::Ended { reason, into: None } => reason.clone(),
+        }
+    }
+
     pub fn csv(&self) -> Vec<u8> {
         let mut out = csv::Writer::from_writer(Vec::new());
         let mut write = |row: [&str; 9]| out.write_record(row).expect("a vector has room");
         let word = |value: Value| value.as_str().unwrap_or_default().to_owned();
         let id = inert(&self.detail.summary.id);
         write(["incident", "record", "time", "vehicle", "lat", "lon", "what", "by", "note"]);
-        for entry in &self.detail.timeline {
-            let what = word(json!(entry.what)["type"].take());
-            write([&id, "event", &entry.at.to_string(), "", "", "", &what, "", ""]);
+        for TimelineEntry { at, what } in &self.detail.timeline {
+            let (at, name) = (at.to_string(), word(json!(what)["type"].take()));
+            write([&id, "event", &at, "", "", "", &name, "", &inert(&self.cause(what))]);
+            let Happening::Changed { joined, left, .. } = what else { continue };
+            for (name, names) in [("joined", joined), ("left", left)] {
+                for vehicle in &names.names {
+                    write([&id, "member", &at, &inert(vehicle), "", "", name, "", ""]);
+                }
+            }
+        }
+        let last_seen = self.detail.summary.ended.unwrap_or(self.detail.shown_until).to_string();
+        for vehicle in &self.detail.members {
+            write([&id, "member", &last_seen, &inert(vehicle), "", "", "present", "", ""]);
         }
         for action in &self.detail.actions {
-            let (at, what) = (action.at.to_string(), word(json!(action.state)));
+            let what = if action.note_only { "note".into() } else { word(json!(action.state)) };
+            let at = action.at.to_string();
             write([
                 &id,
                 "action",

@@ -4,18 +4,22 @@ mod export;
 pub mod history;
 pub mod replay;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, page_limit, scope};
-use convoy_service::ServiceError;
+use convoy_core::Slice;
+use convoy_service::{Hour, ServiceError};
 use serde::Deserialize;
 
+use crate::board::Board;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::query::{Detail, Filter, Listing, Page, Section};
 use crate::input::Named;
-use crate::{Dispatch, Shared};
+use crate::ledger::hour_of;
+use crate::{Dispatch, Shared, actions};
 
 /// How long to wait for an incident's first slice, which another node may have shown already.
 const BIRTH_WAIT: Duration = Duration::from_secs(2);
@@ -85,25 +89,50 @@ fn unknown() -> ApiError {
     ServiceError::NotFound("there is no such incident".into()).into()
 }
 
-/// Looks on the board, and then in the stored feed.
+/// Waits until the board has read a slice, which another node may have served already.
+async fn await_birth(dispatch: &Dispatch, born: Slice) -> Result<(), ApiError> {
+    if born <= dispatch.board.beat(Duration::ZERO, |_| true).await?.published {
+        return Ok(());
+    }
+    if born > dispatch.service.published().await? {
+        return Err(unknown());
+    }
+    if born > dispatch.board.beat(BIRTH_WAIT, |beat| born <= beat.published).await?.published {
+        return Err(ServiceError::Unavailable("this node has yet to see that slice".into()).into());
+    }
+    Ok(())
+}
+
 pub async fn find(dispatch: &Arc<Dispatch>, id: &str) -> Result<Detail, ApiError> {
-    let id: IncidentId = id.parse().map_err(|_| unknown())?;
-    if id.born > dispatch.board.beat(Duration::ZERO, |_| true).await?.published {
-        // Another node may have served its first event before this one's board has it.
-        if id.born > dispatch.service.published().await? {
-            return Err(unknown());
+    find_all(dispatch, &[id.to_owned()].into()).await?.pop().ok_or_else(unknown)
+}
+
+/// Looks on the board, and then in the stored feed.
+pub async fn find_all(
+    dispatch: &Arc<Dispatch>,
+    ids: &BTreeSet<String>,
+) -> Result<Vec<Detail>, ApiError> {
+    let ids = ids.iter().map(|id| id.parse().map_err(|_| unknown()));
+    let ids = ids.collect::<Result<BTreeSet<IncidentId>, _>>()?;
+    await_birth(dispatch, ids.last().map_or(0, |id| id.born)).await?;
+    let look = move |board: &Board| {
+        let (mut found, mut older) = (Vec::new(), Vec::new());
+        for id in ids {
+            match board.get(&id) {
+                Some(incident) => found.push(board.detail(&id, incident, board.actions_on(&id))),
+                None => older.push(id),
+            }
         }
-        let beat = dispatch.board.beat(BIRTH_WAIT, |beat| id.born <= beat.published).await?;
-        if id.born > beat.published {
-            let behind = "this node has yet to see that slice";
-            return Err(ServiceError::Unavailable(behind.into()).into());
-        }
+        (found, older)
+    };
+    let (mut found, older) = dispatch.board.read(look).await?;
+    let (service, settings) = (&*dispatch.service, dispatch.service.charter()?.settings);
+    for id in older {
+        let old = dispatch.history.incident(dispatch, &id).await?.ok_or_else(unknown)?;
+        let until = old.ended.map_or(Hour::MAX, |ended| hour_of(&settings, ended));
+        let hours = hour_of(&settings, id.born)..=until;
+        let actions = actions::on(service, vec![id.to_string()], hours).await?;
+        found.push(dispatch.board.read(move |board| board.detail(&id, &old, &actions)).await?);
     }
-    let wanted = id.clone();
-    let recent = dispatch.board.read(move |board| Some(board.detail(&wanted, board.get(&wanted)?)));
-    if let Some(detail) = recent.await? {
-        return Ok(detail);
-    }
-    let old = dispatch.history.incident(dispatch, &id).await?.ok_or_else(unknown)?;
-    Ok(dispatch.board.read(move |board| board.detail(&id, &old)).await?)
+    Ok(found)
 }

@@ -1,18 +1,20 @@
 //! `GET /v1/incidents/{id}/tracks`: where the members drove, from before the incident began.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, ErrorBody, Params, Time, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Time, scope};
+use convoy_core::time::rfc3339;
 use convoy_core::{Millis, Settings, Vehicle};
 use serde::Deserialize;
 
 use super::export::Replay;
-use crate::Shared;
 use crate::board::incident::{Happening, IncidentKind};
 use crate::board::query::Detail;
 use crate::input::Named;
+use crate::{Dispatch, Shared};
 
 const VEHICLES_MAX: usize = 100;
 const SPAN_MS_MAX: Millis = 3_600_000;
@@ -84,13 +86,32 @@ fn cast(detail: &Detail) -> Vec<Vehicle> {
         (status = 404, description = "It does not exist, or is not retained", body = ErrorBody),
     ))]
 pub async fn get(
+    caller: Allowed<scope::Read>,
+    dispatch: Shared,
+    Named(id): Named,
+    Params(query): Params<TracksQuery>,
+) -> Result<Response, ApiError> {
+    let replay = read(&dispatch, &id, &query).await?;
+    let (service, Range { start, end }) = (&*dispatch.service, &replay.window);
+    let logged = Change::new(caller.name, service.now_ms(), "incident.exported", &id);
+    let window = format!("from {} until {}", rfc3339(*start), rfc3339(*end));
+    service.append(Vec::new(), logged.with(window).append()).await?;
+    Ok(render(&dispatch, replay, query.format).await)
+}
+
+/// The same for the console's replay, which asks after every slice and is not an export.
+pub async fn show(
     _: Allowed<scope::Read>,
     dispatch: Shared,
     Named(id): Named,
     Params(query): Params<TracksQuery>,
 ) -> Result<Response, ApiError> {
-    let (service, detail) = (&*dispatch.service, super::find(&dispatch, &id).await?);
-    let window = window(&query, &detail, &service.charter()?.settings, service.now_ms());
+    Ok(render(&dispatch, read(&dispatch, &id, &query).await?, None).await)
+}
+
+async fn read(dispatch: &Arc<Dispatch>, id: &str, query: &TracksQuery) -> Result<Replay, ApiError> {
+    let (service, detail) = (&*dispatch.service, super::find(dispatch, id).await?);
+    let window = window(query, &detail, &service.charter()?.settings, service.now_ms());
     if !(0..=SPAN_MS_MAX).contains(&window.end.saturating_sub(window.start)) {
         return Err(ApiError::bad_request("`until` must lie within the hour after `from`"));
     }
@@ -100,11 +121,14 @@ pub async fn get(
         Some(origin) => service.normal_paths(origin).await?,
         None => Vec::new(),
     };
-    let replay = Replay { detail, window, tracks, normal_paths };
-    let render = move || match query.format.unwrap_or_default() {
+    Ok(Replay { detail, window, tracks, normal_paths })
+}
+
+async fn render(dispatch: &Dispatch, replay: Replay, format: Option<TracksFormat>) -> Response {
+    let render = move || match format.unwrap_or_default() {
         TracksFormat::GeoJson => ("application/geo+json", replay.geojson()),
         TracksFormat::Csv => ("text/csv; charset=utf-8", replay.csv()),
     };
     let (content_type, body) = dispatch.lane.run(render).await;
-    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+    ([(header::CONTENT_TYPE, content_type)], body).into_response()
 }

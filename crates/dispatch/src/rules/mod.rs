@@ -3,6 +3,8 @@
 //! Every change also swaps one head record. Its version tells a node whether its copy is current,
 //! and makes limits and references hold under concurrent changes.
 
+mod former;
+pub mod import;
 pub mod mutes;
 pub mod shape;
 pub mod zones;
@@ -11,11 +13,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
+use convoy_api::Change;
 use convoy_core::{Millis, Point, Vehicle};
 use convoy_service::{RecordChange, Result, Service};
 use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
 
+use self::former::Former;
 use self::mutes::Mute;
 use self::shape::Shape;
 use crate::{Dispatch, board, store, webhooks};
@@ -23,7 +27,7 @@ use crate::{Dispatch, board, store, webhooks};
 const HEAD_KEY: &str = "rules";
 
 /// When one zone or vehicle is muted.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Spans(Vec<Range<Millis>>);
 
 impl Spans {
@@ -32,13 +36,14 @@ impl Spans {
     }
 }
 
+#[derive(Clone)]
 pub struct Zone {
     pub name: String,
     pub shape: Shape,
     muted: Spans,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Rules {
     pub version: u64,
     /// By name.
@@ -46,8 +51,22 @@ pub struct Rules {
     pub mutes: Vec<Mute>,
     /// Each zone that a webhook filters by, and that webhook.
     webhook_zones: BTreeMap<String, String>,
-    bounds: RTree<GeomWithData<Rectangle<[f64; 2]>, usize>>,
+    bounds: Bounds,
+    /// Oldest first.
+    former: Vec<Former>,
+    former_bounds: Bounds,
     muted_vehicles: HashMap<Vehicle, Spans>,
+}
+
+/// Finds shapes by their place in a list.
+type Bounds = RTree<GeomWithData<Rectangle<[f64; 2]>, usize>>;
+
+fn bounds_of<'a>(shapes: impl Iterator<Item = &'a Shape>) -> Bounds {
+    let boxes = shapes.enumerate().map(|(index, shape)| {
+        let [low, high] = shape.bounds.map(planar);
+        GeomWithData::new(Rectangle::from_corners(low, high), index)
+    });
+    RTree::bulk_load(boxes.collect())
 }
 
 fn planar(point: Point) -> [f64; 2] {
@@ -72,12 +91,18 @@ impl Rules {
             Zone { name, shape, muted }
         };
         let zones: Vec<Zone> = shapes.into_iter().map(zone).collect();
-        let boxes = zones.iter().enumerate().map(|(index, zone)| {
-            let [low, high] = zone.shape.bounds.map(planar);
-            GeomWithData::new(Rectangle::from_corners(low, high), index)
-        });
-        let bounds = RTree::bulk_load(boxes.collect());
-        Self { version, zones, mutes, webhook_zones: BTreeMap::new(), bounds, muted_vehicles }
+        let bounds = bounds_of(zones.iter().map(|zone| &zone.shape));
+        Self { version, zones, mutes, bounds, muted_vehicles, ..Self::default() }
+    }
+
+    fn with_former(mut self, former: Vec<Former>) -> Self {
+        for Former { name, until_ms, .. } in &former {
+            if let Ok(index) = self.zones.binary_search_by(|zone| zone.name.cmp(name)) {
+                let spans = self.zones[index].muted.0.iter_mut();
+                spans.for_each(|span| span.start = span.start.max(*until_ms));
+            }
+        }
+        Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
     }
 
     /// Makes a change fail if zones, mutes or webhooks have changed since these rules were read.
@@ -104,9 +129,13 @@ impl Rules {
 
     /// Whether one muted zone holds both places: where an incident was raised, and where it is.
     pub fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool {
-        self.zones_near(now).any(|zone| {
-            zone.muted.cover(time_ms) && zone.shape.contains(now) && zone.shape.contains(raised)
-        })
+        let holds = |shape: &Shape| shape.contains(now) && shape.contains(raised);
+        let mut former = self.former_bounds.locate_all_at_point(&planar(now));
+        self.zones_near(now).any(|zone| zone.muted.cover(time_ms) && holds(&zone.shape))
+            || former.any(|found| {
+                let Former { shape, muted, .. } = &self.former[found.data];
+                muted.iter().any(|span| span.contains(&time_ms)) && holds(shape)
+            })
     }
 
     /// Whether every vehicle is muted. One muted escort must not hide the trucks that follow it.
@@ -134,6 +163,8 @@ impl Cache {
                 zones.map(|zone| (zone.name, zone.value)).collect(),
                 mutes.map(|mute| mute.value).collect(),
             );
+            let former = store::all(service, former::PREFIX).await?.into_iter();
+            let rules = rules.with_former(former.map(|former| former.value).collect());
             *kept = Arc::new(Rules { webhook_zones, ..rules });
         }
         Ok(kept.clone())
@@ -141,8 +172,9 @@ impl Cache {
 }
 
 /// Commits the changes that `plan` makes to the current rules.
-async fn change(
+pub async fn change(
     dispatch: &Arc<Dispatch>,
+    logged: Change,
     plan: impl Fn(&Rules) -> Result<Vec<RecordChange>>,
 ) -> Result<()> {
     let service = &*dispatch.service;
@@ -152,7 +184,7 @@ async fn change(
         changes.push(rules.guard());
         Ok((changes, ()))
     };
-    store::change(service, guarded).await?;
+    store::change(service, &logged, guarded).await?;
     board::show_own_change(dispatch).await;
     Ok(())
 }

@@ -1,11 +1,11 @@
 //! `/v1/mutes`: silences for a zone or for some vehicles.
 //!
-//! A mute is a span of time, and is kept for a while after it ends. So a webhook that catches up
-//! after an outage judges each event by the mutes that held when it was published.
+//! A mute is a span of time, and is kept after it ends. So a search, or a webhook that catches up
+//! after an outage, judges each event by the mutes that held when it was published.
 
 use axum::Json;
 use axum::http::StatusCode;
-use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
 use convoy_core::{Millis, Vehicle, check_vehicle};
 use convoy_service::ServiceError;
 use jiff::Timestamp;
@@ -22,7 +22,7 @@ const MUTES_MAX: usize = 10_000;
 const VEHICLES_MAX: usize = 100;
 const VEHICLES_IN_ALL_MAX: usize = 100_000;
 const DURATION_S_MAX: u32 = 366 * 86_400;
-const KEPT_AFTER_END_MS: Millis = 7 * 86_400_000;
+const KEPT_AFTER_END_MS: Millis = 400 * 86_400_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Mute {
@@ -41,6 +41,14 @@ pub struct Mute {
 impl Mute {
     pub fn key(&self) -> String {
         format!("{PREFIX}{}", self.id)
+    }
+
+    fn logged(&self) -> Change {
+        let zone = self.zone.as_ref().map(|zone| format!("the zone {zone}"));
+        let what = zone.unwrap_or_else(|| self.vehicles.join(", "));
+        let note = if self.note.is_empty() { String::new() } else { format!(": {}", self.note) };
+        Change::new(Some(self.by.clone()), self.from.as_millisecond(), "mute.started", &self.id)
+            .with(format!("{what}, until {}{note}", self.until))
     }
 }
 
@@ -153,7 +161,7 @@ pub async fn post(
         let deletions = ended.into_iter().map(|mute| store::remove(mute.key()));
         Ok(deletions.chain([store::put(mute.key(), &mute)]).collect())
     };
-    super::change(&dispatch, plan).await?;
+    super::change(&dispatch, mute.logged(), plan).await?;
     Ok(Json(mute))
 }
 
@@ -165,7 +173,7 @@ pub async fn post(
         (status = 404, description = "No such mute is in force", body = ErrorBody),
     ))]
 pub async fn delete(
-    _: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::Dispatch>,
     dispatch: Shared,
     Named(id): Named,
 ) -> Result<StatusCode, ApiError> {
@@ -175,7 +183,8 @@ pub async fn delete(
         let mute = mute.ok_or_else(|| ServiceError::NotFound("no such mute is in force".into()))?;
         Ok(vec![store::put(mute.key(), &Mute { until: now, ..mute.clone() })])
     };
-    super::change(&dispatch, plan).await?;
+    let logged = Change::new(caller.name, now.as_millisecond(), "mute.ended", &id);
+    super::change(&dispatch, logged, plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -44,7 +44,7 @@ fn read_ring(positions: &[Position]) -> Result<Ring, String> {
         [lon, lat, ..] if lon.abs() <= 180.0 && lat.abs() <= 90.0 => {
             Ok(Point::from_degrees(lat, lon))
         }
-        _ => Err("a position is [lon, lat], within 180 and 90 degrees"),
+        _ => Err("a position is [lon, lat] in WGS 84 degrees, within 180 and 90"),
     };
     let ring = positions.iter().map(point).collect::<Result<Ring, _>>()?;
     if ring.len() < 4 || ring.first() != ring.last() {

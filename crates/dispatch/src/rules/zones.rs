@@ -1,19 +1,24 @@
 //! `/v1/zones`: named areas, for filters and mutes. A zone raises nothing by itself.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
-use convoy_service::ServiceError;
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
+use convoy_core::Millis;
+use convoy_service::{RecordChange, ServiceError};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Rules;
 use super::shape::{GeoJson, Shape};
+use super::{Rules, former};
 use crate::input::{Named, check_name};
 use crate::{Shared, store};
 
 pub const PREFIX: &str = "zone/";
+/// About 250,000 positions, which with their names fit one change.
+const SAVED_BYTES_MAX: usize = 5 << 19;
 const ZONES_MAX: usize = 10_000;
 const POINTS_IN_ALL_MAX: usize = 500_000;
 
@@ -56,6 +61,30 @@ pub async fn list(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Response,
     Ok(dispatch.lane.run(render).await)
 }
 
+/// The changes that create or replace some zones.
+pub fn save(
+    rules: &Rules,
+    shapes: &BTreeMap<String, Shape>,
+    now_ms: Millis,
+) -> convoy_service::Result<Vec<RecordChange>> {
+    let (replaced, others): (Vec<_>, Vec<_>) =
+        rules.zones.iter().partition(|zone| shapes.contains_key(&zone.name));
+    let all = others.iter().map(|zone| &zone.shape).chain(shapes.values());
+    if all.clone().count() > ZONES_MAX || all.map(Shape::points).sum::<usize>() > POINTS_IN_ALL_MAX
+    {
+        return Err(ServiceError::Rejected(format!(
+            "a cluster holds {ZONES_MAX} zones with {POINTS_IN_ALL_MAX} positions in all"
+        )));
+    }
+    let mut changes = former::keep(rules, replaced.into_iter(), now_ms);
+    changes.extend(shapes.iter().map(|(name, shape)| store::put(format!("{PREFIX}{name}"), shape)));
+    let bytes: usize = changes.iter().flat_map(|it| &it.value).map(|value| value.len()).sum();
+    if bytes > SAVED_BYTES_MAX {
+        return Err(ServiceError::Rejected("that is too much at once; split the file".into()));
+    }
+    Ok(changes)
+}
+
 /// Create or replace a zone
 #[utoipa::path(put, path = "/v1/zones/{name}", operation_id = "put_zone", tag = "zones",
     params(("name" = String, Path)), request_body = GeoJson,
@@ -64,24 +93,18 @@ pub async fn list(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Response,
         (status = 409, description = "The zones are at their limit", body = ErrorBody),
     ))]
 pub async fn put(
-    _: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::Dispatch>,
     dispatch: Shared,
     Named(name): Named,
     JsonBody(json): JsonBody<GeoJson>,
 ) -> Result<StatusCode, ApiError> {
     check_name(&name)?;
     let shape = Shape::try_from(json).map_err(ApiError::bad_request)?;
-    let plan = |rules: &Rules| {
-        let others = rules.zones.iter().filter(|zone| zone.name != name);
-        let points: usize = others.clone().map(|zone| zone.shape.points()).sum();
-        if others.count() >= ZONES_MAX || points + shape.points() > POINTS_IN_ALL_MAX {
-            return Err(ServiceError::Rejected(format!(
-                "a cluster holds {ZONES_MAX} zones with {POINTS_IN_ALL_MAX} positions in all"
-            )));
-        }
-        Ok(vec![store::put(format!("{PREFIX}{name}"), &shape)])
-    };
-    super::change(&dispatch, plan).await?;
+    let now_ms = dispatch.service.now_ms();
+    let logged = Change::new(caller.name, now_ms, "zone.saved", &name);
+    let logged = logged.with(format!("{} positions", shape.points()));
+    let shapes = BTreeMap::from([(name, shape)]);
+    super::change(&dispatch, logged, |rules| save(rules, &shapes, now_ms)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -94,20 +117,21 @@ pub async fn put(
         (status = 409, description = "A webhook filters by it", body = ErrorBody),
     ))]
 pub async fn delete(
-    _: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::Dispatch>,
     dispatch: Shared,
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
+    let now_ms = dispatch.service.now_ms();
     let plan = |rules: &Rules| {
-        rules.zone(&name).ok_or_else(|| unknown(&name))?;
+        let zone = rules.zone(&name).ok_or_else(|| unknown(&name))?;
         if let Some(user) = rules.webhook_zones.get(&name) {
             let why = format!("the webhook {user:?} filters by this zone");
             return Err(ServiceError::Rejected(why));
         }
         let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(&name));
         let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
-        Ok(keys.map(store::remove).collect())
+        Ok(keys.map(store::remove).chain(former::keep(rules, [zone].into_iter(), now_ms)).collect())
     };
-    super::change(&dispatch, plan).await?;
+    super::change(&dispatch, Change::new(caller.name, now_ms, "zone.deleted", &name), plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }

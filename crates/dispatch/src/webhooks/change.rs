@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
-use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
 use convoy_core::EventType;
 use convoy_service::wire::Cursor;
 use convoy_service::{Service, ServiceError};
@@ -76,7 +76,7 @@ pub struct WebhookChange {
     after: Option<Cursor>,
 }
 
-#[derive(Clone, Default, Deserialize, ToSchema)]
+#[derive(Clone, Default, PartialEq, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct WebhookFilterChange {
     types: Option<Vec<EventType>>,
@@ -132,6 +132,19 @@ impl WebhookChange {
         self.url.as_ref().map_or(Ok(()), |url| check_url(url, self.allow_plain_http))
     }
 
+    /// Names what it sets. Anybody may read the log, and a URL may hold a secret.
+    fn fields(&self) -> String {
+        let fields = [
+            ("url", self.url.is_some()),
+            ("filter", self.filter != WebhookFilterChange::default()),
+            ("secret", self.secret.is_some()),
+            ("ca", self.ca.is_some()),
+            ("parallel", self.parallel.is_some()),
+            ("after", self.after.is_some()),
+        ];
+        Vec::from_iter(fields.iter().filter(|it| it.1).map(|it| it.0)).join(", ")
+    }
+
     fn applied_to(&self, old: Endpoint) -> Endpoint {
         let (new, filter) = (self.filter.clone(), old.filter);
         Endpoint {
@@ -174,7 +187,7 @@ pub struct WebhookSecret {
         (status = 409, description = "There are too many", body = ErrorBody),
     ))]
 pub async fn put(
-    _: Allowed<scope::Admin>,
+    caller: Allowed<scope::Admin>,
     dispatch: Shared,
     Named(name): Named,
     JsonBody(new): JsonBody<NewWebhook>,
@@ -182,7 +195,7 @@ pub async fn put(
     check_name(&name)?;
     let blank =
         Endpoint { url: String::new(), secret: new_secret(), ca: None, filter: Filter::default() };
-    commit(&dispatch, &name, new.into(), Some(blank)).await
+    commit(&dispatch, caller.name, &name, new.into(), Some(blank)).await
 }
 
 /// Change some fields of a webhook
@@ -193,17 +206,18 @@ pub async fn put(
         (status = 404, description = "It, a zone or the cursor is unknown", body = ErrorBody),
     ))]
 pub async fn patch(
-    _: Allowed<scope::Admin>,
+    caller: Allowed<scope::Admin>,
     dispatch: Shared,
     Named(name): Named,
     JsonBody(change): JsonBody<WebhookChange>,
 ) -> Result<Json<WebhookSecret>, ApiError> {
-    commit(&dispatch, &name, change, None).await
+    commit(&dispatch, caller.name, &name, change, None).await
 }
 
 /// Applies a change to the endpoint of this name, or to `blank` if there is none.
 async fn commit(
     dispatch: &Dispatch,
+    by: Option<String>,
     name: &str,
     change: WebhookChange,
     blank: Option<Endpoint>,
@@ -236,7 +250,8 @@ async fn commit(
         }
         Ok((changes, WebhookSecret { secret: endpoint.secret }))
     };
-    Ok(Json(store::change(service, plan).await?))
+    let logged = Change::new(by, service.now_ms(), "webhook.saved", name);
+    Ok(Json(store::change(service, &logged.with(change.fields()), plan).await?))
 }
 
 async fn check_cursor(service: &dyn Service, after: Cursor, now: Cursor) -> Result<(), ApiError> {
@@ -259,7 +274,7 @@ fn unknown() -> ServiceError {
         (status = 404, description = "There is no such webhook", body = ErrorBody),
     ))]
 pub async fn delete(
-    _: Allowed<scope::Admin>,
+    caller: Allowed<scope::Admin>,
     dispatch: Shared,
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
@@ -272,7 +287,8 @@ pub async fn delete(
         changes.push(rules.guard());
         Ok((changes, ()))
     };
-    store::change(service, plan).await?;
+    let logged = Change::new(caller.name, service.now_ms(), "webhook.deleted", &name);
+    store::change(service, &logged, plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -25,33 +25,17 @@ use tokio::time::sleep;
 
 use crate::Dispatch;
 
-/// How soon a node notices that it has become the coordinator.
-const ROLE_GAP: Duration = Duration::from_millis(50);
+const RETRY_GAP: Duration = Duration::from_millis(50);
 /// How soon the coordinator notices a changed endpoint.
 const ENDPOINTS_GAP: Duration = Duration::from_secs(1);
 
-pub async fn supervise(dispatch: Arc<Dispatch>) {
-    let until = async |coordinating: bool| {
-        while dispatch.service.is_coordinator() != coordinating {
-            sleep(ROLE_GAP).await;
-        }
-    };
-    loop {
-        until(true).await;
-        tokio::select! {
-            () = until(false) => {}
-            () = run_endpoints(&dispatch) => {}
-        }
-    }
-}
-
 /// Keeps one task running for the current version of each endpoint, and reports how they are doing.
-async fn run_endpoints(dispatch: &Arc<Dispatch>) {
+pub async fn run_endpoints(dispatch: &Arc<Dispatch>) {
     let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
     loop {
         let Ok(wanted) = endpoints::all(&*dispatch.service).await else {
-            sleep(ROLE_GAP).await;
+            sleep(RETRY_GAP).await;
             continue;
         };
         while tasks.try_join_next().is_some() {}

@@ -50,8 +50,8 @@ export class MapView {
   tools = h(
     "div",
     "tools",
-    button("+", () => this.zoom(2)),
-    button("−", () => this.zoom(0.5)),
+    button("+", () => this.zoom(2), "repeats"),
+    button("−", () => this.zoom(0.5), "repeats"),
   );
   element = h(
     "div",

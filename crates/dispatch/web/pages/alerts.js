@@ -34,14 +34,14 @@ const place = { section: /** @type {Section} */ ("attention"), offset: 0 };
 function row(incident, map, refresh) {
   const [sign, about, side] = [h("div"), h("div", "about"), h("div", "side")];
   const element = h("li", "incident", sign, about, side);
-  const acknowledge = () => act(incident.id, "acknowledged").then(refresh);
+  const acknowledge = () => act(incident, "acknowledged").finally(refresh);
   const locate = () => map.fit([project([incident.lon, incident.lat])], 2500);
   element.onpointerenter = () => Object.assign(map, { highlight: incident.id }).redraw();
   element.onpointerleave = () => Object.assign(map, { highlight: "" }).redraw();
   return (/** @type {Summary} */ latest) => {
-    const { id, state, ended, explanation, last_action: action } = (incident = latest);
+    const { id, state, ended, explanation, decision, last_action: action } = (incident = latest);
     const age = span(Math.max(clusterNow() - Date.parse(latest.raised), 60_000));
-    const deed = action && state !== "new" && `${DEEDS[state]} by ${action.by}`;
+    const deed = decision && state !== "new" && `${DEEDS[state]} by ${decision.by}`;
     const mayAcknowledge = state === "new" && may("dispatch");
     element.classList.toggle("over", Boolean(ended));
     fill(sign, symbol(look(latest)));
@@ -52,7 +52,8 @@ function row(incident, map, refresh) {
         ? h("div", "explanation", explanation)
         : h("div", "line", some(latest.vehicles.slice(0, 3), latest.size)),
       h("div", "line quiet", whereabouts(latest)),
-      deed && h("div", "line deed", deed, action.note && `: ${action.note}`),
+      deed && h("div", "line deed", deed, decision.note && `: ${decision.note}`),
+      action?.note_only && action.note && h("div", "line deed", `${action.by}: ${action.note}`),
     );
     fill(
       side,

@@ -1,14 +1,14 @@
 // The cluster: its nodes, its cells on the map, what it takes in and how soon it alerts.
 
-import { get } from "../api.js";
-import { chip, fill, h, table, tableRow } from "../dom.js";
-import { watch } from "../live.js";
+import { get, once } from "../api.js";
+import { causeOf, chip, fill, h, table, tableRow } from "../dom.js";
 import { project } from "../map/canvas.js";
 import { area, hue, label } from "../map/layers.js";
 import { TrafficMap } from "../map/traffic.js";
 import { bytes, number, plural } from "../words.js";
 
 const REFRESH_MS = 2000;
+const ANSWER_MS_MAX = 2500;
 const SLICES_SHOWN = 60;
 const REFUSALS = [
   ["late", "Their slice had closed"],
@@ -20,6 +20,28 @@ const REFUSALS = [
 /** @param {number[]} values */
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 
+/** @param {string} name @param {string} value */
+const figure = (name, value, isBad = false) =>
+  h("div", "card figure", h("b", isBad ? "urgent" : "", value), name);
+
+/** Without a coordinator there is no status, but each node can be asked. @param {NodeStatus[]} known */
+async function rollCall(known) {
+  const ask = (/** @type {NodeStatus} */ { url }) =>
+    once(url.replace(/\/$/, ""), "/healthz", { timeoutMs: ANSWER_MS_MAX });
+  const answers = (await Promise.allSettled(known.map(ask))).map((it) => it.status === "fulfilled");
+  const count = answers.filter(Boolean).length;
+  return {
+    tiles: known.length ? [figure("nodes answer", `${count} of ${known.length}`, true)] : [],
+    rows: known.map(({ address }, index) =>
+      tableRow([
+        address,
+        answers[index] ? chip("No coordinator", "warn") : chip("No answer", "bad"),
+        ...Array(4).fill("–"),
+      ]),
+    ),
+  };
+}
+
 /** @param {Status} status */
 function figures({ nodes, replicas, slices }) {
   const whole = replicas.filter(
@@ -27,9 +49,6 @@ function figures({ nodes, replicas, slices }) {
   );
   const up = nodes.filter((node) => node.up).length;
   const latest = slices.at(-1);
-  /** @param {string} name @param {string} value */
-  const figure = (name, value, isBad = false) =>
-    h("div", "card figure", h("b", isBad ? "urgent" : "", value), name);
   return [
     figure("positions/s", number(sum(nodes.map((node) => node.health.saved_per_s)))),
     figure("vehicles", number(sum(replicas.map((set) => set.vehicles)))),
@@ -148,9 +167,21 @@ export function clusterPage(main, signal) {
   /** @type {Status | null} */
   let shown = null;
   map.layers = [map.layers[0], () => shown && drawCells(map, shown)];
-  const load = async () => {
-    /** @type {Status} */
-    const status = (shown = await get("/console/status"));
+  /** @type {NodeStatus[]} */
+  let known = [];
+  /** @param {unknown} error */
+  const showFailure = async (error) => {
+    const found = await rollCall(known);
+    shown = null;
+    fill(problems, h("li", {}, `The cluster gives no status: ${causeOf(error)}`));
+    fill(tiles, found.tiles);
+    fill(nodes, found.rows);
+    [times, refusals].forEach((part) => fill(part));
+    map.redraw();
+  };
+  /** @param {Status} status */
+  const show = (status) => {
+    [shown, known] = [status, status.nodes];
     fill(
       problems,
       status.problems.map((problem) => h("li", {}, problem)),
@@ -161,7 +192,12 @@ export function clusterPage(main, signal) {
     fill(refusals, refusalRows(status));
     map.redraw();
   };
-  watch(signal, () => Math.floor(performance.now() / REFRESH_MS), load);
+  // Not by the pulse, which stops when this page matters most.
+  const load = async () => {
+    await get("/console/status").then(show, showFailure);
+    if (!signal.aborted) setTimeout(load, REFRESH_MS);
+  };
+  load();
   /** @param {string} name @param {HTMLElement} content */
   const section = (name, content) => h("div", "stack", h("h2", {}, name), content);
   const body = h(

@@ -1,7 +1,7 @@
 // One incident: what happened, who did what about it, and the replay.
 
 import { Refusal, act, get, incidentLink, incidentPath, may, nodes, request } from "../api.js";
-import { button, chip, fill, h, symbol, toast } from "../dom.js";
+import { button, chip, consume, fill, h, symbol, toast } from "../dom.js";
 import { clusterNow, watch } from "../live.js";
 import { hue } from "../map/layers.js";
 import {
@@ -68,8 +68,9 @@ function tell(what) {
 /** Newest first. @param {Detail} detail */
 function timeline({ timeline, actions, abridged }) {
   const events = timeline.map(({ at, what }) => ({ at, tone: "", words: tell(what) }));
-  const deeds = actions.map(({ at, state, by, note }, index) => {
-    const deed = state === (actions[index - 1]?.state ?? "new") && note ? "Note" : DEEDS[state];
+  const said = actions.filter(({ note, note_only }) => note || !note_only);
+  const deeds = said.map(({ at, state, by, note, note_only }) => {
+    const deed = note_only ? "Note" : DEEDS[state];
     return { at, tone: "deed", words: [`${deed} by ${by}`, note && h("blockquote", {}, note)] };
   });
   const entries = [...events, ...deeds]
@@ -85,7 +86,7 @@ function timeline({ timeline, actions, abridged }) {
 
 /** @param {Summary} incident */
 function heading(incident) {
-  const { state, ended, started, last_action: action } = incident;
+  const { state, ended, started, decision } = incident;
   const lasted = span((ended ? Date.parse(ended) : clusterNow()) - Date.parse(started));
   const fact = (/** @type {string} */ name, /** @type {string} */ text) => [
     h("dt", {}, name),
@@ -98,7 +99,7 @@ function heading(incident) {
       "row",
       state === "new"
         ? incident.alert && chip("New", "bad")
-        : chip(`${DEEDS[state]} by ${action?.by}`, "good"),
+        : chip(`${DEEDS[state]} by ${decision?.by}`, "good"),
       chip(ended ? `Ended after ${lasted}` : `Open for ${lasted}`),
       incident.muted && chip("Muted"),
     ),
@@ -166,12 +167,9 @@ export function incidentPage(main, signal, id) {
   const note = h("textarea", { rows: 2, placeholder: "Note (optional)", ariaLabel: "Note" });
   /** @type {Detail | null} */
   let detail = null;
-  /** @param {State} [state] by default, the present one */
-  const decide = async (state = detail?.summary.state ?? "new") => {
-    await act(id, state, note.value.trim());
-    note.value = "";
-    refresh();
-  };
+  /** @param {State} [state] none, to add only a note */
+  const decide = (state) =>
+    consume(note, (text) => detail && act(detail.summary, state, text)).finally(refresh);
   const addNote = () => (note.value.trim() ? decide() : note.focus());
   const show = () => {
     if (!detail) return;

@@ -1,6 +1,6 @@
 // Replays an incident's tracks on a map, with a trip's normal paths under them.
 
-import { incidentPath, json } from "../api.js";
+import { json } from "../api.js";
 import { button, fill, h, options, tick } from "../dom.js";
 import { clusterNow, on } from "../live.js";
 import { MapView, project } from "../map/canvas.js";
@@ -10,7 +10,9 @@ import { clock } from "../words.js";
 /** Reading a long replay from the archive takes a while in a large fleet. */
 export const TRACKS_TIMEOUT_MS = 60_000;
 const STEP_MS = 1_800_000;
-/** The most that a node gives at once. */
+/** How long before an alert its replay may start. */
+const LEAD_MS_MAX = 900_000;
+/** A live replay keeps this much. */
 const SPAN_MS_MAX = 3_600_000;
 /** A vehicle that has been silent for longer is not drawn. */
 const GAP_MS_MAX = 120_000;
@@ -115,7 +117,7 @@ export class Replay {
   async #fetch(from, until) {
     const query = { from: from && Math.floor(from), until: until && Math.floor(until) };
     /** @type {{features: ReplayFeature[]}} */
-    const { features } = await json(`${incidentPath(this.id)}/tracks`, {
+    const { features } = await json(`/console/replay/${encodeURIComponent(this.id)}`, {
       query,
       timeoutMs: TRACKS_TIMEOUT_MS,
     });
@@ -135,9 +137,17 @@ export class Replay {
     return found;
   }
 
-  /** Loads the half hour from an instant, or else the time around the alert. @param {number} [from] */
+  /**
+   * Loads the half hour from an instant. By default that is the time around the alert, or the
+   * latest half hour if the incident has been open for longer than that covers.
+   * @param {number} [from]
+   */
   async load(from) {
     const [epoch, askedAt] = [++this.#epoch, clusterNow()];
+    if (this.incident && !this.incident.ended) {
+      const isOld = askedAt - Date.parse(this.incident.raised) > STEP_MS - LEAD_MS_MAX;
+      from ??= isOld ? askedAt - STEP_MS : undefined;
+    }
     const found = await this.#fetch(
       from,
       from && Math.max(from, Math.min(from + STEP_MS, askedAt)),
@@ -153,8 +163,10 @@ export class Replay {
   async extend() {
     const ended = this.incident?.ended;
     const isOver = ended && this.until >= Date.parse(ended) + TAIL_MS;
-    if (isOver || clusterNow() - this.from > SPAN_MS_MAX) this.#isLive = false;
+    if (isOver) this.#isLive = false;
     if (!this.#isLive) return this.#seek(this.time);
+    // The tab has slept.
+    if (clusterNow() - this.until > STEP_MS) return this.load();
     const epoch = this.#epoch;
     const found = await this.#fetch(this.until - OVERLAP_MS, clusterNow());
     if (epoch !== this.#epoch) return;
@@ -164,6 +176,11 @@ export class Replay {
       track?.times.splice(kept, Infinity, ...times);
       track?.places.splice(kept, Infinity, ...places);
       if (!track) this.tracks.push({ vehicle, times, places });
+    }
+    this.from = Math.max(this.from, found.until - SPAN_MS_MAX);
+    for (const { times, places } of this.tracks) {
+      const stale = times.filter((time) => time < this.from).length;
+      [times, places].forEach((list) => list.splice(0, stale));
     }
     const wasAtEnd = this.time >= this.until;
     const isSeen = () =>
@@ -242,8 +259,6 @@ export class Replay {
     ways.forEach(({ way }, index) =>
       stroke(map, [way], hue(index), tracks.length > 1 ? 1.75 : 3, 0.8),
     );
-    const raisedAt =
-      incident?.alert && tracks.length && wayUntil(tracks[0], Date.parse(incident.raised)).here;
     ways.forEach(({ here }, index) => {
       if (!here) return;
       const [x, y] = map.toScreen(here);
@@ -251,9 +266,13 @@ export class Replay {
       label(map, [x, y], tracks[index].vehicle, hue(index));
       map.targets.push({ x, y, label: tracks[index].vehicle });
     });
-    if (!raisedAt) return;
+    if (!incident?.alert || !incident.raised_at) return;
+    const raisedAt = project([incident.raised_at.lon, incident.raised_at.lat]);
     const kind = incident.kind === "route" || incident.kind === "pace" ? incident.kind : "convoy";
+    const text = `Alert at ${clock(incident.raised)}`;
     mark(map, map.toScreen(raisedAt), kind, 10, false);
-    label(map, map.toScreen(raisedAt), `Alert at ${clock(incident.raised)}`, colour("text"), 17);
+    label(map, map.toScreen(raisedAt), text, colour("text"), 17);
+    const [x, y] = map.toScreen(raisedAt);
+    map.targets.push({ x, y, label: text });
   }
 }

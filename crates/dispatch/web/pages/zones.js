@@ -1,7 +1,7 @@
 // Zones, drawn on the map or read from GeoJSON, and the mutes in force.
 
-import { may, ownName, send } from "../api.js";
-import { button, causeOf, chip, field, fill, form, h, options, toast } from "../dom.js";
+import { Refusal, json, may, ownName, send } from "../api.js";
+import { button, causeOf, chip, consume, field, fill, form, h, options, toast } from "../dom.js";
 import { clusterNow, live, mutesInForce, on } from "../live.js";
 import { unproject } from "../map/canvas.js";
 import { area, colour, disc, ringsOf } from "../map/layers.js";
@@ -9,6 +9,7 @@ import { TrafficMap } from "../map/traffic.js";
 import { number, plural, some, span } from "../words.js";
 
 const ROWS_MAX = 100;
+const IMPORT_TIMEOUT_MS = 120_000;
 /** @type {[string, string][]} */
 const DURATIONS = [
   ["3600", "1 hour"],
@@ -33,13 +34,8 @@ const isTaken = (name) => live.zones.some((zone) => zone.properties.name === nam
 export function muteForm(label, target, ...fields) {
   const [duration, note] = [h("select", {}, options(DURATIONS)), h("input")];
   const mute = async () => {
-    await send("POST", "/v1/mutes", {
-      ...target(),
-      duration_s: Number(duration.value),
-      note: note.value,
-      by: ownName(),
-    });
-    note.value = "";
+    const body = { ...target(), duration_s: Number(duration.value), by: ownName() };
+    await consume(note, (text) => send("POST", "/v1/mutes", { ...body, note: text }));
     toast(`Muted for ${duration.selectedOptions[0].text}`);
   };
   return form(label, mute, fields, h("div", "row", field("For", duration), field("Reason", note)));
@@ -48,7 +44,7 @@ export function muteForm(label, target, ...fields) {
 /** @param {AbortSignal} signal */
 function newMute(signal) {
   const [zone, vehicles] = [h("select"), h("textarea", { rows: 2, required: true })];
-  const list = field("Vehicles, one a line", vehicles);
+  const list = field("Vehicles, one a line or with commas between", vehicles);
   zone.onchange = () => (vehicles.disabled = list.hidden = Boolean(zone.value));
   on("rules", signal, () => {
     fill(
@@ -60,7 +56,7 @@ function newMute(signal) {
   });
   const listed = () =>
     vehicles.value
-      .split("\n")
+      .split(/[\n\t,;]/)
       .map((line) => line.trim())
       .filter(Boolean);
   const target = () => (zone.value ? { zone: zone.value } : { vehicles: listed() });
@@ -72,25 +68,24 @@ function newMute(signal) {
   );
 }
 
-/** Saves each feature under its `name` property, or else under the file's name. @param {File} file */
+/** Saves all of a file's polygons, or none. @param {File} file */
 async function importZones(file) {
-  const content = JSON.parse(await file.text());
-  /** @type {Partial<Zone>[]} */
-  const features = content.features ?? [content];
-  const stem = file.name.replace(/\.[^.]*$/, "");
-  const names = features.map((it, index) =>
-    String(it.properties?.name ?? (features.length > 1 ? `${stem} ${index + 1}` : stem)),
-  );
-  const repeated = names.find((name, index) => names.indexOf(name) < index);
-  if (repeated) throw new Error(`two features are named ${repeated}`);
-  const taken = names.filter(isTaken);
-  if (taken.length && !confirm(`Replace ${some(taken.slice(0, 5), taken.length)}?`)) return;
-  for (const [index, name] of names.entries()) {
-    await send("PUT", zonePath(name), features[index]).catch((error) => {
-      throw new Error(`${name}: ${causeOf(error)}. ${plural(index, "zone")} before it saved.`);
+  const name = file.name.replace(/\.[^.]*$/, "");
+  /** @param {string} [replace] @returns {Promise<{saved: number, skipped: number}>} */
+  const post = (replace) =>
+    json("/v1/zones", {
+      method: "POST",
+      query: { name, replace },
+      body: file,
+      timeoutMs: IMPORT_TIMEOUT_MS,
     });
-  }
-  toast(`Imported ${plural(names.length, "zone")}`);
+  const answer = await post().catch((error) => {
+    if (!(error instanceof Refusal && error.status === 412)) throw error;
+    return confirm(`${error.message.split(";")[0]}. Replace?`) ? post("true") : null;
+  });
+  if (!answer) return;
+  const skipped = `, and skipped ${plural(answer.skipped, "feature")} with no polygon`;
+  toast(`Imported ${plural(answer.saved, "zone")}${answer.skipped ? skipped : ""}`);
 }
 
 /** @param {TrafficMap} map */
@@ -104,12 +99,13 @@ function zoneTools(map) {
     hidden: true,
     ariaLabel: "GeoJSON file",
   });
+  const progress = h("progress", { hidden: true, ariaLabel: "Importing" });
   file.onchange = async () => {
-    if (file.files?.[0])
-      await importZones(file.files[0]).catch((error) =>
-        toast(`Cannot import: ${causeOf(error)}`, true),
-      );
-    file.value = "";
+    const chosen = file.files?.[0];
+    if (!chosen) return;
+    progress.hidden = false;
+    await importZones(chosen).catch((error) => toast(`Nothing imported: ${causeOf(error)}`, true));
+    [progress.hidden, file.value] = [true, ""];
   };
   /** @param {boolean} isDrawing */
   const setDrawing = (isDrawing) => {
@@ -133,7 +129,7 @@ function zoneTools(map) {
     field("Name", name),
   );
   editor.lastElementChild?.append(
-    button("Undo corner", () => corners.pop() && map.redraw()),
+    button("Undo corner", () => corners.pop() && map.redraw(), "repeats"),
     button("Cancel", () => setDrawing(false)),
   );
   const starters = h(
@@ -142,6 +138,7 @@ function zoneTools(map) {
     button("Draw a zone", () => setDrawing(true), "primary"),
     button("Import GeoJSON", () => file.click()),
     file,
+    progress,
   );
   map.layers.push(() => {
     if (corners.length) area(map, [[...corners, corners[0]]], colour("accent"), 0.2);

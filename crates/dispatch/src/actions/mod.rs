@@ -1,0 +1,219 @@
+//! Acknowledging, resolving and reopening incidents, and notes on them.
+//!
+//! Actions are entries of one numbered ledger, so a node learns of new ones by asking for what
+//! follows its last. An action is appended only if the ledger has not grown since its author looked
+//! at the incident, so it never undoes one that it has not seen.
+//!
+//! Each is entered under the hour in which it was taken, or in which its incident ended if that is
+//! earlier. So an incident's actions lie in the hours of its life, however late they come.
+
+pub mod log;
+pub mod pins;
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use axum::Json;
+use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
+use convoy_service::{
+    Append, HOUR_MS, Hour, Ledger, LedgerQuery, RecordChange, Result, Service, ServiceError,
+};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use self::log::ActionsPage;
+use crate::board::query::Detail;
+use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
+use crate::{Dispatch, Shared, board, incidents, ledger, store};
+
+const INCIDENTS_MAX: usize = 1_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+#[schema(as = IncidentState)]
+pub enum State {
+    #[default]
+    New,
+    Acknowledged,
+    Resolved,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Action {
+    /// Its place in the cluster's log, from 1.
+    pub number: u64,
+    pub incident: String,
+    /// The incident's state afterwards.
+    pub state: State,
+    pub by: String,
+    #[schema(value_type = String)]
+    pub at: Timestamp,
+    pub note: String,
+    /// The latest slice published then. An alert raised after it needs a new acknowledgement.
+    pub slice: i64,
+    /// Whether the incident was an alert then, rather than a standing group or a crowd.
+    pub of_alert: bool,
+    /// Present, and true, if it left the state as it was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub note_only: bool,
+}
+
+/// The actions on some incidents, which are named in order and lived in these hours.
+pub async fn on(
+    service: &dyn Service,
+    incidents: Vec<String>,
+    hours: RangeInclusive<Hour>,
+) -> Result<Vec<Action>> {
+    let query =
+        LedgerQuery { hours, keys: incidents.clone(), ..LedgerQuery::after(Ledger::Actions, 0) };
+    let mut actions = ledger::read::<Action>(service, query).await?.entries;
+    actions.retain(|action| incidents.binary_search(&action.incident).is_ok());
+    Ok(actions)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewAction {
+    /// `new` reopens the incident. Leave it out to add only a note.
+    state: Option<State>,
+    /// The state in which you saw the incident. The action is refused if somebody has since put it
+    /// in a state that is neither this one nor `state`.
+    if_state: Option<State>,
+    /// Up to 1,000 bytes.
+    #[serde(default)]
+    note: String,
+    /// Who is acting, on a node without tokens. Otherwise the token's name is used.
+    by: Option<String>,
+}
+
+/// A checked [`NewAction`].
+struct Decision {
+    state: Option<State>,
+    if_state: Option<State>,
+    note: String,
+    by: String,
+}
+
+impl NewAction {
+    fn check(self, token: Option<String>) -> std::result::Result<Decision, ApiError> {
+        let Self { state, if_state, note, by } = self;
+        check_length("note", &note, NOTE_BYTES_MAX)?;
+        if state.is_none() && note.is_empty() {
+            return Err(ApiError::bad_request("give a state, a note, or both"));
+        }
+        Ok(Decision { state, if_state, note, by: author(token, by)? })
+    }
+}
+
+impl Decision {
+    /// `None` if somebody else has come first.
+    fn on(&self, found: &Detail, number: u64, at: Timestamp) -> Option<Action> {
+        let present = found.summary.state;
+        let is_as_seen = self.if_state.is_none_or(|seen| seen == present);
+        (is_as_seen || self.state == Some(present)).then(|| Action {
+            number,
+            incident: found.summary.id.clone(),
+            state: self.state.unwrap_or(present),
+            by: self.by.clone(),
+            at,
+            note: self.note.clone(),
+            slice: found.published,
+            of_alert: found.summary.alert,
+            note_only: self.state.is_none_or(|state| state == present),
+        })
+    }
+
+    /// What to commit if these incidents are as they were when the ledger ended at `last`.
+    fn plan(&self, found: &[Detail], last: u64, at: Timestamp) -> Plan {
+        let append = Append { ledger: Ledger::Actions, if_last: Some(last), entries: Vec::new() };
+        let mut plan = Plan { changes: Vec::new(), append, actions: Vec::new() };
+        for found in found {
+            let number = last + 1 + plan.actions.len() as u64;
+            let Some(action) = self.on(found, number, at) else { continue };
+            let hour = found.summary.ended.unwrap_or(found.shown_until).as_millisecond() / HOUR_MS;
+            plan.append.entries.push(ledger::entry(hour, action.incident.clone(), &action));
+            plan.changes.extend(found.summary.ended.is_none().then(|| pins::pin(&action)));
+            plan.actions.push(action);
+        }
+        plan
+    }
+
+    async fn commit(
+        &self,
+        dispatch: &Arc<Dispatch>,
+        ids: &BTreeSet<String>,
+    ) -> std::result::Result<Vec<Action>, ApiError> {
+        let service = &*dispatch.service;
+        // An old incident takes long to find the first time, and others must not wait for that.
+        incidents::find_all(dispatch, ids).await?;
+        let turn = dispatch.acting.lock().await;
+        let attempt = || async {
+            let last = board::catch_up(dispatch).await?;
+            let found = incidents::find_all(dispatch, ids).await?;
+            let Plan { changes, append, actions } =
+                self.plan(&found, last, stamp(service.now_ms()));
+            Ok::<_, ApiError>(service.append(changes, append).await.map(|()| actions))
+        };
+        let actions = store::retry(attempt).await?;
+        drop(turn);
+        board::show_own_change(dispatch).await;
+        Ok(actions)
+    }
+}
+
+struct Plan {
+    changes: Vec<RecordChange>,
+    append: Append,
+    actions: Vec<Action>,
+}
+
+/// Acknowledge, resolve or reopen an incident, or add a note
+#[utoipa::path(post, path = "/v1/incidents/{id}/actions", operation_id = "act", tag = "incidents",
+    params(("id" = String, Path)), request_body = NewAction,
+    responses(
+        (status = 200, description = "It is stored on a majority of nodes", body = Action),
+        (status = 404, description = "There is no such incident", body = ErrorBody),
+        (status = 409, description = "It is no longer in `if_state`", body = ErrorBody),
+    ))]
+pub async fn post(
+    caller: Allowed<scope::Dispatch>,
+    dispatch: Shared,
+    Named(id): Named,
+    JsonBody(new): JsonBody<NewAction>,
+) -> std::result::Result<Json<Action>, ApiError> {
+    let action = new.check(caller.name)?.commit(&dispatch, &[id].into()).await?.pop();
+    let overtaken = || ServiceError::Rejected("somebody else has just acted on it".into()).into();
+    action.map(Json).ok_or_else(overtaken)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewActions {
+    /// Up to 1,000 IDs.
+    #[schema(value_type = Vec<String>)]
+    incidents: BTreeSet<String>,
+    action: NewAction,
+}
+
+/// Act on many incidents at once
+///
+/// Those that are no longer in `if_state` are left as they are.
+#[utoipa::path(post, path = "/v1/actions", operation_id = "act_on_many", tag = "incidents",
+    request_body = NewActions,
+    responses(
+        (status = 200, description = "The actions that were stored", body = ActionsPage),
+        (status = 404, description = "An incident is unknown; nothing is stored", body = ErrorBody),
+    ))]
+pub async fn post_many(
+    caller: Allowed<scope::Dispatch>,
+    dispatch: Shared,
+    JsonBody(NewActions { incidents, action }): JsonBody<NewActions>,
+) -> std::result::Result<Json<ActionsPage>, ApiError> {
+    if !(1..=INCIDENTS_MAX).contains(&incidents.len()) {
+        return Err(ApiError::bad_request(format!("name 1 to {INCIDENTS_MAX} incidents")));
+    }
+    let actions = action.check(caller.name)?.commit(&dispatch, &incidents).await?;
+    Ok(Json(ActionsPage { actions }))
+}

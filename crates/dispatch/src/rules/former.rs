@@ -1,0 +1,55 @@
+//! The outlines that muted zones had before they were redrawn or deleted.
+//!
+//! An incident that has ended is judged by the mutes that held at its end. Without these, changing
+//! a zone would bring back all the alerts that it had silenced.
+
+use std::ops::Range;
+
+use convoy_core::Millis;
+use convoy_service::RecordChange;
+use serde::{Deserialize, Serialize};
+
+use super::shape::Shape;
+use super::{Rules, Zone};
+use crate::store;
+
+pub const PREFIX: &str = "former-zone/";
+/// Past this, the oldest are forgotten.
+const POINTS_IN_ALL_MAX: usize = 200_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Former {
+    pub name: String,
+    pub shape: Shape,
+    pub muted: Vec<Range<Millis>>,
+    /// When it was changed. The present outline of that name is muted only from then on.
+    pub until_ms: Millis,
+}
+
+impl Former {
+    pub fn key(&self) -> String {
+        format!("{PREFIX}{}-{}", self.until_ms, self.name)
+    }
+}
+
+/// The changes that keep the past of these zones, which are about to be changed.
+pub fn keep<'a>(
+    rules: &Rules,
+    zones: impl Iterator<Item = &'a Zone>,
+    until_ms: Millis,
+) -> Vec<RecordChange> {
+    let past = |zone: &Zone| {
+        let muted = zone.muted.0.iter().map(|span| span.start..span.end.min(until_ms));
+        let muted: Vec<_> = muted.filter(|span| !span.is_empty()).collect();
+        let (name, shape) = (zone.name.clone(), zone.shape.clone());
+        (!muted.is_empty()).then_some(Former { name, shape, muted, until_ms })
+    };
+    let added: Vec<Former> = zones.filter_map(past).collect();
+    let mut points: usize = added.iter().map(|former| former.shape.points()).sum();
+    let forgotten = rules.former.iter().rev().filter(|former| {
+        points += former.shape.points();
+        points > POINTS_IN_ALL_MAX
+    });
+    let removals = forgotten.map(|former| store::remove(former.key()));
+    removals.chain(added.iter().map(|former| store::put(former.key(), former))).collect()
+}

@@ -1,0 +1,60 @@
+// What people have done: actions on incidents, changes to settings, and exports.
+
+import { get, incidentLink } from "../api.js";
+import { button, field, fill, h, table, tableRow } from "../dom.js";
+import { watch } from "../live.js";
+import { clock } from "../words.js";
+
+const PAGE_ROWS = 100;
+
+/** @param {LogEntry} entry */
+function row({ at, by, what, subject, detail }) {
+  const named = what.startsWith("incident.")
+    ? h("a", { href: incidentLink(subject) }, subject)
+    : subject;
+  const deed = [`${what.replace(/[._]/g, " ")} `, named, h("div", "quiet", detail)];
+  return tableRow([[clock(at), h("div", "quiet", by)], deed]);
+}
+
+/** @type {Page} */
+export function logPage(main, signal) {
+  const [rows, pager, from] = [h("tbody"), h("div", "row"), h("input", { type: "datetime-local" })];
+  /** @type {number | null} The entry before the first that is shown. By default, the latest are. */
+  let after = null;
+  /** @param {number | null} to */
+  const go = (to) => {
+    [after, from.value] = [to, ""];
+    refresh();
+  };
+  const load = async () => {
+    const latest = async () => (await get("/v1/log", { after: 2 ** 52 })).last - PAGE_ROWS;
+    const start = from.value
+      ? { from: new Date(from.value).toISOString() }
+      : { after: Math.max(0, after ?? (await latest())) };
+    /** @type {{entries: LogEntry[], last: number}} */
+    const { entries, last } = await get("/v1/log", { ...start, limit: PAGE_ROWS });
+    const [first, end] = [entries.at(0)?.number ?? last + 1, entries.at(-1)?.number ?? last];
+    fill(
+      rows,
+      entries.toReversed().map(row),
+      !entries.length && tableRow(["Nothing is logged.", ""]),
+    );
+    pager.replaceChildren(
+      ...(end < last ? [button("Newer", () => go(end + PAGE_ROWS < last ? end : null))] : []),
+      ...(first > 1 ? [button("Older", () => go(first - 1 - PAGE_ROWS))] : []),
+    );
+  };
+  const refresh = watch(signal, (pulse) => after === null && !from.value && pulse.published, load);
+  from.onchange = refresh;
+  const about = "Actions on incidents, changes and exports, for as long as alerts are retained.";
+  const card = h(
+    "section",
+    "card stack",
+    h("h1", {}, "Log"),
+    h("p", "quiet", about),
+    h("div", "row", field("From", from)),
+    table(["When and who", "What"], rows),
+    pager,
+  );
+  main.append(h("div", "page", card));
+}

@@ -1,0 +1,150 @@
+// The webhooks: their progress, and a form that adds or edits one.
+
+import { get, send } from "../api.js";
+import {
+  button,
+  chip,
+  field,
+  fill,
+  form,
+  h,
+  options,
+  table,
+  tableRow,
+  tick,
+  toast,
+} from "../dom.js";
+import { live, on, watch } from "../live.js";
+import { KINDS, number, plural } from "../words.js";
+
+const REFRESH_MS = 2000;
+/** A webhook that is working is often a slice or two behind, since its place is saved afterwards. */
+const LAG_SLICES_OK = 3;
+const ALERT_KINDS = ["convoy", "route", "pace"];
+
+/** @param {string} name */
+const webhookPath = (name) => `/v1/webhooks/${encodeURIComponent(name)}`;
+
+/** @param {Webhook} webhook @param {() => void} refresh @param {(name: string) => void} edit */
+function webhookRow(webhook, refresh, edit) {
+  const { name, url, filter, lag_slices, delivered, problem, lost_slices } = webhook;
+  const remove = () =>
+    confirm(`Delete the webhook ${name}?`) && send("DELETE", webhookPath(name)).then(refresh);
+  const behind = `${plural(lag_slices, "slice")} behind`;
+  const state = problem
+    ? chip(`Failing, ${behind}`, "bad")
+    : lag_slices > LAG_SLICES_OK
+      ? chip(behind, "warn")
+      : chip("Up to date", "good");
+  const sends = [
+    ...(filter.kinds.length ? filter.kinds : ["all alerts"]),
+    ...filter.types,
+    ...filter.zones.map((zone) => `in ${zone}`),
+  ].join(", ");
+  return tableRow([
+    [name, h("div", "quiet", url), h("div", "quiet", sends)],
+    [
+      state,
+      lost_slices > 0 && chip(`${plural(lost_slices, "slice")} lost to retention`, "bad"),
+      h("div", "quiet", problem),
+    ],
+    number(delivered),
+    h(
+      "div",
+      "row wrap end",
+      button("Edit", () => edit(name), "small"),
+      button("Delete", remove, "small"),
+    ),
+  ]);
+}
+
+/** The inputs for a filter. @param {AbortSignal} signal @param {Partial<Webhook["filter"]>} old */
+function filterFields(signal, { kinds = [], zones = [] }) {
+  const zone = h("select");
+  const boxes = Object.keys(KINDS).map((value) =>
+    h("input", { value, checked: (kinds.length ? kinds : ALERT_KINDS).some((it) => it === value) }),
+  );
+  on("rules", signal, () => {
+    const chosen = zone.options.length ? zone.value : JSON.stringify(zones);
+    const lists = [[], zones, ...live.zones.map(({ properties }) => [properties.name])];
+    const choices = new Map(lists.map((it) => [JSON.stringify(it), it.join(", ") || "Anywhere"]));
+    fill(zone, options([...choices]));
+    zone.value = chosen;
+  });
+  const read = () => {
+    const ticked = boxes.filter((box) => box.checked).map((box) => box.value);
+    if (!ticked.length) throw new Error("Choose at least one kind.");
+    const isDefault = !kinds.length && ticked.join() === ALERT_KINDS.join();
+    return { kinds: isDefault ? [] : ticked, zones: JSON.parse(zone.value) };
+  };
+  const ticks = Object.values(KINDS).map((text, index) => tick(text, boxes[index]));
+  return { read, fields: [h("div", "row", field("Zone", zone)), h("div", "row wrap", ticks)] };
+}
+
+/**
+ * An edit changes only what the form shows.
+ * @param {AbortSignal} signal @param {Webhook | undefined} old
+ * @param {(name: string, change: object) => Promise<void>} save
+ */
+function webhookForm(signal, old, save) {
+  const name = h("input", { required: true, value: old?.name ?? "", readOnly: Boolean(old) });
+  const url = h("input", { required: true, type: "url", placeholder: "https://" });
+  url.value = old?.url ?? "";
+  const parallel = h("input", { type: "number", min: "1", max: "64", required: true });
+  parallel.valueAsNumber = old?.parallel ?? 1;
+  const filter = filterFields(signal, old?.filter ?? {});
+  const submit = async () => {
+    const change = {
+      url: url.value === old?.url ? undefined : url.value,
+      parallel: parallel.valueAsNumber,
+      filter: filter.read(),
+    };
+    element.inert = true;
+    await save(name.value.trim(), change).finally(() => (element.inert = false));
+  };
+  const element = form(
+    old ? "Save webhook" : "Add webhook",
+    submit,
+    h("div", "row", field("Name", name), field("URL", url), field("Messages at once", parallel)),
+    filter.fields,
+  );
+  return element;
+}
+
+/** @param {AbortSignal} signal */
+export function webhookSettings(signal) {
+  const [rows, editor] = [h("tbody"), h("div")];
+  const secret = h("p", { className: "hint secret", hidden: true });
+  const list = Object.assign(table(["Endpoint", "State", "Delivered", ""], rows), { hidden: true });
+  /** @type {Webhook[]} */
+  let webhooks = [];
+  /** Shows the form for a webhook, or for a new one. @param {string} [edited] */
+  const edit = (edited) => {
+    const old = webhooks.find((webhook) => webhook.name === edited);
+    const element = webhookForm(signal, old, async (name, change) => {
+      if (!old && webhooks.some((webhook) => webhook.name === name))
+        throw new Error(`There is a webhook named ${name}. Edit that, or choose another name.`);
+      const answer = await send(old ? "PATCH" : "PUT", webhookPath(name), change);
+      const code = h("code", {}, answer.secret);
+      fill(secret, `Give the receiver of ${name} this signing secret: `, code);
+      secret.hidden = Boolean(old);
+      if (old) toast(`Saved ${name}`);
+      edit();
+      refresh();
+    });
+    if (old) element.lastElementChild?.append(button("Cancel", () => edit()));
+    editor.replaceChildren(element);
+    if (old) element.querySelector("input")?.focus();
+  };
+  const load = async () => {
+    ({ webhooks } = await get("/v1/webhooks"));
+    list.hidden = !webhooks.length;
+    fill(
+      rows,
+      webhooks.map((webhook) => webhookRow(webhook, refresh, edit)),
+    );
+  };
+  const refresh = watch(signal, () => Math.floor(performance.now() / REFRESH_MS), load);
+  edit();
+  return [list, editor, secret];
+}
