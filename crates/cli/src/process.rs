@@ -15,11 +15,9 @@ const OWN_FILES_MIN: usize = 512;
 const HTTP_NICENESS: i32 = 5;
 /// Calls and requests are light; the heavy work has threads of its own.
 const RUNTIME_THREADS_MAX: usize = 8;
-/// The Raft library reports every failed call, many times a second while a peer is down.
-const QUIET_LIBRARIES: &str = "openraft=off";
 
 pub fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
-    let parsed = EnvFilter::try_new(format!("{QUIET_LIBRARIES},{filter}"));
+    let parsed = EnvFilter::try_new(filter);
     let logs = tracing_subscriber::fmt()
         .with_env_filter(parsed.with_context(|| format!("--log {filter}"))?)
         .with_writer(io::stderr)

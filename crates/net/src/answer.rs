@@ -133,6 +133,7 @@ impl Session {
             let frame = inbox.read(&mut reader).await?;
             match frame.kind {
                 Kind::Call => self.start(frame)?,
+                Kind::Note => self.handler.hear(frame.head, frame.body),
                 Kind::Cancel => self.cancel(frame.id),
                 Kind::Ping | Kind::Part => {}
                 Kind::Answer | Kind::Failure => return Err(violation("an answer from a caller")),

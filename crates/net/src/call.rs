@@ -39,6 +39,12 @@ pub trait Network: Send + Sync + 'static {
     async fn call(&self, to: &str, lane: Lane, head: Bytes, body: Bytes)
     -> Result<Bytes, NetError>;
 
+    /// Hands a *note* to another node's [`Handler::hear`] at most once, and waits for nothing.
+    ///
+    /// Notes go on the quick lane, and arrive in order unless the connection breaks between them.
+    /// Returns false if this one is dropped at once: the peer is down, or is far behind with them.
+    fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool;
+
     /// How long a peer has left this node waiting for any sign of life. It is zero while nothing
     /// is asked of the peer, and [`Duration::MAX`] once calls to it fail.
     fn silence(&self, peer: &str) -> Duration;
@@ -48,4 +54,7 @@ pub trait Network: Send + Sync + 'static {
 #[async_trait]
 pub trait Handler: Send + Sync + 'static {
     async fn handle(&self, head: Bytes, body: Bytes) -> Bytes;
+
+    /// Takes a note. It must be quick, since the connection is not read meanwhile.
+    fn hear(&self, head: Bytes, body: Bytes);
 }

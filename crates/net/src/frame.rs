@@ -34,6 +34,8 @@ pub enum Kind {
     Ping = 5,
     /// The next bytes of a call's or an answer's body. The head says how many more will follow.
     Part = 6,
+    /// A message that gets no answer. It is never split, so that notes keep their order.
+    Note = 7,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +57,8 @@ impl Frame {
 
     /// Takes the next part off a body that is too long for one frame.
     pub fn split_part(&mut self) -> Option<Self> {
-        let rest = self.body.len().checked_sub(PART_BYTES).filter(|&rest| rest > 0)?;
+        let rest = self.body.len().checked_sub(PART_BYTES);
+        let rest = rest.filter(|&rest| rest > 0 && self.kind != Kind::Note)?;
         let head = Bytes::copy_from_slice(&(rest as u64).to_le_bytes());
         Some(Self { kind: Kind::Part, id: self.id, head, body: self.body.split_to(PART_BYTES) })
     }
@@ -76,8 +79,11 @@ impl Frame {
         reader.read_exact(&mut header).await?;
         let mut rest = &header[..];
         let code = rest.get_u8();
-        let kind = [Kind::Call, Kind::Answer, Kind::Failure, Kind::Cancel, Kind::Ping, Kind::Part]
-            .into_iter()
+        let kinds = {
+            use Kind::*;
+            [Call, Answer, Failure, Cancel, Ping, Part, Note]
+        };
+        let kind = (kinds.into_iter())
             .find(|&kind| kind as u8 == code)
             .ok_or_else(|| violation(format!("unknown kind of frame {code}")))?;
         let id = rest.get_u64_le();
@@ -100,7 +106,7 @@ impl Inbox {
     pub async fn read(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
         let mut frame = Frame::read(reader).await?;
         match frame.kind {
-            Kind::Ping => {}
+            Kind::Ping | Kind::Note => {}
             Kind::Cancel => drop(self.begun.remove(&frame.id)),
             Kind::Part => self.add(frame.id, &frame.head, &std::mem::take(&mut frame.body))?,
             Kind::Call | Kind::Answer | Kind::Failure => {

@@ -20,6 +20,9 @@ const WINDOW_BYTES: usize = 2 * FRAME_BYTES_MAX;
 /// Every call takes at least this much of the window, which bounds their number too.
 const CALL_BYTES_MIN: usize = WINDOW_BYTES / CALLS_MAX;
 
+/// No note is queued behind this many bytes of others.
+const NOTES_BYTES_MAX: usize = 4 << 20;
+
 /// An answer, or why there is none.
 pub type Outcome = Result<Bytes, String>;
 
@@ -80,14 +83,8 @@ impl Link {
         let (sender, receiver) = oneshot::channel();
         let id = {
             let mut calls = self.calls.lock();
-            if let Some(cause) = &calls.closed_by {
-                return Err(cause.clone());
-            }
-            if !calls.expects_bytes() {
-                self.woken.notify_one();
-            }
+            self.expect_bytes(&mut calls)?;
             calls.last_id += 1;
-            calls.unacknowledged = true;
             let id = calls.last_id;
             calls.waiting.insert(id, sender);
             id
@@ -95,6 +92,28 @@ impl Link {
         let _abandon = Abandon(self, id);
         self.outbox.push(Frame { kind: Kind::Call, id, head, body });
         receiver.await.expect("a waiting call is always told its outcome")
+    }
+
+    /// Queues a note, unless the link is closed or backed up.
+    pub fn tell(&self, head: Bytes, body: Bytes) -> bool {
+        let is_taken = self.outbox.note_bytes() < NOTES_BYTES_MAX
+            && self.expect_bytes(&mut self.calls.lock()).is_ok();
+        if is_taken {
+            self.outbox.push(Frame { kind: Kind::Note, id: 0, head, body });
+        }
+        is_taken
+    }
+
+    /// Starts the watch for silence, before something is sent. Fails if the link is closed.
+    fn expect_bytes(&self, calls: &mut Calls) -> Result<(), String> {
+        if let Some(cause) = &calls.closed_by {
+            return Err(cause.clone());
+        }
+        if !calls.expects_bytes() {
+            self.woken.notify_one();
+        }
+        calls.unacknowledged = true;
+        Ok(())
     }
 
     /// Whether silence on this link would mean something.
@@ -135,7 +154,7 @@ impl Link {
                 Kind::Answer => Ok(frame.body),
                 Kind::Failure => Err(String::from_utf8_lossy(&frame.body).into_owned()),
                 Kind::Ping | Kind::Part | Kind::Cancel => continue,
-                Kind::Call => return violation("a call from the answering side"),
+                Kind::Call | Kind::Note => return violation("a call from the answering side"),
             };
             if let Some(sender) = calls.waiting.remove(&frame.id) {
                 let _ = sender.send(outcome);

@@ -185,6 +185,11 @@ impl Network for TcpNetwork {
         outcome.map_err(|cause| NetError { peer: to.to_owned(), cause })
     }
 
+    fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool {
+        check_size(head.len() + body.len()).is_ok()
+            && self.peer(to).link(Lane::Quick).is_ok_and(|link| link.tell(head, body))
+    }
+
     fn silence(&self, peer: &str) -> Duration {
         self.peers.lock().get(peer).map_or(Duration::ZERO, |peer| peer.silence())
     }

@@ -1,8 +1,8 @@
 //! The frames that wait to be written to one connection.
 //!
 //! Whatever has gathered goes out in one vectored write, with no copy of a payload. The queue is
-//! bounded by its users: it holds at most one frame for each call, and one ping. A long frame gives up
-//! one part at a time, and goes to the back of the queue.
+//! bounded by its users: it holds one frame for each call, a few MiB of notes and one ping. A long
+//! frame gives up one part at a time, and goes to the back of the queue.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -18,6 +18,9 @@ const BATCH_FRAMES_MAX: usize = 256;
 /// A batch takes no further frame once it is this large, so that those can still be withdrawn.
 const BATCH_BYTES: usize = 1 << 20;
 
+/// Every note counts as this large at least, which bounds their number too.
+const NOTE_BYTES_MIN: usize = 4 << 10;
+
 #[derive(Default)]
 pub struct Outbox {
     /// Each with whether a part of it has gone.
@@ -29,6 +32,13 @@ impl Outbox {
     pub fn push(&self, frame: Frame) {
         self.frames.lock().push_back((frame, false));
         self.filled.notify_one();
+    }
+
+    /// The size of the notes that wait. The queue is short, unless its peer is in trouble.
+    pub fn note_bytes(&self) -> usize {
+        let frames = self.frames.lock();
+        let notes = frames.iter().filter(|(frame, _)| frame.kind == Kind::Note);
+        notes.map(|(frame, _)| frame.payload_bytes().max(NOTE_BYTES_MIN)).sum()
     }
 
     /// Makes sure that something is on its way.

@@ -120,7 +120,12 @@ impl Peer {
 
     async fn connect_and_carry(&self, link: &Link) -> End {
         let places = self.state.lock().places.clone();
-        let connect = async { self.open(self.dial(places).await?, link.meter.clone()).await };
+        let connect = async {
+            let dialled = self.dial(places).await?;
+            // A sign of life, without which a handshake would need two round trips within the silence.
+            link.meter.reads.fetch_add(1, Relaxed);
+            self.open(dialled, link.meter.clone()).await
+        };
         match connect.await {
             Ok(stream) => End::Closed(format!("connection lost: {}", link.carry(stream).await)),
             Err(error) => End::Down(error.to_string()),

@@ -42,6 +42,20 @@ async fn concurrent_calls_of_every_size_share_one_connection_a_lane() {
 }
 
 #[tokio::test]
+async fn notes_arrive_in_order_and_are_refused_when_they_back_up_or_their_peer_is_down() {
+    let ((a, _), (b, echo)) = (node(None, Timing::default()), node(None, Timing::default()));
+    // Nothing is written meanwhile, since this never yields.
+    let notes = (0..100).map(|number| Bytes::from(vec![number; 1 << (number % 21)]));
+    let taken =
+        Vec::from_iter(notes.take_while(|note| a.tell(b.address(), "".into(), note.clone())));
+    assert!((40..50).contains(&taken.len()), "{}", taken.len());
+    eventually(async || echo.notes.lock().len() == taken.len()).await;
+    assert!(*echo.notes.lock() == taken);
+    b.stop();
+    eventually(async || !a.tell(b.address(), "".into(), "".into())).await;
+}
+
+#[tokio::test]
 async fn calls_beyond_the_window_wait_their_turn() {
     let ((a, _), (b, echo)) = (node(None, Timing::default()), node(None, Timing::default()));
     let mut calls = tokio::task::JoinSet::new();

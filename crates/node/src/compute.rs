@@ -4,19 +4,33 @@
 //! runs, and work whose caller has given up never starts.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+/// One job counts for no more, since it may have met a pause of the process.
+const STARVED_A_JOB_MAX: Duration = Duration::from_millis(300);
+
+#[derive(Clone)]
+enum Pool {
+    Threads(Arc<rayon::ThreadPool>),
+    /// Gives the time that the next piece of work is to take.
+    Inline(Arc<dyn Fn() -> Duration + Send + Sync>),
+}
 
 #[derive(Clone)]
 pub struct Compute {
-    pool: Option<Arc<rayon::ThreadPool>>,
+    pool: Pool,
     turns: Arc<Semaphore>,
+    starved: Arc<Mutex<Duration>>,
 }
 
 /// The right to one thread.
 pub(crate) struct Turn {
-    pool: Option<Arc<rayon::ThreadPool>>,
+    pool: Pool,
     permit: OwnedSemaphorePermit,
+    starved: Arc<Mutex<Duration>>,
 }
 
 impl Compute {
@@ -34,17 +48,26 @@ impl Compute {
             })
             .build()
             .expect("the system can start threads");
-        Self { pool: Some(Arc::new(pool)), turns: Arc::new(Semaphore::new(count)) }
+        Self {
+            pool: Pool::Threads(Arc::new(pool)),
+            turns: Arc::new(Semaphore::new(count)),
+            starved: Arc::default(),
+        }
     }
 
-    /// Runs work on the caller's thread, as a simulation needs.
-    pub fn inline() -> Self {
-        Self { pool: None, turns: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)) }
+    /// Runs work on the caller's thread, as a simulation needs, after the `delay` that it gives.
+    pub fn inline(delay: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        let pool = Pool::Inline(Arc::new(delay));
+        Self {
+            pool,
+            turns: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
+            starved: Arc::default(),
+        }
     }
 
     pub(crate) async fn turn(&self) -> Turn {
         let permit = self.turns.clone().acquire_owned().await.expect("it is never closed");
-        Turn { pool: self.pool.clone(), permit }
+        Turn { pool: self.pool.clone(), permit, starved: self.starved.clone() }
     }
 
     pub(crate) async fn run<T: Send + 'static>(
@@ -54,22 +77,49 @@ impl Compute {
         self.turn().await.run(work).await
     }
 
+    /// How long its latest jobs, on average, had a thread but no processor.
+    pub(crate) fn starved(&self) -> Duration {
+        *self.starved.lock()
+    }
+
     /// Whether any of its threads is at work.
     pub(crate) fn is_busy(&self) -> bool {
         let idle = self.turns.available_permits();
-        self.pool.as_ref().is_some_and(|pool| idle < pool.current_num_threads())
+        matches!(&self.pool, Pool::Threads(pool) if idle < pool.current_num_threads())
     }
 }
 
 impl Turn {
     /// A panic in `work` aborts the process: a node stops rather than diverge.
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let Self { pool: Some(pool), permit } = self else { return work() };
-        let (sender, receiver) = oneshot::channel();
+        let Self { pool, permit, starved } = self;
+        let note = move |lost: Duration| {
+            let mut mean = starved.lock();
+            *mean = (7 * *mean + lost.min(STARVED_A_JOB_MAX)) / 8;
+        };
+        let pool = match pool {
+            Pool::Threads(pool) => pool,
+            Pool::Inline(delay) => {
+                let delay = delay();
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                note(delay);
+                return work();
+            }
+        };
+        let ((sender, receiver), began) = (oneshot::channel(), Instant::now());
         pool.spawn(move || {
+            let cpu_before = thread_cpu();
             sender.send(work()).ok();
+            note(began.elapsed().saturating_sub(thread_cpu() - cpu_before));
             drop(permit);
         });
         receiver.await.expect("work ends or aborts")
     }
+}
+
+fn thread_cpu() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -19,7 +19,7 @@ const STATUSES: [&str; 5] = ["saved", "invalid", "conflict", "late", "retry"];
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 const DISK_RESERVE_INODES: u64 = 10_000;
 
-/// A node whose disk is further behind gives up its leads.
+/// A disk that is further behind is a problem, even if the others are no better.
 const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
 /// One that is further behind than this would hold up a slice or a handover.
 const DISK_DELAY_PROMPT: Duration = Duration::from_millis(250);
@@ -136,10 +136,6 @@ impl Node {
         self.disk_delay() <= DISK_DELAY_PROMPT
     }
 
-    pub(crate) fn disk_is_slow(&self) -> bool {
-        self.disk_delay() > DISK_DELAY_MAX
-    }
-
     pub(crate) fn memory_pressure(&self) -> Option<&'static str> {
         let used = self.meters.readings.lock().gauges.memory_bytes;
         (used > self.config.memory_bytes_max).then_some("memory is at its limit")
@@ -221,9 +217,10 @@ impl Node {
         if self.shard_copies().iter().any(|copy| self.is_full(copy)) {
             problems.push("it has as many vehicles as its cores can detect in time".into());
         }
-        if self.disk_is_slow() {
+        if self.disk_delay() > DISK_DELAY_MAX {
             problems.push(format!("the disk is {} s behind", self.disk_delay().as_secs()));
         }
+        problems.extend(self.peers.slowness_problem());
         let clock_offset_ms = self.clock_offset_ms();
         if self.clock_is_wrong() {
             problems.push(format!("the clock is off by {clock_offset_ms} ms"));

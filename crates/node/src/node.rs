@@ -18,7 +18,6 @@ use crate::clock::Reading;
 use crate::cluster::heartbeat::Reports;
 use crate::cluster::hosting::Copies;
 use crate::cluster::peers::Peers;
-use crate::cluster::strain::Strain;
 use crate::cluster::topology::View;
 use crate::cluster::{backup, founding, heartbeat, hosting, leadership, peers, steward};
 use crate::health::Meters;
@@ -49,7 +48,6 @@ pub struct Node {
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
     pub(crate) gateway: OnceLock<Gateway>,
-    pub(crate) strain: Mutex<Strain>,
     pub(crate) precedence: Mutex<Precedence>,
     pub(crate) mailbox: Mailbox,
     pub(crate) hedge: Hedge,
@@ -94,7 +92,6 @@ impl Node {
             leaders: Mutex::default(),
             coordinator_clock: Mutex::default(),
             gateway: OnceLock::new(),
-            strain: Mutex::default(),
             precedence: Mutex::default(),
             mailbox: Mailbox::default(),
             hedge: Hedge::default(),

@@ -21,7 +21,7 @@ use crate::cluster::topology::CONTROL;
 use crate::codec::encode;
 use crate::{Node, cluster, control, ingest, read, routes, shard, slice};
 
-const WIRE_VERSION: u8 = 9;
+const WIRE_VERSION: u8 = 10;
 /// Tags a head that holds an address, a lane, and the head of a call to pass on.
 const RELAY_TAG: u8 = 4;
 const LANES: [Lane; 3] = [Lane::Quick, Lane::Slice, Lane::Bulk];
@@ -186,6 +186,10 @@ impl Handler for Node {
                 .unwrap_or_else(|fault| encode(&Result::<()>::Err(fault)).into());
         }
         dispatch(&self.shared(), tag, call, body).await
+    }
+
+    fn hear(&self, head: Bytes, body: Bytes) {
+        self.host.hear(head, body);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Feeds committed entries to the [`Machine`], and saves its checkpoints behind it.
 //!
-//! `openraft` runs this on a task of its own, so a slow command holds up neither heartbeats nor
-//! log writes. Its "snapshot" is just the manifest of the last checkpoint that reached the disk.
+//! Each replica does this on a task of its own, so a slow command holds up neither heartbeats nor
+//! log writes. A snapshot is just the manifest of the last checkpoint that reached the disk.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,24 +10,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, TryStreamExt};
-use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use crate::entry::{Entry, Membership, Payload, SnapshotMeta};
 use crate::files::Pending;
 use crate::manifest::Manifest;
-use crate::raft::{LogId, Raft, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::replica::Context;
-use crate::{Checkpoint, Machine};
+use crate::{Checkpoint, Machine, Replica};
 
 /// How many checkpoints' worth of log is kept for a peer that is fetching a snapshot.
 const CHECKPOINTS_KEPT_MAX: usize = 4;
 /// How long the log outlives its checkpoint, so that a follower briefly away needs no snapshot.
 const CUT_DELAY: Duration = Duration::from_secs(15);
+/// How much of a backlog is read at once.
+const READ_BYTES_MAX: usize = 1 << 20;
 
 pub(crate) struct Job {
     meta: SnapshotMeta,
@@ -35,155 +34,143 @@ pub(crate) struct Job {
     _pending: Pending,
 }
 
+/// A leader's manifest, whose blobs are on disk here, and who waits for it to be in use.
+pub(crate) type Install = (Arc<Manifest>, oneshot::Sender<()>);
+
 pub(crate) struct Applier {
-    context: Arc<Context>,
+    replica: Arc<Replica>,
     machine: Arc<dyn Machine>,
-    membership: StoredMembership,
+    membership: Membership,
     jobs: mpsc::Sender<Job>,
-    /// Makes stopping the replica wait until the machine has been let go.
-    _running: TaskTrackerToken,
+}
+
+/// Runs the machine's code. A panic in it is an error.
+async fn guard<T>(work: impl Future<Output = T>) -> io::Result<T> {
+    let outcome = AssertUnwindSafe(work).catch_unwind().await;
+    outcome.map_err(|_| io::Error::other("its state machine panicked"))
 }
 
 impl Applier {
     /// Applying waits if a checkpoint is being saved and another is queued already.
-    pub fn new(context: Arc<Context>, machine: Arc<dyn Machine>) -> (Self, mpsc::Receiver<Job>) {
+    pub fn new(replica: Arc<Replica>, machine: Arc<dyn Machine>) -> (Self, mpsc::Receiver<Job>) {
         let (jobs, queue) = mpsc::channel(1);
-        let _running = context.tasks.token();
-        (Self { context, machine, membership: StoredMembership::default(), jobs, _running }, queue)
+        (Self { replica, machine, membership: Membership::default(), jobs }, queue)
     }
 
-    async fn apply_command(&mut self, id: LogId, command: Bytes) -> io::Result<Bytes> {
-        let _pending = self.context.files.pending();
-        let applied = guard(&self.context, self.machine.apply(command)).await?;
+    pub async fn run(mut self, mut installs: mpsc::Receiver<Install>) -> io::Result<()> {
+        let replica = self.replica.clone();
+        let Context { store, group, .. } = &*replica.context;
+        loop {
+            let due = {
+                let group = replica.group.lock();
+                group.applied.index + 1..group.committed() + 1
+            };
+            if due.is_empty() {
+                tokio::select! {
+                    biased;
+                    () = replica.committed.notified() => {}
+                    Some((manifest, done)) = installs.recv() => {
+                        self.install(manifest).await?;
+                        done.send(()).ok();
+                    }
+                }
+                continue;
+            }
+            let end = due.end;
+            for entry in store.wal.read(*group, due, READ_BYTES_MAX).await? {
+                let is_backlog = entry.id.index + 1 < end;
+                self.apply(entry).await?;
+                // A command may hold the thread for a while, so heartbeats go between any two.
+                if is_backlog {
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
+    async fn apply(&mut self, Entry { id, payload }: Entry) -> io::Result<()> {
+        let context = &self.replica.context;
+        let command = match payload {
+            Payload::Command(command) => command,
+            other => {
+                if let Payload::Membership(membership) = other {
+                    self.membership = membership;
+                }
+                self.replica.note_applied(id, Bytes::new());
+                context.wake.notify_one();
+                return Ok(());
+            }
+        };
+        let _pending = context.files.pending();
+        let applied = guard(self.machine.apply(command)).await?;
         if let Some(checkpoint) = applied.checkpoint {
-            let meta =
-                SnapshotMeta { last_log_id: Some(id), last_membership: self.membership.clone() };
+            let meta = SnapshotMeta { last: id, membership: self.membership.clone() };
             let sent = self.jobs.send(Job { meta, checkpoint, _pending }).await;
             sent.map_err(|_| io::Error::other("checkpoints are no longer saved"))?;
         }
-        Ok(applied.reply)
-    }
-
-    fn snapshot(&self) -> Option<Snapshot> {
-        let manifest = self.context.files.manifest()?;
-        Some(Snapshot { meta: manifest.meta.clone(), snapshot: manifest })
-    }
-}
-
-/// Runs the machine's code until the replica stops. A panic in it is the node's failure.
-async fn guard<T>(context: &Context, work: impl Future<Output = T>) -> io::Result<T> {
-    match context.stop.run_until_cancelled(AssertUnwindSafe(work).catch_unwind()).await {
-        Some(Ok(value)) => return Ok(value),
-        Some(Err(_)) => context.fail("its state machine panicked"),
-        None => (),
-    }
-    Err(io::Error::other("the replica has stopped"))
-}
-
-impl RaftStateMachine<Types> for Applier {
-    type SnapshotData = Arc<Manifest>;
-    type SnapshotBuilder = Built;
-
-    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        Ok((self.context.applied(), self.membership.clone()))
-    }
-
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
-    where
-        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
-    {
-        let mut is_backlog = false;
-        while let Some((entry, responder)) = entries.try_next().await? {
-            // A command may hold the thread for milliseconds, so heartbeats go between any two.
-            if std::mem::replace(&mut is_backlog, true) {
-                tokio::task::yield_now().await;
-            }
-            let is_command = matches!(entry.payload, EntryPayload::Normal(_));
-            let reply = match entry.payload {
-                EntryPayload::Normal(command) => {
-                    self.apply_command(entry.log_id, command.bytes).await?
-                }
-                EntryPayload::Membership(membership) => {
-                    self.membership = StoredMembership::new(Some(entry.log_id), membership);
-                    Bytes::new()
-                }
-                EntryPayload::Blank => Bytes::new(),
-            };
-            self.context.set_applied(Some(entry.log_id));
-            if !is_command {
-                self.context.look_again.notify_one();
-            }
-            if let Some(responder) = responder {
-                responder.send(reply);
-            }
-        }
+        self.replica.note_applied(id, applied.reply);
         Ok(())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Built {
-        Built(self.snapshot())
+    /// No entry is taken until the machine is restored, since the replica may yet give up.
+    async fn install(&mut self, manifest: Arc<Manifest>) -> io::Result<()> {
+        let replica = self.replica.clone();
+        replica.context.files.settled().await;
+        {
+            let mut group = replica.group.lock();
+            if !group.needs_snapshot(manifest.meta.last) {
+                return Ok(());
+            }
+            group.is_installing = true;
+        }
+        // A vote or an acknowledgement may rest on the log that is about to be dropped.
+        replica.context.store.wal.synced().await?;
+        replica.context.files.adopt(manifest.clone()).await?;
+        replica.group.lock().restart_from_checkpoint();
+        replica.context.wake.notify_one();
+        self.restore(&manifest).await?;
+        replica.group.lock().is_installing = false;
+        Ok(())
     }
 
-    /// Also called at the start, with the replica's own checkpoint.
-    async fn install_snapshot(
-        &mut self,
-        _: &SnapshotMeta,
-        manifest: Arc<Manifest>,
-    ) -> io::Result<()> {
-        let files = &self.context.files;
-        guard(&self.context, files.settled()).await?;
-        if !files.manifest().is_some_and(|own| Arc::ptr_eq(&own, &manifest)) {
-            files.adopt(manifest.clone()).await?;
-        }
-        let state = files.read_blob(&manifest.state).await?;
-        let restored = guard(&self.context, self.machine.restore(state, files.clone())).await?;
-        if files.has_given_up() {
+    /// Gives the machine the state of the replica's checkpoint.
+    pub async fn restore(&mut self, manifest: &Manifest) -> io::Result<()> {
+        let context = &self.replica.context;
+        let state = context.files.read_blob(&manifest.state).await?;
+        let restored = guard(self.machine.restore(state, context.files.clone())).await?;
+        if context.files.has_given_up() {
             // Stopping first keeps the error from being the node's failure.
-            self.context.stop.cancel();
+            context.stop.cancel();
         }
         restored?;
-        self.membership = manifest.meta.last_membership.clone();
-        self.context.set_applied(manifest.meta.last_log_id);
+        self.membership = manifest.meta.membership.clone();
+        self.replica.note_applied(manifest.meta.last, Bytes::new());
         Ok(())
     }
-
-    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.snapshot())
-    }
 }
 
-pub(crate) struct Built(Option<Snapshot>);
-
-impl RaftSnapshotBuilder<Types> for Built {
-    type SnapshotData = Arc<Manifest>;
-
-    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.0.take().ok_or_else(|| io::Error::other("there is no checkpoint"))
-    }
-}
-
-/// Saves checkpoints in order, and cuts the log behind them, until the replica stops.
+/// Saves checkpoints in order, and cuts the log behind them.
 pub(crate) async fn save_checkpoints(
-    context: Arc<Context>,
-    raft: Raft,
+    replica: Arc<Replica>,
     mut jobs: mpsc::Receiver<Job>,
 ) -> io::Result<()> {
-    let files = &context.files;
+    let Context { files, store, wake, .. } = &*replica.context;
     // The indexes of the latest checkpoints, oldest first.
     let mut saved = VecDeque::from_iter(files.manifest().map(|manifest| manifest.index()));
     loop {
         // Until the newest checkpoint has aged, the log goes back to the one before it.
-        let wanted = match guard(&context, timeout(CUT_DELAY, jobs.recv())).await? {
+        let wanted = match timeout(CUT_DELAY, jobs.recv()).await {
             Ok(None) => return Ok(()),
             Ok(Some(job)) => {
                 let previous = saved.back().copied();
                 if saved.len() == CHECKPOINTS_KEPT_MAX {
                     saved.pop_front();
                 }
-                saved.extend(job.meta.last_log_id.map(|id| id.index));
-                files.save(job.meta, guard(&context, job.checkpoint).await?).await?;
-                drop(job._pending);
-                raft.trigger().snapshot().await.map_err(io::Error::other)?;
+                saved.push_back(job.meta.last.index);
+                let checkpoint = guard(job.checkpoint).await?;
+                // An entry can be applied before this disk has it, or the term that it is from.
+                store.wal.synced().await?;
+                guard(files.save(job.meta, checkpoint)).await??;
                 previous
             }
             Err(_) => saved.back().copied(),
@@ -193,6 +180,7 @@ pub(crate) async fn save_checkpoints(
         if saved.len() == CHECKPOINTS_KEPT_MAX {
             cut = cut.max(saved[0]);
         }
-        raft.trigger().purge_log(cut).await.map_err(io::Error::other)?;
+        replica.group.lock().purge(cut);
+        wake.notify_one();
     }
 }

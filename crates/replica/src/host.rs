@@ -1,6 +1,6 @@
 //! All the replicas on one node, over one store and one network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,6 +9,7 @@ use convoy_net::{Address, Network};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::engine::Engine;
 use crate::replica::Context;
 use crate::wire::Caller;
 use crate::{GroupId, Machine, Members, Replica, Store, Timing};
@@ -17,31 +18,33 @@ pub struct Host {
     pub(crate) store: Arc<Store>,
     pub(crate) stop: CancellationToken,
     pub(crate) cluster: AtomicU64,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) shunned: Mutex<BTreeSet<Address>>,
     address: Address,
-    network: Arc<dyn Network>,
-    timing: Timing,
     trusted: Arc<AtomicBool>,
-    replicas: Mutex<BTreeMap<GroupId, Arc<Replica>>>,
     /// Held while a group is being started or stopped.
     turns: Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Host {
+    /// Runs on the current runtime.
     pub fn new(
         store: Store,
         address: Address,
         network: Arc<dyn Network>,
         timing: Timing,
     ) -> Arc<Self> {
+        let (stop, store) = (store.failure.stop_token(), Arc::new(store));
+        let engine = Arc::new(Engine::new(store.clone(), network, timing));
+        tokio::spawn(stop.clone().run_until_cancelled_owned(engine.clone().run()));
         Arc::new(Self {
-            stop: store.failure.stop_token(),
-            store: Arc::new(store),
+            stop,
+            store,
             cluster: AtomicU64::new(0),
+            engine,
+            shunned: Mutex::default(),
             address,
-            network,
-            timing,
             trusted: Arc::default(),
-            replicas: Mutex::default(),
             turns: Mutex::default(),
         })
     }
@@ -83,18 +86,17 @@ impl Host {
             let reason = format!("group {group} is running already");
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
         }
-        let (network, address) = (self.network.clone(), self.address.clone());
+        let (network, address) = (self.engine.network.clone(), self.address.clone());
         let (node, cluster) = (self.store.node_id(), self.cluster.load(Ordering::Relaxed));
         let caller = Caller { network, cluster, group, node, address };
         loop {
-            let (store, stop) = (self.store.clone(), self.stop.child_token());
+            let stop = self.stop.child_token();
             let unless_started = stop.clone().drop_guard();
             let context =
-                Context::open(store, caller.clone(), self.timing, self.trusted.clone(), stop)
-                    .await?;
+                Context::open(&self.engine, caller.clone(), self.trusted.clone(), stop).await?;
             match Replica::start(context.clone(), machine.clone(), founders.clone()).await {
                 Ok(replica) => {
-                    self.replicas.lock().insert(group, replica.clone());
+                    self.engine.replicas.lock().insert(group, replica.clone());
                     unless_started.disarm();
                     return Ok(replica);
                 }
@@ -139,6 +141,17 @@ impl Host {
         self.trusted.store(true, Ordering::Relaxed);
     }
 
+    /// Says whether this node would make a poor leader. It then stands for election after the others.
+    pub fn set_reluctant(&self, is_reluctant: bool) {
+        self.engine.is_reluctant.store(is_reluctant, Ordering::Relaxed);
+    }
+
+    /// Names the peers that are too slow to lead, although they are heard. If a majority of a group
+    /// says so of its leader, it elects another.
+    pub fn set_shunned(&self, peers: BTreeSet<Address>) {
+        *self.shunned.lock() = peers;
+    }
+
     pub fn is_disk_trusted(&self) -> bool {
         self.trusted.load(Ordering::Relaxed)
     }
@@ -149,7 +162,7 @@ impl Host {
     }
 
     pub(crate) fn replica(&self, group: GroupId) -> Option<Arc<Replica>> {
-        self.replicas.lock().get(&group).cloned()
+        self.engine.replica(group)
     }
 
     async fn turn(&self, group: GroupId) -> tokio::sync::OwnedMutexGuard<()> {
@@ -160,7 +173,7 @@ impl Host {
     async fn stop_replica(&self, group: GroupId) {
         if let Some(replica) = self.replica(group) {
             replica.stop().await;
-            self.replicas.lock().remove(&group);
+            self.engine.replicas.lock().remove(&group);
         }
     }
 }

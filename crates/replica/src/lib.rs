@@ -1,16 +1,17 @@
 //! Replicated state machines on disk.
 //!
 //! A [`Host`] runs one node's [`Replica`]s, each a member of its own Raft group (Ongaro and
-//! Ousterhout, 2014). `openraft` does the consensus. This crate adds what lies around it:
+//! Ousterhout, 2014). The `raft` library does the consensus. This crate adds what lies around it:
 //!
 //! | module | job |
 //! |---|---|
-//! | `store`, `wal`, `log` | the node's identity, and one write-ahead log shared by all groups |
+//! | `group` | one replica's Raft as a state machine, with its elections and changes of members |
+//! | `engine`, `errands` | the one loop that drives all groups, and the slow work beside it |
+//! | `store`, `wal`, `entry` | the node's identity, and one write-ahead log shared by all groups |
 //! | `applier`, `files`, `manifest` | feeding the [`Machine`]; its checkpoints and archive files |
-//! | `wire`, `peer`, `serve` | calls between replicas |
+//! | `wire`, `serve` | messages and calls between replicas |
 //! | `recovery` | keeping a disk that may have gone back in time from voting |
-//! | `backup` | copying a running node's data |
-//! | `election`, `reconfigure` | replacing a silent leader, and changing the members |
+//! | `backup`, `format4` | copying a running node's data, and reading an earlier release's |
 //!
 //! All I/O goes through [`Disk`] and [`convoy_net::Network`], and all time through tokio, so the
 //! same code runs in the simulation behind the feature `sim`. Peers are trusted not to lie.
@@ -19,15 +20,15 @@ mod api;
 mod applier;
 mod backup;
 mod disk;
-mod election;
+mod engine;
+mod entry;
+mod errands;
 mod failure;
 mod files;
+mod format4;
+mod group;
 mod host;
-mod log;
 mod manifest;
-mod peer;
-mod raft;
-mod reconfigure;
 mod recovery;
 mod replica;
 mod sealed;

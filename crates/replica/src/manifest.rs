@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Disk;
-use crate::raft::SnapshotMeta;
+use crate::entry::SnapshotMeta;
 use crate::sealed::{self, damage};
+use crate::{Disk, format4};
 
 const MANIFEST: &str = "manifest";
 const PART_PREFIX: &str = "state-";
@@ -100,7 +100,7 @@ impl Manifest {
 
     /// The index of the last entry that the checkpoint covers.
     pub fn index(&self) -> u64 {
-        self.meta.last_log_id.map_or(0, |id| id.index)
+        self.meta.last.index
     }
 
     pub fn save(&self, disk: &dyn Disk, folder: &str) -> io::Result<()> {
@@ -115,7 +115,7 @@ impl Manifest {
 
     /// Checks the state, but not the archive files: a restart must not slow down with history.
     pub fn load(disk: &dyn Disk, folder: &str) -> io::Result<Option<Self>> {
-        let manifest: Self = match sealed::load(disk, folder, MANIFEST) {
+        let manifest: Self = match sealed::load(disk, folder, MANIFEST, format4::manifest) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             other => other?,
         };

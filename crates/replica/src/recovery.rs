@@ -8,7 +8,7 @@
 //! - every voter of the newest membership that any of them knows.
 //!
 //! Whatever it voted for or acknowledged, the candidate or leader knows too. So it adopts the
-//! greatest vote reported, and from then on backs no log shorter than the longest reported.
+//! greatest term reported, and from then on backs no log shorter than the longest reported.
 //!
 //! An address where another node answers counts as a voter with nothing. A voter that has discarded
 //! a longer log than any reported does not count: there is a newer membership to be found.
@@ -19,12 +19,11 @@ use std::time::Duration;
 use convoy_net::Address;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use openraft::raft::{VoteRequest, VoteResponse};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::raft::{LeaderId, LogId, Types, Vote, voters};
+use crate::entry::LogId;
 use crate::store::Knowledge;
 use crate::wire::{CallError, Refusal, Request};
 use crate::{Members, NodeId, Replica};
@@ -45,43 +44,22 @@ pub(crate) enum Report {
 /// The most that this replica may have promised before it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Floor {
-    vote: Option<LeaderId>,
-    pub last: Option<LogId>,
+    /// It may have voted in this term, and in any before.
+    pub term: u64,
+    pub last: LogId,
 }
 
+/// Who has called during the recovery. A replica with an old or empty log may know of nobody else.
 #[derive(Default)]
-pub(crate) struct Recovery {
-    floor: Mutex<Option<Floor>>,
-    /// Who has called lately. A replica with an old or empty log may know of nobody else.
-    callers: Mutex<Members>,
-}
+pub(crate) struct Callers(Mutex<Members>);
 
-impl Recovery {
-    /// `None` while recovering.
-    pub fn floor(&self) -> Option<Floor> {
-        *self.floor.lock()
-    }
-
-    pub fn admit(&self, (node, address): &(NodeId, Address)) -> Result<Floor, Refusal> {
-        self.floor().ok_or_else(|| {
-            let mut callers = self.callers.lock();
-            if callers.len() == CALLERS_MAX {
-                callers.clear();
-            }
-            callers.insert(*node, address.clone());
-            Refusal::Recovering
-        })
-    }
-}
-
-impl Floor {
-    /// The answer to a candidate below the floor. It names the spent term, or a candidate with the
-    /// longest log might ask for that term for ever.
-    pub fn veto(&self, request: &VoteRequest<Types>) -> Option<VoteResponse<Types>> {
-        let spent = self.vote?;
-        let is_below =
-            request.vote.leader_id().term <= spent.term || request.last_log_id < self.last;
-        is_below.then(|| VoteResponse::new(Vote::new(spent.term, spent.node_id), self.last, false))
+impl Callers {
+    pub fn note(&self, (node, address): &(NodeId, Address)) {
+        let mut callers = self.0.lock();
+        if callers.len() == CALLERS_MAX {
+            callers.clear();
+        }
+        callers.insert(*node, address.clone());
     }
 }
 
@@ -91,9 +69,9 @@ fn conclude(reports: &BTreeMap<NodeId, Report>) -> Result<Floor, Members> {
     let mut newest = None;
     for report in reports.values() {
         match report {
-            Report::Leads(known) => return Ok(Floor { vote: known.vote, last: known.last }),
+            Report::Leads(known) => return Ok(Floor { term: known.term, last: known.last }),
             Report::Knows(known) => {
-                floor.vote = floor.vote.max(known.vote);
+                floor.term = floor.term.max(known.term);
                 if known.last > floor.last {
                     floor.last = known.last;
                     newest = Some(&known.membership);
@@ -111,22 +89,32 @@ fn conclude(reports: &BTreeMap<NodeId, Report>) -> Result<Floor, Members> {
         nodes.iter().all(|node| knows(node) || replaced(node))
             && nodes.iter().filter(|node| knows(node)).count() > nodes.len() / 2
     };
-    if membership.get_joint_config().iter().all(complete) {
+    if membership.configs.iter().all(complete) {
         return Ok(floor);
     }
-    let mut awaited = voters(membership);
+    let mut awaited = membership.voters();
     awaited.retain(|node, _| !knows(node));
     Err(awaited)
 }
 
 impl Replica {
+    /// Refuses a peer's call during the recovery.
+    pub(crate) fn admit(&self, from: &(NodeId, Address)) -> Result<(), Refusal> {
+        if self.group.lock().floor.is_some() {
+            return Ok(());
+        }
+        self.context.callers.note(from);
+        Err(Refusal::Recovering)
+    }
+
     /// Recovers, and then keeps the floor within reach.
     pub(crate) async fn recover(&self, founded_now: bool) {
         let context = &self.context;
         let alone = self.state().voters.keys().eq([&context.caller.node]);
         if alone && !founded_now {
-            // If the group has grown since this disk was copied, its leader will call meanwhile.
-            sleep(context.timing.silence).await;
+            // If the group has grown since this disk was copied, its leader will call meanwhile,
+            // even if it must first be elected.
+            sleep(3 * context.timing.silence).await;
         }
         let mut complain_at = Instant::now() + COMPLAIN_AFTER;
         let floor = loop {
@@ -141,16 +129,9 @@ impl Replica {
             }
             sleep(context.timing.heartbeat).await;
         };
-        if let Some(vote) = floor.vote {
-            let last = floor.last.max(context.store.knowledge(context.group).last);
-            let request = VoteRequest::new(Vote::new(vote.term, vote.node_id), last);
-            if self.raft.vote(request).await.is_err() {
-                return;
-            }
-        }
-        *context.recovery.floor.lock() = Some(floor);
-        context.look_again.notify_one();
-        futures::join!(self.keep_floor_in_reach(floor), self.stand_for_election());
+        self.group.lock().recover(floor, Instant::now());
+        context.wake.notify_one();
+        self.keep_floor_in_reach(floor).await;
     }
 
     /// The longest log may itself be lost before this replica has it. Asking again is as safe as
@@ -162,10 +143,10 @@ impl Replica {
             if self.state().leader.is_none() {
                 match self.survey().await {
                     Ok(found) => floor.last = floor.last.min(found.last),
-                    Err(_) if context.is_trusted() => floor.last = None,
+                    Err(_) if context.is_trusted() => floor.last = LogId::default(),
                     Err(_) => (),
                 }
-                *context.recovery.floor.lock() = Some(floor);
+                self.group.lock().floor = Some(floor);
             }
         }
     }
@@ -184,7 +165,7 @@ impl Replica {
         let mut reports = BTreeMap::from([(caller.node, Report::Knows(own))]);
         let mut asked = BTreeSet::from([caller.node]);
         let mut answers = FuturesUnordered::new();
-        for (node, address) in self.context.recovery.callers.lock().clone() {
+        for (node, address) in self.context.callers.0.lock().clone() {
             asked.insert(node);
             answers.push(ask(node, address));
         }

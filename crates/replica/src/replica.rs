@@ -3,30 +3,27 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::alias::WatchReceiverOf;
-use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, ReadPolicy};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::applier::{Applier, save_checkpoints};
-use crate::election::Debts;
-use crate::log::Log;
-use crate::peer::Peers;
-use crate::raft::{self, Command, LogId, Raft, StoredMembership, Types};
-use crate::recovery::Recovery;
+use crate::applier::{Applier, Install, save_checkpoints};
+use crate::engine::Engine;
+use crate::entry::{Entry, LogId, Membership, Payload};
+use crate::group::Group;
+use crate::recovery::Callers;
 use crate::store::Knowledge;
-use crate::wire::Caller;
+use crate::wire::{self, Caller};
 use crate::{
-    COMMAND_BYTES_MAX, Files, GroupId, Machine, Members, ProposeError, ReplicaState, Store, Timing,
+    COMMAND_BYTES_MAX, Files, GroupId, Machine, Members, NodeId, ProposeError, ReplicaState, Store,
+    Timing,
 };
 
 /// How many bytes of commands may await their outcome in one group. A larger one goes alone.
@@ -46,46 +43,33 @@ pub(crate) struct Context {
     pub store: Arc<Store>,
     pub caller: Caller,
     pub files: Files,
-    pub recovery: Recovery,
-    pub debts: Debts,
+    pub callers: Callers,
     pub stop: CancellationToken,
-    pub tasks: TaskTracker,
-    /// Tells the watcher that the state may have changed.
-    pub look_again: Notify,
+    /// Wakes the engine.
+    pub wake: Arc<Notify>,
+    tasks: TaskTracker,
     trusted: Arc<AtomicBool>,
-    applied: Mutex<Option<LogId>>,
 }
 
 impl Context {
     pub async fn open(
-        store: Arc<Store>,
+        engine: &Engine,
         caller: Caller,
-        timing: Timing,
         trusted: Arc<AtomicBool>,
         stop: CancellationToken,
     ) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             group: caller.group,
-            timing,
-            files: Files::open(store.clone(), caller.clone()).await?,
-            store,
+            timing: engine.timing,
+            files: Files::open(engine.store.clone(), caller.clone()).await?,
+            store: engine.store.clone(),
             caller,
-            recovery: Recovery::default(),
-            debts: Debts::default(),
+            callers: Callers::default(),
             stop,
+            wake: engine.wake.clone(),
             tasks: TaskTracker::new(),
-            look_again: Notify::new(),
             trusted,
-            applied: Mutex::default(),
         }))
-    }
-
-    pub fn applied(&self) -> Option<LogId> {
-        *self.applied.lock()
-    }
-
-    pub fn set_applied(&self, id: Option<LogId>) {
-        *self.applied.lock() = id;
     }
 
     /// Whether the operator vouches for the disk. That cannot cover a log that was deleted.
@@ -100,18 +84,43 @@ impl Context {
             self.store.failure.raise(format!("group {} has stopped: {cause}", self.group));
         }
     }
+
+    /// Runs a task until it ends or the replica stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Writes the first entry, which is the same on every founder, and holds no election. Founding
+    /// again is therefore no worse than restarting from an old disk, which `recovery` handles.
+    fn found(&self, founders: Members) {
+        // Founders who disagree must not take each other's first entry for their own.
+        let term = 1 + (xxh3_64(&wire::encode(&founders)) >> 40);
+        let payload = Payload::Membership(Membership::of(founders));
+        self.store.wal.edit(self.group, |head| head.term = head.term.max(term));
+        self.store.wal.append(self.group, [Entry { id: LogId { term, index: 1 }, payload }]);
+    }
+}
+
+/// How far a replica has caught up since it started.
+#[derive(Default)]
+struct CatchingUp {
+    /// A commit index of the leader's, and when it was learnt.
+    goal: Option<(u64, Instant)>,
+    is_done: bool,
 }
 
 pub struct Replica {
     pub(crate) context: Arc<Context>,
-    pub(crate) raft: Raft,
-    pub(crate) metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
-    /// The state as the watcher last saw it, without `applied`.
-    pub(crate) states: watch::Sender<ReplicaState>,
-    pub(crate) reconfiguring: tokio::sync::Mutex<()>,
-    /// The membership that was last looked at, and its voters.
-    voters: Mutex<(Arc<StoredMembership>, Arc<Members>)>,
-    caught_up: AtomicBool,
+    pub(crate) group: Mutex<Group>,
+    /// Wakes the applier.
+    pub(crate) committed: Notify,
+    pub(crate) installs: mpsc::Sender<Install>,
+    /// The state as of the engine's last turn, without `applied`.
+    states: watch::Sender<ReplicaState>,
+    applied: AtomicU64,
+    was_applied: Notify,
+    catching_up: Mutex<CatchingUp>,
+    reconfiguring: tokio::sync::Mutex<()>,
     proposed_bytes: Semaphore,
     small_proposals: Semaphore,
 }
@@ -123,54 +132,53 @@ impl Replica {
         machine: Arc<dyn Machine>,
         founders: Option<Members>,
     ) -> io::Result<Arc<Self>> {
-        let Context { group, store, caller, .. } = &*context;
-        let config = Arc::new(raft::config(*group, context.timing)?);
-        let log = Log { wal: store.wal.clone(), group: *group };
-        let is_blank = store.knowledge(*group).last.is_none() && store.wal.head(*group).life == 0;
+        let Context { group, store, caller, timing, .. } = &*context;
+        store.fit_log_to_checkpoint(*group);
+        let head = store.wal.head(*group);
+        let is_blank = head.last == 0 && head.life == 0;
         let founders = founders.filter(|founders| is_blank && founders.contains_key(&caller.node));
-        let founded_now = founders.is_some();
-        if let Some(founders) = founders {
-            log.found(founders).await?;
-        }
-        let (applier, jobs) = Applier::new(context.clone(), machine);
-        let raft = Raft::new(caller.node, config, Peers(context.clone()), log, applier).await;
-        let raft = raft.map_err(io::Error::other).inspect_err(|error| context.fail(error))?;
+        let founded_now = founders.map(|founders| context.found(founders)).is_some();
+        store.wal.synced().await?;
 
-        let saving = save_checkpoints(context.clone(), raft.clone(), jobs);
+        let group = Group::open(store.clone(), *group, store.new_life(), *timing, Instant::now());
+        let (installs, to_install) = mpsc::channel(1);
         let replica = Arc::new(Self {
             context: context.clone(),
-            metrics: raft.metrics(),
-            raft,
+            group: Mutex::new(group),
+            committed: Notify::new(),
+            installs,
             states: watch::Sender::default(),
+            applied: AtomicU64::new(0),
+            was_applied: Notify::new(),
+            catching_up: Mutex::default(),
             reconfiguring: tokio::sync::Mutex::default(),
-            voters: Mutex::default(),
-            caught_up: AtomicBool::new(false),
             proposed_bytes: Semaphore::new(PROPOSED_BYTES_MAX),
             small_proposals: Semaphore::new(SMALL_PROPOSALS_MAX),
         });
-        // Whatever ends the saving of checkpoints has been reported already.
-        context.tasks.spawn(saving);
+        let (mut applier, jobs) = Applier::new(replica.clone(), machine);
+        if let Some(manifest) = context.files.manifest() {
+            let restored = context.stop.run_until_cancelled(applier.restore(&manifest)).await;
+            let restored = restored.unwrap_or(Err(io::Error::other("the replica has stopped")));
+            restored.inspect_err(|error| context.fail(error))?;
+        }
+        replica.publish(&mut replica.group.lock(), Instant::now());
+        replica.keep_running(applier.run(to_install));
+        replica.keep_running(save_checkpoints(replica.clone(), jobs));
         context.tasks.spawn(replica.clone().run(founded_now));
         context.tasks.close();
-        // Raft has published the stored membership by the time that it answers.
-        replica.raft.with_raft_state(|_| ()).await.map_err(io::Error::other)?;
         Ok(replica)
     }
 
+    /// Runs a task whose failure is the node's.
+    fn keep_running(&self, task: impl Future<Output = io::Result<()>> + Send + 'static) {
+        let context = self.context.clone();
+        self.context.spawn(async move { task.await.unwrap_or_else(|error| context.fail(error)) });
+    }
+
     async fn run(self: Arc<Self>, founded_now: bool) {
-        let work = async {
-            let recover = self.recover(founded_now);
-            futures::join!(
-                self.watch(),
-                recover,
-                self.leave_joint_memberships(),
-                self.context.files.scrub()
-            )
-        };
+        let work = async { futures::join!(self.recover(founded_now), self.context.files.scrub()) };
         self.context.stop.run_until_cancelled(work).await;
-        self.state();
-        // The only error is a failure that the watcher has reported.
-        drop(self.raft.shutdown().await);
+        self.states.send_replace(ReplicaState { applied: 0, ..self.state() });
     }
 
     /// Resolves if the replica stops because a snapshot needs a lost file. Start it again then.
@@ -186,135 +194,129 @@ impl Replica {
         self.context.tasks.wait().await;
     }
 
-    /// Puts a command in the log. `Ok` means that it is fsynced on a majority and applied here, and
-    /// holds the machine's reply. Dropping the future does not withdraw the command.
-    pub async fn propose(&self, command: Bytes) -> Result<Bytes, ProposeError> {
-        self.submit(Command { bytes: command, is_bulk: false }).await
-    }
-
-    /// Like [`Replica::propose`], with half the calls: followers hear that the command is committed
-    /// only with the next command or heartbeat.
-    pub async fn propose_bulk(&self, command: Bytes) -> Result<Bytes, ProposeError> {
-        self.submit(Command { bytes: command, is_bulk: true }).await
-    }
-
-    async fn submit(&self, command: Command) -> Result<Bytes, ProposeError> {
+    /// Changes the group, and has the engine act on it.
+    fn ask<T>(
+        &self,
+        request: impl FnOnce(&mut Group, Instant) -> Result<T, ProposeError>,
+    ) -> Result<T, ProposeError> {
+        let mut group = self.group.lock();
         if self.context.stop.is_cancelled() {
             return Err(ProposeError::NotLeader(None));
         }
-        if command.bytes.len() > COMMAND_BYTES_MAX {
+        let outcome = request(&mut group, Instant::now())?;
+        self.context.wake.notify_one();
+        Ok(outcome)
+    }
+
+    /// Puts a command in the log. `Ok` means that it is fsynced on a majority and applied here, and
+    /// holds the machine's reply. Dropping the future does not withdraw the command.
+    pub async fn propose(&self, command: Bytes) -> Result<Bytes, ProposeError> {
+        self.submit(command, true).await
+    }
+
+    /// Like [`Replica::propose`], with half the messages: followers hear that the command is
+    /// committed only with the next command or heartbeat.
+    pub async fn propose_bulk(&self, command: Bytes) -> Result<Bytes, ProposeError> {
+        self.submit(command, false).await
+    }
+
+    async fn submit(&self, command: Bytes, is_urgent: bool) -> Result<Bytes, ProposeError> {
+        if command.len() > COMMAND_BYTES_MAX {
             return Err(ProposeError::TooLarge);
         }
-        let room = if command.bytes.len() <= SMALL_BYTES_MAX {
+        let room = if command.len() <= SMALL_BYTES_MAX {
             self.small_proposals.try_acquire()
         } else if self.context.store.wal.unsynced_bytes() > UNSYNCED_BYTES_MAX {
             return Err(ProposeError::Busy);
         } else {
-            self.proposed_bytes.try_acquire_many(command.bytes.len().min(PROPOSED_BYTES_MAX) as u32)
+            self.proposed_bytes.try_acquire_many(command.len().min(PROPOSED_BYTES_MAX) as u32)
         };
         let _room = room.map_err(|_| ProposeError::Busy)?;
-        match self.while_leading(self.raft.client_write(command)).await? {
-            Ok(written) => Ok(written.data),
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => {
-                Err(self.not_leader())
-            }
-            Err(_) => Err(ProposeError::Unknown),
-        }
+        let reply =
+            self.ask(|group, now| group.propose(Payload::Command(command), is_urgent, now))?;
+        let reply = self.context.stop.run_until_cancelled(reply).await;
+        reply.and_then(Result::ok).ok_or(ProposeError::Unknown)
+    }
+
+    /// Has a majority confirm that this replica leads. Returns the term, and the commit index at
+    /// the time of the call.
+    pub(crate) async fn confirm(&self) -> Result<LogId, ProposeError> {
+        let confirmed = self.ask(|group, now| group.confirm(now))?;
+        let confirmed = self.context.stop.run_until_cancelled(confirmed).await;
+        confirmed.and_then(Result::ok).ok_or_else(|| self.not_leader())
     }
 
     /// Returns once the machine holds every command that was acknowledged, anywhere, before the
     /// call. It asks a majority, and relies on no clock.
     pub async fn read_barrier(&self) -> Result<(), ProposeError> {
-        match self.while_leading(self.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => Err(self.not_leader()),
+        let committed = self.confirm().await?.index;
+        loop {
+            let was_applied = self.was_applied.notified();
+            if self.applied.load(Ordering::Acquire) >= committed {
+                return Ok(());
+            }
+            let waited = self.context.stop.run_until_cancelled(was_applied).await;
+            waited.ok_or(ProposeError::NotLeader(None))?;
         }
     }
 
-    /// Gives up on `work` once this replica has been without a majority for two heartbeats. The
-    /// grace lets commands that were committed just before a handover be answered.
-    pub(crate) async fn while_leading<T>(
-        &self,
-        work: impl Future<Output = T>,
-    ) -> Result<T, ProposeError> {
-        let node = Some(self.context.caller.node);
-        let lost = async {
-            let mut states = self.states.subscribe();
-            loop {
-                drop(states.wait_for(|state| state.leader != node).await);
-                sleep(2 * self.context.timing.heartbeat).await;
-                if self.state().leader != node {
-                    break;
-                }
-            }
+    fn not_leader(&self) -> ProposeError {
+        let leader = self.state().leader;
+        ProposeError::NotLeader(leader.filter(|node| *node != self.context.caller.node))
+    }
+
+    /// Makes `voters` the group's only members, at those addresses. It waits for as long as a
+    /// newcomer takes to catch up, and fails if this replica stops leading. A leader that is not
+    /// among them hands over halfway, and its heir completes the change.
+    ///
+    /// # Panics
+    /// If `voters` is empty.
+    pub async fn reconfigure(&self, voters: Members) -> Result<(), ProposeError> {
+        assert!(!voters.is_empty(), "a group needs a voter");
+        let _turn = self.reconfiguring.lock().await;
+        let step = |group: &mut Group, now| match group.is_leading(now) {
+            true => Ok(group.move_towards(&voters, now)),
+            false => Err(group.not_leader(now)),
         };
-        tokio::select! {
-            biased;
-            value = work => Ok(value),
-            () = lost => Err(ProposeError::Unknown),
+        while !self.ask(step)? {
+            sleep(self.context.timing.stagger).await;
         }
+        Ok(())
     }
 
-    pub(crate) fn not_leader(&self) -> ProposeError {
-        ProposeError::NotLeader(
-            self.state().leader.filter(|node| *node != self.context.caller.node),
-        )
+    /// Whether this replica leads, and that follower is current and keeps up.
+    pub fn keeps_up(&self, follower: NodeId) -> bool {
+        self.group.lock().keeps_up(follower, Instant::now())
     }
 
-    /// What a caller sees is also published. Part of the state depends on the time, so a passing
-    /// state could otherwise escape the watcher, and its end would then wake no one.
-    pub fn state(&self) -> ReplicaState {
-        let state = self.observe();
-        let seen = ReplicaState { applied: 0, ..state.clone() };
-        self.states.send_if_modified(|known| {
-            if known.leader != seen.leader {
-                let (group, term) = (self.context.group, seen.term);
-                tracing::debug!(group, term, leader = seen.leader, "leader changed");
+    /// Passes the lead to another voter, and briefly waits for that to happen. It does nothing
+    /// unless this replica leads and `to` is current and keeps up.
+    pub async fn hand_over(&self, to: NodeId) {
+        let (Context { timing, wake, .. }, began) = (&*self.context, Instant::now());
+        let (term, mut states) = (self.state().term, self.states.subscribe());
+        // No command is taken during the handover, so the heir must show that it is there.
+        self.group.lock().send_heartbeats();
+        wake.notify_one();
+        while !(self.keeps_up(to) && self.group.lock().has_answered_since(to, began)) {
+            if began.elapsed() > timing.silence {
+                return;
             }
-            let changed = *known != seen;
-            *known = seen;
-            changed
-        });
+            sleep(timing.stagger / 4).await;
+        }
+        self.group.lock().hand_over(to, Instant::now());
+        wake.notify_one();
+        let moved = states.wait_for(|now| now.term > term && now.leader.is_some());
+        drop(timeout(2 * timing.silence, moved).await);
+    }
+
+    pub fn state(&self) -> ReplicaState {
+        let mut state = self.states.borrow().clone();
+        state.applied = self.applied.load(Ordering::Acquire);
+        state.current &= self.context.files.is_complete();
+        if self.context.stop.is_cancelled() {
+            (state.leader, state.leading, state.current) = (None, false, false);
+        }
         state
-    }
-
-    fn observe(&self) -> ReplicaState {
-        let context = &self.context;
-        let applied = context.applied();
-        let recovering = context.recovery.floor().is_none();
-        let holds_all = self.caught_up.load(Ordering::Relaxed) && context.files.is_complete();
-        let metrics = self.metrics.borrow_watched();
-        let running = !context.stop.is_cancelled() && metrics.running_state.is_ok();
-        let membership = metrics.membership_config.membership();
-        let voters = self.voters(&metrics.membership_config);
-        let is_leader = metrics.state.is_leader();
-        let heard = if is_leader { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let in_touch = heard.is_some_and(|at| at.elapsed() < context.timing.silence)
-            || is_leader && voters.keys().eq([&context.caller.node]);
-        let leader = metrics.current_leader.filter(|_| running && in_touch);
-        let own_term =
-            LogId::new(raft::LeaderId { term: metrics.current_term, node_id: metrics.id }, 0);
-        ReplicaState {
-            leader,
-            leading: is_leader && leader.is_some() && applied >= Some(own_term),
-            term: metrics.current_term,
-            voters,
-            joint: membership.get_joint_config().len() > 1
-                || metrics.membership_config.log_id()
-                    != metrics.committed_membership_config.log_id(),
-            recovering,
-            current: running && !recovering && holds_all,
-            applied: applied.next_index(),
-        }
-    }
-
-    /// The state is read several times for each batch of fixes, and its voters seldom change.
-    fn voters(&self, stored: &Arc<StoredMembership>) -> Arc<Members> {
-        let mut known = self.voters.lock();
-        if known.0 != *stored {
-            *known = (stored.clone(), Arc::new(raft::voters(stored.membership())));
-        }
-        known.1.clone()
     }
 
     /// Resolves at the first change, after this call, in anything but `applied`. To miss none, call
@@ -328,55 +330,60 @@ impl Replica {
         }
     }
 
-    /// How many entries are known to be committed, and have yet to be applied.
+    /// How many entries the leader has committed that have yet to be applied here.
     pub fn backlog(&self) -> u64 {
-        let committed = self.metrics.borrow_watched().cluster_committed.next_index();
-        committed.saturating_sub(self.context.applied().next_index())
+        let group = self.group.lock();
+        let committed = group.leader(Instant::now()).map_or(0, |_| group.cluster_committed());
+        committed.saturating_sub(group.applied.index)
     }
 
     pub fn files(&self) -> Files {
         self.context.files.clone()
     }
 
-    /// Publishes the state. Raft's metrics change several times an entry, so they are followed
-    /// closely only while there is no settled leader, and otherwise looked at once a heartbeat.
-    async fn watch(&self) {
-        let mut metrics = self.metrics.clone();
-        let mut votes = self.raft.watch_vote_progress();
-        let mut goal = None;
-        loop {
-            let running = metrics.borrow_and_update().running_state.clone();
-            if let Err(fatal) = running {
-                return self.context.fail(fatal);
-            }
-            self.track_catching_up(&mut goal);
-            let ReplicaState { leading, leader, .. } = self.state();
-            let settled = leading || leader.is_some_and(|node| node != self.context.caller.node);
-            tokio::select! {
-                biased;
-                () = self.context.look_again.notified() => (),
-                Ok(()) = votes.changed() => (),
-                Ok(()) = metrics.changed(), if !settled => (),
-                () = sleep(self.context.timing.heartbeat) => (),
-            }
-        }
+    pub(crate) fn note_applied(&self, id: LogId, reply: Bytes) {
+        self.applied.store(id.index, Ordering::Release);
+        self.group.lock().note_applied(id, reply);
+        self.was_applied.notify_waiters();
     }
 
-    /// `goal` is a commit index of the present leader's own, and when it was learnt.
-    fn track_catching_up(&self, goal: &mut Option<(LogId, Instant)>) {
-        let context = &self.context;
-        let Some(floor) = context.recovery.floor() else { return };
-        if self.caught_up.load(Ordering::Relaxed) {
-            return;
+    /// Tells the applier and the owner what has changed in the group.
+    pub(crate) fn publish(&self, group: &mut Group, now: Instant) {
+        if group.committed() > group.applied.index {
+            self.committed.notify_one();
         }
-        if goal.is_none_or(|(_, learnt)| learnt.elapsed() > CAUGHT_UP_WITHIN) {
-            let metrics = self.metrics.borrow_watched();
-            let committed =
-                metrics.cluster_committed.filter(|id| id.leader_id.term == metrics.current_term);
-            *goal = committed.map(|id| (id, Instant::now()));
+        group.current = self.has_caught_up(group, now) && self.context.files.is_complete();
+        let state = ReplicaState {
+            leader: group.leader(now),
+            leading: group.is_leading(now),
+            term: group.term(),
+            voters: group.voters(),
+            joint: group.is_joint(),
+            recovering: group.floor.is_none(),
+            current: group.current,
+            applied: 0,
+        };
+        self.states.send_if_modified(|known| {
+            if known.leader != state.leader {
+                let (group, term) = (self.context.group, state.term);
+                tracing::debug!(group, term, leader = state.leader, "leader changed");
+            }
+            let changed = *known != state;
+            *known = state;
+            changed
+        });
+    }
+
+    fn has_caught_up(&self, group: &Group, now: Instant) -> bool {
+        let CatchingUp { goal, is_done } = &mut *self.catching_up.lock();
+        if let (false, Some(floor)) = (*is_done, group.floor) {
+            if goal.is_none_or(|(_, learnt)| now > learnt + CAUGHT_UP_WITHIN) {
+                *goal = Some((group.cluster_committed(), now)).filter(|(index, _)| *index > 0);
+            }
+            let applied = group.applied;
+            *is_done =
+                goal.is_some_and(|(index, _)| applied.index >= index && applied >= floor.last);
         }
-        if goal.is_some_and(|(id, _)| context.applied() >= floor.last.max(Some(id))) {
-            self.caught_up.store(true, Ordering::Relaxed);
-        }
+        *is_done
     }
 }

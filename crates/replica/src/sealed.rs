@@ -9,9 +9,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Disk;
+use crate::{Disk, format4};
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 pub(crate) fn damage(what: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what.into())
@@ -53,10 +53,12 @@ pub(crate) fn save(
     disk.sync_folder(folder)
 }
 
+/// `convert` reads a value of data folder 4.
 pub(crate) fn load<T: DeserializeOwned>(
     disk: &dyn Disk,
     folder: &str,
     name: &str,
+    convert: impl FnOnce(&[u8]) -> postcard::Result<T>,
 ) -> io::Result<T> {
     let path = format!("{folder}/{name}");
     let bytes = read_whole(disk, &path)?;
@@ -68,6 +70,7 @@ pub(crate) fn load<T: DeserializeOwned>(
     disk.sync_folder(folder)?;
     match content.split_first() {
         Some((&FORMAT_VERSION, value)) => postcard::from_bytes(value).map_err(io::Error::other),
+        Some((&format4::VERSION, value)) => convert(value).map_err(io::Error::other),
         _ => Err(io::Error::new(
             io::ErrorKind::Unsupported,
             format!("{path} was written by a release with another disk format"),
@@ -89,9 +92,12 @@ mod tests {
             disk.fail_after(seed as u32 % 5);
             save(&*disk.mount(), "data", "note", &2_u8).unwrap_err();
             disk.kill_process();
-            let read: u8 = load(&*disk.mount(), "data", "note").unwrap();
+            let read: u8 = load(&*disk.mount(), "data", "note", |_| unreachable!()).unwrap();
             disk.power_loss();
-            assert_eq!(load::<u8>(&*disk.mount(), "data", "note").unwrap(), read);
+            assert_eq!(
+                load::<u8>(&*disk.mount(), "data", "note", |_| unreachable!()).unwrap(),
+                read
+            );
         }
     }
 

@@ -5,25 +5,21 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use convoy_net::Address;
-use openraft::ReadPolicy;
 use serde::Serialize;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::disk::offload;
+use crate::group::Message;
 use crate::manifest::{Blob, Manifest};
-use crate::raft::Snapshot;
 use crate::recovery::Report;
-use crate::wire::{self, Appended, CHUNK_BYTES, Call, Progress, Refusal, Request};
+use crate::wire::{self, CHUNK_BYTES, Call, Progress, Refusal, Request};
 use crate::{GroupId, Host, NodeId, Replica};
 
 type Answer = Result<Bytes, Refusal>;
 
 fn answer(value: impl Serialize) -> Answer {
     Ok(wire::encode(&Ok::<_, Refusal>(value)))
-}
-
-/// Raft fails a call only when it has stopped.
-fn relay<E>(result: Result<impl Serialize, E>) -> Answer {
-    answer(result.map_err(|_| Refusal::NotRunning)?)
 }
 
 impl Host {
@@ -33,15 +29,55 @@ impl Host {
         answer.unwrap_or_else(|refusal| wire::encode(&Err::<(), _>(refusal)))
     }
 
-    async fn dispatch(&self, head: &[u8], body: Bytes) -> Answer {
-        let Call { to, cluster, group, from, request } = wire::decode_call(head)?;
-        if to != self.store.node_id() {
+    /// Takes a note whose head starts with [`crate::CALL_TAG`].
+    pub fn hear(&self, head: Bytes, body: Bytes) {
+        if let Ok(Call { from, request: Request::Messages(messages, lengths), .. }) =
+            self.accept(&head)
+        {
+            // Raft sends again whatever is lost.
+            drop(self.deliver(&from, messages, &lengths, body));
+        }
+    }
+
+    fn accept(&self, head: &[u8]) -> Result<Call, Refusal> {
+        let call = wire::decode_call(head)?;
+        if call.to != self.store.node_id() {
             return Err(Refusal::OtherNode);
         }
-        if self.stop.is_cancelled() || cluster != self.cluster.load(Relaxed) {
+        if self.stop.is_cancelled() || call.cluster != self.cluster.load(Relaxed) {
             return Err(Refusal::NotRunning);
         }
+        Ok(call)
+    }
+
+    fn deliver(
+        &self,
+        from: &(NodeId, Address),
+        mut messages: Vec<Message>,
+        lengths: &[usize],
+        body: Bytes,
+    ) -> Result<(), Refusal> {
+        wire::unpack(&mut messages, lengths, body)?;
+        let (now, is_shunned) = (Instant::now(), self.shunned.lock().contains(&from.1));
+        for message in messages {
+            let Some(replica) = self.replica(message.group) else { continue };
+            let mut group = replica.group.lock();
+            if group.floor.is_none() {
+                replica.context.callers.note(from);
+            } else if !replica.context.stop.is_cancelled() {
+                group.receive(from, is_shunned, message, now);
+            }
+        }
+        self.engine.wake.notify_one();
+        Ok(())
+    }
+
+    async fn dispatch(&self, head: &[u8], body: Bytes) -> Answer {
+        let Call { group, from, request, .. } = self.accept(head)?;
         match request {
+            Request::Messages(messages, lengths) => {
+                answer(self.deliver(&from, messages, &lengths, body)?)
+            }
             Request::Survey => answer(self.report(group, &from).await?),
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),
             request => {
@@ -58,15 +94,14 @@ impl Host {
         let mut confirmed = None;
         if let Some(replica) = self.replica(group) {
             // A replica that is itself recovering learns of a peer this way.
-            if replica.context.recovery.admit(from).is_ok() && replica.state().leading {
-                let majority = replica.raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
-                confirmed = majority.ok().map(|read| *read.read_log_id().committed_leader_id());
+            if replica.admit(from).is_ok() && replica.state().leading {
+                confirmed = replica.confirm().await.ok().map(|id| id.term);
             }
         }
         let known = self.store.knowledge(group);
 
         self.store.wal.synced().await.map_err(|_| Refusal::NotRunning)?;
-        let leads = confirmed.is_some() && confirmed == known.vote;
+        let leads = confirmed == Some(known.term);
         Ok(if leads { Report::Leads(known) } else { Report::Knows(known) })
     }
 
@@ -74,7 +109,7 @@ impl Host {
     async fn chunk(&self, group: GroupId, blob: Blob, offset: u64) -> Result<Bytes, Refusal> {
         // It has left the group, so its lack of a file does not show that the file is lost.
         let is_absent = self.replica(group).is_none() && self.store.manifest(group).is_none();
-        if is_absent && self.store.knowledge(group).forgotten.is_some() {
+        if is_absent && self.store.knowledge(group).forgotten.index > 0 {
             return Err(Refusal::NotRunning);
         }
         let path = blob.path(&self.store.folder(group)).map_err(|_| Refusal::Unreadable)?;
@@ -86,35 +121,19 @@ impl Host {
 
 impl Replica {
     async fn serve(&self, from: (NodeId, Address), request: Request, body: Bytes) -> Answer {
-        let floor = self.context.recovery.admit(&from)?;
+        self.admit(&from)?;
         match request {
-            Request::Progress => {
-                let state = self.state();
-                answer(Progress { current: state.current, applied: state.applied })
-            }
-            Request::Append(append, lengths) => {
-                let append = wire::unpack_append(append, &lengths, body)?;
-                let (context, appended) = (&self.context, self.raft.append_entries(append));
-                let appended = context.debts.pay(context.timing.silence / 2, appended).await;
-                relay(appended.map(Appended::from))
-            }
-            Request::PreVote(vote) => match floor.veto(&vote) {
-                Some(veto) => answer(veto),
-                None => relay(self.raft.pre_vote(vote).await),
-            },
-            Request::Vote(vote) => match floor.veto(&vote) {
-                Some(veto) => answer(veto),
-                None => relay(self.raft.vote(vote).await),
-            },
-            // The heir stands only once it holds the leader's whole log.
-            Request::Transfer(transfer) => relay(self.raft.handle_transfer_leader(transfer).await),
+            Request::Progress => answer(Progress { current: self.state().current }),
             Request::Prepare => answer(self.pull(from, &body, false).await.map(drop)?),
-            Request::Install(vote) => {
-                let manifest = self.pull(from, &body, true).await?;
-                let snapshot = Snapshot { meta: manifest.meta.clone(), snapshot: manifest };
-                relay(self.raft.install_full_snapshot(vote, snapshot).await)
+            Request::Install => {
+                let (done, installed) = oneshot::channel();
+                let install = (self.pull(from, &body, true).await?, done);
+                self.installs.send(install).await.map_err(|_| Refusal::NotRunning)?;
+                answer(installed.await.map_err(|_| Refusal::NotRunning)?)
             }
-            Request::Survey | Request::Chunk(..) => unreachable!("the host answers these"),
+            Request::Messages(..) | Request::Survey | Request::Chunk(..) => {
+                unreachable!("the host answers these")
+            }
         }
     }
 

@@ -15,16 +15,17 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::offload;
+use crate::entry::{LogId, Membership};
 use crate::failure::Failure;
 use crate::files::Losses;
 use crate::manifest::Manifest;
-use crate::raft::{LeaderId, LogId, Membership};
 use crate::sealed::{self, damage, is_damage};
 use crate::wal::Wal;
 use crate::{Disk, GroupId, Members, NodeId};
@@ -44,11 +45,13 @@ type Manifests = BTreeMap<GroupId, Arc<Manifest>>;
 /// What one disk knows about a group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Knowledge {
-    pub vote: Option<LeaderId>,
-    pub last: Option<LogId>,
+    pub term: u64,
+    pub last: LogId,
     pub membership: Membership,
+    /// The index of the entry that set it, or 0 if the checkpoint covers that.
+    pub membership_index: u64,
     /// The last entry of a log that was discarded.
-    pub forgotten: Option<LogId>,
+    pub forgotten: LogId,
 }
 
 pub struct Store {
@@ -56,6 +59,8 @@ pub struct Store {
     pub(crate) failure: Failure,
     pub(crate) wal: Arc<Wal>,
     node: NodeId,
+    fresh_id: NodeId,
+    lives: AtomicU64,
     identity: Arc<Mutex<Identity>>,
     saving_identity: Arc<tokio::sync::Mutex<()>>,
     manifests: Mutex<Manifests>,
@@ -92,6 +97,8 @@ impl Store {
             failure,
             wal,
             node: identity.node,
+            fresh_id,
+            lives: AtomicU64::new(0),
             identity: Arc::new(Mutex::new(identity)),
             saving_identity: Arc::default(),
             manifests: Mutex::new(manifests),
@@ -161,7 +168,7 @@ impl Store {
 
     pub(crate) fn groups(&self) -> Vec<GroupId> {
         let stored =
-            |group: &GroupId| self.wal.head(*group).end > 0 || self.manifest(*group).is_some();
+            |group: &GroupId| self.wal.head(*group).last > 0 || self.manifest(*group).is_some();
         self.wal.groups().into_iter().filter(stored).collect()
     }
 
@@ -181,12 +188,35 @@ impl Store {
     pub(crate) fn knowledge(&self, group: GroupId) -> Knowledge {
         let log = self.wal.summary(group);
         let meta = self.manifest(group).map(|manifest| manifest.meta.clone()).unwrap_or_default();
-        let membership = match log.membership {
-            Some((id, membership)) if Some(id) > meta.last_log_id => membership,
-            _ => meta.last_membership.membership().clone(),
+        // A log that does not lead up to the checkpoint is about to be dropped.
+        let fits = self.wal.term_at(group, meta.last.index) == Some(meta.last.term)
+            || self.wal.head(group).purged > meta.last;
+        let (membership_index, membership) = match log.membership {
+            Some((index, membership)) if fits && index > meta.last.index => (index, membership),
+            _ => (0, meta.membership),
         };
-        let last = log.last.max(meta.last_log_id);
-        Knowledge { vote: log.head.vote, last, membership, forgotten: log.head.forgotten }
+        let last = if fits { log.last } else { meta.last };
+        let (term, forgotten) = (log.head.term.max(last.term), log.head.forgotten);
+        Knowledge { term, last, membership, membership_index, forgotten }
+    }
+
+    /// Drops a log that does not lead up to the checkpoint, which is then a leader's snapshot.
+    pub(crate) fn fit_log_to_checkpoint(&self, group: GroupId) {
+        let Some(last) = self.manifest(group).map(|manifest| manifest.meta.last) else { return };
+        if self.wal.term_at(group, last.index) != Some(last.term) {
+            self.wal.edit(group, |head| {
+                (head.purged, head.last) = (last, last.index);
+                if head.term < last.term {
+                    (head.term, head.vote) = (last.term, None);
+                }
+            });
+        }
+    }
+
+    /// A number that no other start of a replica on this node has had.
+    pub(crate) fn new_life(&self) -> u64 {
+        let count = self.lives.fetch_add(1, Ordering::Relaxed);
+        xxh3_64_with_seed(&count.to_le_bytes(), self.fresh_id)
     }
 
     /// Deletes a group, but remembers its vote and how far its log went.
@@ -210,7 +240,7 @@ impl Store {
     async fn end_life(&self, group: GroupId) -> io::Result<String> {
         let (folder, last) = (self.folder(group), self.knowledge(group).last);
         self.wal.edit(group, |head| {
-            (head.purged, head.end) = (None, 0);
+            (head.purged, head.last) = (LogId::default(), 0);
             head.forgotten = head.forgotten.max(last);
             head.life += 1;
         });
@@ -246,7 +276,10 @@ pub(crate) fn damaged_folders(disk: &dyn Disk, group: GroupId) -> io::Result<Vec
 }
 
 fn load(disk: &Arc<dyn Disk>, failure: &Failure) -> io::Result<(Identity, Arc<Wal>, Manifests)> {
-    let identity: Identity = sealed::load(&**disk, DATA, IDENTITY)?;
+    let identity: Identity =
+        sealed::load(&**disk, DATA, IDENTITY, |old| postcard::from_bytes(old))?;
+    // An earlier release must refuse the folder before it could take a new frame for damage.
+    sealed::save(&**disk, DATA, IDENTITY, &identity)?;
     let wal = Wal::open(disk.clone(), identity.node, failure.clone())?;
     let mut manifests = Manifests::new();
     for group in wal.groups() {
@@ -255,7 +288,7 @@ fn load(disk: &Arc<dyn Disk>, failure: &Failure) -> io::Result<(Identity, Arc<Wa
             disk.remove(&group_folder(group, last_life))?;
         }
         let manifest = Manifest::load(&**disk, &group_folder(group, head.life))?;
-        if manifest.as_ref().and_then(|manifest| manifest.meta.last_log_id) < head.purged {
+        if manifest.as_ref().map_or(0, Manifest::index) < head.purged.index {
             return Err(damage(format!("the checkpoint of group {group} is missing")));
         }
         manifests.extend(manifest.map(|manifest| (group, Arc::new(manifest))));

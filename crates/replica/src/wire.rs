@@ -1,4 +1,4 @@
-//! The calls between replicas.
+//! The calls and notes between replicas.
 //!
 //! A head is [`CALL_TAG`], the protocol's version, and a [`Call`]. An answer is a `Result` of the
 //! request's own answer type or a [`Refusal`]. Every call names the node that it is meant for, so
@@ -8,18 +8,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_net::{Address, Lane, NetError, Network};
-use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
-    VoteRequest,
-};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::group::Message;
 use crate::manifest::Blob;
-use crate::raft::{LogId, Types, Vote, swap_command};
 use crate::{CALL_TAG, GroupId, NodeId};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// How much of a blob one call fetches.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -36,15 +32,13 @@ pub(crate) struct Call {
 pub(crate) enum Request {
     /// Answered with [`Progress`], but only by a replica that would take entries.
     Progress,
-    /// The entries lack their commands, which make up the body and have these lengths.
-    Append(AppendEntriesRequest<Types>, Vec<usize>),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    Transfer(TransferLeaderRequest<Types>),
+    /// Raft's messages, for any groups. Their entries lack their commands, which make up the body
+    /// and have these lengths. It is usually sent as a note, and is otherwise answered at once.
+    Messages(Vec<Message>, Vec<usize>),
     /// Fetch the archive files of the manifest in the body.
     Prepare,
     /// Fetch all that the manifest in the body lists, and adopt it.
-    Install(Vote),
+    Install,
     /// Answered with a [`crate::recovery::Report`], even for a group that is not running.
     Survey,
     /// Answered with a blob's bytes from an offset, even for a group that is not running.
@@ -54,39 +48,6 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub current: bool,
-    pub applied: u64,
-}
-
-/// `openraft`'s answer to an append, which it gives no encoding.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Appended {
-    Through(Option<LogId>),
-    Conflict(LogId, Option<Vec<LogId>>),
-    HigherVote(Vote),
-}
-
-impl From<AppendResult<Types>> for Appended {
-    fn from(result: AppendResult<Types>) -> Self {
-        match result {
-            Ok(last) => Self::Through(last),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
-            }
-            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
-        }
-    }
-}
-
-impl From<Appended> for AppendResult<Types> {
-    fn from(answer: Appended) -> Self {
-        match answer {
-            Appended::Through(last) => Ok(last),
-            Appended::Conflict(log_id, hint) => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        }
-    }
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -125,29 +86,25 @@ pub(crate) fn decode_call(head: &[u8]) -> Result<Call, Refusal> {
 }
 
 /// Moves the commands into a body. A lone one, as every large one is, is not copied.
-pub(crate) fn pack_append(mut append: AppendEntriesRequest<Types>) -> (Request, Bytes) {
-    let mut commands: Vec<_> =
-        append.entries.iter_mut().map(|entry| swap_command(entry, Bytes::new())).collect();
+pub(crate) fn pack(mut messages: Vec<Message>) -> (Request, Bytes) {
+    let entries = messages.iter_mut().flat_map(|message| &mut message.entries);
+    let mut commands: Vec<_> = entries.map(|entry| entry.swap_command(Bytes::new())).collect();
     let lengths = commands.iter().map(Bytes::len).collect();
     let body = if commands.len() == 1 { commands.remove(0) } else { commands.concat().into() };
-    (Request::Append(append, lengths), body)
+    (Request::Messages(messages, lengths), body)
 }
 
-pub(crate) fn unpack_append(
-    mut append: AppendEntriesRequest<Types>,
+pub(crate) fn unpack(
+    messages: &mut [Message],
     lengths: &[usize],
     mut body: Bytes,
-) -> Result<AppendEntriesRequest<Types>, Refusal> {
-    if lengths.len() != append.entries.len() {
-        return Err(Refusal::Unreadable);
+) -> Result<(), Refusal> {
+    let mut lengths = lengths.iter().copied();
+    for entry in messages.iter_mut().flat_map(|message| &mut message.entries) {
+        let length = lengths.next().filter(|length| *length <= body.len());
+        entry.swap_command(body.split_to(length.ok_or(Refusal::Unreadable)?));
     }
-    for (entry, &length) in append.entries.iter_mut().zip(lengths) {
-        if length > body.len() {
-            return Err(Refusal::Unreadable);
-        }
-        swap_command(entry, body.split_to(length));
-    }
-    Ok(append)
+    Ok(())
 }
 
 /// Makes calls on behalf of one replica.
@@ -161,6 +118,19 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    fn head(&self, to: NodeId, request: Request) -> Bytes {
+        let from = (self.node, self.address.clone());
+        let call = Call { to, cluster: self.cluster, group: self.group, from, request };
+        let head = postcard::to_extend(&call, vec![CALL_TAG, VERSION]);
+        head.expect("messages have known lengths").into()
+    }
+
+    /// Sends messages of any groups as one note. Returns false if they are known to be lost.
+    pub fn tell(&self, (to, address): (NodeId, &str), messages: Vec<Message>) -> bool {
+        let (request, body) = pack(messages);
+        self.network.tell(address, self.head(to, request), body)
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         (to, address): (NodeId, &str),
@@ -168,11 +138,7 @@ impl Caller {
         request: Request,
         body: Bytes,
     ) -> Result<T, CallError> {
-        let from = (self.node, self.address.clone());
-        let call = Call { to, cluster: self.cluster, group: self.group, from, request };
-        let head = postcard::to_extend(&call, vec![CALL_TAG, VERSION]);
-        let head = head.expect("messages have known lengths").into();
-        let answer = self.network.call(address, lane, head, body).await?;
+        let answer = self.network.call(address, lane, self.head(to, request), body).await?;
         Ok(decode::<Result<T, Refusal>>(&answer)??)
     }
 

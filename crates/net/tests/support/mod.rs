@@ -18,6 +18,7 @@ use tokio::time::sleep;
 pub struct Echo {
     pub started: AtomicUsize,
     pub ended: AtomicUsize,
+    pub notes: parking_lot::Mutex<Vec<Bytes>>,
 }
 
 struct Counted<'a>(&'a AtomicUsize);
@@ -41,6 +42,10 @@ impl Handler for Echo {
             _ => {}
         }
         body
+    }
+
+    fn hear(&self, _: Bytes, body: Bytes) {
+        self.notes.lock().push(body);
     }
 }
 

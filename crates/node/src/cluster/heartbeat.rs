@@ -1,12 +1,13 @@
 //! Each node's regular word with the coordinator: how it is, for the topology and the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
+use convoy_net::Address;
 use convoy_replica::{GroupId, NodeId};
 use convoy_service::{Health, Service};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,7 @@ pub struct Heartbeat {
     pub memory_bytes_max: u64,
     /// Whether it has work in hand that would go faster without ingest.
     is_busy: bool,
+    is_slow: bool,
     pub copies: BTreeMap<GroupId, CopyReport>,
 }
 
@@ -106,6 +108,15 @@ impl Call for Heartbeat {
 }
 
 impl Node {
+    /// The nodes that have lately told the coordinator that they are slow.
+    pub(crate) fn slow_nodes(&self) -> BTreeSet<Address> {
+        let Ok(view) = self.view() else { return BTreeSet::new() };
+        let reports = self.reports.lock();
+        let slow =
+            reports.values().filter(|(at, beat)| beat.is_slow && at.elapsed() < age_max(&view));
+        slow.map(|(_, beat)| beat.member.address.clone()).collect()
+    }
+
     /// The heartbeats of the nodes that the coordinator takes to be up.
     pub(crate) fn fresh_reports(&self) -> BTreeMap<NodeId, Arc<Heartbeat>> {
         let Ok(view) = self.view() else { return BTreeMap::new() };
@@ -145,6 +156,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         health: node.own_health(),
         memory_bytes_max: node.config.memory_bytes_max,
         is_busy: node.env.compute.is_busy() || node.has_backlog(),
+        is_slow: node.peers.is_slow(),
         copies,
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use convoy_replica::{GroupId, Members, NodeId, Replica};
 use convoy_service::Service;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::hosting::AskEpoch;
 use super::topology::{Placement, Standing};
@@ -16,8 +16,6 @@ use crate::Node;
 use crate::clock::real_span;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// How long a preferred leader must have been well before the lead returns to it.
-const STEADY: Duration = Duration::from_secs(10);
 
 impl Node {
     pub(crate) fn is_fit_to_lead(&self) -> bool {
@@ -26,7 +24,7 @@ impl Node {
         standing == Some(Standing::Active)
             && !self.leaving.load(Relaxed)
             && !self.clock_is_wrong()
-            && !self.disk_is_slow()
+            && !self.peers.is_slow()
             && self.pressure().is_none()
     }
 
@@ -51,8 +49,7 @@ impl Node {
 
 pub async fn run(node: Arc<Node>) {
     loop {
-        sleep(INTERVAL).await;
-        node.note_strain();
+        timeout(INTERVAL, node.peers.pace_changed.notified()).await.ok();
         hand_over_misplaced(&node).await;
     }
 }
@@ -62,7 +59,7 @@ pub async fn hand_over_misplaced(node: &Node) -> usize {
     let Ok(view) = node.view() else { return 0 };
     let handovers = view.topology.held_by(node.id).filter_map(|(group, placement)| {
         let replica = node.replica(group)?;
-        let heir = better_leader(node, group, placement, &replica)?;
+        let heir = better_leader(node, placement, &replica)?;
         tracing::info!(
             group = view.topology.name(group),
             to = view.topology.nodes[&heir].address,
@@ -73,12 +70,7 @@ pub async fn hand_over_misplaced(node: &Node) -> usize {
     join_all(handovers).await.len()
 }
 
-fn better_leader(
-    node: &Node,
-    group: GroupId,
-    placement: &Placement,
-    replica: &Replica,
-) -> Option<NodeId> {
+fn better_leader(node: &Node, placement: &Placement, replica: &Replica) -> Option<NodeId> {
     let state = replica.state();
     if !state.leading || state.joint {
         return None;
@@ -88,18 +80,12 @@ fn better_leader(
     if fit && !(node.is_between_closes() && node.disk_is_prompt()) {
         return None;
     }
-    let steady = if fit { STEADY } else { Duration::ZERO };
     let is_able = |id: &NodeId| {
         state.voters.get(id).is_some_and(|at| !node.is_silent(at))
-            && node.peers.able_to_lead(*id, group).is_some_and(|since| since >= steady)
+            && replica.keeps_up(*id)
+            && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || !fit)
     };
-    let is_outpaced = node.strain.lock().is_outpaced()
-        && state.voters.keys().filter(|id| **id != node.id).all(is_able);
-    if is_outpaced {
-        node.strain.lock().note_relief();
-    }
-    let keeps_rank = fit && !is_outpaced;
-    placement.wanted.iter().copied().take_while(|id| !keeps_rank || *id != node.id).find(is_able)
+    placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)
 }
 
 /// Whether each newcomer has acted on this placement, and no voter is known to have a later one.

@@ -3,7 +3,7 @@
 //! The control log holds the [`topology`]. Its leader, the coordinator, hears every node's
 //! [`heartbeat`], and its [`steward`] changes the topology as [`placement`] advises. Each node
 //! acts on the topology by itself: [`hosting`] starts and discards its copies, and [`leadership`]
-//! moves the voters and the lead of the groups that it leads, also away from [`strain`]. Only nodes
+//! moves the voters and the lead of the groups that it leads, also away from its own [`lag`]. Only nodes
 //! that share a group exchange pulses ([`peers`]), so calls grow in step with the nodes.
 //!
 //! For what three copies cannot mend, there are [`backup`], [`restore`] and the list of [`losses`].
@@ -12,11 +12,11 @@ pub mod backup;
 pub mod founding;
 pub mod heartbeat;
 pub mod hosting;
+pub mod lag;
 pub mod leadership;
 pub mod losses;
 pub mod peers;
 pub mod placement;
 pub mod restore;
 pub mod steward;
-pub mod strain;
 pub mod topology;

@@ -1,4 +1,5 @@
-//! Pulses between nodes that share a group: each other's clock, and fitness to lead.
+//! Pulses between nodes that share a group: each other's clock, [lag](super::lag) and fitness to
+//! lead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,29 +8,63 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_net::Address;
-use convoy_replica::{GroupId, NodeId};
+use convoy_replica::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::{Instant, interval};
 
+use super::lag::{Lag, Sample, stands_out};
 use crate::Node;
 use crate::clock::{Bounds, Reading};
 use crate::rpc::{Call, Result};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// How long a reading of a peer's clock is carried forward.
-const CLOCK_AGE_MAX: Duration = Duration::from_secs(5);
-/// A peer that has been silent for longer cannot take over a group.
-const SILENCE_MAX: Duration = Duration::from_millis(500);
+/// How long a peer's word counts, and a reading of its clock is carried forward.
+const AGE_MAX: Duration = Duration::from_secs(5);
 /// A peer that has kept this node waiting so long for any sign of life may be gone.
 const FALTER: Duration = Duration::from_millis(75);
+/// A copy with more entries to apply is behind, and will be late to see a seal.
+const BACKLOG_MAX: u64 = 8;
+/// How long a preferred leader must have been well before the lead returns to it.
+const STEADY: Duration = Duration::from_secs(10);
 
 impl Node {
     /// A reason to do without a peer where that is cheap, and no proof that it has failed.
     pub(crate) fn is_silent(&self, peer: &str) -> bool {
         self.env.network.silence(peer) >= FALTER
+    }
+
+    /// Likewise: it is silent or slow, or its answers have just begun to lag.
+    pub(crate) fn is_faltering(&self, peer: &str) -> bool {
+        self.is_silent(peer)
+            || self.peers.says_it_is_slow(peer)
+            || self.peers.stragglers(FALTER).contains(peer)
+    }
+
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.replicas().iter().any(|(_, replica)| replica.backlog() > BACKLOG_MAX)
+    }
+
+    fn note_lag(&self) {
+        // A slow node hands over by itself, but its word may take longer than a dead one's silence.
+        self.host.set_shunned(self.peers.stragglers(self.config.silence));
+        let (round_trip, lags) = self.peers.nearest_and_lags();
+        // A copy that is still loading is out of the way already.
+        let has_backlog = self.has_backlog() && self.has_caught_up();
+        let (disk_delay, processor_delay) = (self.disk_delay(), self.env.compute.starved());
+        let sample = Sample { round_trip, disk_delay, processor_delay, has_backlog };
+        let mut lag = self.peers.own_lag.lock();
+        let was_slow = lag.is_slow();
+        lag.note(sample, lags, Instant::now());
+        if lag.is_slow() != was_slow {
+            let (is_slow, lag_ms) = (lag.is_slow(), lag.latest().as_millis());
+            tracing::warn!(is_slow, lag_ms, "this node's pace against its peers has changed");
+            self.host.set_reluctant(is_slow);
+            self.peers.pace_changed.notify_one();
+        }
     }
 }
 
@@ -41,76 +76,154 @@ pub struct Vitals {
     id: NodeId,
     wall_ms: Millis,
     pressure: Option<String>,
+    lag: Duration,
+    is_slow: bool,
     fit_to_lead: bool,
-    /// Its disk is prompt, it is not reloading any copy, and it keeps up with its logs.
-    is_at_ease: bool,
-    /// The groups in which it has caught up.
-    current: Vec<GroupId>,
+    /// It is not reloading any copy, and has not lately been slow.
+    is_rested: bool,
 }
 
 impl Call for Pulse {
     type Reply = Vitals;
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vitals> {
-        let replicas = node.replicas().into_iter();
-        let is_uneasy = node.strain.lock().is_uneasy();
+        let (lag, is_slow, is_rested) = {
+            let own = node.peers.own_lag.lock();
+            (own.latest(), own.is_slow(), own.is_rested(Instant::now()))
+        };
         Ok(Vitals {
             id: node.id,
             wall_ms: node.wall_ms(),
             pressure: node.pressure().map(String::from),
+            lag,
+            is_slow,
             fit_to_lead: node.is_fit_to_lead(),
-            is_at_ease: node.disk_is_prompt() && node.has_caught_up() && !is_uneasy,
-            current: replicas
-                .filter(|(_, copy)| copy.state().current)
-                .map(|(group, _)| group)
-                .collect(),
+            is_rested: is_rested && node.has_caught_up(),
         })
     }
 }
 
-struct Peer {
-    clock: Reading,
+/// What a peer last said.
+struct Word {
     vitals: Vitals,
-    /// Since when it has answered every pulse, and been fit and at ease.
+    heard: Instant,
+    clock: Option<Reading>,
+    /// Since when it has answered every pulse, and been fit and rested.
     steady_since: Instant,
 }
 
 #[derive(Default)]
-pub struct Peers(Mutex<BTreeMap<NodeId, Peer>>);
+struct Peer {
+    word: Option<Word>,
+    /// When the pulse that is under way set out.
+    asked: Option<Instant>,
+    /// That of the last pulse, if it was answered.
+    round_trip: Option<Duration>,
+}
+
+impl Peer {
+    /// An answer that is overdue counts before it has come.
+    fn round_trip(&self) -> Option<Duration> {
+        Some(self.round_trip?.max(self.asked.map_or(Duration::ZERO, |at| at.elapsed())))
+    }
+}
+
+#[derive(Default)]
+pub struct Peers {
+    known: Mutex<BTreeMap<Address, Peer>>,
+    own_lag: Mutex<Lag>,
+    /// Tells when this node has become slow, or has ceased to be.
+    pub pace_changed: Notify,
+}
 
 impl Peers {
-    fn read<T>(
-        &self,
-        id: NodeId,
-        age_max: Duration,
-        read: impl FnOnce(&Peer) -> Option<T>,
-    ) -> Option<T> {
-        self.0.lock().get(&id).filter(|peer| peer.clock.age() < age_max).and_then(read)
+    fn read<T>(&self, id: NodeId, read: impl FnOnce(&Word, bool) -> Option<T>) -> Option<T> {
+        let known = self.known.lock();
+        let mut words = known.values().filter_map(|peer| Some((peer.word.as_ref()?, peer)));
+        let (word, peer) = words.find(|(word, _)| word.vitals.id == id)?;
+        (word.heard.elapsed() < AGE_MAX).then(|| read(word, peer.round_trip.is_some()))?
     }
 
     pub fn clock_ms(&self, id: NodeId) -> Option<Bounds> {
-        self.read(id, CLOCK_AGE_MAX, |peer| Some(peer.clock.now_ms()))
+        self.read(id, |word, _| Some(word.clock.filter(|it| it.age() < AGE_MAX)?.now_ms()))
     }
 
     /// The peer's pressure, if it has lately been heard.
     pub fn pressure(&self, id: NodeId) -> Option<Option<String>> {
-        self.read(id, CLOCK_AGE_MAX, |peer| Some(peer.vitals.pressure.clone()))
+        self.read(id, |word, _| Some(word.vitals.pressure.clone()))
     }
 
-    /// For how long the peer has been steady, if it could lead the group now.
-    pub fn able_to_lead(&self, id: NodeId, group: GroupId) -> Option<Duration> {
-        self.read(id, SILENCE_MAX, |peer| {
-            let able = peer.vitals.fit_to_lead && peer.vitals.current.contains(&group);
-            able.then(|| peer.steady_since.elapsed())
+    /// Whether the peer could lead now, and if so, whether it has long been able to.
+    pub fn able_to_lead(&self, id: NodeId) -> Option<bool> {
+        self.read(id, |word, answers| {
+            (answers && word.vitals.fit_to_lead).then(|| word.steady_since.elapsed() >= STEADY)
         })
     }
 
-    fn record(&self, vitals: Vitals, asked: Instant) {
-        let Some(clock) = Reading::new(vitals.wall_ms, asked) else { return };
-        let steady =
-            |peer: &Peer| (vitals.fit_to_lead && vitals.is_at_ease).then_some(peer.steady_since);
-        let steady_since = self.read(vitals.id, SILENCE_MAX, steady).unwrap_or_else(Instant::now);
-        self.0.lock().insert(vitals.id, Peer { clock, vitals, steady_since });
+    /// Whether this node is slow.
+    pub fn is_slow(&self) -> bool {
+        self.own_lag.lock().is_slow()
+    }
+
+    /// What the operator should know, once this node has been slow for more than a moment.
+    pub fn slowness_problem(&self) -> Option<String> {
+        let lag = self.own_lag.lock();
+        lag.slow_since().filter(|since| since.elapsed() > STEADY)?;
+        Some(format!(
+            "it is slow, so its peers lead and detect in its place: its network, disk and \
+             processors add {} ms to its work",
+            lag.latest().as_millis()
+        ))
+    }
+
+    fn says_it_is_slow(&self, address: &str) -> bool {
+        let known = self.known.lock();
+        let word = known.get(address).and_then(|peer| peer.round_trip.and(peer.word.as_ref()));
+        word.is_some_and(|word| word.vitals.is_slow)
+    }
+
+    /// The peers whose round trips stand out among the others', and are at least so long.
+    fn stragglers(&self, least: Duration) -> BTreeSet<Address> {
+        let known = self.known.lock();
+        let trips = || known.iter().filter_map(|(at, peer)| Some((at, peer.round_trip()?)));
+        let is_straggler = |(at, trip): &(&Address, Duration)| {
+            let others = trips().filter(|(other, _)| other != at).map(|(_, trip)| trip);
+            *trip >= least && stands_out(*trip, others.collect())
+        };
+        trips().filter(is_straggler).map(|(at, _)| at.clone()).collect()
+    }
+
+    /// The round trip to the nearest peer, and the lags of all that answer.
+    fn nearest_and_lags(&self) -> (Duration, Vec<Duration>) {
+        let known = self.known.lock();
+        let answering = known.values().filter(|peer| peer.round_trip.is_some());
+        let lags = answering.filter_map(|peer| Some(peer.word.as_ref()?.vitals.lag));
+        (known.values().filter_map(Peer::round_trip).min().unwrap_or_default(), lags.collect())
+    }
+
+    /// Forgets all but these peers, and returns those that have no pulse under way.
+    fn begin_pulses(&self, mut fellows: BTreeSet<Address>) -> BTreeSet<Address> {
+        let mut known = self.known.lock();
+        known.retain(|address, peer| fellows.contains(address) || peer.asked.is_some());
+        fellows.retain(|address| {
+            let asked = &mut known.entry(address.clone()).or_default().asked;
+            asked.is_none() && asked.replace(Instant::now()).is_none()
+        });
+        fellows
+    }
+
+    fn end_pulse(&self, address: &str, answer: Option<Vitals>) {
+        let mut known = self.known.lock();
+        let Some(peer) = known.get_mut(address) else { return };
+        let (Some(asked), now) = (peer.asked.take(), Instant::now()) else { return };
+        let had_answered = peer.round_trip.take().is_some();
+        let Some(vitals) = answer else { return };
+        let before = peer.word.take().filter(|word| word.vitals.id == vitals.id);
+        let is_steady = had_answered && vitals.fit_to_lead && vitals.is_rested;
+        let steady_since = before.as_ref().filter(|_| is_steady).map_or(now, |it| it.steady_since);
+        let clock = Reading::new(vitals.wall_ms, asked).or(before.and_then(|word| word.clock));
+        peer.word = Some(Word { vitals, heard: now, clock, steady_since });
+        peer.round_trip = Some(now - asked);
     }
 }
 
@@ -118,15 +231,15 @@ impl Peers {
 pub async fn run(node: Arc<Node>) {
     let mut ticks = interval(INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let (mut calls, mut waiting) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut calls = FuturesUnordered::new();
     loop {
         tokio::select! {
             biased;
-            Some(address) = calls.next() => drop(waiting.remove(&address)),
+            Some(()) = calls.next() => {}
             _ = ticks.tick() => {
-                let fellows = fellows(&node).into_iter();
-                let due = fellows.filter(|address| waiting.insert(address.clone()));
-                calls.extend(due.map(|address| pulse(&node, address)));
+                node.note_lag();
+                let due = node.peers.begin_pulses(fellows(&node));
+                calls.extend(due.into_iter().map(|address| pulse(&node, address)));
             }
         }
     }
@@ -139,10 +252,7 @@ fn fellows(node: &Node) -> BTreeSet<Address> {
     holders.filter(|(id, _)| *id != node.id).map(|(_, address)| address).collect()
 }
 
-async fn pulse(node: &Arc<Node>, address: Address) -> Address {
-    let asked = Instant::now();
-    if let Ok(vitals) = node.call(&address, &Pulse, Bytes::new()).await {
-        node.peers.record(vitals, asked);
-    }
-    address
+async fn pulse(node: &Arc<Node>, address: Address) {
+    let answer = node.call(&address, &Pulse, Bytes::new()).await;
+    node.peers.end_pulse(&address, answer.ok());
 }

@@ -40,12 +40,6 @@ impl Beat {
         stretched.rev().find(|length| *length <= allowed).unwrap_or(SHORTEST)
     }
 
-    /// How long answers take, if batches are still coming.
-    pub fn delay(&self, now: Instant) -> Duration {
-        let is_live = self.last_batch.is_some_and(|last| now - last < LULL_BEATS * self.length());
-        if is_live { self.delay } else { Duration::ZERO }
-    }
-
     pub fn note_batch(&mut self, now: Instant) {
         let lull = LULL_BEATS * self.length();
         let gap = self.last_batch.replace(now).map_or(lull, |last| now - last);

@@ -70,10 +70,6 @@ impl Queue {
         }
     }
 
-    pub fn delay(&self) -> Duration {
-        self.beat.lock().delay(Instant::now())
-    }
-
     pub fn take(&self) -> Load {
         std::mem::take(&mut self.waiting.lock())
     }

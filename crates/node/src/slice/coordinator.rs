@@ -275,8 +275,9 @@ impl Coordinator<'_> {
         self.node.tell_annexes(command, |_| Bytes::new()).await.map(drop)
     }
 
-    /// The suspects, and the nodes that are silent or whose heartbeats have stopped.
+    /// The suspects, and the nodes that are slow or silent or whose heartbeats have stopped.
     fn avoided(&self, topology: &Topology, suspicion: &mut Suspicion) -> BTreeSet<Address> {
+        self.node.slow_nodes().iter().for_each(|slow| suspicion.blame(slow));
         let reports = self.node.fresh_reports();
         let beating: BTreeSet<_> = reports.values().map(|report| &report.member.address).collect();
         let is_new = self.since.elapsed() < Duration::from_secs(3);

@@ -1,4 +1,4 @@
-//! A second attempt, begun as soon as a node falls silent, long before it is given up.
+//! A second attempt, begun as soon as a node falls silent or lags, long before it is given up.
 //!
 //! The coordinator's node hedges against a silent worker. Against a silent coordinator, the first
 //! of the control log's other voters does. A hedge only detects, beside the attempt that is held
@@ -136,7 +136,7 @@ fn culprit(node: &Node, control: &ControlCopy, slice: Slice) -> Option<Address> 
     if state.leading {
         let (_, layout) = node.mailbox.main_attempt(slice)?;
         let workers = layout.sources.iter().chain(&layout.owners);
-        let mut silent: BTreeSet<_> = workers.filter(|at| node.is_silent(at)).collect();
+        let mut silent: BTreeSet<_> = workers.filter(|at| node.is_faltering(at)).collect();
         // A worker that is known to be down fails the attempt by itself.
         silent
             .pop_first()
@@ -146,7 +146,7 @@ fn culprit(node: &Node, control: &ControlCopy, slice: Slice) -> Option<Address> 
         let leader = state.leader?;
         let deputy = state.voters.keys().find(|id| **id != leader);
         let address = state.voters.get(&leader).filter(|_| deputy == Some(&node.id))?;
-        node.is_silent(address).then(|| address.clone())
+        node.is_faltering(address).then(|| address.clone())
     }
 }
 
@@ -154,7 +154,7 @@ fn culprit(node: &Node, control: &ControlCopy, slice: Slice) -> Option<Address> 
 async fn withdraw_when_needless(node: &Node, slice: Slice, silent: &str) {
     let main_run = || node.mailbox.main_attempt(slice).map(|(run, _)| run);
     let held_up = main_run();
-    while node.is_silent(silent) && main_run() == held_up {
+    while node.is_faltering(silent) && main_run() == held_up {
         sleep(POLL).await;
     }
     node.hedge.withdraw();

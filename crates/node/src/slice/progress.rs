@@ -27,6 +27,8 @@ const PATIENCES_MAX: u32 = 8;
 /// The least wait for stragglers in a small cluster, in an attempt that starts on time.
 const STRAGGLING_MIN: Duration = Duration::from_millis(250);
 
+const SLOWNESS_POLL: Duration = Duration::from_millis(50);
+
 type Reply = (Stage, Address, Result<Vec<Done>>);
 
 /// How far a stage has come.
@@ -42,6 +44,8 @@ pub struct Progress<'a> {
     suspicion: &'a mut Suspicion,
     run: Run,
     layout: Arc<Layout>,
+    /// The nodes that were known to be slow at the start. If they have a part, they are needed.
+    were_slow: BTreeSet<Address>,
     /// No task is late before this: at first the close, or the attempt's start if that is later.
     due: Instant,
     calls: FuturesUnordered<BoxFuture<'a, Reply>>,
@@ -61,7 +65,19 @@ impl<'a> Progress<'a> {
         close: Instant,
     ) -> Self {
         let (calls, tallies, laps) = Default::default();
-        Self { node, suspicion, run, layout, due: close, calls, tallies, lap_began: close, laps }
+        let were_slow = node.slow_nodes();
+        Self {
+            node,
+            suspicion,
+            run,
+            layout,
+            were_slow,
+            due: close,
+            calls,
+            tallies,
+            lap_began: close,
+            laps,
+        }
     }
 
     /// Gives out the tasks of some stages. `body` makes a node's from its shards or parts.
@@ -125,9 +141,15 @@ impl<'a> Progress<'a> {
             }
             let last = moved + PATIENCES_MAX * self.run.patience;
             let deadline = straggling_max.map_or(last, |span| moved.max(reprieved) + span);
-            let Ok(Some((of, worker, reply))) = timeout_at(deadline, self.calls.next()).await
+            let look_again = deadline.min(Instant::now() + SLOWNESS_POLL);
+            let Ok(Some((of, worker, reply))) = timeout_at(look_again, self.calls.next()).await
             else {
-                if deadline < last && !self.can_do_without(busy) {
+                if let Some(slow) = self.slow_worker().filter(|_| front != Stage::Commit) {
+                    self.suspicion.blame(&slow);
+                    return Err(unavailable(format!("{slow} has become slow")));
+                } else if look_again < deadline {
+                    continue;
+                } else if deadline < last && !self.can_do_without(busy) {
                     reprieved = deadline;
                     continue;
                 }
@@ -155,6 +177,14 @@ impl<'a> Progress<'a> {
         let is_hasty = is_small && self.run.patience == patience::FIRST && stage != Stage::Store;
         let least = if is_hasty { STRAGGLING_MIN } else { self.run.patience };
         least.max(2 * stage_began.elapsed()).max(self.due.elapsed()).max(self.layout.early_work)
+    }
+
+    /// A worker that has become slow since it got its part, and that another attempt could spare.
+    fn slow_worker(&self) -> Option<Address> {
+        let mut slow = self.node.slow_nodes();
+        slow.retain(|at| self.layout.sources.contains(at) || self.layout.owners.contains(at));
+        slow.retain(|at| !self.were_slow.contains(at));
+        slow.first().filter(|_| self.can_do_without(&slow)).cloned()
     }
 
     fn can_do_without(&self, stragglers: &BTreeSet<Address>) -> bool {

@@ -29,6 +29,8 @@ pub struct Server {
     pub disk: SimDisk,
     pub clock_error_ms: Arc<AtomicI64>,
     pub disk_nearly_full: Arc<AtomicBool>,
+    /// How long each piece of work waits for a processor.
+    pub job_delay: Arc<Mutex<Duration>>,
     /// Whether the disk has been made to fail, so that the node may stop.
     doomed: Arc<AtomicBool>,
     node: Mutex<Option<(Arc<Node>, AbortOnDropHandle<()>)>>,
@@ -68,6 +70,7 @@ impl Cluster {
             disk: SimDisk::new(seed << 8 | index as u64),
             clock_error_ms: Arc::default(),
             disk_nearly_full: Arc::default(),
+            job_delay: Arc::default(),
             node: Mutex::default(),
         };
         let cluster = Arc::new(Self {
@@ -119,6 +122,8 @@ impl Cluster {
         };
         let (began, error_ms, full) =
             (self.began, server.clock_error_ms.clone(), server.disk_nearly_full.clone());
+        let job_delay = server.job_delay.clone();
+        let compute = Compute::inline(move || *job_delay.lock());
         let env = Env {
             disk: server.disk.mount(),
             network: self.net.attach(&server.address),
@@ -130,9 +135,9 @@ impl Cluster {
                 disk_free_bytes: if full.load(Relaxed) { (1 << 30) - 1 } else { 1 << 39 },
                 ..Gauges::default()
             }),
-            compute: Compute::inline(),
-            urgent: Compute::inline(),
-            background: Compute::inline(),
+            compute: compute.clone(),
+            urgent: compute.clone(),
+            background: compute.clone(),
             fresh_id: xxhash_rust::xxh3::xxh3_64(&self.ids.fetch_add(1, Relaxed).to_le_bytes()),
             chunk_bytes: self.chunk_bytes,
         };

@@ -1,7 +1,7 @@
 //! Whole clusters of production nodes, on simulated disks, networks and clocks.
 //!
 //! `SIM_SEEDS=200..10000` picks other seeds for the random runs, and a failure prints its own.
-//! `SIM_LOG=info,openraft=off` shows the nodes' logs, and `RAYON_NUM_THREADS` caps the threads.
+//! `SIM_LOG=info` shows the nodes' logs, and `RAYON_NUM_THREADS` caps the threads.
 
 mod ahead;
 mod cluster;
@@ -18,6 +18,7 @@ mod promises;
 mod repeats;
 mod roamers;
 mod runner;
+mod slowness;
 mod stories;
 mod traffic;
 

@@ -101,8 +101,7 @@ impl Files {
                 membership = Some(known.membership);
             }
         }
-        let is_covered = |voters: &BTreeSet<_>| (voters & &current).len() > voters.len() / 2;
-        membership.is_some_and(|membership| membership.get_joint_config().iter().all(is_covered))
+        membership.is_some_and(|membership| membership.is_quorum(|node| current.contains(&node)))
     }
 
     pub(super) fn note_lost(&self, blob: &Blob) {

@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 pub use self::loss::Loss;
 pub(crate) use self::loss::Losses;
 use crate::disk::offload;
+use crate::entry::SnapshotMeta;
 use crate::manifest::{Blob, Manifest};
-use crate::raft::SnapshotMeta;
 use crate::wire::Caller;
 use crate::{Checkpoint, Disk, Store};
 

@@ -14,7 +14,6 @@ use super::loss::is_lost;
 use crate::NodeId;
 use crate::disk::offload;
 use crate::manifest::{Blob, Manifest};
-use crate::raft::voters;
 use crate::sealed::damage;
 use crate::store::damaged_folders;
 use crate::wire::{CHUNK_BYTES, CallError, Refusal, Request};
@@ -35,7 +34,7 @@ impl Files {
     ) -> io::Result<()> {
         self.0.receiving.lock().push(Arc::downgrade(manifest));
         let mut pulled = self.0.pulled.lock().await;
-        let mut others = voters(manifest.meta.last_membership.membership());
+        let mut others = manifest.meta.membership.voters();
         others.remove(&leader.0);
         let sources: Vec<_> = [leader].into_iter().chain(others).collect();
         let group = self.0.caller.group;
@@ -122,7 +121,7 @@ impl Files {
     pub(super) fn holders(&self) -> Vec<(NodeId, Address)> {
         let (store, group) = (&self.0.store, self.0.caller.group);
         let told = store.holders.lock().get(&group).cloned();
-        Vec::from_iter(told.unwrap_or_else(|| voters(&store.knowledge(group).membership)))
+        Vec::from_iter(told.unwrap_or_else(|| store.knowledge(group).membership.voters()))
     }
 
     pub(super) async fn read_or_repair(&self, blob: &Blob) -> io::Result<Bytes> {

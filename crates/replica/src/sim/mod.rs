@@ -8,7 +8,7 @@ mod disk;
 mod net;
 
 pub use disk::{DiskImage, SimDisk};
-pub use net::SimNet;
+pub use net::{SimNet, Slowness};
 
 /// Runs a simulation to its end, skipping ahead whenever every task is waiting.
 ///

@@ -1,11 +1,11 @@
 //! A network in memory that keeps only the promises in [`Network`]'s contract.
 //!
-//! Calls overtake each other freely. A message waits at a cut, as TCP would resend it, and its call
+//! Calls overtake each other freely, and notes only where the network loses some. A message waits at a cut, as TCP would resend it, and its call
 //! fails once either direction has been silent for 300 ms. A request can still arrive after that.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,11 +14,13 @@ use convoy_net::{Address, Handler, Lane, NetError, Network};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 const SILENCE: Duration = Duration::from_millis(300);
+/// How long TCP waits before it sends a lost packet again.
+const RESEND: Duration = Duration::from_millis(200);
 /// How long a request whose call has failed may yet be delivered.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -40,6 +42,31 @@ struct State {
     /// When each lane from one node to another will have sent what it holds.
     busy_until: BTreeMap<(Address, Address, Lane), Instant>,
     bytes_sent: BTreeMap<Lane, u64>,
+    slowness: BTreeMap<Address, Slowness>,
+    /// The notes under way from one node to another.
+    notes: BTreeMap<(Address, Address), mpsc::UnboundedSender<Note>>,
+}
+
+/// What one node's sending suffers, on top of the whole network's delay.
+#[derive(Clone, Debug)]
+pub struct Slowness {
+    pub delay: RangeInclusive<Duration>,
+    /// The chance that a message waits for TCP to send it again.
+    pub resends: f64,
+    pub bytes_per_s: f64,
+}
+
+impl Default for Slowness {
+    fn default() -> Self {
+        Self { delay: Duration::ZERO..=Duration::ZERO, resends: 0.0, bytes_per_s: f64::INFINITY }
+    }
+}
+
+struct Note {
+    arrival: Instant,
+    head: Bytes,
+    body: Bytes,
+    to: (Weak<dyn Handler>, CancellationToken),
 }
 
 impl State {
@@ -47,6 +74,28 @@ impl State {
         let cut = self.cuts.iter().find(|(cut, _)| cut.0 == from && cut.1 == to).map(|cut| cut.1);
         let blocks = [cut, self.isolated.get(from), self.isolated.get(to)];
         blocks.into_iter().flatten().min().copied().filter(|_| from != to)
+    }
+
+    /// When a message that sets out now arrives, and whether it is lost instead.
+    fn launch(&mut self, from: &str, to: &str, lane: Lane, bytes: usize) -> (Instant, bool) {
+        *self.bytes_sent.entry(lane).or_default() += bytes as u64;
+        let (now, slowness) = (Instant::now(), self.slowness.get(from).cloned());
+        let bytes_per_s = slowness.as_ref().map_or(f64::INFINITY, |it| it.bytes_per_s);
+        let busy = self.busy_until.entry((from.to_owned(), to.to_owned(), lane)).or_insert(now);
+        *busy = now.max(*busy)
+            + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.min(bytes_per_s));
+        let mut arrival = *busy + self.random.random_range(self.delay.clone());
+        if let Some(Slowness { delay, resends, .. }) = slowness {
+            arrival += self.random.random_range(delay);
+            arrival += RESEND * u32::from(self.random.random_bool(resends));
+        }
+        (arrival, self.random.random_bool(self.loss))
+    }
+
+    /// A connection leads to one process, never to a later one at the same address.
+    fn process(&self, address: &str) -> Option<(Arc<dyn Handler>, CancellationToken)> {
+        let process = self.processes.get(address)?;
+        Some((process.handler.clone()?, process.dead.clone()))
     }
 
     fn passes(&self, from: &str, to: &str) -> bool {
@@ -72,6 +121,8 @@ impl SimNet {
             bytes_per_s: 125e6,
             busy_until: BTreeMap::new(),
             bytes_sent: BTreeMap::new(),
+            slowness: BTreeMap::new(),
+            notes: BTreeMap::new(),
         };
         Self { state: Arc::new(Mutex::new(state)), changed: Arc::default() }
     }
@@ -133,6 +184,11 @@ impl SimNet {
         self.state.lock().bytes_per_s = bytes_per_s;
     }
 
+    /// Slows all that one node sends. The default ends that.
+    pub fn set_slowness(&self, address: &str, slowness: Slowness) {
+        self.state.lock().slowness.insert(address.to_owned(), slowness);
+    }
+
     pub fn bytes_sent(&self, lane: Lane) -> u64 {
         self.state.lock().bytes_sent.get(&lane).copied().unwrap_or(0)
     }
@@ -158,21 +214,45 @@ impl SimNet {
             tokio::task::yield_now().await;
             return Some(());
         }
-        let (arrival, lost) = {
-            let state = &mut *self.state.lock();
-            *state.bytes_sent.entry(lane).or_default() += bytes as u64;
-            let now = Instant::now();
-            let busy =
-                state.busy_until.entry((from.to_owned(), to.to_owned(), lane)).or_insert(now);
-            *busy = now.max(*busy) + Duration::from_secs_f64(bytes as f64 / state.bytes_per_s);
-            (
-                *busy + state.random.random_range(state.delay.clone()),
-                state.random.random_bool(state.loss),
-            )
-        };
+        let (arrival, lost) = self.state.lock().launch(from, to, lane, bytes);
         sleep_until(arrival).await;
         timeout(LINGER, self.until(|state| state.passes(from, to))).await.ok()?;
         (!lost).then_some(())
+    }
+
+    async fn deliver(&self, from: &str, to: &str, note: Note) {
+        sleep_until(note.arrival).await;
+        let passes = self.until(|state| state.passes(from, to));
+        if timeout_at(note.arrival + LINGER, passes).await.is_ok()
+            && let Some(handler) = note.to.0.upgrade().filter(|_| !note.to.1.is_cancelled())
+        {
+            handler.hear(note.head, note.body);
+        }
+    }
+
+    /// A note that is taken for lost may instead come after later ones, as over an old connection.
+    fn post(&self, from: &str, to: &str, head: Bytes, body: Bytes) {
+        let state = &mut *self.state.lock();
+        let Some((handler, dead)) = state.process(to) else { return };
+        let (arrival, is_lost) = state.launch(from, to, Lane::Quick, head.len() + body.len());
+        let mut note = Note { arrival, head, body, to: (Arc::downgrade(&handler), dead) };
+        let (net, from, to) = (self.clone(), from.to_owned(), to.to_owned());
+        if !is_lost {
+            let open = |(from, to): &(Address, Address)| {
+                let (from, to, (queue, mut notes)) =
+                    (from.clone(), to.clone(), mpsc::unbounded_channel());
+                tokio::spawn(async move {
+                    while let Some(note) = notes.recv().await {
+                        net.deliver(&from, &to, note).await;
+                    }
+                });
+                queue
+            };
+            state.notes.entry((from, to)).or_insert_with_key(open).send(note).ok();
+        } else if state.random.random() {
+            note.arrival += state.random.random_range(Duration::ZERO..LINGER / 5);
+            tokio::spawn(async move { net.deliver(&from, &to, note).await });
+        }
     }
 
     async fn silence(&self, one: &str, other: &str) {
@@ -189,12 +269,7 @@ impl SimNet {
     /// word of that can reach it.
     async fn exchange(self, call: Call, mut answer: oneshot::Sender<Bytes>) -> Option<()> {
         let Call { from, to, lane, head, body } = call;
-        let process = |state: &State| {
-            let process = state.processes.get(&to)?;
-            Some((process.handler.clone()?, process.dead.clone()))
-        };
-        // A connection leads to one process, never to a later one at the same address.
-        let callee = process(&self.state.lock());
+        let callee = self.state.lock().process(&to);
         self.carry(&from, &to, lane, head.len() + body.len()).await?;
         let (handler, dead) = callee?;
         let reply = tokio::select! {
@@ -247,6 +322,14 @@ impl Network for Endpoint {
             answer = answer => answer.map_err(|_| error("the connection was refused or reset")),
             () = self.net.silence(&self.address, to) => Err(error("the peer is silent")),
         }
+    }
+
+    fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool {
+        let is_open = !self.dead.is_cancelled() && self.silence(to) < Duration::MAX;
+        if is_open {
+            self.net.post(&self.address, to, head, body);
+        }
+        is_open
     }
 
     fn silence(&self, peer: &str) -> Duration {

@@ -16,17 +16,17 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Head, Place};
-use crate::raft::Entry;
+use crate::entry::Entry;
 use crate::sealed::damage;
-use crate::{DiskFile, GroupId, NodeId};
+use crate::{DiskFile, GroupId, NodeId, format4};
 
-const MAGIC: [u8; 8] = *b"cnvywal1";
+const MAGIC: [u8; 8] = *b"cnvywal2";
 const HEADER_BYTES: usize = 32;
 /// Commands are gathered into writes of about this size. Larger ones are written uncopied.
 const WRITE_BYTES: usize = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Record {
+pub(crate) enum Record {
     /// In the first frame of a segment: where the frames of the segment before it end.
     Start {
         previous_length: u64,
@@ -61,8 +61,14 @@ impl Segment {
         format!("{}/{number:020}", super::FOLDER)
     }
 
-    fn header(&self, offset: u64, table_length: u64, table_checksum: u64) -> [u8; HEADER_BYTES] {
-        let mut words = [MAGIC, table_length.to_le_bytes(), table_checksum.to_le_bytes(), [0; 8]];
+    fn header(
+        &self,
+        magic: [u8; 8],
+        offset: u64,
+        table_length: u64,
+        table_checksum: u64,
+    ) -> [u8; HEADER_BYTES] {
+        let mut words = [magic, table_length.to_le_bytes(), table_checksum.to_le_bytes(), [0; 8]];
         let place = [self.node, self.number, offset].map(u64::to_le_bytes);
         let seed = xxh3_64(place.as_flattened());
         words[3] = xxh3_64_with_seed(words[..3].as_flattened(), seed).to_le_bytes();
@@ -72,12 +78,12 @@ impl Segment {
     /// The table's length and checksum, if a valid header lies at `offset` in the segment.
     fn parse_header(&self, segment: &[u8], offset: usize) -> Option<(usize, u64)> {
         let bytes = segment.get(offset..offset + HEADER_BYTES)?;
-        if !bytes.starts_with(&MAGIC) {
+        let (words, _) = bytes.as_chunks();
+        if ![MAGIC, format4::FRAME_MAGIC].contains(&words[0]) {
             return None;
         }
-        let (words, _) = bytes.as_chunks();
         let (length, checksum) = (u64::from_le_bytes(words[1]), u64::from_le_bytes(words[2]));
-        (self.header(offset as u64, length, checksum) == bytes)
+        (self.header(words[0], offset as u64, length, checksum) == bytes)
             .then_some((length as usize, checksum))
     }
 
@@ -90,7 +96,7 @@ impl Segment {
             }
         }
         let table = postcard::to_stdvec(&records).map_err(io::Error::other)?;
-        let header = self.header(offset, table.len() as u64, xxh3_64(&table));
+        let header = self.header(MAGIC, offset, table.len() as u64, xxh3_64(&table));
         let mut buffer = [&header[..], &table].concat();
         let mut end = offset + buffer.len() as u64;
         let mut placed = Vec::with_capacity(records.len());
@@ -109,7 +115,7 @@ impl Segment {
         }
         self.file.write_at(end - buffer.len() as u64, &buffer)?;
         self.file.sync()?;
-        self.file.write_at(end, &self.header(end, 0, 0))?;
+        self.file.write_at(end, &self.header(MAGIC, end, 0, 0))?;
         Ok(Frame { records: placed, end })
     }
 
@@ -122,7 +128,10 @@ impl Segment {
         }
         let mut end = offset + HEADER_BYTES + table_length;
         let mut records = Vec::new();
-        for record in postcard::from_bytes::<Vec<Record>>(table).ok()? {
+        let is_old = segment[offset..].starts_with(&format4::FRAME_MAGIC);
+        for record in
+            if is_old { format4::records(table) } else { postcard::from_bytes(table) }.ok()?
+        {
             let start = end as u64;
             if let Record::Entry { length, checksum, .. } = record {
                 if xxh3_64(segment[end..].get(..length)?) != checksum {

@@ -15,44 +15,46 @@ mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use openraft::{EntryPayload, LogIdOptionExt};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::frame::{Record, Segment};
+pub(crate) use self::frame::Record;
+use self::frame::Segment;
 use self::writer::Writer;
 use crate::disk::offload;
+use crate::entry::{Entry, LogId, Membership, Payload};
 use crate::failure::Failure;
-use crate::raft::{Entry, LeaderId, LogId, Membership, swap_command};
-use crate::{Disk, DiskFile, GroupId};
+use crate::{Disk, DiskFile, GroupId, NodeId};
 
 pub(crate) const FOLDER: &str = "data/wal";
 
 /// Everything about a group's log but its entries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Head {
-    pub vote: Option<LeaderId>,
+    pub term: u64,
+    /// Whom it has voted for in that term.
+    pub vote: Option<NodeId>,
     /// The last entry that was cut off the front.
-    pub purged: Option<LogId>,
-    /// The index after the last entry.
-    pub end: u64,
+    pub purged: LogId,
+    /// The index of the last entry.
+    pub last: u64,
     /// How often the group was discarded here. Each life has a folder of its own.
     pub life: u32,
     /// The last entry that an earlier life held.
-    pub forgotten: Option<LogId>,
+    pub forgotten: LogId,
 }
 
 /// What a group's log holds, in brief.
 #[derive(Default)]
 pub(crate) struct Summary {
     pub head: Head,
-    pub last: Option<LogId>,
-    /// The newest membership that is still in the log.
-    pub membership: Option<(LogId, Membership)>,
+    pub last: LogId,
+    /// The newest membership that is still in the log, and its index.
+    pub membership: Option<(u64, Membership)>,
 }
 
 /// A segment, as far as it was written at some instant. Those bytes never change.
@@ -87,14 +89,14 @@ struct GroupLog {
 
 impl GroupLog {
     fn set_head(&mut self, head: Head) {
-        self.slots.split_off(&head.end);
-        self.slots = self.slots.split_off(&head.purged.next_index());
+        self.slots.split_off(&(head.last + 1));
+        self.slots = self.slots.split_off(&(head.purged.index + 1));
         self.head = head;
     }
 
     fn insert(&mut self, slot: Slot) {
-        let index = slot.entry.log_id.index;
-        self.head.end = self.head.end.max(index + 1);
+        let index = slot.entry.id.index;
+        self.head.last = self.head.last.max(index);
         self.slots.insert(index, slot);
     }
 }
@@ -118,7 +120,15 @@ struct State {
 impl State {
     fn slot(&mut self, group: GroupId, id: &LogId) -> Option<&mut Slot> {
         let slot = self.groups.get_mut(&group)?.slots.get_mut(&id.index)?;
-        (slot.entry.log_id == *id).then_some(slot)
+        (slot.entry.id == *id).then_some(slot)
+    }
+
+    fn edit(&mut self, group: GroupId, change: impl FnOnce(&mut Head)) {
+        let log = self.groups.entry(group).or_default();
+        let mut head = log.head.clone();
+        change(&mut head);
+        log.set_head(head.clone());
+        self.queue.push((Record::Head { group, head }, Bytes::new()));
     }
 
     fn queue_entry(&mut self, group: GroupId, entry: Entry, command: Bytes) {
@@ -165,9 +175,9 @@ impl Wal {
         let state = self.state.lock();
         let Some(log) = state.groups.get(&group) else { return Summary::default() };
         let mut entries = log.slots.values().rev().map(|slot| &slot.entry).peekable();
-        let last = entries.peek().map(|entry| entry.log_id).or(log.head.purged);
+        let last = entries.peek().map_or(log.head.purged, |entry| entry.id);
         let membership = entries.find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(membership) => Some((entry.log_id, membership.clone())),
+            Payload::Membership(membership) => Some((entry.id.index, membership.clone())),
             _ => None,
         });
         Summary { head: log.head.clone(), last, membership }
@@ -187,56 +197,58 @@ impl Wal {
         self.state.lock().unsynced_bytes
     }
 
-    /// Changes a group's head. The change is durable after the next [`Wal::synced`].
-    pub fn edit(self: &Arc<Self>, group: GroupId, change: impl FnOnce(&mut Head)) {
-        let mut state = self.state.lock();
-        let log = state.groups.entry(group).or_default();
-        let mut head = log.head.clone();
-        change(&mut head);
-        log.set_head(head.clone());
-        state.queue.push((Record::Head { group, head }, Bytes::new()));
-        self.submit(state, Box::new(|_| ()));
+    /// The term of an entry that is in the log, or is the last one cut off its front.
+    pub fn term_at(&self, group: GroupId, index: u64) -> Option<u64> {
+        let state = self.state.lock();
+        let Some(log) = state.groups.get(&group) else { return (index == 0).then_some(0) };
+        let id = log.slots.get(&index).map_or(log.head.purged, |slot| slot.entry.id);
+        (id.index == index).then_some(id.term)
     }
 
-    /// Adds entries, which can be read at once. `done` is called when they are durable.
-    pub fn append(
-        self: &Arc<Self>,
-        group: GroupId,
-        entries: impl IntoIterator<Item = Entry>,
-        done: impl FnOnce(io::Result<()>) + Send + 'static,
-    ) {
+    /// Changes a group's head. The change is durable after the next [`Wal::sync`].
+    pub fn edit(&self, group: GroupId, change: impl FnOnce(&mut Head)) {
+        self.state.lock().edit(group, change);
+    }
+
+    /// Adds entries, in place of any from their first index on. They can be read at once, and are
+    /// durable after the next [`Wal::sync`].
+    pub fn append(&self, group: GroupId, entries: impl IntoIterator<Item = Entry>) {
         let mut state = self.state.lock();
         for mut entry in entries {
-            let command = swap_command(&mut entry, Bytes::new());
+            if state.groups.get(&group).is_some_and(|log| entry.id.index <= log.head.last) {
+                state.edit(group, |head| head.last = entry.id.index - 1);
+            }
+            let command = entry.swap_command(Bytes::new());
             state.queue_entry(group, entry.clone(), command.clone());
             let slot = Slot { entry, length: command.len(), command: Some(command), place: None };
             state.groups.entry(group).or_default().insert(slot);
         }
-        self.submit(state, Box::new(done));
     }
 
     /// Waits until every change made so far is durable.
     pub async fn synced(self: &Arc<Self>) -> io::Result<()> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.submit(self.state.lock(), Box::new(|result| drop(sender.send(result))));
+        self.sync(|result| drop(sender.send(result)));
         receiver.await.map_err(io::Error::other)?
     }
 
     /// Finishes the writes under way, and refuses any more.
     pub async fn close(self: &Arc<Self>) {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.submit(self.state.lock(), Box::new(|result| drop(sender.send(result))));
+        self.sync(|result| drop(sender.send(result)));
         self.state.lock().closed = true;
         // A failed write has been reported as the node's failure.
         drop(receiver.await);
     }
 
-    fn submit(self: &Arc<Self>, mut state: MutexGuard<State>, done: Done) {
+    /// Starts to write every change made so far, and calls `done` once they are durable.
+    pub fn sync(self: &Arc<Self>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        let mut state = self.state.lock();
         if state.closed {
             drop(state);
             return done(Err(io::Error::other("the log is closed")));
         }
-        state.waiting.push(done);
+        state.waiting.push(Box::new(done));
         let idle = !std::mem::replace(&mut state.writing, true);
         drop(state);
         if idle {
@@ -244,25 +256,40 @@ impl Wal {
         }
     }
 
+    /// The slots in `range`, from the first on, as far as `bytes_max` allows but at least one.
+    fn slots(&self, group: GroupId, range: Range<u64>, bytes_max: usize) -> Vec<Slot> {
+        let state = self.state.lock();
+        let all =
+            state.groups.get(&group).into_iter().flat_map(|log| log.slots.range(range.clone()));
+        let (mut slots, mut bytes) = (Vec::new(), 0);
+        for (_, slot) in all {
+            bytes += slot.length;
+            if bytes > bytes_max && !slots.is_empty() {
+                break;
+            }
+            slots.push(slot.clone());
+        }
+        slots
+    }
+
+    /// Like [`Wal::read`], but never waits. Each entry comes with whether it has its command.
+    pub fn peek(&self, group: GroupId, range: Range<u64>, bytes_max: usize) -> Vec<(Entry, bool)> {
+        let fill = |Slot { mut entry, command, length, .. }| {
+            let is_whole = length == 0 || command.is_some();
+            entry.swap_command(command.unwrap_or_default());
+            (entry, is_whole)
+        };
+        self.slots(group, range, bytes_max).into_iter().map(fill).collect()
+    }
+
     /// The entries in `range`, from the first on, as far as `bytes_max` allows but at least one.
     pub async fn read(
         &self,
         group: GroupId,
-        range: impl RangeBounds<u64>,
+        range: Range<u64>,
         bytes_max: usize,
     ) -> io::Result<Vec<Entry>> {
-        let mut slots = Vec::new();
-        if let Some(log) = self.state.lock().groups.get(&group) {
-            let mut bytes = 0;
-            let from = log.slots.range((range.start_bound(), std::ops::Bound::Unbounded));
-            for (_, slot) in from.take_while(|(index, _)| range.contains(index)) {
-                bytes += slot.length;
-                if bytes > bytes_max && !slots.is_empty() {
-                    break;
-                }
-                slots.push(slot.clone());
-            }
-        }
+        let slots = self.slots(group, range, bytes_max);
         let all_cached = slots.iter().all(|slot| slot.command.is_some());
         let load = move || slots.into_iter().map(Slot::load).collect::<io::Result<_>>();
         if all_cached {
@@ -284,7 +311,7 @@ impl Slot {
 
     fn load(mut self) -> io::Result<Entry> {
         let command = self.read_command()?;
-        swap_command(&mut self.entry, command);
+        self.entry.swap_command(command);
         Ok(self.entry)
     }
 }

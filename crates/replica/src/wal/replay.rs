@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
 use super::frame::{Frame, Record, Segment};
@@ -48,7 +47,7 @@ impl Wal {
             return Err(damage("the log is missing"));
         }
         for (group, log) in &groups {
-            if log.head.purged.next_index() + log.slots.len() as u64 != log.head.end {
+            if log.head.purged.index + log.slots.len() as u64 != log.head.last {
                 return Err(damage(format!("entries of group {group} are missing from the log")));
             }
         }

@@ -4,12 +4,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::raft::Command;
 use crate::sealed::is_damage;
 use crate::sim::{self, SimDisk};
 
 fn id(index: u64) -> LogId {
-    LogId::new(LeaderId { term: 1, node_id: 1 }, index)
+    LogId { term: 1, index }
 }
 
 fn command(index: u64) -> Bytes {
@@ -26,19 +25,17 @@ fn reopen(disk: &SimDisk) -> io::Result<Arc<Wal>> {
 }
 
 async fn append(wal: &Arc<Wal>, group: GroupId, count: u64) -> io::Result<()> {
-    let entry = |index| Entry {
-        log_id: id(index),
-        payload: EntryPayload::Normal(Command { bytes: command(index), is_bulk: false }),
-    };
-    let end = wal.head(group).end;
-    wal.append(group, (end..end + count).map(entry), drop);
+    let entry = |index| Entry { id: id(index), payload: Payload::Command(command(index)) };
+    let next = wal.head(group).last + 1;
+    wal.append(group, (next..next + count).map(entry));
     wal.synced().await
 }
 
 async fn assert_readable(wal: &Wal, group: GroupId) {
-    let (head, entries) = (wal.head(group), wal.read(group, .., usize::MAX).await.unwrap());
-    let found = entries.into_iter().map(|mut entry| swap_command(&mut entry, Bytes::new()));
-    assert!(found.eq((head.purged.next_index()..head.end).map(command)));
+    let (head, entries) =
+        (wal.head(group), wal.read(group, 0..u64::MAX, usize::MAX).await.unwrap());
+    let found = entries.into_iter().map(|mut entry| entry.swap_command(Bytes::new()));
+    assert!(found.eq((head.purged.index + 1..=head.last).map(command)));
 }
 
 #[test]
@@ -50,13 +47,13 @@ fn a_power_cut_at_any_step_loses_nothing_synced_and_is_not_damage() {
             append(&wal, 0, 3).await.unwrap();
             for _ in 0..20 {
                 disk.fail_after(random.random_range(0..60));
-                let mut synced = wal.head(1).end;
+                let mut synced = wal.head(1).last;
                 while append(&wal, 1, random.random_range(1..20)).await.is_ok() {
-                    synced = wal.head(1).end;
-                    wal.edit(1, |head| head.purged = synced.checked_sub(30).map(id));
+                    synced = wal.head(1).last;
+                    wal.edit(1, |head| head.purged = id(synced.saturating_sub(29)));
                 }
                 wal = reopen(&disk).unwrap();
-                assert!(wal.head(1).end >= synced && wal.head(0).end == 3);
+                assert!(wal.head(1).last >= synced && wal.head(0).last == 3);
                 assert_readable(&wal, 0).await;
                 assert_readable(&wal, 1).await;
             }
@@ -75,9 +72,9 @@ fn a_restart_after_a_failed_sync_keeps_what_it_read_through_a_power_cut() {
             disk.kill_process();
             let wal = Wal::open(disk.mount(), 1, Failure::default()).unwrap();
             append(&wal, 0, 1).await.unwrap();
-            let synced = wal.head(0).end;
+            let synced = wal.head(0).last;
             let wal = reopen(&disk).unwrap();
-            assert_eq!(wal.head(0).end, synced);
+            assert_eq!(wal.head(0).last, synced);
             assert_readable(&wal, 0).await;
         });
     }
@@ -131,7 +128,7 @@ fn a_quiet_group_pins_neither_disk_nor_memory() {
         let wal = create(&disk);
         for round in 0..2_000 {
             append(&wal, 1, 5).await.unwrap();
-            wal.edit(1, |head| head.purged = head.end.checked_sub(20).map(id));
+            wal.edit(1, |head| head.purged = id(head.last.saturating_sub(19)));
             if round % 100 == 0 {
                 append(&wal, 0, 1).await.unwrap();
             }
@@ -163,10 +160,10 @@ fn truncated_entries_stay_gone() {
         let disk = SimDisk::new(0);
         let wal = create(&disk);
         append(&wal, 0, 10).await.unwrap();
-        wal.edit(0, |head| head.end = 4);
+        wal.edit(0, |head| head.last = 4);
         append(&wal, 0, 2).await.unwrap();
         let wal = reopen(&disk).unwrap();
-        assert_eq!(wal.summary(0).last, Some(id(5)));
+        assert_eq!(wal.summary(0).last, id(6));
         assert_readable(&wal, 0).await;
     });
 }

@@ -64,9 +64,9 @@ impl State {
         for (record, offset) in frame.records {
             let Record::Entry { group, entry, length, checksum } = record else { continue };
             self.unsynced_bytes -= length;
-            let Some(slot) = self.slot(group, &entry.log_id) else { continue };
+            let Some(slot) = self.slot(group, &entry.id) else { continue };
             slot.place = Some(Place { segment: segment.clone(), offset, checksum });
-            self.cached.push_back((group, entry.log_id, length + size_of::<Slot>()));
+            self.cached.push_back((group, entry.id, length + size_of::<Slot>()));
             self.cached_bytes += length + size_of::<Slot>();
         }
         while self.cached_bytes > cache_bytes {
@@ -191,7 +191,7 @@ impl Wal {
             let command = slot.read_command()?;
             copied_bytes += command.len() as u64;
             let mut state = self.state.lock();
-            if state.slot(group, &slot.entry.log_id).is_some() {
+            if state.slot(group, &slot.entry.id).is_some() {
                 state.queue_entry(group, slot.entry, command);
             }
             if copied_bytes > self.limits.segment_bytes / 4 {

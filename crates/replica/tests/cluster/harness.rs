@@ -45,6 +45,10 @@ impl Handler for Served {
     async fn handle(&self, head: Bytes, body: Bytes) -> Bytes {
         self.0.handle(head, body).await
     }
+
+    fn hear(&self, head: Bytes, body: Bytes) {
+        self.0.hear(head, body);
+    }
 }
 
 #[derive(Clone)]

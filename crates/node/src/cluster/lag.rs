@@ -1,0 +1,156 @@
+//! The one measure of whether a node is slow: a pure function of its lag and its peers'.
+//!
+//! A node's *lag* is what it adds to any work that it takes part in: the round trip to its nearest
+//! peer, the waits for its disk and its processors, and how far it is behind with its logs.
+//! Lag is judged only against the peers', since a node
+//! can be spared only if others do better. Nodes that are all far apart, or all overloaded, are
+//! not slow.
+//!
+//! A slow node gives up its leads, stands last in elections, and gets no part in a slice.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A node lags if its lag is over this many times its peers', plus [`SLACK`].
+const FACTOR: u32 = 2;
+const SLACK: Duration = Duration::from_millis(50);
+/// It is slow once it has lagged for this long, less a quarter of the time that it has not.
+const PROOF: Duration = Duration::from_millis(400);
+/// The work around a close keeps a sound node from its logs for less than this.
+const BACKLOG_EXCUSED: Duration = Duration::from_secs(2);
+/// Without its leads a slow node may keep up, so each relapse doubles its rest.
+const REST_MIN: Duration = Duration::from_secs(10);
+const REST_MAX: Duration = Duration::from_secs(160);
+
+/// Whether a lag stands out against most of the others. With no others, none does.
+pub fn stands_out(lag: Duration, mut others: Vec<Duration>) -> bool {
+    others.sort_unstable();
+    others.get(others.len() / 2).is_some_and(|usual| lag > FACTOR * *usual + SLACK)
+}
+
+/// What a node measures of itself.
+#[derive(Clone, Copy, Default)]
+pub struct Sample {
+    /// To its nearest peer.
+    pub round_trip: Duration,
+    pub disk_delay: Duration,
+    pub processor_delay: Duration,
+    /// Whether some copy has many committed entries still to apply.
+    pub has_backlog: bool,
+}
+
+#[derive(Default)]
+pub struct Lag {
+    noted: Option<Instant>,
+    /// How much longer it has lately had a backlog than not.
+    backlog: Duration,
+    latest: Duration,
+    evidence: Duration,
+    slow_since: Option<Instant>,
+    /// When it last stopped being slow, and how long it rests from then.
+    recovery: Option<(Instant, Duration)>,
+}
+
+impl Lag {
+    /// Takes a sample, and the latest lags of the peers that answer.
+    pub fn note(&mut self, sample: Sample, peers: Vec<Duration>, now: Instant) {
+        // A pause of the process is one sample, however long it was.
+        let span = self.noted.replace(now).map_or(Duration::ZERO, |at| (now - at).min(PROOF / 2));
+        self.backlog = match sample.has_backlog {
+            true => (self.backlog + span).min(4 * BACKLOG_EXCUSED),
+            false => self.backlog.saturating_sub(span),
+        };
+        let behind = self.backlog.saturating_sub(BACKLOG_EXCUSED);
+        self.latest = sample.round_trip + sample.disk_delay + sample.processor_delay + behind;
+        self.evidence = match stands_out(self.latest, peers) {
+            true => (self.evidence + span).min(PROOF),
+            false => self.evidence.saturating_sub(span / 4),
+        };
+        if self.evidence == PROOF {
+            self.slow_since.get_or_insert(now);
+        } else if self.evidence.is_zero() && self.slow_since.take().is_some() {
+            let relapse = self.recovery.filter(|(at, rest)| now < *at + 3 * *rest);
+            self.recovery = Some((now, relapse.map_or(REST_MIN, |it| REST_MAX.min(2 * it.1))));
+        }
+    }
+
+    pub fn latest(&self) -> Duration {
+        self.latest
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slow_since.is_some()
+    }
+
+    pub fn slow_since(&self) -> Option<Instant> {
+        self.slow_since
+    }
+
+    /// Whether it is not slow, and has rested since it last was.
+    pub fn is_rested(&self, now: Instant) -> bool {
+        !self.is_slow() && self.recovery.is_none_or(|(at, rest)| now >= at + rest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK_MS: u64 = 100;
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    fn link(round_trip_ms: u64) -> Sample {
+        Sample { round_trip: ms(round_trip_ms), ..Sample::default() }
+    }
+
+    /// Whether it is slow, and whether it is rested, at each tick of five minutes.
+    fn run(peers_ms: &[u64], sample_at: impl Fn(u64) -> Sample) -> Vec<(bool, bool)> {
+        let (mut lag, start) = (Lag::default(), Instant::now());
+        let note = |at_ms| {
+            let (peers, now) = (peers_ms.iter().copied().map(ms).collect(), start + ms(at_ms));
+            lag.note(sample_at(at_ms), peers, now);
+            (lag.is_slow(), lag.is_rested(now))
+        };
+        (0..300_000).step_by(TICK_MS as usize).map(note).collect()
+    }
+
+    fn slow_from_ms(peers_ms: &[u64], sample_at: impl Fn(u64) -> Sample) -> Option<u64> {
+        run(peers_ms, sample_at).iter().position(|it| it.0).map(|tick| tick as u64 * TICK_MS)
+    }
+
+    #[test]
+    fn only_a_node_that_does_worse_than_its_peers_is_slow() {
+        assert_eq!(slow_from_ms(&[1, 1], |_| link(250)), Some(400));
+        assert_eq!(slow_from_ms(&[1, 1], |_| link(40)), None);
+        assert_eq!(slow_from_ms(&[30, 30], |_| link(100)), None, "three sites");
+        assert_eq!(slow_from_ms(&[1, 900], |_| link(900)), None, "two of three");
+        assert_eq!(slow_from_ms(&[], |_| link(900)), None);
+    }
+
+    #[test]
+    fn lag_that_comes_and_goes_counts_but_a_moment_of_it_does_not() {
+        let now_and_then = |of_ms| move |at_ms| link(if at_ms % 1_000 < of_ms { 300 } else { 1 });
+        assert_eq!(slow_from_ms(&[1, 1], now_and_then(100)), None);
+        assert!(slow_from_ms(&[1, 1], now_and_then(400)).is_some_and(|ms| ms < 2_000));
+    }
+
+    #[test]
+    fn a_backlog_counts_only_if_it_stands_for_most_of_the_time() {
+        let for_ms = |span_ms| {
+            move |at_ms| Sample { has_backlog: at_ms % 10_000 < span_ms, ..Sample::default() }
+        };
+        assert_eq!(slow_from_ms(&[1, 1], for_ms(2_000)), None);
+        assert!(slow_from_ms(&[1, 1], for_ms(6_000)).is_some());
+    }
+
+    #[test]
+    fn each_relapse_doubles_the_rest() {
+        let states = run(&[1, 1], |at_ms| link(if at_ms % 25_000 < 1_000 { 300 } else { 1 }));
+        let rested_at = |s: u64| states[(s * 1_000 / TICK_MS) as usize].1;
+        assert_eq!([5, 20, 40, 49, 74].map(rested_at), [false, true, false, true, false]);
+    }
+}

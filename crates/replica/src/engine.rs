@@ -1,0 +1,121 @@
+//! The one loop that drives all of a node's groups.
+//!
+//! Proposals and arriving messages change their group at once, and wake the loop. Each turn then
+//! gathers what every group has to say and to store. So all groups share one envelope to each peer,
+//! one fsync and one timer, and the cost of replication follows the turns, not the entries.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use convoy_net::{Address, Network};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::group::Message;
+use crate::{GroupId, NodeId, Replica, Store, Timing};
+
+pub(crate) struct Engine {
+    pub store: Arc<Store>,
+    pub network: Arc<dyn Network>,
+    pub timing: Timing,
+    pub replicas: Mutex<BTreeMap<GroupId, Arc<Replica>>>,
+    /// Tells the loop that some group may have something to do.
+    pub wake: Arc<Notify>,
+    /// Whether other voters should stand first.
+    pub is_reluctant: AtomicBool,
+    /// The number of the latest sync that has ended.
+    synced: Arc<AtomicU64>,
+}
+
+/// What one turn has for one peer, and a replica that can send it.
+type Envelopes = BTreeMap<NodeId, (Arc<Replica>, Address, Vec<Message>)>;
+
+impl Engine {
+    pub fn new(store: Arc<Store>, network: Arc<dyn Network>, timing: Timing) -> Self {
+        let (replicas, wake, is_reluctant, synced) = Default::default();
+        Self { store, network, timing, replicas, wake, is_reluctant, synced }
+    }
+
+    pub fn replica(&self, group: GroupId) -> Option<Arc<Replica>> {
+        self.replicas.lock().get(&group).cloned()
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let (mut next_tick, mut syncs) = (Instant::now(), 0);
+        let mut timer = pin!(sleep_until(next_tick));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut timer => {}
+                () = self.wake.notified() => {}
+            }
+            // Whatever else is ready to run may have more for this turn.
+            tokio::task::yield_now().await;
+            let now = Instant::now();
+            let late = now.checked_duration_since(next_tick);
+            if late.is_some() {
+                next_tick = now + self.timing.heartbeat;
+            }
+            let tick = late.map(|late| late.saturating_sub(self.timing.stagger));
+            let due = self.turn(&mut syncs, tick, now).map_or(next_tick, |due| due.min(next_tick));
+            if due != timer.deadline() {
+                timer.as_mut().reset(due);
+            }
+        }
+    }
+
+    /// `tick` is set once a heartbeat, to the time that the process has lost. Returns when the next
+    /// election is due.
+    fn turn(&self, syncs: &mut u64, tick: Option<Duration>, now: Instant) -> Option<Instant> {
+        let replicas = Vec::from_iter(self.replicas.lock().values().cloned());
+        let (synced, is_reluctant) =
+            (self.synced.load(Ordering::Acquire), self.is_reluctant.load(Ordering::Relaxed));
+        let (mut envelopes, mut needs_sync, mut dues) = (Envelopes::new(), false, Vec::new());
+        for replica in replicas.iter().filter(|replica| !replica.context.stop.is_cancelled()) {
+            let mut group = replica.group.lock();
+            if let Some(lost) = tick {
+                group.tick(now, lost, |peer| self.network.silence(peer) == Duration::MAX);
+            }
+            if group.election_due(is_reluctant).is_some_and(|due| due <= now) {
+                group.stand(now, is_reluctant);
+            }
+            let output = group.flush(synced, *syncs + 1, now);
+            dues.extend(group.election_due(is_reluctant));
+            replica.publish(&mut group, now);
+            drop(group);
+            needs_sync |= output.needs_sync;
+            for (node, address, message) in output.messages {
+                let new = || (replica.clone(), address, Vec::new());
+                envelopes.entry(node).or_insert_with(new).2.push(message);
+            }
+            for (node, address, errand) in output.errands {
+                replica.start_errand(node, address, errand);
+            }
+        }
+        if needs_sync {
+            *syncs += 1;
+            self.start_sync(*syncs);
+        }
+        for (node, (replica, address, messages)) in envelopes {
+            if !replica.context.caller.tell((node, &address), messages) {
+                replicas.iter().for_each(|it| it.group.lock().note_unreachable(node, now));
+            }
+        }
+        dues.into_iter().min()
+    }
+
+    fn start_sync(&self, number: u64) {
+        let (synced, wake) = (self.synced.clone(), self.wake.clone());
+        // A failed write is the node's failure, and stops every group.
+        self.store.wal.sync(move |outcome| {
+            if outcome.is_ok() {
+                synced.store(number, Ordering::Release);
+                wake.notify_one();
+            }
+        });
+    }
+}

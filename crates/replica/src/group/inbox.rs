@@ -1,0 +1,116 @@
+//! What is checked before a peer's message reaches Raft.
+//!
+//! Raft assumes that a disk remembers. Here any restart may have lost the end of the log, so a
+//! leader forgets what a follower's earlier life acknowledged, a follower believes no commit that
+//! rests on it, and a [`Floor`](crate::recovery::Floor) stands in for forgotten votes.
+
+use convoy_net::Address;
+use raft::eraftpb::{self, MessageType::*};
+use raft::{Progress, ProgressState};
+use tokio::time::Instant;
+
+use super::message::{Message, Sender};
+use super::storage::raft_id;
+use super::{APPENDS_IN_FLIGHT_MAX, Group, Peer};
+use crate::NodeId;
+use crate::entry::LogId;
+
+/// A follower whose disk is further behind takes no entries, so that they do not fill its memory.
+const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+/// How many peers are remembered that are not members.
+const STRANGERS_MAX: usize = 16;
+
+impl Group {
+    /// A leader that `is_shunned` is obeyed, but gets no loyalty.
+    pub fn receive(
+        &mut self,
+        (from, address): &(NodeId, Address),
+        is_shunned: bool,
+        message: Message,
+        now: Instant,
+    ) {
+        let (from, sender, for_life) = (*from, message.sender, message.for_life);
+        let (Some(floor), Some(mut message)) = (self.floor, message.into_raft(from, self.node))
+        else {
+            return;
+        };
+        self.meet(from, address);
+        let (kind, term) = (message.msg_type, message.term);
+        let candidates_last = LogId { term: message.log_term, index: message.index };
+        match kind {
+            MsgAppend
+                if self.is_installing || self.store.wal.unsynced_bytes() > UNSYNCED_BYTES_MAX =>
+            {
+                return;
+            }
+            MsgHeartbeat if for_life != self.life => message.commit = 0,
+            MsgAppendResponse | MsgHeartbeatResponse | MsgRequestVoteResponse
+                if term == self.raft.term =>
+            {
+                self.note_answer(from, sender, &message, now);
+            }
+            MsgRequestPreVote if self.leader(now).is_some() => return,
+            MsgRequestPreVote | MsgRequestVote
+                if term <= floor.term || candidates_last < floor.last =>
+            {
+                return self.veto(&message);
+            }
+            MsgRequestPreVote if term > self.raft.term && candidates_last >= self.last() => {
+                self.yield_to(from, now);
+            }
+            // The order may have overtaken the last entries. It comes again once they are answered.
+            MsgTimeoutNow if self.is_installing || message.index > self.last().index => return,
+            _ => {}
+        }
+        self.step(message, now);
+        if matches!(kind, MsgAppend | MsgHeartbeat) && term == self.raft.term {
+            self.cluster_committed = self.cluster_committed.max(sender.committed);
+            match sender.in_touch && !is_shunned {
+                true => self.election.follow(from, now, self.timing),
+                false => self.election.desert(now),
+            }
+        }
+    }
+
+    pub(super) fn meet(&mut self, node: NodeId, address: &Address) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            return peer.address.clone_from(address);
+        }
+        if self.peers.len() >= self.membership.nodes.len() + STRANGERS_MAX {
+            self.peers.retain(|node, _| self.membership.nodes.contains_key(node));
+        }
+        let (said, backlog) = Default::default();
+        self.peers.insert(node, Peer { address: address.clone(), said, answered: None, backlog });
+    }
+
+    fn note_answer(&mut self, from: NodeId, said: Sender, answer: &eraftpb::Message, now: Instant) {
+        let (last, is_leader) = (self.last().index, self.is_leader());
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let is_reborn = std::mem::replace(&mut peer.said, said).life != said.life;
+        peer.answered = Some(now);
+        let progress = self.raft.mut_prs().get_mut(raft_id(from));
+        let Some(progress) = progress.filter(|_| is_leader) else { return };
+        if is_reborn && progress.matched > 0 {
+            *progress = Progress::new(last + 1, APPENDS_IN_FLIGHT_MAX);
+            peer.backlog.clear();
+        }
+        // The library leaves a probe only for news, and one without entries may bring none.
+        let confirms = answer.msg_type == MsgAppendResponse && !answer.reject;
+        if confirms && progress.state == ProgressState::Probe && answer.index == progress.matched {
+            progress.become_replicate();
+            self.raft.send_append(raft_id(from));
+        }
+    }
+
+    /// Refuses a candidate below the floor. The answer names the spent term, or a candidate with
+    /// the longest log might ask for that term for ever.
+    fn veto(&mut self, request: &eraftpb::Message) {
+        self.raft.msgs.push(eraftpb::Message {
+            msg_type: raft::vote_resp_msg_type(request.msg_type),
+            to: request.from,
+            term: self.raft.r.term,
+            reject: true,
+            ..Default::default()
+        });
+    }
+}

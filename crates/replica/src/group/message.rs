@@ -1,0 +1,107 @@
+//! Raft's messages, as they pass between replicas. Field order is the wire format.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::storage::{from_raft, raft_id, to_raft};
+use crate::entry::Entry;
+use crate::{GroupId, NodeId};
+
+/// The kinds that may come from a peer. A message carries its kind's place in this list.
+const KINDS: [MessageType; 9] = {
+    use MessageType::*;
+    [
+        MsgAppend,
+        MsgAppendResponse,
+        MsgHeartbeat,
+        MsgHeartbeatResponse,
+        MsgRequestPreVote,
+        MsgRequestPreVoteResponse,
+        MsgRequestVote,
+        MsgRequestVoteResponse,
+        MsgTimeoutNow,
+    ]
+};
+
+/// What every message says of its sender.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Sender {
+    /// Differs for each start of a replica, since any start may have lost the end of the log.
+    pub life: u64,
+    /// From a leader: whether it has lately heard from a majority.
+    pub in_touch: bool,
+    /// From a leader: its commit index, once that is in its own term. Otherwise 0.
+    pub committed: u64,
+    pub current: bool,
+    pub applied: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub group: GroupId,
+    pub(super) sender: Sender,
+    /// The recipient's life, as the sender last heard of it.
+    pub(super) for_life: u64,
+    kind: u8,
+    pub term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+    pub entries: Vec<Entry>,
+}
+
+impl Message {
+    /// Its entries must all be in memory.
+    pub(super) fn new(
+        group: GroupId,
+        sender: Sender,
+        for_life: u64,
+        message: eraftpb::Message,
+    ) -> Self {
+        let kind = KINDS.iter().position(|kind| *kind == message.msg_type);
+        let entries: Option<_> = message.entries.iter().map(from_raft).collect();
+        Self {
+            group,
+            sender,
+            for_life,
+            kind: kind.expect("nothing is forwarded to a leader") as u8,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+            entries: entries.expect("commands on disk go by the backlog"),
+        }
+    }
+
+    pub(super) fn into_raft(self, from: NodeId, to: NodeId) -> Option<eraftpb::Message> {
+        Some(eraftpb::Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            from: raft_id(from),
+            to: raft_id(to),
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: self.entries.into_iter().map(to_raft).collect(),
+            ..Default::default()
+        })
+    }
+}
+
+/// A message from a replica to its own Raft, about a peer or about nobody.
+pub(super) fn local(kind: MessageType, about: Option<NodeId>) -> eraftpb::Message {
+    eraftpb::Message { msg_type: kind, from: about.map_or(0, raft_id), ..Default::default() }
+}

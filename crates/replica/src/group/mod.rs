@@ -1,0 +1,254 @@
+//! One replica's Raft, as a state machine: messages and the time go in, and messages come out.
+//!
+//! The `raft` library decides elections, replication and commits. It is never ticked: [`election`]
+//! keeps the time, and [`members`] tells it the voters that the log names. Nothing here waits, or
+//! touches a socket or a file. What it changes goes into the memory of the write-ahead log at once,
+//! and the [engine](crate::engine) says when that has reached the disk.
+//!
+//! No lease is ever relied on, so a leader works over links of any length.
+
+mod election;
+mod inbox;
+mod members;
+mod message;
+mod outbox;
+mod requests;
+mod storage;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use convoy_net::Address;
+use raft::eraftpb;
+use raft::{Raft, StateRole};
+use tokio::time::Instant;
+
+use self::election::Election;
+pub(crate) use self::message::Message;
+use self::message::Sender;
+use self::outbox::Backlog;
+pub(crate) use self::outbox::Errand;
+use self::requests::Requests;
+use self::storage::{Storage, from_raft, node_id, raft_id};
+use crate::entry::{LogId, Membership, Payload};
+use crate::recovery::Floor;
+use crate::{GroupId, Members, NodeId, Store, Timing};
+
+/// How much one message carries to a follower, unless a single entry is larger.
+const APPEND_BYTES_MAX: u64 = 1 << 20;
+/// How many appends may be on their way to one follower.
+const APPENDS_IN_FLIGHT_MAX: usize = 256;
+
+/// What is known of another replica.
+struct Peer {
+    address: Address,
+    /// From its last answer to this replica.
+    said: Sender,
+    answered: Option<Instant>,
+    backlog: Backlog,
+}
+
+/// Changes that are on their way to the disk, and the messages that promise them.
+struct Write {
+    /// The engine's number for the sync that covers them.
+    sync: u64,
+    last: LogId,
+    held: Vec<eraftpb::Message>,
+}
+
+pub(crate) struct Group {
+    id: GroupId,
+    node: NodeId,
+    life: u64,
+    timing: Timing,
+    store: Arc<Store>,
+    raft: Raft<Storage>,
+    /// `None` while the replica recovers, and takes no part.
+    pub floor: Option<Floor>,
+    /// Set while a snapshot is being installed, when no entry is taken.
+    pub is_installing: bool,
+    /// How the state machine stands, for the leader to know.
+    pub current: bool,
+    pub applied: LogId,
+    membership: Membership,
+    /// The index of the entry that set the membership, or 0 if a checkpoint covers it.
+    membership_index: u64,
+    voters: Arc<Members>,
+    peers: BTreeMap<NodeId, Peer>,
+    election: Election,
+    requests: Requests,
+    /// The present leader's commit index, if it has one in its own term.
+    cluster_committed: u64,
+    /// The term and vote that the log has been given.
+    staged_vote: (u64, u64),
+    /// Whether the log has been given anything since the last [`Self::flush`].
+    is_staged: bool,
+    writes: VecDeque<Write>,
+}
+
+fn open_raft(store: &Arc<Store>, group: GroupId) -> Raft<Storage> {
+    let storage = Storage { store: store.clone(), group };
+    let config = raft::Config {
+        applied: storage.checkpointed().index,
+        max_size_per_msg: APPEND_BYTES_MAX,
+        max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        batch_append: false,
+        ..raft::Config::new(raft_id(store.node_id()))
+    };
+    let unheard = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, storage, &unheard).expect("the settings are valid")
+}
+
+impl Group {
+    /// All that the log holds of the group must be on disk.
+    pub fn open(store: Arc<Store>, id: GroupId, life: u64, timing: Timing, now: Instant) -> Self {
+        let raft = open_raft(&store, id);
+        let mut group = Self {
+            id,
+            node: store.node_id(),
+            life,
+            timing,
+            store,
+            floor: None,
+            is_installing: false,
+            current: false,
+            applied: LogId::default(),
+            membership: Membership::default(),
+            membership_index: 0,
+            voters: Arc::default(),
+            peers: BTreeMap::new(),
+            election: Election::new(now),
+            requests: Requests::default(),
+            cluster_committed: 0,
+            staged_vote: (raft.term, raft.vote),
+            is_staged: false,
+            writes: VecDeque::new(),
+            raft,
+        };
+        group.read_membership();
+        group
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// The last entry that may be applied.
+    pub fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    /// How far the group has committed, as far as the present leader has said. Otherwise 0.
+    pub fn cluster_committed(&self) -> u64 {
+        match self.is_leader() {
+            true if self.raft.commit_to_current_term() => self.committed(),
+            true => 0,
+            false => self.cluster_committed,
+        }
+    }
+
+    fn last(&self) -> LogId {
+        LogId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    /// Ends the recovery, in the latest term that this replica may have voted in.
+    pub fn recover(&mut self, floor: Floor, now: Instant) {
+        if floor.term > self.raft.term {
+            self.raft.become_follower(floor.term, raft::INVALID_ID);
+        }
+        self.floor = Some(floor);
+        self.stage(now);
+    }
+
+    fn step(&mut self, message: eraftpb::Message, now: Instant) {
+        // The only error is for a proposal, and those do not come this way.
+        drop(self.raft.step(message));
+        self.stage(now);
+    }
+
+    /// Hands the log whatever Raft has changed.
+    fn stage(&mut self, now: Instant) {
+        let (wal, vote) = (&self.store.wal, (self.raft.term, self.raft.vote));
+        if vote != self.staged_vote {
+            wal.edit(self.id, |head| (head.term, head.vote) = (vote.0, node_id(vote.1)));
+            if vote.0 != self.staged_vote.0 {
+                self.cluster_committed = 0;
+                self.requests.end_term();
+                self.peers.values_mut().for_each(|peer| peer.backlog.clear());
+            }
+            self.election.note_vote(vote.1 != raft::INVALID_ID, now, self.timing);
+            (self.staged_vote, self.is_staged) = (vote, true);
+        }
+        let entries = self.raft.raft_log.unstable_entries().iter().map(from_raft);
+        let entries: Vec<_> = entries.map(|entry| entry.expect("it is new")).collect();
+        let Some((first, last)) = entries.first().zip(entries.last()).map(|(a, b)| (a.id, b.id))
+        else {
+            return;
+        };
+        let changes_members = first.index <= self.membership_index
+            || entries.iter().any(|entry| matches!(entry.payload, Payload::Membership(_)));
+        wal.append(self.id, entries);
+        self.raft.raft_log.stable_entries(last.index, last.term);
+        self.is_staged = true;
+        if changes_members {
+            self.read_membership();
+        }
+    }
+
+    /// Takes note that the sync with this number, and all before it, have ended. Returns the
+    /// messages that waited for them.
+    fn note_synced(&mut self, sync: u64, now: Instant) -> Vec<eraftpb::Message> {
+        let mut released = Vec::new();
+        while let Some(write) = self.writes.pop_front_if(|write| write.sync <= sync) {
+            self.raft.on_persist_entries(write.last.index, write.last.term);
+            released.extend(write.held);
+        }
+        if self.writes.is_empty() && !self.is_staged {
+            self.election.note_synced(now, self.timing);
+        }
+        // The library asks what is applied only to find changes of members, which it never sees.
+        let log = &self.raft.raft_log;
+        let settled = log.committed.min(log.persisted);
+        if settled > log.applied {
+            self.raft.commit_apply(settled);
+        }
+        released
+    }
+
+    /// Cuts off the front of the log, as far as it may be, up to an entry that is checkpointed.
+    pub fn purge(&mut self, through: u64) {
+        let (wal, index) = (&self.store.wal, through.min(self.raft.raft_log.applied));
+        if let Some(term) = wal.term_at(self.id, index)
+            && index > wal.head(self.id).purged.index
+        {
+            wal.edit(self.id, |head| head.purged = LogId { term, index });
+            self.is_staged = true;
+        }
+    }
+
+    /// Whether a leader's snapshot is needed to get past an entry. If the log has that entry, it is
+    /// committed instead.
+    pub fn needs_snapshot(&mut self, through: LogId) -> bool {
+        let log = &mut self.raft.raft_log;
+        if through.index > log.committed && log.match_term(through.index, through.term) {
+            log.commit_to(through.index);
+        }
+        through.index > log.committed && !self.is_leader()
+    }
+
+    /// Goes on from the checkpoint on disk, in place of the whole log.
+    pub fn restart_from_checkpoint(&mut self) {
+        let leader = self.raft.leader_id;
+        self.store.fit_log_to_checkpoint(self.id);
+        self.raft = open_raft(&self.store, self.id);
+        self.raft.become_follower(self.raft.term, leader);
+        self.is_staged = true;
+        self.read_membership();
+    }
+}
