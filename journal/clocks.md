@@ -62,3 +62,33 @@ These too were weighed by argument. Seals and `received` use the range's start. 
 is ahead of the range's end, and gets `retry` in between. That also covers the clamp above, whose own
 rule is gone. `tests/simulation/ahead.rs` has one test for this and one for the earlier sending. Each
 fails without its fix.
+
+## When most clocks jump
+
+With `retain 30d`, two of three clocks ran 40 days ahead for 70 s. The cluster sealed 40 days of slices, deleted all
+its history, and then answered `late` to everything, with no problem in status. We had thought of wrong clocks only as
+a cause of refusals, and had forgotten that retention reads the same time.
+
+Following and deleting turned out to need different rules. A stop over a weekend must resume unattended, and from the
+inside it looks just like clocks that are three days fast at a restart. So some unproven time has to be followed, and
+none of it may delete. The options were weighed by argument and checked in `tests/simulation/clocks.rs`.
+
+| for following | fault |
+|---|---|
+| each node limits its own clock | a node that started with a slow clock could never be corrected |
+| stop sealing during a jump | an outage for as long as the clocks are wrong |
+| follow a jump once it has lasted a while | a wrong time server lasts as long as it likes |
+| **limit the agreed time by each node's steady clock, and count on from that** | a right jump, as after a paused virtual machine, needs the operator |
+
+The time was already a range. In holdover it runs from the counted time to what the clocks show, so a fix that
+carries either time is saved or gets `retry`. A suspended laptop is no jump, since Linux's boot clock proves the sleep.
+A node that restarts takes its anchor from a running peer, so restarting the two wrong machines changes nothing.
+
+| for deleting | fault |
+|---|---|
+| a second clock that only counts running time | every stop would lengthen the retention for ever |
+| delete at a bounded rate | a long enough fault still deletes everything |
+| **log the running time, and keep the offsets between it and the cluster's time** | data outlives a stop by the stop's length, unless the operator confirms it |
+
+One case is left: the whole cluster restarts with most clocks up to 7 days fast. It then loses nothing, but answers `late`
+until real time catches up, and says so.

@@ -47,3 +47,14 @@ the latest ID at an address is reported. A story wipes the next disk the instant
 
 The shard count is fixed at the founding. Splitting a shard means splitting its archive files, label
 keys and trips, and nothing has been built for it. A cluster can grow to three nodes a shard.
+
+## From one copy to three
+
+A cluster that one seed had founded kept one copy for ever, because placement only ever swapped a node for another.
+Each group now gains two voters in one change, once there are machines for them. Two copies would need both machines
+for every write, which is worse than one. Nothing new is stored, so older folders grow too.
+
+That made a new way to split a cluster: the seed loses its disk, asks only itself, and founds another. Asking operators to
+list more seeds would leave the fault in place by default. So the coordinator invites the holders that it misses. Our first version had a lone
+seed wait a second for that, and failed whenever the seed came back at once: the coordinator took longer to miss it.
+Now any call from a member, such as a pulse, extends the wait.

@@ -64,8 +64,13 @@ impl Node {
         (self.env.wall_ms)()
     }
 
-    /// The real time, as a majority of these voters have it.
+    /// The real time, as a majority of these voters have it, unless their clocks have jumped.
     pub(crate) fn wall_bounds_ms(&self, voters: &Members) -> Option<Bounds> {
+        self.believe(self.clocks_ms(voters)?)
+    }
+
+    /// What a majority of these voters' clocks show.
+    pub(crate) fn clocks_ms(&self, voters: &Members) -> Option<Bounds> {
         let own_ms = self.wall_ms();
         let clock =
             |&id| if id == self.id { Some(own_ms..=own_ms) } else { self.peers.clock_ms(id) };

@@ -78,6 +78,8 @@ pub struct Gauges {
     pub memory_bytes: u64,
     pub disk_free_bytes: u64,
     pub disk_total_bytes: u64,
+    /// How long the machine has been suspended since it booted.
+    pub suspended_ms: Millis,
     pub disk_free_inodes: u64,
     /// 0 on a file system that makes them as needed.
     pub disk_total_inodes: u64,
@@ -129,7 +131,19 @@ fn read_gauges(folder: &std::path::Path) -> Gauges {
         memory_bytes: memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64),
         disk_free_bytes: disk.as_ref().map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         disk_total_bytes: disk.as_ref().map_or(0, |disk| disk.f_blocks * disk.f_frsize),
+        suspended_ms: suspended_ms(),
         disk_free_inodes: disk.as_ref().map_or(0, |disk| disk.f_favail),
         disk_total_inodes: disk.as_ref().map_or(0, |disk| disk.f_files),
     }
+}
+
+fn suspended_ms() -> Millis {
+    use rustix::time::{ClockId, clock_gettime};
+    #[cfg(target_os = "linux")]
+    let with_sleep = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let with_sleep = clock_gettime(ClockId::Monotonic);
+    // Whole seconds, so that the time between the two readings does not show.
+    let slept = with_sleep - clock_gettime(ClockId::Monotonic);
+    (slept.tv_sec + Millis::from(slept.tv_nsec >= 500_000_000)) * 1000
 }

@@ -221,6 +221,7 @@ impl Node {
             problems.push(format!("the disk is {} s behind", self.disk_delay().as_secs()));
         }
         problems.extend(self.peers.slowness_problem());
+        problems.extend(self.holdover.lock().doubt.clone());
         let clock_offset_ms = self.clock_offset_ms();
         if self.clock_is_wrong() {
             problems.push(format!("the clock is off by {clock_offset_ms} ms"));

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::clock::Reading;
 use crate::cluster::heartbeat::Reports;
+use crate::cluster::holdover::{self, Holdover};
 use crate::cluster::hosting::Copies;
 use crate::cluster::peers::Peers;
 use crate::cluster::topology::View;
@@ -47,6 +48,8 @@ pub struct Node {
     /// Whom to call first for each group.
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
+    pub(crate) holdover: Mutex<Holdover>,
+    pub(crate) callers: Mutex<founding::Callers>,
     pub(crate) gateway: OnceLock<Gateway>,
     pub(crate) precedence: Mutex<Precedence>,
     pub(crate) mailbox: Mailbox,
@@ -91,6 +94,8 @@ impl Node {
             peers: Peers::default(),
             leaders: Mutex::default(),
             coordinator_clock: Mutex::default(),
+            holdover: Mutex::default(),
+            callers: Mutex::default(),
             gateway: OnceLock::new(),
             precedence: Mutex::default(),
             mailbox: Mailbox::default(),
@@ -127,6 +132,9 @@ impl Node {
         self.spawn(peers::run(self.clone()));
         self.spawn(heartbeat::run(self.clone()));
         self.spawn(leadership::run(self.clone()));
+        self.spawn(holdover::run(self.clone()));
+        self.spawn(founding::invite_the_silent(self.clone()));
+        self.spawn(crate::control::retention::run(self.clone()));
         self.spawn(steward::run(self.clone()));
         self.spawn(coordinator::run(self.clone()));
         self.spawn(hedge::run(self.clone()));

@@ -119,6 +119,8 @@ calls! {
     8 => cluster::restore::AskOrigin,
     9 => cluster::hosting::AskEpoch,
     10 => ingest::Append,
+    18 => cluster::holdover::AskTime,
+    19 => cluster::founding::Invite,
     20 => slice::survey::Survey,
     21 => slice::task::Task,
     22 => slice::post::Deliver,
@@ -175,8 +177,13 @@ impl Handler for Node {
         else {
             return refuse("the peer speaks another wire version");
         };
-        let for_strangers = [cluster::founding::Hello::TAG, cluster::restore::AskOrigin::TAG];
+        let for_strangers = [
+            cluster::founding::Hello::TAG,
+            cluster::founding::Invite::TAG,
+            cluster::restore::AskOrigin::TAG,
+        ];
         if !for_strangers.contains(&tag) && Some(cluster) != self.cluster_id() {
+            self.callers.lock().latest = Some(Instant::now());
             return encode(&Result::<()>::Err(Fault::Elsewhere(None))).into();
         }
         if tag == RELAY_TAG {

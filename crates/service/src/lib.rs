@@ -136,6 +136,8 @@ pub enum Order {
     Retain { seconds: u64 },
     /// Have every node save its data, all as of one slice, in `backups/NAME` in its folder.
     Backup { name: String },
+    /// Follow the clocks after a jump or a long stop, and count that time towards retention.
+    TrustClock,
 }
 
 #[async_trait]

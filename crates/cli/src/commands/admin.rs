@@ -36,6 +36,8 @@ enum Action {
         #[arg(long, required = true)]
         accept_loss: bool,
     },
+    /// Follow the clocks after a jump or a long stop, and count that time towards retention
+    TrustClock,
     /// Delete saved fixes and alerts once they are older than a period
     Retain {
         /// Such as 30d or 12h, or `forever`
@@ -72,6 +74,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Undrain { node } => (format!("{node} takes work again"), Order::Undrain { node }),
         Action::Remove { node } => (format!("{node} is removed"), Order::Remove { node }),
         Action::TrustDisk { .. } => ("the node now votes".into(), Order::TrustDisk),
+        Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
         Action::Retain { period: 0 } => ("everything is kept".into(), Order::Retain { seconds: 0 }),
         Action::Retain { period: seconds } => {
             (format!("fixes and alerts are kept for {seconds} s"), Order::Retain { seconds })

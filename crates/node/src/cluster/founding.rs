@@ -4,6 +4,9 @@
 //! emptied disk never starts a second cluster. Only when all the seeds answer, all empty, does
 //! each work out the same founding from their IDs. A seed that is empty because its data was
 //! damaged stops instead, since a new cluster would hide the loss.
+//!
+//! A lone seed has nobody to ask, although its cluster may have grown since. So it founds only
+//! once no cluster has called it for a moment, and a coordinator invites the nodes that it misses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use convoy_net::Address;
 use convoy_replica::{NodeId, Store};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::topology::{Member, Placement, Standing, Topology, View};
 use crate::codec::encode;
@@ -24,6 +27,17 @@ use crate::{Founding, Node, NodeConfig};
 
 /// The note that holds the view. Its name carries the format's version.
 pub(super) const VIEW_NOTE: &str = "view-2";
+
+/// How long a lone seed waits for calls from a cluster. Fellow holders call far more often.
+const LISTENING: Duration = Duration::from_secs(1);
+
+/// What a node that has no cluster has heard from others.
+#[derive(Default)]
+pub struct Callers {
+    /// When a call that was meant for a member last came.
+    pub latest: Option<Instant>,
+    inviter: Option<Address>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello;
@@ -48,6 +62,40 @@ impl Call for Hello {
             founding: node.config.founding.clone(),
             view: node.view().ok(),
         })
+    }
+}
+
+/// Tells a lone seed whom to ask about its cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Invite(Address);
+
+impl Call for Invite {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        if node.config.seeds == [node.config.address.clone()] {
+            node.callers.lock().inviter = Some(self.0);
+        }
+        Ok(())
+    }
+}
+
+/// While this node is the coordinator, invites the holders that it does not hear. Those
+/// that have a cluster take no notice.
+pub async fn invite_the_silent(node: Arc<Node>) {
+    let invite = Invite(node.config.address.clone());
+    while let Ok(view) = node.view() {
+        if node.leading_control().is_ok() {
+            let reports = node.fresh_reports();
+            let silent = view.topology.nodes.iter().filter(|(id, member)| {
+                member.standing != Standing::Replaced
+                    && !reports.contains_key(id)
+                    && view.topology.held_by(**id).next().is_some()
+            });
+            let calls = silent.map(|(_, member)| node.call(&member.address, &invite, Bytes::new()));
+            timeout(LISTENING, join_all(calls)).await.ok();
+        }
+        sleep(LISTENING / 2).await;
     }
 }
 
@@ -121,7 +169,9 @@ pub async fn enter(node: Arc<Node>) {
 
 async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
     let config = &node.config;
-    let calls = config.seeds.iter().map(|seed| node.call(seed, &Hello, Bytes::new()));
+    let inviter = node.callers.lock().inviter.take();
+    let asked = config.seeds.iter().chain(&inviter);
+    let calls = asked.map(|seed| node.call(seed, &Hello, Bytes::new()));
     let greetings: Vec<Greeting> = join_all(calls).await.into_iter().flatten().collect();
     let views = greetings.iter().filter_map(|greeting| greeting.view.as_ref());
     if let Some(view) = views.max_by_key(|view| view.topology.version) {
@@ -130,6 +180,11 @@ async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
     }
     let agrees = |seed: &&Greeting| seed.seeds == config.seeds && seed.founding == config.founding;
     let agreeing: Vec<_> = greetings.iter().filter(agrees).collect();
+    let quiet_since = node.callers.lock().latest.unwrap_or(node.started);
+    if config.seeds == [config.address.clone()] && quiet_since.elapsed() < LISTENING {
+        *node.meters.isolation.lock() = Some("listening for a cluster that knows it".into());
+        return Ok(None);
+    }
     if agreeing.len() == config.seeds.len() && agreeing.iter().any(|seed| seed.id == node.id) {
         if let Some(folder) = node.host.store().set_aside().await?.first() {
             bail!(

@@ -11,6 +11,7 @@
 pub mod backup;
 pub mod founding;
 pub mod heartbeat;
+pub mod holdover;
 pub mod hosting;
 pub mod lag;
 pub mod leadership;

@@ -10,6 +10,7 @@ use convoy_replica::NodeId;
 
 use super::topology::{Placement, Topology};
 
+const COPIES: usize = 3;
 /// By default a shard takes a checkpoint once in this many slices, and its number says in which.
 const CHECKPOINT_TURNS: usize = 6;
 
@@ -143,6 +144,33 @@ pub fn repair(topology: &mut Topology, usable: &BTreeSet<NodeId>, lost: &BTreeSe
     }
 }
 
+/// Raises each group that has a single copy to three, if there are machines for them. It never
+/// stops at two, which would need both machines for every write.
+pub fn replicate(topology: &mut Topology, usable: &BTreeSet<NodeId>) {
+    for group in 0..topology.groups.len() {
+        let placement = &topology.groups[group];
+        let (&[only], true) = (&placement.wanted[..], placement.is_settled()) else { continue };
+        let (loads, mut team) = (loads(topology, usable), vec![only]);
+        while team.len() < COPIES {
+            let machine = |id: &NodeId| &topology.nodes[id].machine;
+            let apart =
+                usable.iter().filter(|new| team.iter().all(|id| machine(id) != machine(new)));
+            let is_known = |new| {
+                let holds = |other: &Placement| {
+                    team.iter().chain([new]).all(|id| other.wanted.contains(id))
+                };
+                topology.groups.iter().any(holds)
+            };
+            let Some(&new) = apart.min_by_key(|new| (loads[new], !is_known(new))) else { break };
+            team.push(new);
+        }
+        if team.len() == COPIES && usable.contains(&only) {
+            team.rotate_left(group % COPIES);
+            topology.groups[group].widen(team);
+        }
+    }
+}
+
 /// Moves one shard copy from a busy node to one with at least two fewer, if there is such a move.
 pub fn balance(topology: &mut Topology, usable: &BTreeSet<NodeId>) -> bool {
     let mut by_load: Vec<_> = loads(topology, usable).into_iter().collect();
@@ -268,6 +296,21 @@ mod tests {
         usable.insert(99);
         repair(&mut topology, &usable, &[4].into());
         assert_eq!(topology.held_by(99).count(), before);
+    }
+
+    #[test]
+    fn a_single_copy_becomes_three_at_once_when_there_are_three_machines() {
+        let groups = vec![Placement::new(vec![0]); 13];
+        let mut topology = Topology { groups, ..Topology::default() };
+        topology.groups.iter_mut().for_each(Placement::settle);
+        (0..4).for_each(|id| topology.admit(id, member(id, id % 2)));
+        replicate(&mut topology, &(0..4).collect());
+        assert!(topology.groups.iter().all(|placement| placement.wanted == [0]));
+        topology.admit(4, member(4, 2));
+        replicate(&mut topology, &(0..5).collect());
+        assert_apart(&topology);
+        assert!(topology.groups.iter().all(|placement| placement.holders[0] == 0));
+        assert_eq!([0, 4].map(|id| leads(&topology, id)).map(|count| count >= 3), [true; 2]);
     }
 
     proptest! {

@@ -58,6 +58,7 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
     placement::repair(&mut next, &usable, &lost);
 
     if next.charter.is_some() {
+        placement::replicate(&mut next, &usable);
         let moving = next.groups.iter().filter(|placement| !placement.is_settled()).count();
         let all_heard = next.nodes.keys().all(|id| usable.contains(id) || lost.contains(id));
         if all_heard && moving <= usable.len() / 12 {
@@ -143,6 +144,10 @@ impl Call for Command {
         if next.version != self.version {
             return Ok(Some(next.version));
         }
+        if let Order::TrustClock = self.order {
+            node.trust_clocks(&control.replica.state().voters)?;
+            return control.tally(node, Duration::ZERO, true).await.map(|()| None);
+        }
         let up = node.fresh_reports().into_keys().collect();
         obey(&mut next, self.order, &up)?;
         match control.change_topology(next).await {
@@ -188,8 +193,8 @@ fn obey(
             topology.retention_s = seconds;
             return Ok(());
         }
-        Order::TrustDisk | Order::Backup { .. } => {
-            return reject("that order is for the node that takes it".into());
+        Order::TrustDisk | Order::TrustClock | Order::Backup { .. } => {
+            return reject("that order does not concern the topology".into());
         }
     };
     topology.nodes.entry(id).and_modify(|node| node.standing = standing);

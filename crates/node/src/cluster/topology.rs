@@ -104,6 +104,14 @@ impl Placement {
         self.founders.clear();
     }
 
+    /// Wants more voters, among them all the present holders.
+    pub fn widen(&mut self, wanted: Vec<NodeId>) {
+        let newcomers = Vec::from_iter(wanted.iter().filter(|id| !self.holders.contains(id)));
+        self.holders.extend(newcomers);
+        self.wanted = wanted;
+        self.epoch += 1;
+    }
+
     pub fn replace(&mut self, old: NodeId, new: NodeId) {
         self.wanted.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
         if !self.holders.contains(&new) {

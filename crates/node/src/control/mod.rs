@@ -5,6 +5,7 @@ pub mod alerts;
 pub mod annex;
 pub mod ledgers;
 pub mod records;
+pub mod retention;
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::Slice;
+use convoy_core::{Millis, Slice};
 use convoy_replica::{Applied, Checkpoint, Files, Machine, Replica};
 use convoy_routes::{Format2Knowledge, Knowledge};
 use convoy_service::ServiceError;
@@ -25,6 +26,7 @@ use tokio::sync::watch;
 use self::alerts::{AlertLog, Keeper, Shelf};
 use self::ledgers::{AppendEntries, Ledgers};
 use self::records::{ChangeRecords, Records};
+use self::retention::{Tally, Uptime};
 use crate::chunks::Proposer;
 use crate::cluster::topology::Topology;
 use crate::codec::{decode, decode_stored, encode, split_entry};
@@ -60,6 +62,7 @@ pub enum Command {
     /// Changes nothing. Once it is applied, so is every entry that was proposed before it.
     Barrier,
     Append(AppendEntries),
+    Tally(Tally),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,6 +72,7 @@ pub struct State {
     records: Records,
     pub school: School,
     ledgers: Ledgers,
+    uptime: Uptime,
 }
 
 pub struct ControlMachine {
@@ -142,7 +146,15 @@ impl State {
     fn horizon(&self) -> Option<Slice> {
         let slice_ms = self.topology.charter.as_ref()?.settings.slice_ms;
         let retention_ms = i64::try_from(self.topology.retention_s).ok()?.checked_mul(1000)?;
-        (retention_ms > 0).then(|| self.alerts.published - (retention_ms / slice_ms + 1))
+        let aged_until_ms = self.uptime.aged_until_ms(retention_ms).unwrap_or(Millis::MAX);
+        let by_clock = self.alerts.published - (retention_ms / slice_ms + 1);
+        (retention_ms > 0).then(|| by_clock.min(aged_until_ms.div_euclid(slice_ms) - 1))
+    }
+
+    fn tally(&mut self, tally: Tally) {
+        if let Some(charter) = &self.topology.charter {
+            self.uptime.add(tally, charter.settings.start_of(self.alerts.published));
+        }
     }
 }
 
@@ -271,6 +283,7 @@ impl Machine for ControlMachine {
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),
                 Command::Records(changes) => reply = state.change_records(changes),
+                Command::Tally(tally) => state.tally(tally),
                 Command::Append(entries) => reply = state.append(entries),
                 Command::RouteInputs => reply = state.school.inputs.push(&payload, room),
             }

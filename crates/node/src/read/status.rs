@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use convoy_core::time::rfc3339;
 use convoy_replica::{GroupId, NodeId};
 use convoy_service::{CellStatus, ClusterStatus, NodeStatus, ReplicaSetStatus, Service};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,12 @@ impl Call for ReadStatus {
         let lag_slices = (charter.settings.closed_at(now_ms) - published).max(0);
         let history = node.history.lock();
         let mut problems = problems(&nodes, &replicas);
+        if published > charter.settings.closed_at(now_ms) + 1 {
+            let until = rfc3339(charter.settings.end_of(published));
+            problems.push(format!(
+                "slices closed ahead of the clocks: positions are late until {until}"
+            ));
+        }
         problems.extend(
             history
                 .trouble

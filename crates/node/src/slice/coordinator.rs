@@ -149,6 +149,7 @@ impl Coordinator<'_> {
             Err(fault) if self.advanced == Some(slice) => return Err(fault),
             _ => return self.advance_shards(slice).await,
         };
+        self.control.begin_tallies(self.node).await?;
         let may_skip = slice > published && self.inputs().is_empty();
         if let Some(through) =
             findings.idle_through(slice).filter(|&through| through > slice && may_skip)

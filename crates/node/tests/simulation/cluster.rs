@@ -40,6 +40,7 @@ pub struct Cluster {
     pub net: SimNet,
     pub servers: Vec<Server>,
     pub machines: usize,
+    seeds: usize,
     annexes: usize,
     chunk_bytes: usize,
     began: Instant,
@@ -63,6 +64,16 @@ impl Cluster {
         nodes_each: usize,
         chunk_bytes: usize,
     ) -> Arc<Self> {
+        let cluster = Self::new(seed, machines, nodes_each, chunk_bytes);
+        cluster.found_on(machines * nodes_each).await
+    }
+
+    /// Founds a cluster on the first machine alone. The others are not started.
+    pub async fn found_alone(seed: u64, machines: usize) -> Arc<Self> {
+        Self { seeds: 1, ..Self::new(seed, machines, 1, usize::MAX) }.found_on(1).await
+    }
+
+    fn new(seed: u64, machines: usize, nodes_each: usize, chunk_bytes: usize) -> Self {
         let server = |index| Server {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),
             machine: index % machines,
@@ -73,7 +84,8 @@ impl Cluster {
             job_delay: Arc::default(),
             node: Mutex::default(),
         };
-        let cluster = Arc::new(Self {
+        Self {
+            seeds: 3,
             net: SimNet::new(seed),
             servers: (0..machines * nodes_each).map(server).collect(),
             machines,
@@ -82,8 +94,12 @@ impl Cluster {
             began: Instant::now(),
             ids: AtomicU64::new(seed << 16),
             charter: Default::default(),
-        });
-        for index in 0..cluster.servers.len() {
+        }
+    }
+
+    async fn found_on(self, servers: usize) -> Arc<Self> {
+        let cluster = Arc::new(self);
+        for index in 0..servers {
             cluster.start(index).await;
         }
         let status = cluster.until("it is founded", Self::is_whole).await;
@@ -108,10 +124,10 @@ impl Cluster {
             url: String::new(),
             machine: server.machine.to_string(),
             cores: 2,
-            seeds: self.servers[..3].iter().map(|seed| seed.address.clone()).collect(),
+            seeds: self.servers[..self.seeds].iter().map(|seed| seed.address.clone()).collect(),
             founding: Founding {
                 settings,
-                nodes: 3,
+                nodes: self.seeds,
                 shards: Some(SHARDS),
                 annexes: Some(self.annexes),
                 clock_speed: CLOCK_SPEED,

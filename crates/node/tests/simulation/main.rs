@@ -4,10 +4,12 @@
 //! `SIM_LOG=info` shows the nodes' logs, and `RAYON_NUM_THREADS` caps the threads.
 
 mod ahead;
+mod clocks;
 mod cluster;
 mod crowded;
 mod faults;
 mod full;
+mod growth;
 mod history;
 mod large;
 mod late;

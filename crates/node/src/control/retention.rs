@@ -1,0 +1,155 @@
+//! Measures the age of data by the time for which the cluster has run, so that no clock can delete it.
+//!
+//! The coordinator counts that time on its steady clock, and logs it beside the cluster's time. The
+//! two differ by an offset, which changes at a stop or when clocks jump. Data is as old as a period
+//! if the cluster's time had passed it that much running time ago, and has not been behind it since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use convoy_core::Millis;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{Command, ControlCopy};
+use crate::Node;
+use crate::clock::real_span;
+use crate::rpc::{Result, unavailable};
+
+/// A smaller change of the offset is noise, or a failover.
+const CHANGE_MS_MIN: Millis = 30_000;
+const STRETCHES_MAX: usize = 256;
+const TALLY_EVERY_MS: Millis = 10_000;
+const TALLY_PAUSE_MIN: Duration = Duration::from_secs(1);
+
+/// An entry of the control log. All its times are on the cluster's clock, which may be a fast one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Tally {
+    /// The running time since the last tally, or less.
+    pub ran_ms: Millis,
+    pub now_ms: Millis,
+    /// The operator has vouched for `now_ms`, so the time of earlier stops counts as well.
+    pub is_confirmed: bool,
+}
+
+/// From this running time on, the cluster's time was at least so far ahead of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Stretch {
+    from_ms: Millis,
+    offset_ms: Millis,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Uptime {
+    ran_ms: Millis,
+    stretches: Vec<Stretch>,
+}
+
+impl Uptime {
+    /// The log's slices have reached `reached_ms`, which dates what was stored before the first tally.
+    pub fn add(&mut self, tally: Tally, reached_ms: Millis) {
+        if self.stretches.is_empty() {
+            self.stretches.push(Stretch { from_ms: 0, offset_ms: reached_ms });
+        }
+        self.ran_ms += tally.ran_ms;
+        let offset_ms = tally.now_ms.max(reached_ms) - self.ran_ms;
+        match self.stretches.last_mut() {
+            _ if tally.is_confirmed => self.stretches = vec![Stretch { from_ms: 0, offset_ms }],
+            Some(last) if (offset_ms - last.offset_ms).abs() < CHANGE_MS_MIN => {
+                last.offset_ms = last.offset_ms.min(offset_ms);
+            }
+            _ => self.stretches.push(Stretch { from_ms: self.ran_ms, offset_ms }),
+        }
+        if self.stretches.len() > STRETCHES_MAX {
+            let second = self.stretches.remove(1);
+            self.stretches[0].offset_ms = self.stretches[0].offset_ms.min(second.offset_ms);
+        }
+    }
+
+    /// All that was received before this time is surely `age_ms` old. `None` before the first tally,
+    /// so that the entries of earlier releases delete what they did then.
+    pub fn aged_until_ms(&self, age_ms: Millis) -> Option<Millis> {
+        let then_ms = self.ran_ms.saturating_sub(age_ms);
+        let begun = self.stretches.partition_point(|stretch| stretch.from_ms <= then_ms);
+        let (then, since) = self.stretches[begun.saturating_sub(1)..].split_first()?;
+        let starts = since.iter().map(|stretch| stretch.from_ms + stretch.offset_ms);
+        starts.chain([then_ms.saturating_add(then.offset_ms)]).min()
+    }
+}
+
+impl ControlCopy {
+    /// Logs a span of real time for which this copy has led.
+    pub async fn tally(&self, node: &Node, ran: Duration, is_confirmed: bool) -> Result<()> {
+        let (charter, voters) = (node.known_charter()?, self.replica.state().voters);
+        let wall_ms = node.agreed_wall_ms(&voters);
+        let now_ms = charter.clock_ms(wall_ms.ok_or_else(|| unavailable("the time is unknown"))?);
+        let ran_ms = (ran * charter.clock_speed).as_millis() as Millis;
+        self.propose(&Command::Tally(Tally { ran_ms, now_ms, is_confirmed }), &[]).await
+    }
+
+    /// Must come before any slice is settled, since that may delete.
+    pub async fn begin_tallies(&self, node: &Node) -> Result<()> {
+        let has_begun = !self.machine.state.lock().uptime.stretches.is_empty();
+        if has_begun { Ok(()) } else { self.tally(node, Duration::ZERO, false).await }
+    }
+}
+
+/// Tallies while this node is the coordinator. A span whose entry may be lost is never offered again.
+pub async fn run(node: Arc<Node>) {
+    let mut last: Option<(u64, Instant)> = None;
+    loop {
+        let speed = node.known_charter().map_or(u32::MAX, |charter| charter.clock_speed);
+        sleep(real_span(TALLY_EVERY_MS, speed).max(TALLY_PAUSE_MIN)).await;
+        let Ok(control) = node.leading_control() else { continue };
+        let (term, now) = (control.replica.state().term, Instant::now());
+        let since = last.replace((term, now)).filter(|(then, _)| *then == term);
+        let ran = since.map_or(Duration::ZERO, |(_, since)| now - since);
+        control.tally(&node, ran, false).await.ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Millis = 3_600_000;
+
+    /// Runs for an hour up to each of the times.
+    fn run_until(hours: impl IntoIterator<Item = Millis>) -> Uptime {
+        let mut uptime = Uptime::default();
+        for hour in hours {
+            uptime.add(Tally { ran_ms: HOUR, now_ms: hour * HOUR, is_confirmed: false }, 0);
+        }
+        uptime
+    }
+
+    fn aged_until(uptime: &Uptime, hours: Millis) -> Millis {
+        uptime.aged_until_ms(hours * HOUR).unwrap() / HOUR
+    }
+
+    #[test]
+    fn a_stop_ages_nothing_and_is_forgotten_once_the_period_has_run() {
+        let uptime = run_until((1..=10).chain(1001..=1005));
+        assert_eq!([20, 8, 5, 4, 1].map(|age| aged_until(&uptime, age)), [-5, 7, 10, 1001, 1004]);
+    }
+
+    #[test]
+    fn clocks_that_were_ahead_and_came_back_age_nothing_later() {
+        let uptime = run_until((1..=10).chain([1000, 1001]).chain(13..=20));
+        assert_eq!([12, 9, 7].map(|age| aged_until(&uptime, age)), [8, 13, 13]);
+    }
+
+    #[test]
+    fn the_operators_word_makes_a_stop_count() {
+        let mut uptime = run_until((1..=10).chain([1001]));
+        uptime.add(Tally { ran_ms: 0, now_ms: 1001 * HOUR, is_confirmed: true }, 0);
+        assert_eq!(aged_until(&uptime, 20), 981);
+    }
+
+    #[test]
+    fn many_stops_take_bounded_room_and_only_keep_more() {
+        let uptime = run_until((1..=1000).map(|run| 2 * run));
+        assert_eq!(uptime.stretches.len(), STRETCHES_MAX);
+        assert!((0..1000).all(|age| aged_until(&uptime, age) <= 2 * (1000 - age)));
+    }
+}

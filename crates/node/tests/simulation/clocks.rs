@@ -1,0 +1,148 @@
+//! Most of the clocks, or all, are far ahead.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
+use convoy_service::{ClusterStatus, Order, Service};
+use futures::TryStreamExt;
+use tokio::time::sleep;
+
+use crate::cluster::{CLOCK_SPEED, Cluster};
+use crate::runner::run_all;
+use crate::traffic::Clients;
+use crate::{promises, seconds};
+
+const DAY_MS: Millis = 86_400_000;
+
+fn set_clocks(cluster: &Cluster, servers: std::ops::Range<usize>, error_ms: Millis) {
+    cluster.servers[servers].iter().for_each(|it| it.clock_error_ms.store(error_ms, Relaxed));
+}
+
+async fn restart(cluster: &Cluster, servers: std::ops::Range<usize>, error_ms: Millis) {
+    servers.clone().for_each(|server| cluster.crash(server));
+    set_clocks(cluster, servers.clone(), error_ms);
+    for server in servers {
+        cluster.start(server).await;
+    }
+}
+
+fn doubts_the_clocks(status: &ClusterStatus) -> bool {
+    status.problems.iter().any(|problem| problem.contains("convoy admin trust-clock"))
+}
+
+/// The verdict on a fix from a tracker whose clock has this error.
+async fn report(cluster: &Cluster, error_ms: Millis) -> Verdict {
+    let time_ms = cluster.now_ms() + error_ms * Millis::from(CLOCK_SPEED);
+    let mut batch = FixBatch::default();
+    batch.push(b"truck", &Fix::new(time_ms, Point { lat_e7: 1, lon_e7: 1 })).unwrap();
+    cluster.node(0).unwrap().ingest("", batch).await.verdicts[0]
+}
+
+async fn keep_reporting(cluster: &Cluster, error_ms: Millis, count: usize) {
+    for _ in 0..count {
+        // Gateways give way to alerts until just after a backlog of slices has gone.
+        if report(cluster, error_ms).await == Verdict::Retry {
+            sleep(seconds(0.5)).await;
+            assert_eq!(report(cluster, error_ms).await, Verdict::Saved);
+        }
+        sleep(seconds(1.0)).await;
+    }
+}
+
+async fn exported(cluster: &Cluster) -> usize {
+    let batches = cluster.node(0).unwrap().export(0, Millis::MAX).await.unwrap();
+    let batches: Vec<_> = batches.try_collect().await.unwrap();
+    batches.iter().map(|batch| batch.received_ms.len()).sum()
+}
+
+/// A cluster that keeps an hour of its fast clock, which is 720 s, and has saved 40 fixes.
+async fn with_history(seed: u64) -> Arc<Cluster> {
+    let cluster = Cluster::found(seed, 3).await;
+    cluster.node(0).unwrap().order(Order::Retain { seconds: 3_600 }).await.unwrap();
+    keep_reporting(&cluster, 0, 40).await;
+    cluster
+}
+
+#[test]
+fn a_jump_of_two_clocks_or_three_is_not_followed_and_costs_nothing() {
+    run_all(0..8, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (clients, wrong) = (Clients::start(&cluster, seed), seed as usize % 2..3);
+        cluster.node(0).unwrap().order(Order::Retain { seconds: 3_600 }).await.unwrap();
+        sleep(seconds(40.0)).await;
+        let error_ms = [40 * DAY_MS, 3_600_000][seed as usize / 2 % 2];
+        set_clocks(&cluster, wrong.clone(), error_ms);
+        sleep(seconds(30.0)).await;
+        if seed >= 4 {
+            restart(&cluster, 1..3, error_ms).await;
+        }
+        sleep(seconds(30.0)).await;
+        let status = cluster.until("it tells the operator", doubts_the_clocks).await;
+        assert!(status.published <= status.charter.settings.closed_at(cluster.now_ms()));
+        assert!(status.lag_slices <= 1);
+        set_clocks(&cluster, wrong, 0);
+        cluster.heal().await;
+        promises::check(&cluster, clients).await
+    });
+}
+
+#[test]
+fn a_right_jump_refuses_nothing_for_good_and_is_followed_on_the_operators_word() {
+    run_all(0..4, async |seed| {
+        let cluster = with_history(seed).await;
+        set_clocks(&cluster, 0..3, 300_000);
+        cluster.until("it tells the operator", doubts_the_clocks).await;
+        assert_eq!(report(&cluster, 300_000).await, Verdict::Retry);
+        cluster.node(seed as usize % 3).unwrap().order(Order::TrustClock).await.unwrap();
+        cluster.heal().await;
+        keep_reporting(&cluster, 300_000, 1).await;
+        assert_eq!(exported(&cluster).await, 41);
+    });
+}
+
+#[test]
+fn a_weekend_resumes_by_itself_and_ages_nothing() {
+    run_all(0..4, async |seed| {
+        let cluster = with_history(seed).await;
+        restart(&cluster, 0..3, 3 * DAY_MS).await;
+        cluster.heal().await;
+        keep_reporting(&cluster, 3 * DAY_MS, 120).await;
+        assert_eq!(exported(&cluster).await, 160);
+        keep_reporting(&cluster, 3 * DAY_MS, 700).await;
+        assert!((700..820).contains(&exported(&cluster).await), "retention has stopped");
+    });
+}
+
+#[test]
+fn a_start_far_in_the_future_waits_for_the_clocks_or_the_operator() {
+    run_all(0..4, async |seed| {
+        let cluster = with_history(seed).await;
+        restart(&cluster, 0..3, 40 * DAY_MS).await;
+        sleep(seconds(30.0)).await;
+        cluster.until("it tells the operator", doubts_the_clocks).await;
+        assert_eq!(report(&cluster, 0).await, Verdict::Retry);
+        let (error_ms, kept) = if seed < 2 { (0, 100) } else { (40 * DAY_MS, 60) };
+        set_clocks(&cluster, 0..3, error_ms);
+        if error_ms > 0 {
+            cluster.node(0).unwrap().order(Order::TrustClock).await.unwrap();
+        }
+        cluster.heal().await;
+        keep_reporting(&cluster, error_ms, 60).await;
+        sleep(seconds(60.0)).await;
+        assert_eq!(exported(&cluster).await, kept);
+    });
+}
+
+#[test]
+fn status_says_when_slices_have_closed_ahead_of_the_clocks() {
+    run_all(0..2, async |seed| {
+        let cluster = with_history(seed).await;
+        restart(&cluster, 0..3, DAY_MS).await;
+        sleep(seconds(60.0)).await;
+        set_clocks(&cluster, 0..3, 0);
+        let says_so = |problem: &String| problem.contains("positions are late until");
+        cluster.until("it says so", |status| status.problems.iter().any(says_so)).await;
+        assert_eq!(exported(&cluster).await, 40);
+    });
+}
