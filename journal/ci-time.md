@@ -1,0 +1,56 @@
+# The time that the checks take
+
+## The problem
+
+`.ci/run` took 25 to 30 minutes on 32 cores from a fresh clone, and twice a fix was left out of a release for lack of time to run it.
+Its steps ran one after another, and most of them wait for real clocks on a few cores.
+
+**All figures here are from a busy shared machine**, with a load of 100 to 300 on 32 cores. So CPU times mean something, and
+the wall times of builds do not.
+
+| step | CPU | wall | what bounds it |
+|---|---|---|---|
+| the release build, without its dependencies | 900 s | 380 s | `dispatch`, `node` and `cli`, in turn |
+| building the tests, after that | 2,000 s | 750 s | they turn on tokio's `test-util`, so little is reused |
+| running the tests | 1,240 s | 540 s | 200 s for the real processes, one cluster at a time; 120 s for the simulation |
+| clippy | 490 s | 180 s | |
+| `console` | | 320 s | four files in turn, each waiting for its cluster's clock |
+| `faults` | about a core a scenario | 10 to 20 minutes | twelve at a time |
+| `replay` | not measured | | a third build of tokio and `node`, for one test |
+
+## What changed
+
+| change | its own gain |
+|---|---|
+| All steps start at once on 16 cores or more. | The total is the longest step, not the sum. That is `test`. |
+| The tests are built once, with `--cfg tokio_unstable`, in `target/tests`. | The third build is gone, and the other two no longer wait for each other. A replay test of `replica`, which no step had run, now runs. Dependencies that do not use tokio are built twice. |
+| The tests with real processes run a cluster for every six cores. | 200 s became 52 s. |
+| The browser tests run a file for every ten cores. | 324 s became 116 s. |
+| The fault runner plays two scenarios for every three cores, not at most twelve, and starts `routes` early. | By the scenarios' lengths, about 6 minutes on 32 cores, with the twelve new scenarios of slowness. This is an estimate. |
+
+No test's limits, workload or seeds changed. `cargo test` by hand still builds without the flag. Clippy checks that build,
+and `api`, `console` and `faults` run the very binary that users do.
+
+From a fresh clone, `test` now takes 4,470 s of CPU. On the busy machine that was 560 s of building and 470 s of running. On an
+idle one we expect about 10 minutes for the whole script, but the whole had not been run there when this was written. The script ends
+with each step's time.
+
+## What failed
+
+- **Scenarios beside the simulation, at equal priority.** The simulation runs a thread a core for each of its tests. Clusters
+  on a fast clock fell a minute behind and were not ready again within 90 s. So `lint`, `test` and `bridge` run at the lowest
+  priority. Linux compares priorities only within a session, so this does not protect against work from another terminal.
+- **Thirty-two scenarios in one process.** Their floods used up its 20,000 open files. Each now has a process of its own.
+- **The ports of `api` and `console` overlapped,** since a node also listens 50 above its HTTP port. `api` has moved.
+
+## Not tried
+
+- **`cargo nextest`** would run the test programs side by side, and save most of what is left of `test`'s running time. But the
+  script should call the README's own command, and a process for each test would defeat the turns that the real clusters take.
+- **One build for tests and scenarios** would save about a quarter of the CPU, but the scenarios would no longer test what users run.
+- **Less optimisation** would shorten the builds and lengthen the simulation.
+
+## On two cores
+
+Steps run in turn there, two scenarios at a time, and one cluster at a time in the tests. That has not been measured. The CPU times
+above add up to about an hour, and the scenarios to about 40 minutes more, of which those of slowness are 17.
