@@ -40,14 +40,14 @@ const IN_SPELLS: &[(&str, &[Slowness])] = &[
 
 pub fn all() -> Vec<Scenario> {
     let mut all = Vec::new();
+    for (name, round_trips_ms) in [("near", &[30, 65, 100]), ("far", &[100, 100, 100])] {
+        let shape = Shape { round_trips_ms, ..SITES };
+        all.push(scenario(format!("three-sites-{name}"), shape, |lab| sites(lab).boxed()));
+    }
     for (sweeps, in_spells) in [(STEADY, false), (IN_SPELLS, true)] {
         all.extend(sweeps.iter().map(|&(name, steps)| {
             scenario(format!("slow-{name}"), SHAPE, move |lab| sweep(lab, steps, in_spells).boxed())
         }));
-    }
-    for (name, round_trips_ms) in [("near", &[30, 65, 100]), ("far", &[100, 100, 100])] {
-        let shape = Shape { round_trips_ms, ..SITES };
-        all.push(scenario(format!("three-sites-{name}"), shape, |lab| sites(lab).boxed()));
     }
     all
 }
