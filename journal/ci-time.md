@@ -40,6 +40,8 @@ with each step's time.
 - **Scenarios beside the simulation, at equal priority.** The simulation runs a thread a core for each of its tests. Clusters
   on a fast clock fell a minute behind and were not ready again within 90 s. So `lint`, `test` and `bridge` run at the lowest
   priority. Linux compares priorities only within a session, so this does not protect against work from another terminal.
+- **Timing the whole fault suite.** At a load of 300 it got four cores, finished nine scenarios in eight minutes, and six of those failed.
+  So the estimate above is unchecked, and the suite needs the machine to itself.
 - **Thirty-two scenarios in one process.** Their floods used up its 20,000 open files. Each now has a process of its own.
 - **The ports of `api` and `console` overlapped,** since a node also listens 50 above its HTTP port. `api` has moved.
 
