@@ -8,7 +8,7 @@ use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Verdict};
 use convoy_detect::shard_of;
 use convoy_service::{Ingested, Line, ServiceError};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Append;
 use super::beat::{self, Beat};
@@ -73,7 +73,7 @@ async fn forward(node: Arc<Node>, shard: usize, outlet: Arc<Outlet>) {
     loop {
         outlet.queue.until_filled().await;
         match node.hush(STRETCHED_LEAD_MS) {
-            Some(wait) => sleep(wait).await,
+            Some(wait) => outlet.queue.linger(wait).await,
             None => outlet.queue.ripen(linger).await,
         }
         let (load, caller, outlet) = (outlet.queue.take(), node.clone(), outlet.clone());
@@ -116,7 +116,7 @@ pub async fn ingest(node: &Node, sender: &str, fixes: FixBatch) -> Ingested {
     let count = fixes.len();
     let dealt = match admit(node, sender) {
         Ok(gateway) => {
-            let dealt = node.stop.run_until_cancelled(deal(gateway, sender, fixes)).await;
+            let dealt = node.stop.run_until_cancelled(deal(node, gateway, sender, fixes)).await;
             dealt.unwrap_or_else(|| Err(leaving()))
         }
         Err(cause) => Err(cause),
@@ -130,21 +130,24 @@ pub async fn ingest(node: &Node, sender: &str, fixes: FixBatch) -> Ingested {
 }
 
 async fn deal(
+    node: &Node,
     gateway: &Gateway,
     sender: &str,
     fixes: FixBatch,
 ) -> convoy_service::Result<Ingested> {
     let _held = gateway.held.join(sender, fixes.len());
     let pass = gateway.gate.enter(sender, fixes.len()).await?;
-    let count = gateway.outlets.len();
+    let (count, is_urgent) = (gateway.outlets.len(), node.is_urgent(&fixes));
     let first = fixes.iter().next().map(|(vehicle, _)| shard_of(vehicle, count));
     let (verdicts, cause) = match first.filter(|_| fixes.len() == 1) {
         // A tracker sends one fix a request, which needs no dealing.
-        Some(shard) => match send(&gateway.outlets, vec![(shard, fixes)], pass).await.remove(0).1 {
-            Ok(verdicts) => (verdicts, None),
-            Err(fault) => (vec![Verdict::Retry], Some(fault.into())),
-        },
-        None => deal_many(&gateway.outlets, fixes, pass).await,
+        Some(shard) => {
+            match send(&gateway.outlets, vec![(shard, fixes)], pass, is_urgent).await.remove(0).1 {
+                Ok(verdicts) => (verdicts, None),
+                Err(fault) => (vec![Verdict::Retry], Some(fault.into())),
+            }
+        }
+        None => deal_many(&gateway.outlets, fixes, pass, is_urgent).await,
     };
     let put_off = || {
         let cause = "a slice is being closed, or the cluster can take no more vehicles";
@@ -160,6 +163,7 @@ async fn deal_many(
     outlets: &[Arc<Outlet>],
     fixes: FixBatch,
     pass: Pass<'_>,
+    is_urgent: bool,
 ) -> (Vec<Verdict>, Option<ServiceError>) {
     let (count, mut homes) = (outlets.len(), Vec::with_capacity(fixes.len()));
     let parts = fixes.split(count, |vehicle| {
@@ -170,7 +174,7 @@ async fn deal_many(
     drop(fixes);
     let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty()).collect();
     let (mut by_shard, mut cause) = (vec![Vec::new().into_iter(); count], None);
-    for (shard, answer) in send(outlets, parts, pass).await {
+    for (shard, answer) in send(outlets, parts, pass, is_urgent).await {
         match answer {
             Ok(verdicts) => by_shard[shard] = verdicts.into_iter(),
             Err(fault) => cause = Some(fault.into()),
@@ -185,10 +189,11 @@ async fn send(
     outlets: &[Arc<Outlet>],
     parts: Vec<(usize, FixBatch)>,
     pass: Pass<'_>,
+    is_urgent: bool,
 ) -> Vec<(usize, Result<Vec<Verdict>, Fault>)> {
     let mut answers = Vec::with_capacity(parts.len());
     let (broken, working): (Vec<_>, Vec<_>) = (parts.into_iter())
-        .map(|(shard, part)| (shard, outlets[shard].queue.push(part)))
+        .map(|(shard, part)| (shard, outlets[shard].queue.push(part, is_urgent)))
         .partition(|(shard, _)| outlets[*shard].is_broken.load(Relaxed));
     for (shard, answer) in working {
         answers.push((shard, answer.await));

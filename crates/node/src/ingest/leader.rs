@@ -28,7 +28,7 @@ const RESTRAINT: f64 = 2.5;
 /// The most fixes that wait at a shard's leader before it refuses more.
 const WAITING_FIXES_MAX: usize = 262_144;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A seal waits behind this many batches at most.
+/// A seal waits behind this many batches at most, and any urgent ones.
 const BATCHES_IN_FLIGHT_MAX: usize = 4;
 /// How long a new leader holds back a seal, so that the fixes that gateways were holding land first.
 const GRACE: Duration = Duration::from_millis(60);
@@ -93,7 +93,11 @@ async fn commit_fixes(node: &Arc<Node>, copy: &Arc<ShardCopy>) {
             stretched => beat::until_next(stretched, BEAT_LEAD_MS, node.guessed_wall_ms()),
         };
         copy.queue.ripen(linger).await;
-        let permit = in_flight.clone().acquire_owned().await;
+        let permit = tokio::select! {
+            biased;
+            permit = in_flight.clone().acquire_owned() => permit.ok(),
+            () = copy.queue.linger(Duration::MAX) => None,
+        };
         let (load, stamp, copy) = (copy.queue.take(), stamp(node, copy), copy.clone());
         node.spawn(async move {
             let sent = Instant::now();

@@ -10,6 +10,7 @@
 //! The fleet has a limit too (`newcomers`).
 
 mod beat;
+mod close;
 mod gate;
 pub mod gateway;
 mod hush;
@@ -46,9 +47,10 @@ impl Call for Append {
         let copy = node.shard_copy(self.shard)?;
         leader::admit(node, &copy)?;
         let batch = FixBatch::from_bytes(body.into()).map_err(unavailable)?;
+        let is_urgent = node.is_urgent(&batch);
         if node.is_full(&copy) {
-            return newcomers::turn_away(&copy, batch).await;
+            return newcomers::turn_away(&copy, batch, is_urgent).await;
         }
-        copy.queue.push(batch).await
+        copy.queue.push(batch, is_urgent).await
     }
 }

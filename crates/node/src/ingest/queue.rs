@@ -6,7 +6,7 @@ use convoy_core::{FixBatch, Verdict};
 use convoy_service::ServiceError;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::beat::Beat;
 use crate::rpc::{Fault, Result};
@@ -18,6 +18,7 @@ const FULL_FIXES: usize = 4096;
 #[derive(Default)]
 pub struct Load {
     pub fixes: FixBatch,
+    is_urgent: bool,
     callers: Vec<(usize, oneshot::Sender<Result<Vec<Verdict>>>)>,
 }
 
@@ -34,7 +35,11 @@ impl Queue {
     }
 
     /// Queues a batch at once, and gives its verdicts later.
-    pub fn push(&self, fixes: FixBatch) -> impl Future<Output = Result<Vec<Verdict>>> + use<> {
+    pub fn push(
+        &self,
+        fixes: FixBatch,
+        is_urgent: bool,
+    ) -> impl Future<Output = Result<Vec<Verdict>>> + use<> {
         let (caller, answer) = oneshot::channel();
         self.beat.lock().note_batch(Instant::now());
         let mut waiting = self.waiting.lock();
@@ -44,6 +49,10 @@ impl Queue {
                 .ok();
         } else {
             waiting.callers.push((fixes.len(), caller));
+            if is_urgent {
+                waiting.is_urgent = true;
+                self.filled.notify_one();
+            }
             if waiting.fixes.is_empty() {
                 waiting.fixes = fixes;
                 self.filled.notify_one();
@@ -66,8 +75,18 @@ impl Queue {
         self.until_filled().await;
         if !self.beat.lock().is_sparse() && self.waiting.lock().fixes.len() < FULL_FIXES {
             let beat = self.beat.lock().length();
-            sleep(linger(beat)).await;
+            self.linger(linger(beat)).await;
         }
+    }
+
+    /// Waits for so long, or until an urgent batch is queued.
+    pub async fn linger(&self, span: Duration) {
+        let until_urgent = async {
+            while !self.waiting.lock().is_urgent {
+                self.filled.notified().await;
+            }
+        };
+        timeout(span, until_urgent).await.ok();
     }
 
     pub fn take(&self) -> Load {

@@ -41,3 +41,37 @@ fn a_fix_that_is_sent_between_its_slices_close_and_its_alerts_is_late() {
         assert!(before_alerts >= 50, "only {before_alerts} were sent before the alerts");
     });
 }
+
+/// Sends a fix of the slice in each of the last 600 ms before its close, but for the last 5.
+async fn probe_before_close(cluster: &Cluster) {
+    let settings = cluster.charter().settings;
+    let slice = settings.closed_at(cluster.now_ms()) + 2;
+    let wait_ms = (settings.close_of(slice) - cluster.now_ms()) / Millis::from(CLOCK_SPEED);
+    let send = async |before_ms: Millis| {
+        sleep(seconds((wait_ms - before_ms) as f64 / 1e3)).await;
+        let node = cluster.node(before_ms as usize % 3).unwrap();
+        let (mut batch, point) = (FixBatch::default(), Point { lat_e7: 1, lon_e7: 1 });
+        let fix = Fix::new(settings.end_of(slice) - 1, point);
+        batch.push(format!("probe{before_ms}").as_bytes(), &fix).unwrap();
+        let verdict = node.ingest("", batch).await.verdicts[0];
+        assert_eq!(verdict, Verdict::Saved, "{before_ms} ms before the close");
+    };
+    join_all((5..600).map(send)).await;
+}
+
+/// A call takes 1 or 2 ms. Slow disks make gateways and leaders gather for longer.
+#[test]
+fn no_batching_carries_a_fix_past_its_close() {
+    run_all(0..4, async |seed| {
+        let (nodes, sync_s) = [(18, 0.0), (3, 0.0), (18, 0.06), (3, 0.06)][seed as usize];
+        let cluster = Cluster::found(seed, nodes).await;
+        let _clients = Clients::start(&cluster, seed);
+        for server in &cluster.servers {
+            server.disk.set_delay(seconds(sync_s)..=seconds(sync_s));
+        }
+        sleep(seconds(10.0)).await;
+        for _ in 0..3 {
+            probe_before_close(&cluster).await;
+        }
+    });
+}
