@@ -43,7 +43,7 @@ Five things are ours and not the library's, each for a reason.
 - **Only promises wait for the disk.** The library's `Ready` holds back all of a follower's messages until its writes are synced, heartbeat answers too, so a slow disk
   looks like silence. We hold back only successful append answers, vote requests and granted votes. That replaced the "debts" that used to excuse a leader.
 
-Large appends, and those read from disk, go one by one as calls beside the stream, or one follower's catching up would delay every group's commits.
+Large appends, and those read from disk, go as calls beside the stream, or one follower's catching up would delay every group's commits.
 A probe goes without such entries, since it is repeated at every heartbeat.
 
 **Old folders.** `openraft` lets a term have several leaders, ordered by node ID, and counts entries from 0. Each (term, node) becomes the term `term << 32 | node >> 32`,
@@ -61,4 +61,8 @@ The old stories and the 60 random seeds were kept as they were. Three of 36 fail
 
 The node's simulation then found a copy that counted as behind for ever. Its move had been called off before it stored anything, and only stored copies were ever discarded.
 That leak was in 0.3.0 too.
+
+**The worst was found only on real machines.** At first, the appends that followed a large one were queued behind it and sent one call at a time. Over a link of 250 ms that is 4 a second,
+while 50 arrive, so one large entry put a follower a minute behind. At the full load, ingest stalled for 23 s. The simulation's entries are all small, and had passed. Now those appends are dropped,
+and Raft sends what has gathered as one when the large one has arrived. A story with one large entry on a long link guards it.
 

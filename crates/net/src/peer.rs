@@ -137,7 +137,9 @@ impl Peer {
         if places.is_empty() {
             places = stream::resolve(&self.address, self.shared.keys.as_ref()).await?;
         }
-        Ok(Dialled { socket: TcpStream::connect(&*places).await?, places })
+        // The kernel answers for a busy process. A peer further off would be silent again at once.
+        let socket = timeout(self.shared.timing.silence, TcpStream::connect(&*places)).await??;
+        Ok(Dialled { socket, places })
     }
 
     async fn open(&self, dialled: Dialled, meter: Arc<stream::Meter>) -> io::Result<Stream> {

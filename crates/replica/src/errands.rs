@@ -2,12 +2,13 @@
 //!
 //! No call has a deadline of its own, so a large entry or a slow link is waited for, never resent.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use convoy_net::{Address, Lane};
 use tokio::time::{Instant, sleep};
 
-use crate::group::Errand;
+use crate::group::{Errand, Message};
 use crate::wire::{self, Request};
 use crate::{NodeId, Replica};
 
@@ -16,32 +17,29 @@ impl Replica {
         let replica = self.clone();
         self.context.spawn(async move {
             match errand {
-                Errand::Backlog => replica.send_backlog((node, &address)).await,
+                Errand::Append(append, range) => {
+                    replica.send_append((node, &address), *append, range).await
+                }
                 Errand::Snapshot { term } => replica.offer_snapshot((node, &address), term).await,
             }
         });
     }
 
-    async fn send_backlog(&self, to: (NodeId, &str)) {
-        let context = &self.context;
-        loop {
-            let next = self.group.lock().next_of_backlog(to.0, Instant::now());
-            let Some((mut append, range)) = next else { return };
-            let entries = context.store.wal.read(context.group, range.clone(), usize::MAX).await;
-            // The log may have been cut meanwhile, or replaced by another leader's.
-            let is_whole = |entries: &Vec<_>| entries.len() as u64 == range.end - range.start;
-            let is_sent = match entries.ok().filter(is_whole) {
-                Some(entries) if self.group.lock().term() == append.term => {
-                    append.entries = entries;
-                    let (request, body) = wire::pack(vec![append]);
-                    context.caller.call::<()>(to, Lane::Slice, request, body).await.is_ok()
-                }
-                _ => false,
-            };
-            if !is_sent {
-                self.group.lock().note_unreachable(to.0, Instant::now());
+    async fn send_append(&self, to: (NodeId, &str), mut append: Message, range: Range<u64>) {
+        let (context, term) = (&self.context, append.term);
+        let entries = context.store.wal.read(context.group, range.clone(), usize::MAX).await;
+        // The log may have been cut meanwhile, or replaced by another leader's.
+        let is_whole = |entries: &Vec<_>| entries.len() as u64 == range.end - range.start;
+        let is_sent = match entries.ok().filter(is_whole) {
+            Some(entries) if self.group.lock().term() == term => {
+                append.entries = entries;
+                let (request, body) = wire::pack(vec![append]);
+                context.caller.call::<()>(to, Lane::Slice, request, body).await.is_ok()
             }
-        }
+            _ => false,
+        };
+        self.group.lock().note_append(to.0, term, is_sent.then_some(range.end), Instant::now());
+        context.wake.notify_one();
     }
 
     async fn offer_snapshot(&self, to: (NodeId, &str), term: u64) {

@@ -1,6 +1,6 @@
 //! The copies on this node, started and discarded as the topology says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,7 +140,9 @@ async fn conform(node: &Arc<Node>, view: &View) -> io::Result<()> {
     remember(node, view).await?;
     let topology = &view.topology;
     let held: BTreeMap<_, _> = topology.held_by(node.id).collect();
-    for group in node.host.stored_groups() {
+    // A copy whose move was called off early is running, but has stored nothing.
+    let running = node.replicas().into_iter().map(|(group, _)| group);
+    for group in BTreeSet::from_iter(running.chain(node.host.stored_groups())) {
         // A group that this view has never heard of belongs to a newer one.
         if !held.contains_key(&group) && (group as usize) < topology.groups.len() {
             tracing::info!(group = topology.name(group), "discarding a copy that has moved");

@@ -61,7 +61,7 @@ impl Lag {
             true => (self.backlog + span).min(4 * BACKLOG_EXCUSED),
             false => self.backlog.saturating_sub(span),
         };
-        let behind = self.backlog.saturating_sub(BACKLOG_EXCUSED);
+        let behind = self.backlog.saturating_sub(BACKLOG_EXCUSED) * u32::from(sample.has_backlog);
         self.latest = sample.round_trip + sample.disk_delay + sample.processor_delay + behind;
         self.evidence = match stands_out(self.latest, peers) {
             true => (self.evidence + span).min(PROOF),

@@ -79,8 +79,9 @@ impl Group {
         if self.peers.len() >= self.membership.nodes.len() + STRANGERS_MAX {
             self.peers.retain(|node, _| self.membership.nodes.contains_key(node));
         }
-        let (said, backlog) = Default::default();
-        self.peers.insert(node, Peer { address: address.clone(), said, answered: None, backlog });
+        let (said, has_errand) = Default::default();
+        self.peers
+            .insert(node, Peer { address: address.clone(), said, answered: None, has_errand });
     }
 
     fn note_answer(&mut self, from: NodeId, said: Sender, answer: &eraftpb::Message, now: Instant) {
@@ -92,7 +93,6 @@ impl Group {
         let Some(progress) = progress.filter(|_| is_leader) else { return };
         if is_reborn && progress.matched > 0 {
             *progress = Progress::new(last + 1, APPENDS_IN_FLIGHT_MAX);
-            peer.backlog.clear();
         }
         // The library leaves a probe only for news, and one without entries may bring none.
         let confirms = answer.msg_type == MsgAppendResponse && !answer.reject;

@@ -78,7 +78,7 @@ impl Message {
             reject: message.reject,
             reject_hint: message.reject_hint,
             context: message.context,
-            entries: entries.expect("commands on disk go by the backlog"),
+            entries: entries.expect("commands on disk go as errands"),
         }
     }
 

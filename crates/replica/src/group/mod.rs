@@ -26,7 +26,6 @@ use tokio::time::Instant;
 use self::election::Election;
 pub(crate) use self::message::Message;
 use self::message::Sender;
-use self::outbox::Backlog;
 pub(crate) use self::outbox::Errand;
 use self::requests::Requests;
 use self::storage::{Storage, from_raft, node_id, raft_id};
@@ -35,7 +34,7 @@ use crate::recovery::Floor;
 use crate::{GroupId, Members, NodeId, Store, Timing};
 
 /// How much one message carries to a follower, unless a single entry is larger.
-const APPEND_BYTES_MAX: u64 = 1 << 20;
+const APPEND_BYTES_MAX: u64 = 4 << 20;
 /// How many appends may be on their way to one follower.
 const APPENDS_IN_FLIGHT_MAX: usize = 256;
 
@@ -45,7 +44,8 @@ struct Peer {
     /// From its last answer to this replica.
     said: Sender,
     answered: Option<Instant>,
-    backlog: Backlog,
+    /// Whether an append is on its way to it beside the stream.
+    has_errand: bool,
 }
 
 /// Changes that are on their way to the disk, and the messages that promise them.
@@ -180,7 +180,6 @@ impl Group {
             if vote.0 != self.staged_vote.0 {
                 self.cluster_committed = 0;
                 self.requests.end_term();
-                self.peers.values_mut().for_each(|peer| peer.backlog.clear());
             }
             self.election.note_vote(vote.1 != raft::INVALID_ID, now, self.timing);
             (self.staged_vote, self.is_staged) = (vote, true);

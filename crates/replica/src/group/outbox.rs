@@ -4,10 +4,9 @@
 //! slow disk is never taken for silence, and a leader writes while its followers do.
 //!
 //! Most go in the one stream to their node. An append that is large, or must be read from the disk,
-//! would hold up every group there. It goes by its follower's [`Backlog`], and so do the appends
-//! after it until that is empty.
+//! would hold up every group there, so it goes as an [`Errand`]. That follower gets no other append
+//! until it has arrived, and then gets all that has gathered at once.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use convoy_net::Address;
@@ -17,29 +16,16 @@ use tokio::time::Instant;
 
 use super::message::{Message, Sender, local};
 use super::storage::{is_in_memory, node_id, raft_id};
-use super::{APPENDS_IN_FLIGHT_MAX, Group, Write};
+use super::{Group, Write};
 use crate::NodeId;
 
 /// Larger appends leave the stream to heartbeats, votes and small entries.
 const STREAMED_BYTES_MAX: usize = 256 << 10;
 
-/// Appends that wait to be sent one by one, each without its entries and with their indexes.
-#[derive(Default)]
-pub(super) struct Backlog {
-    appends: VecDeque<(eraftpb::Message, Range<u64>)>,
-    has_errand: bool,
-}
-
-impl Backlog {
-    pub fn clear(&mut self) {
-        self.appends.clear();
-    }
-}
-
 /// Slow work for one follower, which is done beside the engine.
 pub(crate) enum Errand {
-    /// Send what [`Group::next_of_backlog`] gives, until it gives nothing.
-    Backlog,
+    /// Send this, with the entries of these indexes, then call [`Group::note_append`].
+    Append(Box<Message>, Range<u64>),
     /// Have it install the checkpoint, then call [`Group::note_snapshot`].
     Snapshot { term: u64 },
 }
@@ -118,16 +104,17 @@ impl Group {
                     bytes > STREAMED_BYTES_MAX || !message.entries.iter().all(is_in_memory);
                 if state != Some(ProgressState::Replicate) {
                     // A probe is repeated with every heartbeat, and may well be refused.
-                    peer.backlog.clear();
                     if is_heavy {
                         message.entries.clear();
                     }
-                } else if is_heavy || peer.backlog.has_errand {
-                    peer.backlog.push(message);
-                    if !std::mem::replace(&mut peer.backlog.has_errand, true) {
-                        output.errands.push((node, address, Errand::Backlog));
-                    }
+                } else if peer.has_errand {
                     return;
+                } else if is_heavy {
+                    peer.has_errand = true;
+                    let (first, count) = (message.index + 1, message.take_entries().len() as u64);
+                    let append = Message::new(self.id, sender, peer.said.life, message);
+                    let errand = Errand::Append(append.into(), first..first + count);
+                    return output.errands.push((node, address, errand));
                 }
             }
             _ => {}
@@ -139,20 +126,22 @@ impl Group {
         ));
     }
 
-    /// The next append of a follower's backlog, and the indexes of the entries to put in it.
-    pub fn next_of_backlog(&mut self, node: NodeId, now: Instant) -> Option<(Message, Range<u64>)> {
-        let sender = self.introduce(now);
-        let peer = self.peers.get_mut(&node)?;
-        let next = peer.backlog.appends.pop_front();
-        peer.backlog.has_errand = next.is_some();
-        next.map(|(append, range)| (Message::new(self.id, sender, peer.said.life, append), range))
+    /// Ends an errand. `next` is the index after its entries, if they were delivered.
+    pub fn note_append(&mut self, node: NodeId, term: u64, next: Option<u64>, now: Instant) {
+        self.peers.entry(node).and_modify(|peer| peer.has_errand = false);
+        let Some(next) = next.filter(|_| term == self.raft.term && self.is_leader()) else {
+            return self.note_unreachable(node, now);
+        };
+        let progress = self.raft.mut_prs().get_mut(raft_id(node));
+        if let Some(progress) = progress.filter(|it| it.state == ProgressState::Replicate) {
+            progress.ins.reset();
+            progress.next_idx = next.max(progress.matched + 1);
+            self.raft.send_append(raft_id(node));
+        }
     }
 
     /// Takes note that messages to a peer were lost.
     pub fn note_unreachable(&mut self, node: NodeId, now: Instant) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            peer.backlog.clear();
-        }
         self.step(local(MsgUnreachable, Some(node)), now);
     }
 
@@ -166,17 +155,6 @@ impl Group {
         if term == self.raft.term {
             let status = local(MsgSnapStatus, Some(node));
             self.step(eraftpb::Message { reject: !is_installed, ..status }, now);
-        }
-    }
-}
-
-impl Backlog {
-    /// Past its limit an append is dropped, which the follower notices and Raft mends.
-    fn push(&mut self, mut append: eraftpb::Message) {
-        self.appends.pop_back_if(|(_, range)| range.is_empty());
-        let (first, entries) = (append.index + 1, append.take_entries());
-        if self.appends.len() < 2 * APPENDS_IN_FLIGHT_MAX {
-            self.appends.push_back((append, first..first + entries.len() as u64));
         }
     }
 }

@@ -114,6 +114,26 @@ fn a_huge_entry_on_a_slow_link_is_sent_once() {
 }
 
 #[test]
+fn on_a_long_link_a_large_entry_delays_only_the_few_after_it() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 3).await;
+        cluster.assert_whole(&[0, 1, 2]).await;
+        let replica = cluster.replica(cluster.leader().await);
+        cluster.net.set_delay(ms(100)..=ms(100));
+        let waits = (0..300).map(async |number| {
+            sleep(ms(20 * number)).await;
+            let began = Instant::now();
+            let bytes = if number == 10 { 400_000 } else { 8 };
+            cluster.propose(&replica, bytes).await.unwrap();
+            began.elapsed()
+        });
+        let waits = futures::future::join_all(waits).await;
+        assert!(waits.iter().all(|wait| *wait < ms(500)), "{:?}", waits.iter().max());
+        assert!(waits[30..].iter().all(|wait| *wait < ms(250)), "{:?}", waits[30..].iter().max());
+    });
+}
+
+#[test]
 fn slow_machines_hold_up_neither_heartbeats_nor_the_log() {
     each_seed(async |seed| {
         let cluster = Cluster::found(seed, 3, 3).await;
