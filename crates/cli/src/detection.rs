@@ -115,6 +115,12 @@ pub struct SettingsArgs {
     /// The top speed of a possible step
     #[arg(long, value_name = "M/S")]
     speed_mps_max: Option<f64>,
+    /// After so many slices, judge a slice's clusters again with the fixes that came late; 0 for never
+    #[arg(long, value_name = "N")]
+    rejudge_slices: Option<u32>,
+    /// For how many slices a group stays when none of its members is in any group
+    #[arg(long, value_name = "N")]
+    linger_slices: Option<u32>,
     /// Follow no trips, and so raise no route or pace alerts
     #[arg(long)]
     no_routes: bool,
@@ -150,6 +156,8 @@ impl SettingsArgs {
             ahead_ms_max: self.ahead_ms_max.unwrap_or(base.ahead_ms_max),
             crowd_above: self.crowd_above.unwrap_or(base.crowd_above),
             speed_mps_max: self.speed_mps_max.unwrap_or(base.speed_mps_max),
+            rejudge_slices: self.rejudge_slices.unwrap_or(base.rejudge_slices),
+            linger_slices: self.linger_slices.unwrap_or(base.linger_slices),
             routes: base.routes && !self.no_routes,
             route_memory_mib: self.route_memory_mib.unwrap_or(base.route_memory_mib),
         };

@@ -28,7 +28,8 @@ fn every_story_gives_its_groups() {
     assert!(stories.len() >= 17);
     for story in stories {
         let expected = values(&fs::read(story.with_extension("groups.jsonl")).unwrap());
-        assert_eq!(reference(&story, &["--groups"]), expected, "{}", story.display());
+        let flags = ["--groups", "--rejudge-slices", "0", "--linger-slices", "0"];
+        assert_eq!(reference(&story, &flags), expected, "{}", story.display());
     }
 }
 

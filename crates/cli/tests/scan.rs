@@ -39,14 +39,14 @@ fn the_last_slice_ends_by_the_latest_fix_unless_it_is_given() {
     let file = standing(&[(START_S, START_S + 180)]);
     assert_eq!(slices(scan(file.path(), &[])), [17]);
     assert!(slices(scan(file.path(), &["--last-slice", "178000016"])).is_empty());
-    assert_eq!(slices(scan(file.path(), &["--last-slice", "179000000"])), [17, 21]);
+    assert_eq!(slices(scan(file.path(), &["--last-slice", "179000000"])), [17, 24]);
 }
 
 #[test]
 fn a_year_of_silence_is_skipped() {
     let later_s = START_S + 31_000_000;
     let file = standing(&[(START_S, START_S + 180), (later_s, later_s + 180)]);
-    assert_eq!(slices(scan(file.path(), &[])), [17, 21, 3_100_017]);
+    assert_eq!(slices(scan(file.path(), &[])), [17, 24, 3_100_017]);
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn settings_come_from_flags_and_from_a_status() {
 #[test]
 fn a_late_start_carries_on_the_earlier_ids() {
     let (whole, tail) =
-        (standing(&[(START_S, START_S + 900)]), standing(&[(START_S + 320, START_S + 900)]));
+        (standing(&[(START_S, START_S + 900)]), standing(&[(START_S + 290, START_S + 900)]));
     let groups = standing(&[]);
     fs::write(&groups, scan(whole.path(), &["--groups"]).stdout).unwrap();
     let start = ["--start-groups", groups.path().to_str().unwrap(), "--first-slice", "178000060"];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use convoy_core::time::rfc3339;
-use convoy_core::{Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Roster};
+use convoy_core::{Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Roster};
 use convoy_core::{Settings, Slice, Vehicle};
 use convoy_service::wire::GroupsPage;
 use reqwest::{Method, RequestBuilder};
@@ -106,6 +106,7 @@ struct Line {
     was: Option<Kind>,
     size: Option<u32>,
     into: Option<String>,
+    reason: Option<String>,
     #[serde(default)]
     from: Vec<String>,
     #[serde(default)]
@@ -129,9 +130,11 @@ impl Line {
                 let was = self.was.ok_or(LACKS)?;
                 GroupChange::Changed { joined: self.joined, left: self.left, was }
             }
-            "group.ended" => {
-                GroupChange::Ended { into: self.into.map(|id| id.parse()).transpose()? }
-            }
+            "group.ended" => GroupChange::Ended(match self.into {
+                Some(heir) => Ending::Merged(heir.parse()?),
+                None if self.reason.as_deref() == Some("silent") => Ending::Silent,
+                None => Ending::Dispersed,
+            }),
             _ => return Ok(None),
         };
         let (kind, size) = self.kind.zip(self.size).ok_or(LACKS)?;

@@ -88,11 +88,44 @@ pub struct GroupEvent {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupChange {
     /// `from` holds the IDs that the members had in the slice before.
-    Started { vehicles: Vec<Vehicle>, from: Vec<GroupId> },
+    Started {
+        vehicles: Vec<Vehicle>,
+        from: Vec<GroupId>,
+    },
     /// The members or the kind changed. `was` is the kind in the slice before.
-    Changed { joined: Vec<Vehicle>, left: Vec<Vehicle>, was: Kind },
-    /// The group dispersed, or merged into another.
-    Ended { into: Option<GroupId> },
+    Changed {
+        joined: Vec<Vehicle>,
+        left: Vec<Vehicle>,
+        was: Kind,
+    },
+    Ended(Ending),
+}
+
+/// Why a group ended. The first two are stored as an `Option` of the heir was up to release 0.3.0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Dispersed,
+    /// Into this heir.
+    Merged(GroupId),
+    /// Too many of its members had no position.
+    Silent,
+}
+
+impl Ending {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Dispersed => "dispersed",
+            Self::Merged(_) => "merged",
+            Self::Silent => "silent",
+        }
+    }
+
+    pub fn heir(&self) -> Option<&GroupId> {
+        match self {
+            Self::Merged(heir) => Some(heir),
+            Self::Dispersed | Self::Silent => None,
+        }
+    }
 }
 
 /// A slice's events: group events in ID order, then trip events by vehicle and type.

@@ -131,9 +131,10 @@ impl Json<'_> {
                 self.raw(r#","joined":"#).texts(joined).raw(r#","left":"#).texts(left);
                 self.raw(r#","was":""#).raw(was.name()).raw("\"")
             }
-            GroupChange::Ended { into: None } => self.raw(r#","reason":"dispersed""#),
-            GroupChange::Ended { into: Some(into) } => {
-                self.raw(r#","reason":"merged","into":"#).id(into)
+            GroupChange::Ended(ending) => {
+                self.raw(r#","reason":""#).raw(ending.name()).raw("\"");
+                let Some(heir) = ending.heir() else { return };
+                self.raw(r#","into":"#).id(heir)
             }
         };
     }
@@ -142,7 +143,7 @@ impl Json<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Kind, TripEvent, TripEventType};
+    use crate::{Ending, Kind, TripEvent, TripEventType};
 
     #[test]
     fn every_type_has_its_fields_in_order_and_text_is_escaped() {
@@ -156,8 +157,8 @@ mod tests {
         let events = vec![
             group("a\"", GroupChange::Started { vehicles, from }),
             group("b", GroupChange::Changed { joined: Vec::new(), left, was: Kind::Crowd }),
-            group("d", GroupChange::Ended { into: Some(id("b")) }),
-            group("e", GroupChange::Ended { into: None }),
+            group("d", GroupChange::Ended(Ending::Merged(id("b")))),
+            group("e", GroupChange::Ended(Ending::Dispersed)),
             Event::Trip(TripEvent {
                 vehicle: "f\u{1}".into(),
                 event_type: TripEventType::PaceStarted,

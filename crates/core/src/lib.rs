@@ -16,7 +16,7 @@ pub mod time;
 mod trip_event;
 
 pub use batch::{BatchError, FixBatch, ReceivedBatch};
-pub use event::{Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents};
+pub use event::{Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents};
 pub use fix::{Fix, Invalid, VEHICLE_BYTES_MAX, Vehicle, Verdict, check_vehicle};
 pub use geo::Point;
 pub use json::EventWriter;

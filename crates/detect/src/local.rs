@@ -35,6 +35,7 @@ impl Verdicts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Clusters,
+    Rejudge,
     Nominate,
     Reduce,
     Advance,
@@ -198,20 +199,26 @@ impl Local {
     ) -> SliceEvents {
         let labels = label(&self.settings, plan, &segments);
         done(Stage::Clusters);
-        self.chain(&segments, labels, reducers, Scope::Restless, done)
+        let again: Option<Vec<_>> =
+            self.lanes.par_iter().map(|it| it.shard.second_segments()).collect();
+        let again = again.map(|segments| (label(&self.settings, plan, &segments), segments));
+        done(Stage::Rejudge);
+        self.chain(&segments, labels, again, reducers, Scope::Restless, done)
     }
 
-    /// The stages that follow clustering. `labels` are aligned with `segments`.
+    /// The stages that follow clustering. `labels` are aligned with `segments`, and `again` has the
+    /// same of the slice that is judged again.
     pub fn chain(
         &mut self,
         segments: &[Segments],
         labels: Vec<Vec<Label>>,
+        again: Option<(Vec<Vec<Label>>, Vec<Segments>)>,
         parts: usize,
         scope: Scope,
         mut done: impl FnMut(Stage),
     ) -> SliceEvents {
         let (settings, slice) = (self.settings, self.next());
-        let (nominations, drafts): (Vec<_>, Vec<_>) = (&self.lanes, segments, labels)
+        let (nominations, mut drafts): (Vec<_>, Vec<_>) = (&self.lanes, segments, labels)
             .into_par_iter()
             .map(|(lane, segments, labels)| lane.shard.nominate(segments, labels, parts, scope))
             .unzip();
@@ -233,6 +240,11 @@ impl Local {
         let assignments = reducers.into_iter().map(Reducer::finish).collect();
         let events = SliceEvents::merge(slice, events);
         done(Stage::Reduce);
+        if let Some((labels, segments)) = again {
+            (&self.lanes, &mut drafts, segments, labels).into_par_iter().for_each(
+                |(lane, draft, segments, labels)| lane.shard.rejudge(draft, &segments, &labels),
+            );
+        }
         (&mut self.lanes, drafts, exchange(assignments))
             .into_par_iter()
             .for_each(|(lane, draft, answers)| lane.shard.advance(&draft.finish(&answers)));

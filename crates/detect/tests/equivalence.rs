@@ -31,6 +31,8 @@ fn settings(rng: &mut StdRng) -> Settings {
         speed_mps_max: rng.random_range(20.0..100.0),
         routes: false,
         route_memory_mib: 0,
+        rejudge_slices: rng.random_range(0..4),
+        linger_slices: rng.random_range(0..4),
     };
     if rng.random_bool(0.25) { Settings::default() } else { drawn }
 }
@@ -320,7 +322,7 @@ fn a_damaged_snapshot_never_panics() {
         let flip = rng.random_range(1..=u8::MAX);
         state[at] ^= flip;
         let loaded = Shard::load(&state);
-        assert_eq!(matches!(loaded, Err(LoadError::Version(_))), at == 0);
+        assert_eq!(matches!(loaded, Err(LoadError::Version(_))), at == 0 && state[0] != 3);
         state[at] ^= flip;
     }
 }

@@ -3,7 +3,9 @@
 //! A story has one string a slice and one letter a vehicle, from `a` on. Equal letters share a
 //! cluster, `.` is noise, and `_` is a vehicle that has gone silent.
 
-use convoy_core::{Event, Fix, GroupChange, Point, ReceivedBatch, Settings, Slice, Vehicle};
+use convoy_core::{
+    Ending, Event, Fix, GroupChange, Point, ReceivedBatch, Settings, Slice, Vehicle,
+};
 use convoy_detect::Segments;
 use convoy_detect::cells::NO_LABEL;
 use convoy_detect::chain::Scope;
@@ -15,6 +17,7 @@ const FIRST: i64 = 10;
 
 fn settings() -> Settings {
     let brief = Settings { duration_ms: 20_000, group_size: 2, ..Settings::default() };
+    let brief = Settings { rejudge_slices: 0, linger_slices: 0, ..brief };
     Settings { lateness_ms: 1_000, reckon_ms_max: 0, look_back_ms: 0, ..brief }
 }
 
@@ -45,7 +48,9 @@ fn detect(local: &mut Local, letters: &str, reducers: usize, scope: Scope) -> Ve
         letters.map(|l| if l == b'.' { NO_LABEL } else { l.into() }).collect()
     };
     let segments = local.segments();
-    local.chain(&segments, segments.iter().map(labels).collect(), reducers, scope, |_| {}).events
+    local
+        .chain(&segments, segments.iter().map(labels).collect(), None, reducers, scope, |_| {})
+        .events
 }
 
 /// The slice, the ID, what happened, the kind and size, and the place as a vehicle and its steps.
@@ -60,8 +65,9 @@ fn describe(slice: Slice, event: &Event) -> String {
         GroupChange::Changed { joined, left, was } => {
             format!("+{} -{} was {was:?}", list(joined), list(left))
         }
-        GroupChange::Ended { into: Some(into) } => format!("merges into {into}"),
-        GroupChange::Ended { into: None } => "disperses".into(),
+        GroupChange::Ended(Ending::Merged(into)) => format!("merges into {into}"),
+        GroupChange::Ended(Ending::Dispersed) => "disperses".into(),
+        GroupChange::Ended(Ending::Silent) => "goes silent".into(),
     };
     let (vehicle, steps) =
         (char::from(b'a' + event.place.lon_e7 as u8 - 1), event.place.lat_e7 / 9_000);
@@ -157,7 +163,37 @@ fn a_tied_merger_keeps_the_oldest_id_and_then_the_smallest() {
 fn a_group_that_goes_silent_ends_where_it_was_last() {
     check_convoys(
         &["xx", "xx", "xx", "__", "__"],
-        &["11: 11-a starts ab; Convoy 2 at a2", "13: 11-a disperses; Convoy 2 at a3"],
+        &["11: 11-a starts ab; Convoy 2 at a2", "13: 11-a goes silent; Convoy 2 at a3"],
+    );
+}
+
+fn check_lingering(story: &[&str], expected: &[&str]) {
+    check(Settings { linger_slices: 2, ..settings() }, |_, _| true, story, expected);
+}
+
+#[test]
+fn a_group_lingers_through_a_bad_slice_and_keeps_its_id() {
+    check_lingering(&["xx", "xx", "..", "xx", "xx", "xx"], &["11: 11-a starts ab; Convoy 2 at a2"]);
+}
+
+#[test]
+fn a_group_that_stays_apart_ends_after_lingering_where_it_was_last_found() {
+    check_lingering(
+        &["xx", "xx", "..", "..", ".."],
+        &["11: 11-a starts ab; Convoy 2 at a2", "14: 11-a disperses; Convoy 2 at a2"],
+    );
+}
+
+#[test]
+fn a_lingering_group_can_name_an_heir() {
+    check_lingering(
+        &["xxyyy", "xxyyy", "..yyy", "y.yyy", "y.yyy"],
+        &[
+            "11: 11-a starts ab; Convoy 2 at a2",
+            "11: 11-c starts cde; Convoy 3 at c2",
+            "14: 11-a merges into 11-c; Convoy 2 at a2",
+            "14: 11-c +a - was Convoy; Convoy 4 at a5",
+        ],
     );
 }
 
@@ -216,6 +252,7 @@ fn leaving_out_quiet_vehicles_changes_no_event() {
             duration_ms: rng.random_range(2..10) * 10_000,
             group_size: rng.random_range(2..6),
             crowd_above: rng.random_range(4..12),
+            linger_slices: rng.random_range(0..4),
             ..settings()
         };
         let moves: [fn(i32, i32) -> bool; 3] = [

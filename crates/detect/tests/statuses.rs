@@ -106,7 +106,7 @@ fn a_shard_pushes_back_while_detection_is_days_behind() {
     let (shard, week_ms) = (&mut shard(Settings::default()), 7 * 86_400_000);
     assert_eq!(offer(shard, 100_000, HERE, 100_000), Verdict::Saved);
     assert_eq!(offer(shard, week_ms, HERE, week_ms), Verdict::Retry);
-    detect_until(shard, 18);
+    detect_until(shard, 20);
     assert!(shard.idle());
     shard.skip_to(shard.sealed() + 1);
     assert_eq!(shard.vehicles(), 0);

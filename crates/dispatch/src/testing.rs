@@ -38,7 +38,7 @@ pub fn turns(name: &str, was: Kind, kind: Kind, lon: f64) -> Event {
 }
 
 pub fn ends(name: &str, kind: Kind, lon: f64) -> Event {
-    event(name, kind, lon, GroupChange::Ended { into: None })
+    event(name, kind, lon, GroupChange::Ended(convoy_core::Ending::Dispersed))
 }
 
 pub fn trip(event_type: TripEventType, lon: f64) -> Event {

@@ -3,20 +3,56 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use convoy_core::{Event, Group, GroupChange, GroupEvent, GroupId, Point, Roster, Slice, Vehicle};
+use convoy_core::{
+    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Point, Roster, Settings, Slice, Vehicle,
+};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
 use crate::groups::Found;
 
-/// Replaces the groups of the slice before with those `found`, and gives the events in ID order.
-/// `place` says where a vehicle was, some slices ago.
+/// What the events do not tell of a group.
+#[derive(Clone, Copy)]
+pub struct Trace {
+    /// Where its smallest member was when it was last found.
+    place: Point,
+    /// For how many slices it has not been found.
+    missed: u32,
+    /// Whether it was silent in any of them.
+    is_silent: bool,
+}
+
+impl Trace {
+    fn found_at(place: Point) -> Self {
+        Self { place, missed: 0, is_silent: false }
+    }
+
+    /// The trace after one more slice without the group.
+    fn miss(
+        self,
+        settings: &Settings,
+        group: &Group,
+        place: impl Fn(&str) -> Option<Point>,
+    ) -> Self {
+        let present = group.vehicles.iter().filter_map(|vehicle| place(vehicle)).count();
+        let is_silent = self.is_silent || settings.is_silent(group.vehicles.len(), present);
+        Self { missed: self.missed + 1, is_silent, ..self }
+    }
+}
+
+/// Each group's trace, by its smallest member.
+pub type Traces = HashMap<Vehicle, Trace>;
+
+/// Replaces the groups of the slice before with those `found` and those that linger, and gives the
+/// events in ID order. `place` says where a vehicle is, if it has a segment.
 pub fn advance(
-    roster: &mut Roster,
+    settings: &Settings,
+    (roster, traces): (&mut Roster, &mut Traces),
     slice: Slice,
     found: Vec<Found>,
-    place: impl Fn(usize, &str) -> Option<Point>,
+    place: impl Fn(&str) -> Option<Point>,
 ) -> Vec<Event> {
+    let old_traces = std::mem::take(traces);
     let old: Vec<(GroupId, Group)> = std::mem::take(&mut roster.groups).into_iter().collect();
     let homes: HashMap<&Vehicle, usize> = (found.iter().enumerate())
         .flat_map(|(index, group)| group.vehicles.iter().map(move |vehicle| (vehicle, index)))
@@ -41,7 +77,8 @@ pub fn advance(
     let (mut events, mut ids) = (Vec::new(), Vec::new());
     for ((Found { vehicles, kind }, claims), givers) in found.iter().zip(claims).zip(givers) {
         let (vehicles, kind) = (vehicles.clone(), *kind);
-        let mut place = place(0, &vehicles[0]).expect("a member is in a cluster");
+        let mut place = place(&vehicles[0]).expect("a member is in a cluster");
+        traces.insert(vehicles[0].clone(), Trace::found_at(place));
         let (id, change) = match claims.into_iter().min_by_key(|&(gift, id, _)| (gift, id)) {
             None => {
                 let id = GroupId { born: slice, vehicle: vehicles[0].clone() };
@@ -70,13 +107,30 @@ pub fn advance(
         roster.groups.insert(id, Group { kind, vehicles, place });
     }
     for ((id, was), heir) in old.iter().zip(heirs) {
-        if !roster.groups.contains_key(id) {
-            // Only a starting roster that the fixes do not bear out has a member with no place.
-            let place = place(1, &was.vehicles[0]).unwrap_or(was.place);
-            let change = GroupChange::Ended { into: heir.map(|index| ids[index].clone()) };
-            let size = was.vehicles.len() as u32;
-            events.push(GroupEvent { id: id.clone(), kind: was.kind, size, place, change });
+        if roster.groups.contains_key(id) {
+            continue;
         }
+        // Only a starting roster that the fixes do not bear out has a group with no trace.
+        let trace = old_traces.get(&was.vehicles[0]).copied().unwrap_or(Trace::found_at(was.place));
+        let trace = trace.miss(settings, was, &place);
+        let ending = match heir {
+            Some(index) => Ending::Merged(ids[index].clone()),
+            None if trace.missed <= settings.linger_slices => {
+                roster.groups.insert(id.clone(), was.clone());
+                traces.insert(was.vehicles[0].clone(), trace);
+                continue;
+            }
+            None if trace.is_silent => Ending::Silent,
+            None => Ending::Dispersed,
+        };
+        let (size, change) = (was.vehicles.len() as u32, GroupChange::Ended(ending));
+        events.push(GroupEvent {
+            id: id.clone(),
+            kind: was.kind,
+            size,
+            place: trace.place,
+            change,
+        });
     }
     events.sort_by(|a, b| a.id.cmp(&b.id));
     events.into_iter().map(Event::Group).collect()

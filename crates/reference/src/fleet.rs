@@ -98,21 +98,26 @@ impl Fleet {
         });
     }
 
-    /// Each vehicle's segment in a slice, by number. Slices must come in order.
-    pub fn segments(&mut self, settings: &Settings, slice: Slice) -> Vec<Option<Segment>> {
-        self.forget_before(settings, slice);
+    /// Each vehicle's segment in a slice, by number, from the fixes received before `seen` closed.
+    pub fn segments(&self, settings: &Settings, slice: Slice, seen: Slice) -> Vec<Option<Segment>> {
         let segment = |number| {
-            convoy_detect::track::segment(settings, slice, &self.view(settings, slice, number))
+            convoy_detect::track::segment(
+                settings,
+                slice,
+                &self.view(settings, slice, seen, number),
+            )
         };
         (0..self.tracks.len()).into_par_iter().map(segment).collect()
     }
 
-    /// A vehicle's view for the slice whose segments were taken last.
-    pub fn view(&self, settings: &Settings, slice: Slice, number: usize) -> Vec<Fix> {
-        let (track, close_ms) = (&self.tracks[number], settings.close_of(slice));
-        let in_time = track.iter().filter(|saved| saved.received_ms < close_ms);
+    /// A vehicle's view for a slice, as of the close of `seen`.
+    pub fn view(&self, settings: &Settings, slice: Slice, seen: Slice, number: usize) -> Vec<Fix> {
+        let (track, close_ms) = (&self.tracks[number], settings.close_of(seen));
+        let from_ms = settings.start_of(slice) - settings.look_back_ms;
+        let in_view =
+            track.iter().filter(|saved| saved.received_ms < close_ms && saved.time_ms >= from_ms);
         let mut view = Vec::with_capacity(track.len());
-        view.extend(in_time.map(|saved| Fix::new(saved.time_ms, saved.point)));
+        view.extend(in_view.map(|saved| Fix::new(saved.time_ms, saved.point)));
         view
     }
 }

@@ -8,12 +8,12 @@ use rayon::prelude::*;
 use crate::dbscan;
 use crate::fleet::Fleet;
 
-/// One slice's clustered vehicles, by number.
+/// One slice's vehicles that have a segment, by number.
 pub struct Snapshot(Vec<Option<Member>>);
 
 #[derive(Clone, Copy)]
 struct Member {
-    cluster: u32,
+    cluster: Option<u32>,
     moving: bool,
     place: Point,
 }
@@ -31,13 +31,13 @@ impl Snapshot {
         let mut clusters = dbscan(settings, &present).into_iter();
         let member = |segment: &Option<Segment>| {
             let segment = segment.as_ref()?;
-            let cluster = clusters.next().flatten()? as u32;
+            let cluster = clusters.next().flatten().map(|cluster| cluster as u32);
             Some(Member { cluster, moving: segment.is_moving(), place: segment.ends[1] })
         };
         Self(segments.iter().map(member).collect())
     }
 
-    /// Where a clustered vehicle was at the slice's end.
+    /// Where a vehicle was at the slice's end.
     pub fn place(&self, number: usize) -> Option<Point> {
         Some(self.member(number)?.place)
     }
@@ -50,8 +50,8 @@ impl Snapshot {
     fn intersect(&self, set: Vec<usize>) -> Vec<Vec<usize>> {
         let mut sets = BTreeMap::<u32, Vec<usize>>::new();
         for number in set {
-            if let Some(member) = self.member(number) {
-                sets.entry(member.cluster).or_default().push(number);
+            if let Some(cluster) = self.member(number).and_then(|member| member.cluster) {
+                sets.entry(cluster).or_default().push(number);
             }
         }
         sets.into_values().collect()

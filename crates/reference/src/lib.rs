@@ -41,6 +41,15 @@ fn slices_at_once(threads: usize, vehicles: usize) -> usize {
     (VEHICLES_AT_ONCE_MAX / vehicles.max(1)).clamp(1, threads.min(SLICES_AT_ONCE_MAX))
 }
 
+/// By vehicle.
+type Segments = Vec<Option<convoy_core::Segment>>;
+
+/// The first slice to cluster. It gives whole histories to all the slices in which a group that
+/// lingers into `first` may last have been found.
+fn warm_up_from(settings: &Settings, first: Slice) -> Slice {
+    first - Slice::from(settings.linger_slices) - settings.duration_slices() as Slice
+}
+
 /// Takes fixes in the order in which they were received, and gives each slice's events and groups.
 pub struct Reference {
     settings: Settings,
@@ -51,11 +60,17 @@ pub struct Reference {
     trips_from: Slice,
     /// The next slice to take views for.
     next: Slice,
-    /// The segments of the slices just before `next`, yet to be clustered.
-    waiting: Vec<(Slice, Vec<Option<convoy_core::Segment>>)>,
+    /// The slices just before `next`, yet to be clustered, each with its segments and with those of
+    /// the slice that is judged again at its close.
+    waiting: Vec<(Slice, Segments, Option<Segments>)>,
+    /// For how many slices in a row no vehicle has had a fix.
+    empty_slices: u32,
     /// The latest slices, oldest first: one duration's worth.
     history: VecDeque<Snapshot>,
     roster: Roster,
+    traces: events::Traces,
+    /// The groups of the slice before `first`, until they replace those of the warm-up.
+    known: Option<Roster>,
     scorer: Scorer,
     /// The route and pace events of the waiting slices from `first` on.
     trip_events: VecDeque<Vec<TripEvent>>,
@@ -76,10 +91,13 @@ impl Reference {
             fleet: Fleet::default(),
             first,
             trips_from: first,
-            next: first + 1 - settings.duration_slices() as Slice,
+            next: warm_up_from(&settings, first),
+            empty_slices: 0,
             waiting: Vec::new(),
             history: VecDeque::new(),
-            roster,
+            roster: Roster::default(),
+            traces: events::Traces::default(),
+            known: Some(roster),
             scorer: Scorer::new(settings, 1),
             trip_events: VecDeque::new(),
         }
@@ -98,8 +116,7 @@ impl Reference {
 
     /// The earliest `received` time of a fix that can affect slice `first`.
     pub fn warm_up_from_ms(settings: &Settings, first: Slice) -> Millis {
-        settings.end_of(first)
-            - settings.duration_ms
+        settings.start_of(warm_up_from(settings, first))
             - settings.look_back_ms
             - settings.ahead_ms_max
     }
@@ -117,25 +134,30 @@ impl Reference {
         through: Slice,
         each: &mut impl FnMut(Report<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
+        let lag = self.settings.rejudge_lag() as Slice;
         if through + 1 < self.next {
             // However long the run before the warm-up is, its fixes are not kept.
             self.fleet.forget_before(&self.settings, through + 1);
         }
         while self.next <= through {
-            let is_empty = self.fleet.is_empty();
-            let segments = self.fleet.segments(&self.settings, self.next);
+            let (settings, next) = (&self.settings, self.next);
+            self.empty_slices = if self.fleet.is_empty() { self.empty_slices + 1 } else { 0 };
+            self.fleet.forget_before(settings, next - lag);
+            let segments = self.fleet.segments(settings, next, next);
             if self.settings.routes && self.next >= self.trips_from {
                 let present =
                     trips::Present::new(&self.fleet, &self.settings, self.next, &segments);
                 let events = self.scorer.score(self.next, &[present]);
                 self.trip_events.extend((self.next >= self.first).then_some(events));
             }
-            let is_empty = is_empty && self.scorer.idle();
-            let at_once = slices_at_once(rayon::current_num_threads(), segments.len());
-            if self.next + self.settings.duration_slices() as Slice > self.first {
-                self.waiting.push((self.next, segments));
+            let is_empty = self.empty_slices > self.settings.linger_slices && self.scorer.idle();
+            let judgements = segments.len() * (1 + usize::from(lag > 0));
+            let at_once = slices_at_once(rayon::current_num_threads(), judgements);
+            if next >= warm_up_from(settings, self.first) {
+                let again = (lag > 0).then(|| self.fleet.segments(settings, next - lag, next));
+                self.waiting.push((next, segments, again));
             }
-            // One empty slice ends every group, and those after it change nothing.
+            // By now every group has ended, and further empty slices change nothing.
             self.next =
                 if is_empty && self.next >= self.first { through + 1 } else { self.next + 1 };
             if self.waiting.len() >= at_once {
@@ -152,22 +174,32 @@ impl Reference {
     ) -> Result<(), E> {
         let settings = &self.settings;
         let waiting = std::mem::take(&mut self.waiting).into_par_iter();
-        let snapshots: Vec<_> =
-            waiting.map(|(slice, segments)| (slice, Snapshot::new(settings, &segments))).collect();
-        for (slice, snapshot) in snapshots {
+        let cluster = |segments: Segments| Snapshot::new(settings, &segments);
+        let snapshots: Vec<_> = waiting
+            .map(|(slice, first, again)| {
+                (slice, rayon::join(|| cluster(first), || again.map(cluster)))
+            })
+            .collect();
+        for (slice, (snapshot, again)) in snapshots {
             if self.history.len() == settings.duration_slices() {
                 self.history.pop_front();
             }
             self.history.push_back(snapshot);
+            if let Some(known) = self.known.take_if(|_| slice >= self.first) {
+                self.roster = known;
+            }
+            let found = groups::find(settings, &self.fleet, &self.history);
+            let place = |vehicle: &str| self.history.back()?.place(self.fleet.number(vehicle)?);
+            let groups = (&mut self.roster, &mut self.traces);
+            let mut events = events::advance(settings, groups, slice, found, place);
             if slice >= self.first {
-                let found = groups::find(settings, &self.fleet, &self.history);
-                let place = |slices_ago: usize, vehicle: &str| {
-                    let snapshot = self.history.iter().rev().nth(slices_ago)?;
-                    snapshot.place(self.fleet.number(vehicle)?)
-                };
-                let mut events = events::advance(&mut self.roster, slice, found, place);
                 events.extend(self.trip_events.pop_front().into_iter().flatten().map(Event::Trip));
                 each(Report { events: SliceEvents { slice, events }, roster: &self.roster })?;
+            }
+            if let Some((first, again)) =
+                self.history.iter_mut().nth_back(settings.rejudge_lag()).zip(again)
+            {
+                *first = again;
             }
         }
         Ok(())

@@ -44,6 +44,6 @@ impl convoy_routes::Fleet for Present<'_> {
     }
 
     fn view(&self, at: usize) -> Vec<Fix> {
-        self.fleet.view(self.settings, self.slice, self.numbers[at] as usize)
+        self.fleet.view(self.settings, self.slice, self.slice, self.numbers[at] as usize)
     }
 }

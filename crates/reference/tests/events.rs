@@ -66,7 +66,7 @@ fn random_settings(rng: &mut StdRng) -> Settings {
         lateness_ms: pick(&[0, 5_000, 45_000, 120_000]),
         radius_m: pick(&[10, 60, 60, 400]) as f64,
         group_size: pick(&[2, 3, 5, 8]) as u32,
-        duration_ms: slice_ms * pick(&[2, 3, 6, 18]),
+        duration_ms: slice_ms * pick(&[2, 3, 4, 6, 7, 18]),
         density: pick(&[2, 3, 3, 4, 7]) as u32,
         gap_ms_max: pick(&[15_000, 65_000, 200_000]),
         reckon_ms_max: pick(&[0, 35_000, 90_000]),
@@ -74,6 +74,8 @@ fn random_settings(rng: &mut StdRng) -> Settings {
         ahead_ms_max: pick(&[0, 30_000, 90_000]),
         crowd_above: pick(&[6, 20, 50]) as u32,
         speed_mps_max: pick(&[20, 70]) as f64,
+        rejudge_slices: pick(&[0, 1, 2, 2, 4]) as u32,
+        linger_slices: pick(&[0, 1, 3, 3, 8]) as u32,
         ..Settings::default()
     }
 }
@@ -217,8 +219,16 @@ fn soil(rng: &mut StdRng, settings: &Settings, reports: &mut Vec<(Millis, Fix)>)
 
 #[test]
 fn shards_and_cells_give_the_references_events() {
-    const MARKS: [&str; 7] =
-        ["changed", "merged", "dispersed", "convoy", "stationary", "crowd", "\"from\":[\""];
+    const MARKS: [&str; 8] = [
+        "changed",
+        "merged",
+        "dispersed",
+        "silent",
+        "convoy",
+        "stationary",
+        "crowd",
+        "\"from\":[\"",
+    ];
     let run = |seed| {
         let case = Case::new(seed);
         let (expected, expected_saved) = case.reference(case.first, Roster::default());

@@ -37,7 +37,7 @@ pub struct Alert {
     left: Option<Vec<String>>,
     /// `group.changed`: the kind in the slice before.
     was: Option<Kind>,
-    /// One word, such as `dispersed`, `merged`, `detour` or `halt`.
+    /// One word, such as `dispersed`, `silent`, `merged`, `detour` or `halt`.
     reason: Option<String>,
     /// `group.ended`: the group that it merged into.
     into: Option<String>,

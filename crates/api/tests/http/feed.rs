@@ -17,7 +17,10 @@ fn story(node: &Node) {
     let (joined, left) = (vec!["z".into()], vec!["a\n\"3".into()]);
     let change = GroupChange::Changed { joined, left, was: Kind::Convoy };
     let changed = GroupEvent { kind: Kind::Stationary, change, ..a.clone() };
-    let ended = GroupEvent { change: GroupChange::Ended { into: None }, ..changed.clone() };
+    let ended = GroupEvent {
+        change: GroupChange::Ended(convoy_core::Ending::Dispersed),
+        ..changed.clone()
+    };
     let detour = Event::Trip(TripEvent {
         vehicle: "t".into(),
         event_type: TripEventType::RouteStarted,

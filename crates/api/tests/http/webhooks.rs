@@ -41,7 +41,7 @@ fn convoy(number: usize) -> Event {
 /// It ends as a standing group, which only an endpoint that remembers it is sent.
 fn end(number: usize) -> Event {
     let Event::Group(start) = convoy(number) else { unreachable!() };
-    let change = GroupChange::Ended { into: None };
+    let change = GroupChange::Ended(convoy_core::Ending::Dispersed);
     Event::Group(GroupEvent { kind: Kind::Stationary, change, ..start })
 }
 

@@ -13,6 +13,7 @@ use convoy_core::{Event, Roster, Settings, Slice, SliceEvents, Verdict};
 use convoy_detect::local::{Local, Stage};
 use convoy_detect::track::is_possible;
 use convoy_formats::{Census, Replay, Tally};
+use convoy_reference::Reference;
 use convoy_routes::local::{Scorer, fleets};
 
 use crate::detection::{self, FileArgs};
@@ -148,6 +149,7 @@ impl Scan {
             self.local.detect_from(segments, &self.local.plan(parts), parts, |stage| {
                 self.watch.lap(match stage {
                     Stage::Clusters => "clusters",
+                    Stage::Rejudge => "rejudge",
                     Stage::Nominate => "nominate",
                     Stage::Reduce => "reduce",
                     Stage::Advance => "advance",
@@ -164,8 +166,7 @@ impl Scan {
     /// Ends the warm-up.
     fn begin(&mut self) -> Result<()> {
         let Some((first, known)) = self.start.take() else { return Ok(()) };
-        let Settings { duration_ms, look_back_ms, ahead_ms_max, .. } = self.settings;
-        let needed_ms = self.settings.start_of(first) - duration_ms - look_back_ms - ahead_ms_max;
+        let needed_ms = Reference::warm_up_from_ms(&self.settings, first);
         self.local.adopt(&self.roster, &known).with_context(|| {
             format!(
                 "cannot start at slice {first}: --start-groups must list the groups of the slice \

@@ -238,6 +238,9 @@ struct Feed<'a> {
     with_trips: bool,
     /// The route and pace events passed so far, compared or not.
     trip_events: u64,
+    /// Whether a release up to 0.3.0 may have published the next event. Those called a silent group
+    /// dispersed, and neither judged again nor lingered.
+    may_lack_silent: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -259,6 +262,7 @@ impl<'a> Feed<'a> {
             matched: 0,
             with_trips,
             trip_events: 0,
+            may_lack_silent: (settings.rejudge_slices, settings.linger_slices) == (0, 0),
         }
     }
 
@@ -298,7 +302,12 @@ impl<'a> Feed<'a> {
         let found = self.next(through)?;
         let (slice, found) =
             found.as_ref().map_or((through, None), |(slice, line)| (*slice, Some(line.as_str())));
-        if found != expected {
+        const SILENT: &str = r#","reason":"silent","#;
+        self.may_lack_silent &= !found.is_some_and(|line| line.contains(SILENT));
+        let as_of_old = |line: &str| line.replace(SILENT, r#","reason":"dispersed","#);
+        if found != expected
+            && !(self.may_lack_silent && found == expected.map(as_of_old).as_deref())
+        {
             bail!(
                 "the first difference is in slice {slice}, which ends at {}, after {} equal events\n  cluster:   {}\n  reference: {}",
                 rfc3339(self.settings.end_of(slice)),

@@ -99,7 +99,18 @@ fn the_folder_of_every_release_opens_whole() {
         node.settle();
         for (name, found) in node.contents() {
             let path = release.join(name);
-            assert_eq!(found, fs::read_to_string(&path).unwrap(), "{}", path.display());
+            // Convoy b ends after the upgrade, and releases up to 0.3.0 knew no silent groups.
+            let is_b = |line: &str| line.contains("-b0\",");
+            let today = |line: &str| {
+                line.replace("dispersed", if is_b(line) { "silent" } else { "dispersed" })
+            };
+            let stored = fs::read_to_string(&path).unwrap();
+            assert_eq!(
+                found,
+                String::from_iter(stored.split_inclusive('\n').map(today)),
+                "{}",
+                path.display()
+            );
         }
     }
 }

@@ -42,6 +42,10 @@ pub struct Settings {
     /// What the route model and declared destinations may take on each node. For 0, a cluster
     /// chooses it from its nodes' memory.
     pub route_memory_mib: u32,
+    /// So many closes after its own, a slice is clustered again, for the groups of later slices.
+    pub rejudge_slices: u32,
+    /// For how many slices a group stays when none of its members is in any group.
+    pub linger_slices: u32,
 }
 
 impl Default for Settings {
@@ -61,6 +65,8 @@ impl Default for Settings {
             speed_mps_max: 70.0,
             routes: true,
             route_memory_mib: 0,
+            rejudge_slices: 2,
+            linger_slices: 3,
         }
     }
 }
@@ -88,6 +94,8 @@ impl Settings {
             ("crowd_above", f64::from(self.crowd_above), 1.0, 1e9),
             ("speed_mps_max", self.speed_mps_max, 1.0, 350.0),
             ("route_memory_mib", f64::from(self.route_memory_mib), 0.0, 65_536.0),
+            ("rejudge_slices", f64::from(self.rejudge_slices), 0.0, 6.0),
+            ("linger_slices", f64::from(self.linger_slices), 0.0, 30.0),
         ];
         for (name, value, least, most) in ranges {
             if !(least..=most).contains(&value) {
@@ -109,6 +117,18 @@ impl Settings {
     /// How many slices in a row a group's members must share a cluster.
     pub fn duration_slices(&self) -> usize {
         (self.duration_ms / self.slice_ms) as usize
+    }
+
+    /// How many slices before its own a view judges again, or 0 if none. A duration needs two
+    /// slices that have been judged again.
+    pub fn rejudge_lag(&self) -> usize {
+        let slices = self.rejudge_slices as usize;
+        if slices + 3 <= self.duration_slices() { slices } else { 0 }
+    }
+
+    /// Whether a group that has lost its members did so for want of their positions.
+    pub fn is_silent(&self, members: usize, with_segments: usize) -> bool {
+        with_segments < self.group_size as usize || 2 * with_segments <= members
     }
 
     /// The slice that covers an instant.

@@ -36,6 +36,8 @@ fn from_unversioned(slice_ms: i64, rest: Unversioned) -> Settings {
         speed_mps_max: rest.10,
         routes: rest.11,
         route_memory_mib: 0,
+        rejudge_slices: 0,
+        linger_slices: 0,
     }
 }
 

@@ -6,11 +6,13 @@
 
 use std::cmp::Reverse;
 
-use convoy_core::{GroupChange, GroupEvent, GroupId, Settings, Vehicle};
+use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Settings, Vehicle};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::text;
-use super::{Assignment, Banner, Candidate, Reducer, kind};
-use crate::cells::{Label, NO_LABEL};
+use super::{Banner, Candidate, Linger, Notice, Reducer, kind};
+use super::{Labels, NO_LABELS};
 
 /// The members that have both labels in common.
 #[derive(Clone, Copy)]
@@ -26,12 +28,34 @@ struct Overlap<'a> {
 
 /// A group of slice `n-1`.
 struct Old<'a> {
-    label: Label,
+    label: Labels,
     banner: Banner,
+    linger: Option<Linger>,
     overlaps: Vec<Overlap<'a>>,
 }
 
 impl<'a> Old<'a> {
+    fn members(&self) -> impl Iterator<Item = &'a Candidate<'a>> {
+        self.overlaps.iter().flat_map(|overlap| overlap.members)
+    }
+
+    /// How it ends without an heir, unless it lingers. All its members have been heard.
+    fn fade(&self, out: &mut Reducer) -> Option<Ending> {
+        let tag = xxh3_64(self.banner.id.to_string().as_bytes());
+        let mut linger = self.linger.unwrap_or(Linger { tag, since: out.slice, is_silent: false });
+        let present = self.members().filter(|member| member.place.is_some()).count();
+        linger.is_silent |= out.settings.is_silent(self.banner.size as usize, present);
+        if out.slice - linger.since >= out.settings.linger_slices.into() {
+            return Some(if linger.is_silent { Ending::Silent } else { Ending::Dispersed });
+        }
+        if self.linger.is_none() {
+            self.members().for_each(|member| out.notify(member, Notice::Linger(linger)));
+        } else if self.linger != Some(linger) {
+            out.notify(smallest(&self.overlaps), Notice::Linger(linger));
+        }
+        None
+    }
+
     /// Its overlap with its heir.
     fn bequest(&self) -> Option<Overlap<'a>> {
         let with_groups = self.overlaps.iter().filter(|overlap| overlap.new.is_some());
@@ -46,10 +70,31 @@ struct New<'a> {
     parent: Option<(usize, usize)>,
 }
 
-/// `members` are sorted by label and then old label.
-pub fn decide(members: &[Candidate], out: &mut Reducer) {
-    let old =
-        |c: &Candidate| Some(Old { banner: c.banner()?, label: c.old_label, overlaps: Vec::new() });
+/// Decides several blocks as one table. The members of a group that lingers may lie in any of them.
+pub fn decide_together(members: &mut [Candidate], out: &mut Reducer) {
+    for member in &mut *members {
+        let within_block = |labels: Labels| match labels {
+            NO_LABELS => NO_LABELS,
+            _ => xxh3_64(bytemuck::bytes_of(&[labels, member.digest])),
+        };
+        member.label = within_block(member.label);
+        if !member.lingers {
+            member.old_label = within_block(member.old_label);
+        }
+    }
+    decide(members, out);
+}
+
+pub fn decide(members: &mut [Candidate], out: &mut Reducer) {
+    members.sort_unstable_by_key(|member| (member.label, member.old_label));
+    let old = |c: &Candidate| {
+        Some(Old {
+            banner: c.banner()?,
+            linger: c.linger(),
+            label: c.old_label,
+            overlaps: Vec::new(),
+        })
+    };
     let mut olds: Vec<Old> = members.iter().filter_map(old).collect();
     olds.sort_unstable_by_key(|old| old.label);
     let mut news = tabulate(&out.settings, members, &mut olds);
@@ -65,13 +110,18 @@ pub fn decide(members: &[Candidate], out: &mut Reducer) {
         (0..news.len()).map(|new| carry_on(new, &news[new], &olds, out)).collect();
     for (index, old) in olds.iter().enumerate() {
         let heir = old.bequest().and_then(|overlap| overlap.new);
-        if heir.is_some_and(|heir| news[heir].parent.is_some_and(|(parent, _)| parent == index)) {
-            continue;
+        let is_parent = |heir: usize| news[heir].parent.is_some_and(|(parent, _)| parent == index);
+        let ending = match heir {
+            Some(heir) => (!is_parent(heir)).then(|| Ending::Merged(ids[heir].clone())),
+            None => old.fade(out),
+        };
+        if old.linger.is_some() && (heir.is_some() || ending.is_some()) {
+            old.members().for_each(|member| out.notify(member, Notice::Release));
         }
+        let Some(change) = ending.map(GroupChange::Ended) else { continue };
         let Banner { id, kind, size, place } = old.banner.clone();
-        let change = GroupChange::Ended { into: heir.map(|heir| ids[heir].clone()) };
         out.events.push(GroupEvent { id, kind, size, place, change });
-        out.assign(&Assignment { vehicle: text(smallest(&old.overlaps).vehicle), banner: None });
+        out.assign(smallest(&old.overlaps), None);
     }
 }
 
@@ -83,7 +133,7 @@ fn tabulate<'a>(
 ) -> Vec<New<'a>> {
     let mut news = Vec::new();
     for row in members.chunk_by(|a, b| a.label == b.label) {
-        let is_group = row[0].label != NO_LABEL && count(row) >= settings.group_size as usize;
+        let is_group = row[0].label != NO_LABELS && count(row) >= settings.group_size as usize;
         let new = is_group.then(|| {
             news.push(New { overlaps: Vec::new(), parent: None });
             news.len() - 1
@@ -115,7 +165,7 @@ fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId
         if joined.is_empty() && left.is_empty() && kind == banner.kind {
             return banner.id.clone();
         }
-        out.assign(&Assignment { vehicle: text(smallest(overlaps).vehicle), banner: None });
+        out.assign(smallest(overlaps), None);
         (banner.id.clone(), GroupChange::Changed { joined, left, was: banner.kind })
     } else {
         let sources = new.overlaps.iter().filter_map(|overlap| overlap.old);
@@ -124,9 +174,9 @@ fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId
         let id = GroupId { born: out.slice, vehicle: text(bearer.vehicle) };
         (id, GroupChange::Started { vehicles: vehicles(new.overlaps.iter()), from })
     };
-    let place = bearer.place;
+    let place = bearer.place.expect("a member has a segment");
     let banner = Some(Banner { id: id.clone(), kind, size: size as u32, place });
-    out.assign(&Assignment { vehicle: text(bearer.vehicle), banner });
+    out.assign(bearer, banner);
     out.events.push(GroupEvent { id: id.clone(), kind, size: size as u32, place, change });
     id
 }

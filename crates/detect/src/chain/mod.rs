@@ -5,6 +5,10 @@
 //! slice `n-D`, it gives those of `n-1`. So a group, its heir and every rival for its ID lie in one
 //! block, and a reducer that is sent whole blocks needs nothing from any other.
 //!
+//! A slice that is judged again has one label for the old groups and another for the new. So it is no
+//! part of a block, and splits it too. The members of a group that lingers may lie in several blocks.
+//! Those go to one reducer (see [`Router`]), which decides them together.
+//!
 //! Blocks are told apart by a 64-bit digest. A collision does harm only if the two blocks also share
 //! a cluster in slice `n` or `n-D`: for a million such pairs a slice, once in six million years.
 //!
@@ -19,11 +23,15 @@ mod wire;
 use bytes::Bytes;
 use convoy_core::{Event, GroupEvent, Kind, Settings, Slice};
 
+use crate::cells::Label;
 use crate::shard_of;
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
 pub use wire::Wanted;
-pub(crate) use wire::{Assignment, Banner, Candidate, Nominations, SAME_LABEL};
+pub(crate) use wire::{
+    Assignment, Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Notice, Order,
+    SAME_LABELS,
+};
 
 /// Beyond so many messages a round, a second round costs more than it saves.
 const MESSAGES_MAX: usize = 4_096;
@@ -39,6 +47,30 @@ pub enum Scope {
 impl Scope {
     pub fn best(shards: usize, reducers: usize) -> Self {
         if shards * reducers <= MESSAGES_MAX { Self::Restless } else { Self::All }
+    }
+}
+
+/// Deals the blocks out to the reducers.
+pub(crate) struct Router {
+    reducers: usize,
+    by_digest: bool,
+}
+
+impl Router {
+    /// The members of a group that lingers, and of its heirs, still share their cluster of slice
+    /// `n-D+1`. Under a duration too short for that, one reducer takes all.
+    pub fn new(settings: &Settings, reducers: usize) -> Self {
+        let linger = settings.linger_slices as usize;
+        let unshared = linger + settings.rejudge_lag() + 3;
+        let can_share = linger == 0 || unshared <= settings.duration_slices();
+        Self { reducers: if can_share { reducers } else { 1 }, by_digest: linger == 0 }
+    }
+
+    /// `anchor` is the block's label in slice `n-D+1`.
+    #[inline]
+    pub fn reducer(&self, digest: u64, anchor: Label) -> usize {
+        let by_anchor = u64::from(anchor).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((if self.by_digest { digest } else { by_anchor } >> 32) as usize * self.reducers) >> 32
     }
 }
 
@@ -81,24 +113,38 @@ impl Reducer {
         let scope = if scopes.contains(&Scope::Restless) { Scope::Restless } else { Scope::All };
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
         let (mut deferred, mut request) = (Nominations::new(Scope::All, 1, 0), Vec::new());
+        let mut entangled = Vec::new();
         for block in blocks {
             let members = &mut candidates[block];
-            if scope == Scope::All || quiet::account_for(&self.settings, members) {
-                members.sort_unstable_by_key(|c| u64::from(c.label) << 32 | u64::from(c.old_label));
+            let lingers = members.iter().any(|member| member.lingers);
+            if lingers && scope == Scope::All {
+                entangled.extend_from_slice(members);
+            } else if !lingers
+                && (scope == Scope::All || quiet::account_for(&self.settings, members))
+            {
                 block::decide(members, self);
             } else {
                 request.extend(members[0].digest.to_le_bytes());
                 members.iter().for_each(|member| deferred.pass_on(member));
             }
         }
+        block::decide_together(&mut entangled, self);
         self.deferred = deferred.finish();
         self.events.sort_unstable_by(|a, b| a.id.cmp(&b.id));
         (self.events.drain(..).map(Event::Group).collect(), request)
     }
 
-    fn assign(&mut self, assignment: &Assignment) {
-        let shard = shard_of(assignment.vehicle.as_bytes(), self.assignments.len());
-        assignment.append_to(&mut self.assignments[shard]);
+    fn assign(&mut self, to: &Candidate, banner: Option<Banner>) {
+        self.order(&Order::Assign(Assignment { vehicle: wire::text(to.vehicle), banner }));
+    }
+
+    fn notify(&mut self, to: &Candidate, notice: Notice) {
+        self.order(&Order::Notify(wire::text(to.vehicle), notice));
+    }
+
+    fn order(&mut self, order: &Order) {
+        let shard = shard_of(order.vehicle().as_bytes(), self.assignments.len());
+        order.append_to(&mut self.assignments[shard]);
     }
 
     /// The answer for each shard.

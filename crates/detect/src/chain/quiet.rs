@@ -8,7 +8,7 @@
 
 use convoy_core::{Kind, Settings};
 
-use super::wire::SAME_LABEL;
+use super::wire::SAME_LABELS;
 use super::{Candidate, kind};
 
 /// The most moving segments that a quiet vehicle can have.
@@ -27,7 +27,7 @@ pub fn sure_kind(settings: &Settings, size: usize, moving: usize, quiet: usize) 
 pub fn account_for(settings: &Settings, members: &mut [Candidate]) -> bool {
     let (mut in_old, mut in_new, mut in_core, mut moving, mut bearer) = (0, 0, 0, 0, None);
     for (at, member) in members.iter().enumerate() {
-        let (is_old, is_new) = (member.old_label == SAME_LABEL, member.label == SAME_LABEL);
+        let (is_old, is_new) = (member.old_label == SAME_LABELS, member.label == SAME_LABELS);
         in_old += usize::from(is_old);
         in_new += usize::from(is_new);
         in_core += usize::from(is_old & is_new);
@@ -40,7 +40,7 @@ pub fn account_for(settings: &Settings, members: &mut [Candidate]) -> bool {
     let Some((bearer, old_size)) = bearer else { return in_new == 0 };
     let quiet = old_size - in_old;
     let (core, new_size) = (in_core + quiet, in_new + quiet);
-    let carries_on = members[bearer].label == SAME_LABEL
+    let carries_on = members[bearer].label == SAME_LABELS
         && 2 * core > old_size.max(new_size)
         && new_size >= settings.group_size as usize
         && sure_kind(settings, new_size, moving, quiet).is_some();

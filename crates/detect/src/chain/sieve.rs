@@ -8,16 +8,18 @@ use std::ops::Range;
 use convoy_core::{Kind, Settings};
 use foldhash::{HashMap, HashMapExt};
 
-use super::wire::{self, SAME_LABEL};
+use super::wire::{self, SAME_LABELS};
 use super::{Candidate, Scope, quiet};
-use crate::cells::{Label, NO_LABEL};
+use super::{Labels, NO_LABELS};
 
 /// What the first pass knows of a block.
 struct Summary {
     /// The first candidate's labels in slices `n` and `n-D`.
-    labels: [Label; 2],
+    labels: [Labels; 2],
     /// Whether any candidate has other labels.
     mixed: bool,
+    /// Whether any candidate's group lingers.
+    lingers: bool,
     size: u32,
     moving: u32,
     /// The kind and size of one of its groups in slice `n-1`.
@@ -26,20 +28,23 @@ struct Summary {
 
 impl Summary {
     fn may_have_events(&self, settings: &Settings, scope: Scope) -> bool {
+        if self.lingers {
+            return true;
+        }
         if scope == Scope::All && self.size < settings.group_size {
             return false;
         }
         let (was, size) = self.was.map_or((None, self.size), |(kind, size)| (Some(kind), size));
         let is_counted = match self.labels {
             _ if scope == Scope::All => true,
-            [SAME_LABEL, SAME_LABEL] => was.is_some(),
-            [SAME_LABEL, _] => false,
+            [SAME_LABELS, SAME_LABELS] => was.is_some(),
+            [SAME_LABELS, _] => false,
             _ => size == self.size,
         };
         if self.mixed || !is_counted {
             return true;
         }
-        if self.labels[0] == NO_LABEL || size < settings.group_size {
+        if self.labels[0] == NO_LABELS || size < settings.group_size {
             return was.is_some();
         }
         let quiet = (size - self.size) as usize;
@@ -69,11 +74,19 @@ impl<'a> Sieve<'a> {
             while let Some(candidate) = wire::take_candidate(&mut rest) {
                 let labels = [candidate.label, candidate.old_label];
                 let block = *numbers.entry(candidate.digest).or_insert_with(|| {
-                    summaries.push(Summary { labels, mixed: false, size: 0, moving: 0, was: None });
+                    summaries.push(Summary {
+                        labels,
+                        mixed: false,
+                        lingers: false,
+                        size: 0,
+                        moving: 0,
+                        was: None,
+                    });
                     summaries.len() as u32 - 1
                 });
                 let summary = &mut summaries[block as usize];
                 summary.mixed |= summary.labels != labels;
+                summary.lingers |= candidate.lingers;
                 summary.size += 1;
                 summary.moving += u32::from(candidate.moving);
                 summary.was = candidate.old_group().or(summary.was);

@@ -5,19 +5,25 @@
 //! unless that is the bearer. Numbers are little-endian.
 
 use bytes::Bytes;
-use convoy_core::{GroupId, Kind, Point, Vehicle};
+use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::Scope;
-use crate::cells::{Label, NO_LABEL};
 
-/// Stands for the label that the whole block had in the neighbouring slice, `n-1` or `n-D+1`.
-pub const SAME_LABEL: Label = NO_LABEL - 1;
+/// The two labels that tell a block's vehicles apart: for the groups of slice `n`, those of `n` and
+/// the second of `n-R`; for the groups of `n-1`, those of `n-D` and the first of `n-R`.
+pub type Labels = u64;
+/// One of the two is missing.
+pub const NO_LABELS: Labels = Labels::MAX;
+/// Both repeat labels that the whole block has: that of `n-1`, or of `n-D+1` for that of `n-D`.
+pub const SAME_LABELS: Labels = NO_LABELS - 1;
 /// No candidate is shorter.
 pub const CANDIDATE_BYTES_MIN: usize = size_of::<Head>() + 1;
-/// Set in a head's count of moving segments, which is at most 120.
-const BEARS_BANNER: u8 = 0x80;
+/// A head's flags.
+const BEARS_BANNER: u8 = 1;
+const HAS_PLACE: u8 = 2;
+const LINGERS: u8 = 4;
 const KINDS: [Kind; 3] = [Kind::Convoy, Kind::Stationary, Kind::Crowd];
 
 /// What is known of a group besides its members. Only its smallest member carries this.
@@ -30,21 +36,33 @@ pub struct Banner {
     pub place: Point,
 }
 
-/// A vehicle that had a label in each of the slices `n-D+1` to `n-1`.
+/// What a member of a group that lingers is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Linger {
+    /// Stands for the group, whose members no longer share their labels.
+    pub tag: Labels,
+    /// The first slice in which the group was not found.
+    pub since: Slice,
+    /// Whether it has been silent in any slice since. Only the bearer's is kept up to date.
+    pub is_silent: bool,
+}
+
+/// A vehicle that had a label in each of its block's slices, or whose group lingers.
 #[derive(Clone, Copy, Default)]
 pub struct Candidate<'a> {
     /// Stands for those labels.
     pub digest: u64,
-    /// Its label in slice `n`, if any, or [`SAME_LABEL`].
-    pub label: Label,
-    /// Its label in slice `n-D`, if any, or [`SAME_LABEL`].
-    pub old_label: Label,
+    /// What parts the block into the groups of slice `n`.
+    pub label: Labels,
+    /// What parts it into those of `n-1`; or the tag of its group, if that `lingers`.
+    pub old_label: Labels,
+    pub lingers: bool,
     /// In how many of the slices `n-D+1` to `n` it was moving.
     pub moving: u8,
     /// How many quiet vehicles it stands for. Only a reducer sets this.
     pub followers: u32,
-    /// Where it was at the end of slice `n`, if it has a label there.
-    pub place: Point,
+    /// Where it was at the end of slice `n`, if it has a segment.
+    pub place: Option<Point>,
     pub vehicle: &'a [u8],
     /// Its banner from slice `n-1` as it was sent, or nothing.
     pub sent_banner: &'a [u8],
@@ -54,11 +72,12 @@ pub struct Candidate<'a> {
 #[repr(C, packed)]
 struct Head {
     digest: u64,
-    label: u32,
-    old_label: u32,
+    label: u64,
+    old_label: u64,
     lat_e7: i32,
     lon_e7: i32,
     moving: u8,
+    flags: u8,
     vehicle_bytes: u8,
 }
 
@@ -70,6 +89,9 @@ struct BannerHead {
     lon_e7: i32,
     size: u32,
     kind: u8,
+    /// Of the bearer's [`Linger`], if it has one.
+    since: i64,
+    is_silent: u8,
     vehicle_bytes: u8,
 }
 
@@ -83,6 +105,16 @@ impl Candidate<'_> {
     #[inline]
     pub fn old_group(&self) -> Option<(Kind, u32)> {
         self.banner_head().map(|head| (KINDS[usize::from(head.kind)], u32::from_le(head.size)))
+    }
+
+    /// That of a bearer whose group lingers.
+    pub fn linger(&self) -> Option<Linger> {
+        let head = self.banner_head().filter(|_| self.lingers)?;
+        Some(Linger {
+            tag: self.old_label,
+            since: i64::from_le(head.since),
+            is_silent: head.is_silent > 0,
+        })
     }
 
     pub fn banner(&self) -> Option<Banner> {
@@ -105,7 +137,7 @@ pub struct Nominations(Vec<Vec<u8>>);
 impl Nominations {
     pub fn new(scope: Scope, reducers: usize, candidates: usize) -> Self {
         let start = |_| {
-            let mut bytes = Vec::with_capacity(1 + candidates * 56 / reducers);
+            let mut bytes = Vec::with_capacity(1 + candidates * 72 / reducers);
             bytes.push(scope as u8);
             bytes
         };
@@ -113,17 +145,20 @@ impl Nominations {
     }
 
     #[inline]
-    fn write(&mut self, candidate: &Candidate, bears_banner: bool) -> &mut Vec<u8> {
+    fn write(&mut self, reducer: usize, candidate: &Candidate, bears_banner: bool) -> &mut Vec<u8> {
+        let place = candidate.place.unwrap_or_default();
         let head = Head {
             digest: candidate.digest.to_le(),
             label: candidate.label.to_le(),
             old_label: candidate.old_label.to_le(),
-            lat_e7: candidate.place.lat_e7.to_le(),
-            lon_e7: candidate.place.lon_e7.to_le(),
-            moving: candidate.moving | if bears_banner { BEARS_BANNER } else { 0 },
+            lat_e7: place.lat_e7.to_le(),
+            lon_e7: place.lon_e7.to_le(),
+            moving: candidate.moving,
+            flags: (BEARS_BANNER * u8::from(bears_banner))
+                | (HAS_PLACE * u8::from(candidate.place.is_some()))
+                | (LINGERS * u8::from(candidate.lingers)),
             vehicle_bytes: candidate.vehicle.len() as u8,
         };
-        let reducer = ((candidate.digest >> 32) as usize * self.0.len()) >> 32;
         let out = &mut self.0[reducer];
         out.extend_from_slice(bytemuck::bytes_of(&head));
         out.extend_from_slice(candidate.vehicle);
@@ -131,9 +166,14 @@ impl Nominations {
     }
 
     #[inline]
-    pub fn add(&mut self, candidate: &Candidate, banner: Option<&Banner>) {
-        let out = self.write(candidate, banner.is_some());
-        let Some(Banner { id, kind, size, place }) = banner else { return };
+    pub fn add(
+        &mut self,
+        reducer: usize,
+        candidate: &Candidate,
+        banner: Option<(&Banner, Option<&Linger>)>,
+    ) {
+        let out = self.write(reducer, candidate, banner.is_some());
+        let Some((Banner { id, kind, size, place }, linger)) = banner else { return };
         let founder = Some(id.vehicle.as_bytes()).filter(|&other| other != candidate.vehicle);
         let founder = founder.unwrap_or_default();
         let head = BannerHead {
@@ -142,6 +182,8 @@ impl Nominations {
             lon_e7: place.lon_e7.to_le(),
             size: size.to_le(),
             kind: KINDS.iter().position(|known| known == kind).expect("all are listed") as u8,
+            since: linger.map_or(0, |linger| linger.since.to_le()),
+            is_silent: linger.is_some_and(|linger| linger.is_silent).into(),
             vehicle_bytes: founder.len() as u8,
         };
         out.extend_from_slice(bytemuck::bytes_of(&head));
@@ -151,7 +193,7 @@ impl Nominations {
     /// Adds a candidate that was read from another nomination.
     pub fn pass_on(&mut self, candidate: &Candidate) {
         let banner = candidate.sent_banner;
-        self.write(candidate, !banner.is_empty()).extend_from_slice(banner);
+        self.write(0, candidate, !banner.is_empty()).extend_from_slice(banner);
     }
 
     pub fn finish(self) -> Vec<Bytes> {
@@ -169,17 +211,21 @@ pub fn open(nomination: &[u8]) -> (Scope, &[u8]) {
 pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
     let head: &Head = bytemuck::from_bytes(rest.split_off(..size_of::<Head>())?);
     let vehicle = rest.split_off(..usize::from(head.vehicle_bytes)).expect("a nomination is whole");
-    let banner_bytes = match head.moving & BEARS_BANNER {
+    let banner_bytes = match head.flags & BEARS_BANNER {
         0 => 0,
         _ => size_of::<BannerHead>() + usize::from(rest[size_of::<BannerHead>() - 1]),
     };
     Some(Candidate {
         digest: u64::from_le(head.digest),
-        label: u32::from_le(head.label),
-        old_label: u32::from_le(head.old_label),
-        moving: head.moving & !BEARS_BANNER,
+        label: u64::from_le(head.label),
+        old_label: u64::from_le(head.old_label),
+        lingers: head.flags & LINGERS > 0,
+        moving: head.moving,
         followers: 0,
-        place: Point { lat_e7: i32::from_le(head.lat_e7), lon_e7: i32::from_le(head.lon_e7) },
+        place: (head.flags & HAS_PLACE > 0).then_some(Point {
+            lat_e7: i32::from_le(head.lat_e7),
+            lon_e7: i32::from_le(head.lon_e7),
+        }),
         vehicle,
         sent_banner: rest.split_off(..banner_bytes).expect("a nomination is whole"),
     })
@@ -211,6 +257,29 @@ impl Assignment {
     /// The order of application: a vehicle puts one banner down before it takes up another.
     pub fn order(&self) -> (&Vehicle, bool) {
         (&self.vehicle, self.banner.is_some())
+    }
+}
+
+/// What a vehicle must remember besides a banner.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Notice {
+    Linger(Linger),
+    /// Its group no longer lingers.
+    Release,
+}
+
+/// One item of a reducer's answer to a shard.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Assign(Assignment),
+    Notify(Vehicle, Notice),
+}
+
+impl Order {
+    pub fn vehicle(&self) -> &Vehicle {
+        match self {
+            Self::Assign(Assignment { vehicle, .. }) | Self::Notify(vehicle, _) => vehicle,
+        }
     }
 
     pub fn append_to(&self, out: &mut Vec<u8>) {

@@ -52,7 +52,9 @@ pub struct Window {
     pub slice: Slice,
     pub view_from_ms: Millis,
     pub instants_ms: [Millis; 2],
-    /// Whether any stored fix may have been received after the slice's close.
+    /// The end of the slice whose close bounds the view: a later one's, for a second judgement.
+    pub seen_end_ms: Millis,
+    /// Whether any stored fix may have been received after that close.
     pub hides: bool,
 }
 
@@ -275,7 +277,7 @@ impl<'a> Fixes<'a> {
     fn is_hidden(&self, at: usize, window: &Window) -> bool {
         let lead = self.form.read(self.words, at).stamp & ((1 << self.rule.lead_bits) - 1);
         let lead_ms = Millis::from(lead) * self.rule.settings.slice_ms;
-        self.fix(at).time_ms - lead_ms >= window.instants_ms[1]
+        self.fix(at).time_ms - lead_ms >= window.seen_end_ms
     }
 
     /// The view if it is smooth, and how many fixes are at or before the slice's start and end.

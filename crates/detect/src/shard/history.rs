@@ -3,14 +3,19 @@
 //! Chaining reads only the oldest label and sums over the others, and most labels are the same as
 //! in the slice before. So the history is the oldest column plus each later slice's changes, just as
 //! they came through the log. The sums roll: a slice adds its own share and takes away the oldest.
+//!
+//! Where a second judgement counts from `R` slices later, there are two chains: the second marks up to
+//! slice `n-R`, and the first marks from there on. The groups of `n-1` went by the first mark of
+//! `n-R`, and those of `n` go by the second. So the sums leave that slice out.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 
 use serde::{Deserialize, Serialize};
 
 use crate::cells::{Label, NO_LABEL};
 use bytes::Bytes;
-use convoy_core::Slice;
+use convoy_core::{Settings, Slice};
 
 /// Keys, and so labels, are below this.
 pub const KEYS_MAX: usize = (1 << 31) - 1;
@@ -76,6 +81,15 @@ impl Changes {
         Self { slots: words.into_flattened().into(), marks: new.into_flattened().into() }
     }
 
+    /// What turns one column into the next.
+    pub fn between(before: impl Fn(usize) -> Mark, marks: &[Mark]) -> Self {
+        let word = |(index, marks): (usize, &[Mark])| {
+            let differs = |(bit, &mark)| u64::from(mark != before(index * 64 + bit)) << bit;
+            marks.iter().enumerate().map(differs).sum()
+        };
+        Self::of(marks.chunks(64).enumerate().map(word).collect(), marks)
+    }
+
     fn each(&self, mut visit: impl FnMut(usize, Mark)) {
         let mut marks = self.marks.as_chunks().0.iter();
         for (index, &word) in self.slots.as_chunks().0.iter().enumerate() {
@@ -111,7 +125,7 @@ pub fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// One slot's past, when slice `n` is next. The sums are over slices `n-D+1` to `n-1`.
+/// One slot's past, when slice `n` is next. The sums are over slices `n-D+1` to `n-1`, without `n-R`.
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed(4))]
 pub struct Past {
@@ -119,44 +133,104 @@ pub struct Past {
     pub digest: u64,
     /// The mark of slice `n-D`.
     pub oldest: Mark,
+    /// The mark of slice `n-D+1`.
+    pub anchor: Mark,
+    /// The first and the second mark of slice `n-R`. Where there is no such slice, both are `newest`.
+    pub first: Mark,
+    pub second: Mark,
     /// The mark of slice `n-1`.
     pub newest: Mark,
     pub labelled: u8,
     pub moving: u8,
-    /// Whether its labels in slices `n-D` and `n-D+1` differ.
-    pub parted: bool,
+}
+
+impl Past {
+    /// Whether a mark of slice `n` only repeats the labels in the sums.
+    #[inline]
+    pub fn holds_on(&self, mark: Mark) -> bool {
+        (mark.label() == self.newest.label()) & (self.second.label() == self.newest.label())
+    }
+
+    /// Whether the groups of slice `n-1` went by nothing but the labels in the sums.
+    #[inline]
+    pub fn held_on(&self) -> bool {
+        (self.oldest.label() == self.anchor.label()) & (self.first.label() == self.newest.label())
+    }
+
+    #[inline(always)]
+    fn exchange(&mut self, (new, new_slice): (Mark, Slice), (old, old_slice): (Mark, Slice)) {
+        self.digest =
+            self.digest.wrapping_add(new.share(new_slice)).wrapping_sub(old.share(old_slice));
+        self.labelled = self.labelled + u8::from(new.is_some()) - u8::from(old.is_some());
+        self.moving = self.moving + new.moving() - old.moving();
+    }
+}
+
+/// What one slice adds to a history.
+#[derive(Clone, Default)]
+pub struct Judgements {
+    /// To the slice's own marks.
+    pub first: Changes,
+    /// To the second marks of the slice that was judged again, if any was.
+    pub second: Changes,
 }
 
 #[derive(Clone)]
 pub struct History {
     /// By slot. Slots beyond its end have never had a label.
     pub pasts: Vec<Past>,
-    /// The changes of slices `n-D+1` to `n-1`.
-    changes: VecDeque<Changes>,
-    /// How many labels slice `n-1` has.
+    /// The changes of the final marks, from slice `n-D+1` on.
+    settled: VecDeque<Changes>,
+    /// The changes of the first marks of slices `n-R+1` to `n-1`.
+    fresh: VecDeque<Changes>,
+    /// How many labels slice `n-1` has, and the second judgement of `n-R`.
     labels: usize,
 }
 
-/// All that is needed to rebuild a history.
+/// The final marks.
 #[derive(Serialize, Deserialize)]
 pub struct SavedHistory {
     oldest: Changes,
     later: VecDeque<Changes>,
 }
 
+/// The first marks, from slice `n-R` on, or nothing where no slice is judged again.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SavedFirsts(Vec<Changes>);
+
 impl History {
-    pub fn new(duration_slices: usize) -> Self {
-        let changes = vec![Changes::default(); duration_slices - 1].into();
-        Self { pasts: Vec::new(), changes, labels: 0 }
+    pub fn new(settings: &Settings) -> Self {
+        let (lag, empty) =
+            (settings.rejudge_lag(), |slices| vec![Changes::default(); slices].into());
+        let settled = empty(settings.duration_slices() - 1 - lag);
+        Self { pasts: Vec::new(), settled, fresh: empty(lag), labels: 0 }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let changes = self.changes.iter().map(|changes| changes.slots.len() + changes.marks.len());
-        super::allocated(&self.pasts) + changes.sum::<usize>()
+        let bytes = |changes: &Changes| changes.slots.len() + changes.marks.len();
+        super::allocated(&self.pasts)
+            + self.settled.iter().chain(&self.fresh).map(bytes).sum::<usize>()
     }
 
     pub fn has_labels(&self) -> bool {
         self.labels > 0
+    }
+
+    #[inline]
+    fn rejudges(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// How many slices the sums cover.
+    #[inline]
+    pub fn whole(&self) -> u8 {
+        (self.settled.len() + self.fresh.len() - usize::from(self.rejudges())) as u8
+    }
+
+    /// In how many of the slices `n-D+1` to `n` a slot was moving, given its mark in `n`.
+    #[inline]
+    pub fn moving(&self, past: &Past, mark: Mark) -> u8 {
+        past.moving + mark.moving() + (past.second.moving() & u8::from(self.rejudges()))
     }
 
     pub fn newest(&self, slot: u32) -> Mark {
@@ -167,18 +241,19 @@ impl History {
     /// slots that may be in a group of `n` or `n-1`: the second has those whose labels hold at both
     /// ends, and that moved at most so often. The third has the slots whose mark has changed.
     pub fn classify(&self, marks: &[Mark], moving_max: u8) -> [Vec<u64>; 3] {
-        let whole = self.changes.len() as u8;
+        let whole = self.whole();
         let mut sets = [(); 3].map(|()| Vec::with_capacity(marks.len().div_ceil(64)));
         let mut pasts = self.pasts.chunks(64);
         for marks in marks.chunks(64) {
             let (pasts, mut flags) = (pasts.next().unwrap_or_default(), [0; 64]);
             // Without a branch, since about half of all slots are candidates, in no order.
             for ((flags, mark), past) in flags.iter_mut().zip(marks).zip(pasts) {
-                let is_candidate =
-                    (past.labelled == whole) & (mark.is_some() | past.oldest.is_some());
-                let is_quiet = (mark.label() == past.newest.label())
-                    & !past.parted
-                    & (past.moving + mark.moving() <= moving_max);
+                let is_new = mark.is_some() & past.second.is_some();
+                let is_old = past.oldest.is_some() & past.first.is_some();
+                let is_candidate = (past.labelled == whole) & (is_new | is_old);
+                let is_quiet = past.holds_on(*mark)
+                    & past.held_on()
+                    & (self.moving(past, *mark) <= moving_max);
                 *flags = u8::from(is_candidate)
                     | u8::from(is_quiet) << 1
                     | u8::from(*mark != past.newest) << 2;
@@ -197,63 +272,84 @@ impl History {
     }
 
     /// Takes in a slice, for a fleet of `slots` slots.
-    pub fn push(&mut self, slice: Slice, changes: Changes, slots: usize) {
-        self.mark(&changes, slots);
-        self.roll(slice, changes);
+    pub fn push(&mut self, slice: Slice, judgements: Judgements, slots: usize) {
+        self.mark(&judgements, slots);
+        self.roll(slice, judgements);
     }
 
     /// The quick half of [`Self::push`], which puts [`Self::newest`] and [`Self::has_labels`] right.
-    pub fn mark(&mut self, changes: &Changes, slots: usize) {
+    pub fn mark(&mut self, judgements: &Judgements, slots: usize) {
         if slots > self.pasts.capacity() {
             self.pasts.reserve_exact(slots + slots / 16 - self.pasts.len());
         }
         self.pasts.resize(slots, Past::default());
-        changes.each(|slot, mark| {
-            let before = std::mem::replace(&mut self.pasts[slot].newest, mark);
+        let mut count = |mark: Mark, before: Mark| {
             self.labels = self.labels + usize::from(mark.is_some()) - usize::from(before.is_some());
-        });
+        };
+        let pasts = &mut self.pasts;
+        judgements
+            .first
+            .each(|slot, mark| count(mark, std::mem::replace(&mut pasts[slot].newest, mark)));
+        judgements.second.each(|slot, mark| count(mark, pasts[slot].second));
     }
 
     /// The other half.
-    pub fn roll(&mut self, slice: Slice, changes: Changes) {
-        let leaving = slice - self.changes.len() as Slice;
-        self.changes.push_back(changes);
-        let oldest = self.changes.pop_front().expect("one was just added");
-        oldest.each(|slot, mark| self.pasts[slot].oldest = mark);
-        for past in &mut self.pasts {
-            let (new, old) = (past.newest, past.oldest);
-            past.digest =
-                past.digest.wrapping_add(new.share(slice)).wrapping_sub(old.share(leaving));
-            past.labelled = past.labelled + u8::from(new.is_some()) - u8::from(old.is_some());
-            past.moving = past.moving + new.moving() - old.moving();
-            past.parted = false;
+    pub fn roll(&mut self, slice: Slice, Judgements { first, second }: Judgements) {
+        let leaving = slice - (self.settled.len() + self.fresh.len()) as Slice;
+        if self.rejudges() {
+            let judged = slice - self.fresh.len() as Slice;
+            self.fresh.push_back(first);
+            let due = self.fresh.pop_front().expect("one was just added");
+            due.each(|slot, mark| self.pasts[slot].first = mark);
+            for past in &mut self.pasts {
+                past.exchange((past.newest, slice), (past.anchor, leaving));
+                past.exchange((past.second, judged - 1), (past.first, judged));
+                past.oldest = past.anchor;
+            }
+            second.each(|slot, mark| self.pasts[slot].second = mark);
+            self.settled.push_back(second);
+        } else {
+            for past in &mut self.pasts {
+                past.exchange((past.newest, slice), (past.anchor, leaving));
+                (past.oldest, past.first, past.second) = (past.anchor, past.newest, past.newest);
+            }
+            self.settled.push_back(first);
         }
-        self.changes[0].each(|slot, mark| {
-            let past = &mut self.pasts[slot];
-            past.parted = mark.label() != past.oldest.label();
-        });
+        self.settled.pop_front();
+        self.settled[0].each(|slot, mark| self.pasts[slot].anchor = mark);
     }
 
-    pub fn save(&self) -> SavedHistory {
-        let oldest: Vec<Mark> = self.pasts.iter().map(|past| past.oldest).collect();
-        let word = |marks: &[Mark]| {
-            marks.iter().rfold(0, |word, mark| word << 1 | u64::from(mark.is_some()))
-        };
-        SavedHistory {
-            oldest: Changes::of(oldest.chunks(64).map(word).collect(), &oldest),
-            later: self.changes.clone(),
-        }
+    /// The changes from nothing to a column.
+    fn column(&self, mark: impl Fn(&Past) -> Mark) -> Changes {
+        Changes::between(|_| Mark::NONE, &Vec::from_iter(self.pasts.iter().map(mark)))
+    }
+
+    pub fn save(&self) -> (SavedHistory, SavedFirsts) {
+        let due = self.rejudges().then(|| self.column(|past| past.first));
+        (
+            SavedHistory { oldest: self.column(|past| past.oldest), later: self.settled.clone() },
+            SavedFirsts(due.into_iter().chain(self.fresh.iter().cloned()).collect()),
+        )
     }
 
     /// Replays a saved history up to slice `next`. `None` if it does not fit the fleet.
-    pub fn load(saved: SavedHistory, duration: usize, next: Slice, slots: usize) -> Option<Self> {
-        if saved.later.len() + 1 != duration {
-            return None;
-        }
-        let mut history = Self::new(duration);
-        let slices = next - duration as Slice..;
-        for (slice, changes) in slices.zip([saved.oldest].into_iter().chain(saved.later)) {
-            changes.fits(slots).then(|| history.push(slice, changes, slots))?;
+    pub fn load(
+        (saved, SavedFirsts(firsts)): (SavedHistory, SavedFirsts),
+        settings: &Settings,
+        next: Slice,
+        slots: usize,
+    ) -> Option<Self> {
+        let (mut history, duration) = (Self::new(settings), settings.duration_slices());
+        let finals = Vec::from_iter([saved.oldest].into_iter().chain(saved.later));
+        let fits = finals.len() == history.settled.len() + 1
+            && firsts.len() == history.fresh.len() + usize::from(history.rejudges())
+            && finals.iter().chain(&firsts).all(|changes| changes.fits(slots));
+        let padded =
+            |chain: Vec<_>| repeat_n(Changes::default(), duration - chain.len()).chain(chain);
+        let chains = if history.rejudges() { [firsts, finals] } else { [finals, firsts] };
+        let [firsts, seconds] = fits.then(|| chains.map(padded))?;
+        for (slice, (first, second)) in (next - duration as Slice..).zip(firsts.zip(seconds)) {
+            history.push(slice, Judgements { first, second }, slots);
         }
         Some(history)
     }

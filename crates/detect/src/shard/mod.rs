@@ -26,10 +26,10 @@ use std::sync::Arc;
 use convoy_core::{Fix, Millis, Point, Settings, Slice};
 
 use crate::Deferred;
-use crate::chain::Banner;
+use crate::chain::{Banner, Linger};
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
-use history::{Changes, History};
+use history::{History, Judgements};
 pub use outcome::Draft;
 pub use segments::Segments;
 pub use snapshot::{Capture, LoadError};
@@ -63,6 +63,8 @@ pub struct Shard {
     has_labels: bool,
     /// The groups of slice `next - 1` whose smallest member is here, by that member's slot.
     banners: BTreeMap<Slot, Banner>,
+    /// The members of the groups that linger.
+    lingering: BTreeMap<Slot, Linger>,
     /// For each slice in which fixes came into view, the time of the latest.
     arrivals: BTreeMap<Slice, Millis>,
     /// The slots whose segment a fix may have changed since `next` moved, in order of arrival.
@@ -87,9 +89,10 @@ impl Shard {
             next: first,
             floor_ms: 0,
             fleet: Fleet::default(),
-            history: Deferred::new(History::new(settings.duration_slices())),
+            history: Deferred::new(History::new(&settings)),
             has_labels: false,
             banners: BTreeMap::new(),
+            lingering: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             touched: Vec::new(),
             touched_identity: Arc::new(()),
@@ -139,11 +142,11 @@ impl Shard {
     /// The furthest that [`Self::skip_to`] may go: the first slice that is open, or that may have a
     /// segment or an event here.
     pub fn idle_until(&self) -> Slice {
-        if self.has_labels {
+        if self.has_labels || !self.lingering.is_empty() {
             return self.next;
         }
         let mut arrivals = self.arrivals.iter().map(|(&from, &last)| (from.max(self.next), last));
-        let seen = arrivals.find(|&(slice, latest_ms)| latest_ms >= self.view_from_ms(slice));
+        let seen = arrivals.find(|&(slice, latest_ms)| latest_ms >= self.views_from_ms(slice));
         seen.map_or(self.sealed + 1, |(slice, _)| slice.min(self.sealed + 1))
     }
 
@@ -158,18 +161,19 @@ impl Shard {
         assert!(next <= self.idle_until(), "slice {} is not idle", self.idle_until());
         // After one duration, nothing is left in the history to roll out.
         for slice in (self.next..next).take(self.settings().duration_slices()) {
-            self.history.get_mut().push(slice, Changes::default(), self.fleet.records.len());
+            self.history.get_mut().push(slice, Judgements::default(), self.fleet.records.len());
         }
         self.move_to(next);
     }
 
     /// Makes a slice the next, and forgets what neither it nor a repeat can need.
     fn move_to(&mut self, next: Slice) {
-        let floor_ms = self.view_from_ms(next).min(self.repeats_from_ms());
+        let floor_ms = self.views_from_ms(next).min(self.repeats_from_ms());
         (self.next, self.floor_ms) = (next, floor_ms);
         let history = &*self.history;
         self.has_labels = history.has_labels();
-        self.fleet.evict(&self.rule, floor_ms, |slot| history.newest(slot).is_some());
+        let is_needed = |slot| history.newest(slot).is_some() || self.lingering.contains_key(&slot);
+        self.fleet.evict(&self.rule, floor_ms, is_needed);
         self.arrivals.retain(|_, latest_ms| *latest_ms >= floor_ms);
         self.touched = Vec::new();
         self.touched_identity = Arc::new(());
@@ -179,6 +183,11 @@ impl Shard {
         self.settings().start_of(slice) - self.settings().look_back_ms
     }
 
+    /// Where the earlier of the views that are taken at a slice's close starts.
+    fn views_from_ms(&self, slice: Slice) -> Millis {
+        self.view_from_ms(slice - self.settings().rejudge_lag() as Slice)
+    }
+
     /// The earliest time for which a fix is still told from a repeat or a conflict.
     fn repeats_from_ms(&self) -> Millis {
         let settings = self.settings();
@@ -186,10 +195,16 @@ impl Shard {
     }
 
     fn window(&self) -> Window {
+        self.window_on(self.next)
+    }
+
+    /// A slice's window, as of the close of `next`.
+    fn window_on(&self, slice: Slice) -> Window {
         Window {
-            slice: self.next,
-            view_from_ms: self.view_from_ms(self.next),
-            instants_ms: [self.settings().start_of(self.next), self.settings().end_of(self.next)],
+            slice,
+            view_from_ms: self.view_from_ms(slice),
+            instants_ms: [self.settings().start_of(slice), self.settings().end_of(slice)],
+            seen_end_ms: self.settings().end_of(self.next),
             hides: self.arrivals.last_key_value().is_some_and(|(&from, _)| from > self.next),
         }
     }

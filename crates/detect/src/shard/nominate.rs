@@ -5,10 +5,12 @@ use std::hint::black_box;
 use bytes::Bytes;
 use convoy_core::Segment;
 
-use super::history::{Changes, Mark, Past, set_bits};
+use super::history::{Changes, Judgements, Mark, Past, set_bits};
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
-use crate::chain::{Candidate, Nominations, SAME_LABEL, Scope, Wanted, quiet_moving_max};
+use crate::chain::{
+    Candidate, Labels, NO_LABELS, Nominations, Router, SAME_LABELS, Scope, Wanted, quiet_moving_max,
+};
 use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
@@ -20,29 +22,43 @@ fn slots_of(words: &[u64]) -> impl Iterator<Item = usize> {
     words.iter().enumerate().flat_map(slots)
 }
 
-fn candidate<'a>(past: &Past, mark: Mark, segment: &Segment, vehicle: &'a [u8]) -> Candidate<'a> {
-    Candidate {
-        digest: past.digest,
-        label: if mark.label() == past.newest.label() { SAME_LABEL } else { mark.label() },
-        old_label: if past.parted { past.oldest.label() } else { SAME_LABEL },
-        moving: past.moving + mark.moving(),
-        place: segment.ends[1],
-        vehicle,
-        ..Candidate::default()
+/// The labels of two marks, if both have one.
+#[inline]
+fn pair(marks: [Mark; 2], is_same: bool) -> Labels {
+    match marks.map(Mark::label) {
+        [NO_LABEL, _] | [_, NO_LABEL] => NO_LABELS,
+        _ if is_same => SAME_LABELS,
+        [high, low] => Labels::from(high) << 32 | Labels::from(low),
     }
 }
 
 impl Shard {
-    /// Sends the vehicles that may be in a group of this slice, or of the one before, to the reducer
-    /// for their digest. `labels` are aligned with `segments`.
-    pub fn nominate(
+    #[inline]
+    fn candidate<'a>(
         &self,
-        segments: &Segments,
-        labels: Vec<Label>,
-        reducers: usize,
-        scope: Scope,
-    ) -> (Vec<Bytes>, Draft) {
-        assert_eq!(segments.slice(), self.next, "the segments are of another slice");
+        past: &Past,
+        mark: Mark,
+        segment: Option<&Segment>,
+        vehicle: &'a [u8],
+    ) -> Candidate<'a> {
+        let is_whole = past.labelled == self.history.whole();
+        Candidate {
+            digest: past.digest,
+            label: if is_whole {
+                pair([mark, past.second], past.holds_on(mark))
+            } else {
+                NO_LABELS
+            },
+            old_label: pair([past.oldest, past.first], past.held_on()),
+            moving: self.history.moving(past, mark),
+            place: segment.map(|segment| segment.ends[1]),
+            vehicle,
+            ..Candidate::default()
+        }
+    }
+
+    /// Each slot's mark. `labels` are aligned with `segments`.
+    fn marks(&self, segments: &Segments, labels: &[Label]) -> Vec<Mark> {
         assert_eq!(segments.keys().len(), labels.len(), "each segment has one label");
         let mut marks = vec![Mark::NONE; self.fleet.records.len()];
         for ((label, key), segment) in labels.iter().zip(segments.keys()).zip(segments.segments()) {
@@ -52,27 +68,55 @@ impl Shard {
             let moving = if is_doubtful { segment.is_moving() } else { surely };
             marks[(key / self.shards) as usize] = Mark::new(*label, moving);
         }
+        marks
+    }
+
+    /// Adds the labels of [`Self::second_segments`] to the slice's outcome.
+    pub fn rejudge(&self, draft: &mut Draft, segments: &Segments, labels: &[Label]) {
+        assert_eq!(draft.slice, self.next, "the draft is of another slice");
+        let pasts = &self.history.pasts;
+        let before = |slot: usize| pasts.get(slot).map_or(Mark::NONE, |past| past.second);
+        draft.judgements.second = Changes::between(before, &self.marks(segments, labels));
+    }
+
+    /// Sends the vehicles that may be in a group of this slice, or of the one before, to the reducer
+    /// for their block. `labels` are aligned with `segments`.
+    pub fn nominate(
+        &self,
+        segments: &Segments,
+        labels: Vec<Label>,
+        reducers: usize,
+        scope: Scope,
+    ) -> (Vec<Bytes>, Draft) {
+        assert_eq!(segments.slice(), self.next, "the segments are of another slice");
+        let marks = self.marks(segments, &labels);
         let [mut sent, mut quiet, changed] =
             self.history.classify(&marks, quiet_moving_max(self.settings()));
         if scope == Scope::All {
-            sent.iter_mut().zip(std::mem::take(&mut quiet)).for_each(|(sent, more)| *sent |= more);
-        } else {
-            for &slot in self.banners.keys() {
-                let (word, bit) = (slot as usize / 64, 1 << (slot % 64));
-                (sent[word], quiet[word]) = (sent[word] | bit, quiet[word] & !bit);
-            }
+            sent.iter_mut().zip(&mut quiet).for_each(|(sent, more)| *sent |= std::mem::take(more));
         }
-        let slots: Vec<_> = slots_of(&sent).collect();
+        for &slot in self.banners.keys().chain(self.lingering.keys()) {
+            let (word, bit) = (slot as usize / 64, 1 << (slot % 64));
+            (sent[word], quiet[word]) = (sent[word] | bit, quiet[word] & !bit);
+        }
+        let (slots, pasts) = (Vec::from_iter(slots_of(&sent)), &self.history.pasts);
         let mut nominations = Nominations::new(scope, reducers, slots.len());
-        let mut banners = self.banners.iter().peekable();
+        let router = Router::new(self.settings(), reducers);
+        let (mut banners, mut lingering) =
+            (self.banners.iter().peekable(), self.lingering.iter().peekable());
         self.visit(segments, &slots, |slot, segment, vehicle| {
             let banner = banners.next_if(|(bearer, _)| **bearer as usize == slot);
-            let candidate = candidate(&self.history.pasts[slot], marks[slot], segment, vehicle);
-            nominations.add(&candidate, banner.map(|(_, banner)| banner));
+            let linger = lingering.next_if(|(member, _)| **member as usize == slot).map(|it| it.1);
+            let mut candidate = self.candidate(&pasts[slot], marks[slot], segment, vehicle);
+            if let Some(linger) = linger {
+                (candidate.old_label, candidate.lingers) = (linger.tag, true);
+            }
+            let reducer = router.reducer(candidate.digest, pasts[slot].anchor.label());
+            nominations.add(reducer, &candidate, banner.map(|(_, banner)| (banner, linger)));
         });
-        assert!(banners.next().is_none(), "every bearer is a candidate");
-        let changes = Changes::of(changed, &marks);
-        (nominations.finish(), Draft { slice: self.next, changes, quiet })
+        let judgements =
+            Judgements { first: Changes::of(changed, &marks), ..Judgements::default() };
+        (nominations.finish(), Draft { slice: self.next, judgements, quiet })
     }
 
     /// Sends the quiet vehicles that [`Self::nominate`] left out, for the blocks that are wanted.
@@ -89,21 +133,23 @@ impl Shard {
             .filter(|&at| wanted.has(pasts[at].digest))
             .for_each(|at| slots.push(at));
         let mut nominations = Nominations::new(Scope::All, reducers, slots.len());
+        let router = Router::new(self.settings(), reducers);
         self.visit(segments, &slots, |slot, segment, vehicle| {
-            let mark = Mark::new(pasts[slot].newest.label(), segment.is_moving());
-            nominations.add(&candidate(&pasts[slot], mark, segment, vehicle), None);
+            let past = &pasts[slot];
+            let mark = Mark::new(past.newest.label(), segment.is_some_and(Segment::is_moving));
+            let reducer = router.reducer(past.digest, past.anchor.label());
+            nominations.add(reducer, &self.candidate(past, mark, segment, vehicle), None);
         });
         nominations.finish()
     }
 
-    /// Hands over the segment and the ID of each of `slots`, which ascend. A slot without a segment
-    /// gets an empty one.
+    /// Hands over the segment and the ID of each of `slots`, which ascend.
     #[inline]
     fn visit<'a>(
         &'a self,
         segments: &Segments,
         slots: &[usize],
-        mut each: impl FnMut(usize, &Segment, &'a [u8]),
+        mut each: impl FnMut(usize, Option<&Segment>, &'a [u8]),
     ) {
         let (keys, records) = (segments.keys(), &self.fleet.records);
         let mut absent = 0;
@@ -119,8 +165,8 @@ impl Shard {
                 at -= 1;
             }
             absent = slot - at;
-            let segment = (keys.get(at) == Some(&key)).then(|| segments.segments()[at]);
-            each(slot, &segment.unwrap_or_default(), records[slot].vehicle.as_bytes());
+            let segment = (keys.get(at) == Some(&key)).then(|| &segments.segments()[at]);
+            each(slot, segment, records[slot].vehicle.as_bytes());
         }
     }
 }

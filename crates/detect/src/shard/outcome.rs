@@ -10,10 +10,12 @@ use convoy_core::{GroupId, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::history::Changes;
-use crate::chain::Assignment;
+use super::history::{Changes, Judgements};
+use crate::chain::{Assignment, Notice, Order};
 
-const OUTCOME_VERSION: u8 = 2;
+const OUTCOME_VERSION: u8 = 3;
+/// Releases up to 0.3.0 wrote no [`Addendum`].
+const OUTCOME_VERSION_BARE: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Outcome {
@@ -24,24 +26,47 @@ struct Outcome {
     assignments: Vec<Assignment>,
 }
 
+/// Follows an [`Outcome`].
+#[derive(Default, Serialize, Deserialize)]
+struct Addendum {
+    second: Changes,
+    /// By vehicle.
+    notices: Vec<(Vehicle, Notice)>,
+}
+
 /// An outcome that still lacks the reducers' answers.
 #[derive(Clone)]
 pub struct Draft {
     pub(super) slice: Slice,
-    pub(super) changes: Changes,
+    pub(super) judgements: Judgements,
     /// A bit for each slot, set for the candidates that were left out.
     pub(super) quiet: Vec<u64>,
 }
 
 impl Draft {
     /// The outcome for the shard's log, given what each reducer returned for this shard.
-    pub fn finish(self, assignments: &[Bytes]) -> Bytes {
-        let mut assignments: Vec<_> =
-            assignments.iter().flat_map(|bytes| Assignment::read_all(bytes)).collect();
+    pub fn finish(self, orders: &[Bytes]) -> Bytes {
+        let (mut assignments, mut notices) = (Vec::new(), Vec::new());
+        for order in orders.iter().flat_map(|bytes| Order::read_all(bytes)) {
+            match order {
+                Order::Assign(assignment) => assignments.push(assignment),
+                Order::Notify(vehicle, notice) => notices.push((vehicle, notice)),
+            }
+        }
         assignments.sort_unstable_by(|a, b| a.order().cmp(&b.order()));
-        let Self { slice, changes, .. } = self;
+        notices.sort_unstable();
+        let Self { slice, judgements: Judgements { first: changes, second }, .. } = self;
         let outcome = Outcome { version: OUTCOME_VERSION, slice, changes, assignments };
-        postcard::to_stdvec(&outcome).expect("an outcome is plain data").into()
+        let whole = (outcome, Addendum { second, notices });
+        postcard::to_stdvec(&whole).expect("an outcome is plain data").into()
+    }
+}
+
+fn read(bytes: &[u8]) -> postcard::Result<(Outcome, Addendum)> {
+    match bytes.first() {
+        Some(&OUTCOME_VERSION) => postcard::from_bytes(bytes),
+        Some(&OUTCOME_VERSION_BARE) => Ok((postcard::from_bytes(bytes)?, Addendum::default())),
+        other => panic!("the outcome is of version {other:?}"),
     }
 }
 
@@ -51,27 +76,36 @@ impl Shard {
     /// # Panics
     /// If the slice is not sealed, or the outcome is not this shard's for it.
     pub fn advance(&mut self, outcome: &[u8]) {
-        assert_eq!(outcome.first(), Some(&OUTCOME_VERSION), "the outcome is of another version");
-        let outcome: Outcome = postcard::from_bytes(outcome).expect("the outcome is whole");
+        let (outcome, Addendum { second, notices }) = read(outcome).expect("the outcome is whole");
         assert_eq!(outcome.slice, self.next, "the outcome is of another slice");
         assert!(self.next <= self.sealed, "slice {} is still open", self.next);
+        let slot_of = |vehicle: Vehicle| {
+            self.fleet.find(vehicle.as_bytes()).expect("a candidate keeps its slot")
+        };
         for Assignment { vehicle, banner } in outcome.assignments {
-            let slot = self.fleet.find(vehicle.as_bytes()).expect("a candidate keeps its slot");
             match banner {
-                Some(banner) => self.banners.insert(slot, banner),
-                None => self.banners.remove(&slot),
+                Some(banner) => self.banners.insert(slot_of(vehicle), banner),
+                None => self.banners.remove(&slot_of(vehicle)),
+            };
+        }
+        for (vehicle, notice) in notices {
+            match notice {
+                Notice::Linger(linger) => self.lingering.insert(slot_of(vehicle), linger),
+                Notice::Release => self.lingering.remove(&slot_of(vehicle)),
             };
         }
         // Every replica can work out the places, so they need not go through the log.
         let window = self.window();
         self.banners.keys().for_each(|&slot| self.fleet.prefetch_fixes(slot));
-        for (&slot, banner) in &mut self.banners {
+        let found = self.banners.iter_mut().filter(|(slot, _)| !self.lingering.contains_key(slot));
+        for (&slot, banner) in found {
             let segment = self.fleet.fixes(slot, &self.rule).segment(&window);
             banner.place = segment.expect("a member has a segment").ends[1];
         }
-        self.history.get_mut().mark(&outcome.changes, self.fleet.records.len());
+        let judgements = Judgements { first: outcome.changes, second };
+        self.history.get_mut().mark(&judgements, self.fleet.records.len());
         self.move_to(self.next + 1);
-        self.history.defer(move |history| history.roll(outcome.slice, outcome.changes));
+        self.history.defer(move |history| history.roll(outcome.slice, judgements));
     }
 
     /// The work that [`Self::advance`] has left for the first reader of the labels. It needs no

@@ -86,7 +86,17 @@ impl Shard {
 
     /// The segments of slice [`Self::next`], from the fixes so far. They are final once it is sealed.
     pub fn segments(&self) -> Segments {
-        let (slots, window) = (self.fleet.records.len() as Slot, self.window());
+        self.segments_of(self.next)
+    }
+
+    /// The segments of the earlier slice that is judged again once [`Self::next`] is sealed, if any is.
+    pub fn second_segments(&self) -> Option<Segments> {
+        let lag = self.settings().rejudge_lag() as Slice;
+        (lag > 0).then(|| self.segments_of(self.next - lag))
+    }
+
+    fn segments_of(&self, slice: Slice) -> Segments {
+        let (slots, window) = (self.fleet.records.len() as Slot, self.window_on(slice));
         let mut segments = Vec::with_capacity(self.vehicles());
         let mut keys = Vec::with_capacity(self.vehicles());
         let mut lanes = Lanes::new();
@@ -108,7 +118,7 @@ impl Shard {
         }
         lanes.drain(self.settings(), &mut segments);
         let seen = (self.touched_identity.clone(), self.touched.len());
-        Segments { slice: self.next, segments, keys, seen }
+        Segments { slice, segments, keys, seen }
     }
 
     /// Makes earlier segments equal to what [`Self::segments`] would give now, by redoing only the

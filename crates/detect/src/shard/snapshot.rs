@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Millis, Settings, Slice};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::fleet::{Fleet, Slot};
-use super::history::{History, SavedHistory};
+use super::history::{History, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
 use crate::Deferred;
-use crate::chain::Banner;
+use crate::chain::{Banner, Linger};
 
-const SNAPSHOT_VERSION: u8 = 3;
+const SNAPSHOT_VERSION: u8 = 4;
+/// Releases up to 0.3.0 wrote no [`Addendum`].
+const SNAPSHOT_VERSION_BARE: u8 = 3;
 
 /// Bytes that are not a saved shard.
 #[derive(Debug, thiserror::Error)]
@@ -25,7 +27,7 @@ pub enum LoadError {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Snapshot<H = SavedHistory> {
+struct Head {
     version: u8,
     settings: Settings,
     shard: u32,
@@ -35,25 +37,33 @@ struct Snapshot<H = SavedHistory> {
     floor_ms: Millis,
     /// The ID in each slot, after a byte for its length.
     vehicles: Bytes,
-    history: H,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Tail {
     banners: Vec<(Slot, Banner)>,
     arrivals: BTreeMap<Slice, Millis>,
 }
 
+#[derive(Default, Serialize, Deserialize)]
+struct Addendum {
+    lingering: BTreeMap<Slot, Linger>,
+}
+
+/// The parts of a snapshot, in their order.
+type Snapshot = ((Head, SavedHistory, Tail), (SavedFirsts, Addendum));
+
 /// A shard as it was, with the slow part of saving it still to do.
-pub struct Capture(Snapshot<Deferred<History>>);
+pub struct Capture(Head, Deferred<History>, Tail, Addendum);
 
 impl Capture {
     /// Everything but the fixes. Replicas at the same log entry give the same bytes.
     pub fn save(&self) -> Vec<u8> {
         let out = Vec::with_capacity(self.0.vehicles.len() * 3);
-        postcard::to_extend(&self.0, out).expect("a snapshot is plain data")
-    }
-}
-
-impl Serialize for Deferred<History> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.save().serialize(serializer)
+        let Self(head, history, tail, addendum) = self;
+        let (finals, firsts) = history.save();
+        postcard::to_extend(&(head, finals, tail, firsts, addendum), out)
+            .expect("a snapshot is plain data")
     }
 }
 
@@ -64,7 +74,7 @@ impl Shard {
             vehicles.push(record.vehicle.len() as u8);
             vehicles.extend_from_slice(record.vehicle.as_bytes());
         }
-        Capture(Snapshot {
+        let head = Head {
             version: SNAPSHOT_VERSION,
             settings: *self.settings(),
             shard: self.shard,
@@ -73,24 +83,29 @@ impl Shard {
             next: self.next,
             floor_ms: self.floor_ms,
             vehicles: vehicles.into(),
-            history: self.history.clone(),
+        };
+        let tail = Tail {
             banners: self.banners.iter().map(|(&slot, banner)| (slot, banner.clone())).collect(),
             arrivals: self.arrivals.clone(),
-        })
+        };
+        Capture(head, self.history.clone(), tail, Addendum { lingering: self.lingering.clone() })
     }
 
     /// Reads what [`Capture::save`] gave. The shard is whole once its fixes are back: see
     /// [`Self::reload_from_ms`] and [`Self::reload`].
     pub fn load(bytes: &[u8]) -> Result<Self, LoadError> {
-        match bytes.first() {
-            Some(&SNAPSHOT_VERSION) | None => {}
+        let saved = match bytes.first() {
+            Some(&SNAPSHOT_VERSION) | None => postcard::from_bytes(bytes),
+            Some(&SNAPSHOT_VERSION_BARE) => {
+                postcard::from_bytes(bytes).map(|bare| (bare, Default::default()))
+            }
             Some(&other) => return Err(LoadError::Version(other)),
-        }
-        postcard::from_bytes(bytes).ok().and_then(Self::restore).ok_or(LoadError::Damaged)
+        };
+        saved.ok().and_then(Self::restore).ok_or(LoadError::Damaged)
     }
 
-    fn restore(saved: Snapshot) -> Option<Self> {
-        let Snapshot { settings, shard, shards, sealed, next, .. } = saved;
+    fn restore(((saved, finals, tail), (firsts, addendum)): Snapshot) -> Option<Self> {
+        let Head { settings, shard, shards, sealed, next, .. } = saved;
         settings.check().ok()?;
         let slices = -TIME_END_MS..TIME_END_MS / settings.slice_ms;
         let in_range = shard < shards
@@ -99,16 +114,21 @@ impl Shard {
             && (slices.start..=sealed + 1).contains(&next);
         let vehicles = read_vehicles(&saved.vehicles).filter(|_| in_range)?;
         let slots = vehicles.len();
-        let history = History::load(saved.history, settings.duration_slices(), next, slots)?;
-        let are_labelled = saved.banners.iter().all(|(slot, _)| history.newest(*slot).is_some());
-        are_labelled.then(|| Self {
+        let history = History::load((finals, firsts), &settings, next, slots)?;
+        let Addendum { lingering } = addendum;
+        let is_member =
+            |slot: &Slot| history.newest(*slot).is_some() || lingering.contains_key(slot);
+        let fits = tail.banners.iter().all(|(slot, _)| is_member(slot))
+            && lingering.keys().all(|&slot| (slot as usize) < slots);
+        fits.then(|| Self {
             sealed,
             floor_ms: saved.floor_ms,
             fleet: Fleet::from_slots(&vehicles),
             has_labels: history.has_labels(),
             history: Deferred::new(history),
-            banners: saved.banners.into_iter().collect(),
-            arrivals: saved.arrivals,
+            banners: tail.banners.into_iter().collect(),
+            arrivals: tail.arrivals,
+            lingering,
             ..Self::new(settings, shard as usize, shards as usize, next)
         })
     }

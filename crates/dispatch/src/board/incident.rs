@@ -257,9 +257,9 @@ impl Incident {
             Event::Trip(trip) => Happening::Ended { reason: trip.explanation.clone(), into: None },
             Event::Group(event) => match &event.change {
                 GroupChange::Started { .. } => return,
-                GroupChange::Ended { into } => Happening::Ended {
-                    reason: if into.is_some() { "merged" } else { "dispersed" }.into(),
-                    into: into.as_ref().map(GroupId::to_string),
+                GroupChange::Ended(ending) => Happening::Ended {
+                    reason: ending.name().into(),
+                    into: ending.heir().map(GroupId::to_string),
                 },
                 GroupChange::Changed { joined, left, was } => {
                     change_members(&mut self.vehicles, joined, left);

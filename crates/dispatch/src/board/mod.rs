@@ -94,7 +94,7 @@ impl Board {
             GroupChange::Started { from, .. } => {
                 from.iter().for_each(|parent| tell(parent, &|into| Happening::Split { into }));
             }
-            GroupChange::Ended { into: Some(heir) } => {
+            GroupChange::Ended(convoy_core::Ending::Merged(heir)) => {
                 tell(heir, &|group| Happening::Absorbed { group })
             }
             _ => {}

@@ -142,7 +142,10 @@ fn both_sides_of_a_split_or_merge_tell_of_it() {
     board.publish(1, vec![starts("a", Convoy, ROAD)]);
     let split = GroupChange::Started { vehicles: five("b"), from: vec![id("a")] };
     board.publish(2, vec![event("b", Convoy, ROAD, split)]);
-    board.publish(3, vec![event("b", Convoy, ROAD, GroupChange::Ended { into: Some(id("a")) })]);
+    board.publish(
+        3,
+        vec![event("b", Convoy, ROAD, GroupChange::Ended(convoy_core::Ending::Merged(id("a"))))],
+    );
     let story = |name| {
         let timeline = &board.get(&(&id(name)).into()).unwrap().timeline;
         serde_json::json!(Vec::from_iter(timeline.iter().map(|(_, what)| what)))

@@ -72,7 +72,7 @@ fn concerns(event: &Event, id: &IncidentId) -> bool {
     let others = match event {
         Event::Group(event) => match &event.change {
             GroupChange::Started { from, .. } => from.as_slice(),
-            GroupChange::Ended { into } => into.as_slice(),
+            GroupChange::Ended(ending) => ending.heir().map_or(&[][..], std::slice::from_ref),
             GroupChange::Changed { .. } => &[],
         },
         Event::Trip(_) => &[],

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use convoy_core::Settings;
 use convoy_net::Address;
 use convoy_replica::{NodeId, Store};
 use futures::future::join_all;
@@ -128,6 +129,12 @@ pub async fn remember(node: &Node, view: &View) -> std::io::Result<()> {
 }
 
 fn check_same_rules(ours: &Founding, theirs: &Founding) -> anyhow::Result<()> {
+    // A cluster of an earlier release neither judges again nor lingers, and no flag need say so.
+    let rule = |settings: &Settings| (settings.rejudge_slices, settings.linger_slices);
+    let ours = &mut ours.clone();
+    if [rule(&ours.settings), rule(&theirs.settings)] == [rule(&Settings::default()), (0, 0)] {
+        (ours.settings.rejudge_slices, ours.settings.linger_slices) = (0, 0);
+    }
     let describe = |founding: &Founding| -> Vec<String> {
         let text = format!("{:?}", founding.settings);
         let fields = text.trim_start_matches("Settings { ").trim_end_matches(" }").split(", ");

@@ -58,15 +58,13 @@ impl<'a> Attempt<'a> {
     }
 
     pub async fn detect(&mut self) -> Result<Detected> {
-        let (settings, compute) = (self.node.known_charter()?.settings, &self.node.env.compute);
+        let compute = &self.node.env.compute;
         self.progress.start(&SELF_STARTING, |_, _| Bytes::new());
         let cells = self.progress.finish(Stage::Cluster).await?;
         let segments: usize = cells.iter().map(|cell| cell.count).sum();
         let busiest = cells.iter().map(|cell| cell.count).max().unwrap_or(0);
 
-        let stitched = compute.run(move || cells::stitch(&settings, &contents(cells))).await;
-        self.progress.note("stitch");
-        self.progress.start(&[Stage::Label], |_, parts| encode(&pick(&stitched, parts)).into());
+        self.stitch(cells, Stage::Label).await?;
         let mut reduced = self.progress.finish(Stage::Reduce).await?;
         reduced.extend(self.progress.finish(Stage::Resume).await?);
         let reports = self.progress.finish(Stage::Report).await?;
@@ -84,6 +82,15 @@ impl<'a> Attempt<'a> {
         let bytes = reduced.iter().map(|part| part.bytes.len()).sum();
         let events = self.node.copy(bytes, move || entry(&Bytes::new(), &pack(&contents(reduced))));
         Ok(Detected { status, events: events.await })
+    }
+
+    /// Joins the clusters that cross cells, and starts the stage that takes their labels.
+    async fn stitch(&mut self, cells: Vec<Done>, label: Stage) -> Result<()> {
+        let (settings, compute) = (self.node.known_charter()?.settings, &self.node.env.compute);
+        let stitched = compute.run(move || cells::stitch(&settings, &contents(cells))).await;
+        self.progress.note("stitch");
+        self.progress.start(&[label], |_, parts| encode(&pick(&stitched, parts)).into());
+        Ok(())
     }
 
     /// Has the owners commit their events to the annexes, if there are any, as they find them.
@@ -110,6 +117,13 @@ impl<'a> Attempt<'a> {
     /// Gets the outcome into every shard's log, one shard after another over `spread`. Returns the
     /// slice's lesson.
     pub async fn commit(&mut self, spread: Duration) -> Result<Bytes> {
+        // No alert waits for the second judgement, which first counts in the next slice.
+        if self.node.known_charter()?.settings.rejudge_lag() > 0 {
+            self.progress.start(&[Stage::Rescatter, Stage::Recluster], |_, _| Bytes::new());
+            self.progress.allow(spread);
+            let cells = self.progress.finish(Stage::Recluster).await?;
+            self.stitch(cells, Stage::Relabel).await?;
+        }
         let destinations = routes::deal(&self.inputs, self.layout.sources.len());
         self.progress.start(&[Stage::Assign, Stage::Commit], |stage, shards| match stage {
             Stage::Commit => encode(&(spread, pick(&destinations, shards))).into(),

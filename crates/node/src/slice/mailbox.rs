@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Slice;
-use convoy_detect::Draft;
 use convoy_detect::cells::{Clustered, Routing};
 use convoy_detect::chain::Reducer;
+use convoy_detect::{Draft, Segments};
 use convoy_replica::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,8 @@ pub struct Desk {
     /// By shard.
     pub routings: BTreeMap<usize, Routing>,
     pub drafts: BTreeMap<usize, Draft>,
+    /// The segments of the slice that is judged again.
+    pub second_segments: BTreeMap<usize, (Segments, Routing)>,
     /// By part.
     pub clusters: BTreeMap<usize, Clustered>,
     pub reducers: BTreeMap<usize, Reducer>,

@@ -25,16 +25,22 @@ pub enum Post {
     Wanted,
     Recalled,
     Assignments,
+    SecondSegments,
+    SecondLabels,
 }
 
 impl Layout {
     /// Where a kind's senders are, and where its recipients.
     pub fn ends(&self, post: Post) -> (&[Address], &[Address]) {
         match post {
-            Post::Segments | Post::Amendments | Post::Candidates | Post::Recalled => {
-                (&self.sources, &self.owners)
+            Post::Segments
+            | Post::Amendments
+            | Post::Candidates
+            | Post::Recalled
+            | Post::SecondSegments => (&self.sources, &self.owners),
+            Post::Labels | Post::Wanted | Post::Assignments | Post::SecondLabels => {
+                (&self.owners, &self.sources)
             }
-            Post::Labels | Post::Wanted | Post::Assignments => (&self.owners, &self.sources),
         }
     }
 }

@@ -135,8 +135,8 @@ impl<'a> Progress<'a> {
         let (mut moved, mut reprieved, mut straggling_max) = (began, began, None);
         while [front, stage].iter().all(|stage| !self.tallies[stage].busy.is_empty()) {
             let Tally { nodes, busy, .. } = &self.tallies[&front];
-            // The alerts are out by the commit, and another attempt would only repeat it.
-            if 2 * busy.len() <= *nodes && front != Stage::Commit {
+            // From here on the alerts are out, and another attempt would only repeat the work.
+            if 2 * busy.len() <= *nodes && front < Stage::Assign {
                 straggling_max.get_or_insert_with(|| self.straggling_max(front, began));
             }
             let last = moved + PATIENCES_MAX * self.run.patience;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_detect::cells::Routing;
 use convoy_detect::chain::{Reducer, Scope, Wanted};
-use convoy_detect::{Segments, cells};
+use convoy_detect::{Draft, Segments, cells};
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
@@ -39,10 +39,11 @@ impl Step<'_> {
         match stage {
             Stage::Scatter => drop(self.each(|shard| self.scatter(shard)).await?),
             Stage::Cluster => return self.each(|part| self.cluster(part)).await,
-            Stage::Label => {
+            Stage::Label | Stage::Relabel => {
+                let post = if stage == Stage::Label { Post::Labels } else { Post::SecondLabels };
                 let stitched = self.indices.iter().zip(decode::<Vec<Bytes>>(&body));
                 let letters = stitched.map(|(&part, stitched)| self.label(part, stitched));
-                self.post(Post::Labels, try_join_all(letters).await?).await?;
+                self.post(post, try_join_all(letters).await?).await?;
             }
             Stage::Nominate => {
                 self.post(Post::Candidates, self.each(|shard| self.nominate(shard)).await?).await?;
@@ -63,6 +64,8 @@ impl Step<'_> {
             Stage::Assign => {
                 self.post(Post::Assignments, self.each(|part| self.assign(part)).await?).await?;
             }
+            Stage::Rescatter => drop(self.each(|shard| self.rescatter(shard)).await?),
+            Stage::Recluster => return self.each(|part| self.recluster(part)).await,
             Stage::Commit => {
                 let (spread, destinations): (Duration, Vec<Bytes>) = decode(&body);
                 let orders = self.indices.iter().zip(destinations);
@@ -166,10 +169,49 @@ impl Step<'_> {
     }
 
     async fn cluster(&self, part: usize) -> Result<Done> {
+        let inputs = self.collect(Post::Segments, part).await?;
+        self.cluster_from(part, inputs, self.collect(Post::Amendments, part).await?).await
+    }
+
+    /// Sends the segments that the sealed input gives for the slice that is judged again.
+    async fn rescatter(&self, shard: usize) -> Result<()> {
+        let layout = self.layout.clone();
+        let scatter = move |state: &State, _: &Segments| {
+            let (found, settings) = (state.shard.second_segments()?, state.shard.settings());
+            let (contents, routing) =
+                cells::scatter(settings, &layout.plan, found.segments(), found.keys());
+            Some((contents, (found, routing)))
+        };
+        let (contents, sent) = self.study(shard, scatter).await?.ok_or_else(superseded)?;
+        self.node.mailbox.keep(self.run, |desk| desk.second_segments.insert(shard, sent))?;
+        self.send(Post::SecondSegments, Letter::each(shard, contents).collect()).await
+    }
+
+    async fn recluster(&self, part: usize) -> Result<Done> {
+        self.cluster_from(part, self.collect(Post::SecondSegments, part).await?, Vec::new()).await
+    }
+
+    /// Adds the second judgement, if there is one, to a shard's outcome.
+    async fn rejudge(&self, shard: usize, mut draft: Draft) -> Result<Draft> {
+        let sent =
+            self.node.mailbox.with(self.run, |desk| Some(desk.second_segments.remove(&shard)))?;
+        let Some((found, routing)) = sent else { return Ok(draft) };
+        let labels = self.collect(Post::SecondLabels, shard).await?;
+        let rejudge = move |state: &State, _: &Segments| {
+            state.shard.rejudge(&mut draft, &found, &routing.gather(&labels));
+            draft
+        };
+        self.study(shard, rejudge).await
+    }
+
+    async fn cluster_from(
+        &self,
+        part: usize,
+        inputs: Vec<Bytes>,
+        amendments: Vec<Bytes>,
+    ) -> Result<Done> {
         let (node, layout) = (self.node, self.layout.clone());
         let settings = node.known_charter()?.settings;
-        let inputs = self.collect(Post::Segments, part).await?;
-        let amendments = self.collect(Post::Amendments, part).await?;
         let cluster = move || cells::cluster(&settings, &layout.plan, part, &inputs, &amendments);
         let began = Instant::now();
         let (clustered, bytes) = node.env.compute.run(cluster).await;
@@ -312,6 +354,7 @@ impl Step<'_> {
         let (node, run) = (self.node, self.run);
         let draft = node.mailbox.with(run, |desk| desk.drafts.remove(&shard))?;
         sleep(spread.mul_f64(shard as f64 / self.layout.sources.len() as f64)).await;
+        let draft = self.rejudge(shard, draft).await?;
         let assignments = self.collect(Post::Assignments, shard).await?;
         let (assessed, lesson) = routes::outcome(node, shard, run.slice).await?;
         let finish =

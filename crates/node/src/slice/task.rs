@@ -43,6 +43,12 @@ pub enum Stage {
     Store,
     /// An owner sends the changed IDs to the sources.
     Assign,
+    /// A source sends the owners its segments of the earlier slice that is judged again.
+    Rescatter,
+    /// As [`Self::Cluster`], for those.
+    Recluster,
+    /// As [`Self::Label`], for those.
+    Relabel,
     /// A source commits the outcome to its shard's log, and replies with its part of the lesson.
     Commit,
 }
@@ -52,8 +58,10 @@ impl Layout {
     pub fn workers(&self, stage: Stage) -> BTreeMap<&Address, Vec<usize>> {
         use Stage::*;
         let places = match stage {
-            Scatter | Nominate | Recall | Report | Commit => &self.sources,
-            Cluster | Label | Reduce | Resume | Store | Assign => &self.owners,
+            Scatter | Nominate | Recall | Report | Rescatter | Commit => &self.sources,
+            Cluster | Label | Reduce | Resume | Store | Assign | Recluster | Relabel => {
+                &self.owners
+            }
         };
         let mut workers = BTreeMap::<_, Vec<_>>::new();
         for (index, address) in places.iter().enumerate() {

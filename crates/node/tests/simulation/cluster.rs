@@ -118,7 +118,7 @@ impl Cluster {
 
     pub async fn start(&self, index: usize) {
         let server = &self.servers[index];
-        let settings = Settings { lateness_ms: 15_000, duration_ms: 30_000, ..Settings::default() };
+        let settings = Settings { lateness_ms: 15_000, duration_ms: 80_000, ..Settings::default() };
         let config = NodeConfig {
             address: server.address.clone(),
             url: String::new(),
