@@ -22,7 +22,7 @@ use crate::Handler;
 use crate::frame::{CALLS_MAX, CallId, Frame, Inbox, Kind, violation};
 use crate::greetings::Greetings;
 use crate::link::Outcome;
-use crate::network::{Shared, Timing};
+use crate::network::Shared;
 use crate::outbox::Outbox;
 use crate::stream::{self, Meter, Stream};
 
@@ -91,19 +91,19 @@ async fn serve_connection(
     tokio::select! {
         result = session.read_calls(reader) => result,
         error = session.outbox.write_to(writer) => Err(error),
-        () = acknowledge(&meter, &session.outbox, shared.timing) => Ok(()),
+        () = acknowledge(&meter, &session.outbox, &shared) => Ok(()),
     }
 }
 
 /// Acknowledges bytes. Returns when the caller should long since have closed an idle connection.
-async fn acknowledge(meter: &Meter, outbox: &Outbox, timing: Timing) {
+async fn acknowledge(meter: &Meter, outbox: &Outbox, shared: &Shared) {
     let mut acknowledged = 0;
-    while timeout(2 * timing.idle, meter.was_read.notified()).await.is_ok() {
+    while timeout(2 * shared.timing.idle, meter.was_read.notified()).await.is_ok() {
         let (reads, writes) = (meter.reads.load(Relaxed), meter.writes.load(Relaxed));
         if reads == acknowledged {
             continue;
         }
-        sleep(timing.tick()).await;
+        shared.next_tick().await;
         acknowledged = reads;
         if meter.writes.load(Relaxed) == writes {
             outbox.ping();

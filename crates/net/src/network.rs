@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{PART_BYTES, check_size};
@@ -73,6 +74,21 @@ pub struct Shared {
     pub timing: Timing,
     pub runtime: Handle,
     pub stopped: CancellationToken,
+    pub started: Instant,
+}
+
+impl Shared {
+    /// Waits for the next tick. All connections share their ticks, and so their wake-ups.
+    pub async fn next_tick(&self) {
+        sleep_until(next_multiple(self.started, self.timing.tick())).await;
+    }
+}
+
+/// The first instant from now on that is a whole number of periods after `origin`. Timers that are
+/// set so wake a thread together.
+pub fn next_multiple(origin: Instant, period: Duration) -> Instant {
+    let now = Instant::now();
+    now + period - Duration::from_nanos(((now - origin).as_nanos() % period.as_nanos()) as u64)
 }
 
 /// Calls over TCP, with mutual TLS if there are keys.
@@ -105,7 +121,7 @@ impl TcpNetwork {
         let (runtime, stopped) = (Handle::current(), CancellationToken::new());
         Ok(Arc::new(Self {
             address: advertised.unwrap_or_else(|| bound.to_string()),
-            shared: Arc::new(Shared { keys, timing, runtime, stopped }),
+            shared: Arc::new(Shared { keys, timing, runtime, stopped, started: Instant::now() }),
             listener: Mutex::new(Some(listener)),
             handler: RwLock::default(),
             peers: Mutex::default(),

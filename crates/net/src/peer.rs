@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::link::Link;
 use crate::network::{Shared, TICKS_PER_SILENCE};
@@ -197,8 +197,10 @@ impl Peer {
         let timing = self.shared.timing;
         let mut own = Quiet::new(link.meter.reads.load(Relaxed));
         let mut any = Quiet::new(self.state.lock().reads());
+        // The wait up to the first tick is no whole one, and most calls are answered within it.
+        self.shared.next_tick().await;
         while link.expects_bytes() {
-            sleep(timing.tick()).await;
+            self.shared.next_tick().await;
             let own_ticks = own.tick(link.meter.reads.load(Relaxed));
             if self.tick(&mut any) >= TICKS_PER_SILENCE {
                 return Some(End::Down(format!("silent for {} ms", timing.silence.as_millis())));

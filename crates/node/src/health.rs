@@ -9,7 +9,7 @@ use convoy_core::Verdict;
 use convoy_replica::GroupId;
 use convoy_service::{Health, LostFile};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::clock::TOLERANCE_MS;
 use crate::{Gauges, Node};
@@ -111,7 +111,7 @@ pub async fn watch(node: Arc<Node>) {
         };
         *meters.readings.lock() = readings;
         node.note_leaders();
-        sleep(INTERVAL).await;
+        node.next_tick(INTERVAL).await;
     }
 }
 
@@ -121,7 +121,7 @@ pub async fn time_disk(node: Arc<Node>) {
         node.meters.disk_waits.lock().1 = Some(began);
         node.host.store().synced().await.ok();
         *node.meters.disk_waits.lock() = (began.elapsed(), None);
-        sleep(INTERVAL).await;
+        node.next_tick(INTERVAL).await;
     }
 }
 

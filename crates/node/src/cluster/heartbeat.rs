@@ -11,7 +11,7 @@ use convoy_net::Address;
 use convoy_replica::{GroupId, NodeId};
 use convoy_service::{Health, Service};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::founding::Hello;
 use super::topology::{CONTROL, Member, Topology, View};
@@ -188,7 +188,7 @@ pub async fn run(node: Arc<Node>) {
                 ask_around(&node, &view, round).await;
             }
         }
-        sleep(interval(&view)).await;
+        node.next_tick(interval(&view)).await;
     }
 }
 

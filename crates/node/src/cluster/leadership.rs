@@ -8,14 +8,13 @@ use bytes::Bytes;
 use convoy_replica::{GroupId, Members, NodeId, Replica};
 use convoy_service::Service;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
 
 use super::hosting::AskEpoch;
 use super::topology::{Placement, Standing};
 use crate::Node;
 use crate::clock::real_span;
 
-const INTERVAL: Duration = Duration::from_millis(250);
+const INTERVAL: Duration = Duration::from_millis(200);
 
 impl Node {
     pub(crate) fn is_fit_to_lead(&self) -> bool {
@@ -41,7 +40,7 @@ impl Node {
         let Ok(charter) = self.known_charter() else { return false };
         let (settings, now_ms) = (&charter.settings, self.now_ms());
         let since_ms = now_ms - settings.close_of(settings.closed_at(now_ms));
-        let brief = real_span(settings.slice_ms, charter.clock_speed) < 10 * INTERVAL;
+        let brief = real_span(settings.slice_ms, charter.clock_speed) < 12 * INTERVAL;
         let is_out = self.meters.published.load(Relaxed) >= settings.closed_at(now_ms);
         brief || (is_out && (6..8).contains(&(10 * since_ms / settings.slice_ms)))
     }
@@ -49,7 +48,11 @@ impl Node {
 
 pub async fn run(node: Arc<Node>) {
     loop {
-        timeout(INTERVAL, node.peers.pace_changed.notified()).await.ok();
+        tokio::select! {
+         biased;
+         () = node.peers.pace_changed.notified() => {}
+         () = node.next_tick(INTERVAL) => {}
+        }
         hand_over_misplaced(&node).await;
     }
 }
@@ -109,7 +112,7 @@ async fn is_agreed(
 pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>) {
     let (mut views, mut checked) = (node.view.subscribe(), None);
     loop {
-        sleep(INTERVAL).await;
+        node.next_tick(INTERVAL).await;
         let Some(view) = views.borrow_and_update().clone() else { return };
         let placement = &view.topology.groups[group as usize];
         let (state, wanted) = (replica.state(), view.topology.members(&placement.wanted));

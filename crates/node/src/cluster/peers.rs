@@ -2,19 +2,20 @@
 //! lead.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_net::Address;
+use convoy_net::{Address, next_multiple};
 use convoy_replica::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, interval};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::lag::{Lag, Sample, stands_out};
 use crate::Node;
@@ -32,6 +33,12 @@ const BACKLOG_MAX: u64 = 8;
 const STEADY: Duration = Duration::from_secs(10);
 
 impl Node {
+    /// Waits for the next round of a duty. All duties count from the node's start, so that they
+    /// share their wake-ups.
+    pub(crate) fn next_tick(&self, period: Duration) -> Sleep {
+        sleep_until(next_multiple(self.started, period))
+    }
+
     /// A reason to do without a peer where that is cheap, and no proof that it has failed.
     pub(crate) fn is_silent(&self, peer: &str) -> bool {
         self.env.network.silence(peer) >= FALTER
@@ -229,14 +236,13 @@ impl Peers {
 
 /// Pulses every fellow holder, with one call to each in flight at most.
 pub async fn run(node: Arc<Node>) {
-    let mut ticks = interval(INTERVAL);
-    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut calls = FuturesUnordered::new();
+    let (mut calls, mut tick) = (FuturesUnordered::new(), pin!(node.next_tick(INTERVAL)));
     loop {
         tokio::select! {
             biased;
             Some(()) = calls.next() => {}
-            _ = ticks.tick() => {
+            () = &mut tick => {
+                tick.set(node.next_tick(INTERVAL));
                 node.note_lag();
                 let due = node.peers.begin_pulses(fellows(&node));
                 calls.extend(due.into_iter().map(|address| pulse(&node, address)));

@@ -158,6 +158,7 @@ impl Coordinator<'_> {
             return self.control.propose(&Command::Skip { from: slice, through }, &[]).await;
         }
         let lesson = self.attempt(slice, &findings, &view.topology, suspicion).await?;
+        suspicion.end_slice();
         self.control.propose(&Command::Settle(slice), &lesson).await
     }
 

@@ -83,8 +83,8 @@ pub async fn run(node: Arc<Node>) {
                 watched = Some(slice);
                 watch(&node, &control, slice).await;
             }
-            Some((_, _, left)) => sleep(IDLE_POLL.min(left - WATCH_AHEAD)).await,
-            None => sleep(IDLE_POLL).await,
+            Some((_, _, left)) if left < WATCH_AHEAD + IDLE_POLL => sleep(left - WATCH_AHEAD).await,
+            _ => node.next_tick(IDLE_POLL).await,
         }
     }
 }

@@ -22,7 +22,7 @@ use super::task::{Done, Stage, Task};
 use crate::Node;
 use crate::rpc::{Fault, Result, unavailable};
 
-/// A stage that most of its nodes have not finished in this many patiences is given up.
+/// A stage that most of its nodes have not finished in this many patiences is given up, at first.
 const PATIENCES_MAX: u32 = 8;
 /// The least wait for stragglers in a small cluster, in an attempt that starts on time.
 const STRAGGLING_MIN: Duration = Duration::from_millis(250);
@@ -139,7 +139,7 @@ impl<'a> Progress<'a> {
             if 2 * busy.len() <= *nodes && front < Stage::Assign {
                 straggling_max.get_or_insert_with(|| self.straggling_max(front, began));
             }
-            let last = moved + PATIENCES_MAX * self.run.patience;
+            let last = moved + PATIENCES_MAX * self.run.patience * self.suspicion.allowance();
             let deadline = straggling_max.map_or(last, |span| moved.max(reprieved) + span);
             let look_again = deadline.min(Instant::now() + SLOWNESS_POLL);
             let Ok(Some((of, worker, reply))) = timeout_at(look_again, self.calls.next()).await
@@ -152,6 +152,9 @@ impl<'a> Progress<'a> {
                 } else if deadline < last && !self.can_do_without(busy) {
                     reprieved = deadline;
                     continue;
+                }
+                if straggling_max.is_none() {
+                    self.suspicion.note_overrun();
                 }
                 let stragglers = busy.iter().filter(|_| straggling_max.is_some());
                 stragglers.for_each(|node| self.suspicion.blame(node));

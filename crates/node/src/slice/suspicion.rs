@@ -21,11 +21,28 @@ pub fn spare(up: usize) -> usize {
 }
 
 #[derive(Default)]
-pub struct Suspicion(BTreeMap<Address, (u32, Instant)>);
+pub struct Suspicion {
+    marks: BTreeMap<Address, (u32, Instant)>,
+    /// How often the slice in hand has run out of time with no node to blame.
+    overruns: u32,
+}
 
 impl Suspicion {
     pub fn blame(&mut self, node: &str) {
         self.mark(node, MARKS_TO_AVOID);
+    }
+
+    pub fn note_overrun(&mut self) {
+        self.overruns += 1;
+    }
+
+    pub fn end_slice(&mut self) {
+        self.overruns = 0;
+    }
+
+    /// How many times its usual time a stage may take. It grows, so that no slice is too large.
+    pub fn allowance(&self) -> u32 {
+        1 + self.overruns
     }
 
     pub fn doubt(&mut self, node: &str) {
@@ -33,15 +50,15 @@ impl Suspicion {
     }
 
     fn mark(&mut self, node: &str, marks: u32) {
-        let before = self.0.get(node).map_or(0, |(marks, _)| *marks);
-        self.0.insert(node.into(), (before + marks, Instant::now()));
+        let before = self.marks.get(node).map_or(0, |(marks, _)| *marks);
+        self.marks.insert(node.into(), (before + marks, Instant::now()));
     }
 
     /// The worst of the suspects, as far as they can be spared. `up` gives each node's machine.
     pub fn avoided(&mut self, up: &BTreeMap<&Address, &String>) -> BTreeSet<Address> {
-        self.0.retain(|_, (_, at)| at.elapsed() < MEMORY);
+        self.marks.retain(|_, (_, at)| at.elapsed() < MEMORY);
         let mut suspects: Vec<_> = self
-            .0
+            .marks
             .iter()
             .filter(|(node, (marks, _))| *marks >= MARKS_TO_AVOID && up.contains_key(node))
             .collect();
