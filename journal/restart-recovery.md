@@ -41,6 +41,15 @@ term, and asked for it for ever, while nobody else could win. The refusal is now
 that names the term. Each deadlock has a story of its own in the tests. Neither lost data.
 After both fixes, 6,500 seeds passed.
 
+## A third: a floor that no voter can reach
+
+A leader writes while its followers do, so after a blackout a learner may hold an entry that no voter
+has. It calls the voters with its own survey, so they asked it too, and took its log for their floor.
+It cannot stand, and they would not, for ever. A review found this by reading, and the random test
+with blackouts and small groups then met it at seed 451. Now only a voter's log raises the floor,
+while the longest log still says whom to ask. A committed entry is on a majority of the voters, so
+nothing is lost.
+
 ## Do the tests have teeth?
 
 The stories all passed on their first run, which proves little. So we broke the code on purpose:
@@ -67,4 +76,6 @@ It checks that no command applied anywhere is ever lost or replaced, and that re
   open after the replica has recovered from the old leader. Another voter would have to get that
   candidate's request more than a lease after confirming the old leader. We reasoned this out and
   have not seen it. With three voters, the confirming majority is everyone else, so it cannot happen.
+- Release 0.3.0 let a leader log its own removal. If a group of one or two voters was stopped before
+  anyone else had that entry, the others need that node's vote, and it refuses their shorter logs.
 - Two nodes that swap addresses each look to their peers like a replaced disk.

@@ -75,8 +75,12 @@ impl Engine {
         let (synced, is_reluctant) =
             (self.synced.load(Ordering::Acquire), self.is_reluctant.load(Ordering::Relaxed));
         let (mut envelopes, mut needs_sync, mut dues) = (Envelopes::new(), false, Vec::new());
-        for replica in replicas.iter().filter(|replica| !replica.context.stop.is_cancelled()) {
+        for replica in &replicas {
             let mut group = replica.group.lock();
+            // Under the lock, since a replica's log may be deleted as soon as it has stopped.
+            if replica.context.stop.is_cancelled() {
+                continue;
+            }
             if let Some(lost) = tick {
                 group.tick(now, lost, |peer| self.network.silence(peer) == Duration::MAX);
             }

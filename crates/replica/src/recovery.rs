@@ -8,7 +8,8 @@
 //! - every voter of the newest membership that any of them knows.
 //!
 //! Whatever it voted for or acknowledged, the candidate or leader knows too. So it adopts the
-//! greatest term reported, and from then on backs no log shorter than the longest reported.
+//! greatest term reported, and from then on backs no log shorter than the longest that a voter
+//! reported. What only others hold was never committed, and they cannot stand to pass it on.
 //!
 //! An address where another node answers counts as a voter with nothing. A voter that has discarded
 //! a longer log than any reported does not count: there is a newer membership to be found.
@@ -66,22 +67,24 @@ impl Callers {
 /// The floor that the reports establish, or else the voters whose word is still needed.
 fn conclude(reports: &BTreeMap<NodeId, Report>) -> Result<Floor, Members> {
     let mut floor = Floor::default();
-    let mut newest = None;
-    for report in reports.values() {
+    let (mut longest, mut newest) = (LogId::default(), None);
+    for (node, report) in reports {
         match report {
             Report::Leads(known) => return Ok(Floor { term: known.term, last: known.last }),
             Report::Knows(known) => {
                 floor.term = floor.term.max(known.term);
-                if known.last > floor.last {
-                    floor.last = known.last;
-                    newest = Some(&known.membership);
+                if known.membership.is_voter(*node) {
+                    floor.last = floor.last.max(known.last);
+                }
+                if known.last > longest {
+                    (longest, newest) = (known.last, Some(&known.membership));
                 }
             }
             Report::Replaced => (),
         }
     }
     let Some(membership) = newest else { return Err(Members::new()) };
-    let knows = |node: &NodeId| matches!(reports.get(node), Some(Report::Knows(known)) if known.forgotten <= floor.last);
+    let knows = |node: &NodeId| matches!(reports.get(node), Some(Report::Knows(known)) if known.forgotten <= longest);
     let replaced = |node: &NodeId| matches!(reports.get(node), Some(Report::Replaced));
     // Without a majority of its own disks this membership can elect nobody, and it may be one
     // that was left behind long ago.
@@ -184,5 +187,30 @@ impl Replica {
             };
             reports.extend(answer);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Membership;
+
+    /// Release 0.3.0 let a leader do so, and the cluster may have been stopped just then.
+    #[test]
+    fn a_leader_that_alone_has_logged_its_own_removal_sets_no_floor() {
+        let report = |index, configs: &[[NodeId; 3]]| {
+            let nodes = configs.iter().flatten().map(|node| (*node, node.to_string())).collect();
+            let membership =
+                Membership { configs: configs.iter().map(|it| (*it).into()).collect(), nodes };
+            Report::Knows(Knowledge {
+                term: 1,
+                last: LogId { term: 1, index },
+                membership,
+                ..<_>::default()
+            })
+        };
+        let mut reports = BTreeMap::from([(0, report(8, &[[1, 2, 3]]))]);
+        reports.extend((1..4).map(|node| (node, report(7, &[[0, 1, 2], [1, 2, 3]]))));
+        assert_eq!(conclude(&reports).unwrap().last.index, 7);
     }
 }

@@ -192,6 +192,8 @@ impl Replica {
     pub(crate) async fn stop(&self) {
         self.context.stop.cancel();
         self.context.tasks.wait().await;
+        // A turn of the engine or a message may still be changing the log.
+        drop(self.group.lock());
     }
 
     /// Changes the group, and has the engine act on it.

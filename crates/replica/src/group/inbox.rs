@@ -36,7 +36,7 @@ impl Group {
         };
         self.meet(from, address);
         let (kind, term) = (message.msg_type, message.term);
-        let candidates_last = LogId { term: message.log_term, index: message.index };
+        let senders_last = LogId { term: message.log_term, index: message.index };
         match kind {
             MsgAppend
                 if self.is_installing || self.store.wal.unsynced_bytes() > UNSYNCED_BYTES_MAX =>
@@ -51,15 +51,18 @@ impl Group {
             }
             MsgRequestPreVote if self.leader(now).is_some() => return,
             MsgRequestPreVote | MsgRequestVote
-                if term <= floor.term || candidates_last < floor.last =>
+                if term <= floor.term || senders_last < floor.last =>
             {
                 return self.veto(&message);
             }
-            MsgRequestPreVote if term > self.raft.term && candidates_last >= self.last() => {
+            MsgRequestPreVote if term > self.raft.term && senders_last >= self.last() => {
                 self.yield_to(from, now);
             }
             // The order may have overtaken the last entries. It comes again once they are answered.
-            MsgTimeoutNow if self.is_installing || message.index > self.last().index => return,
+            // And the heir votes for itself, so it too must be above its floor.
+            MsgTimeoutNow if self.is_installing || self.last() < senders_last.max(floor.last) => {
+                return;
+            }
             _ => {}
         }
         self.step(message, now);

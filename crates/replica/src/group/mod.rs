@@ -14,6 +14,8 @@ mod message;
 mod outbox;
 mod requests;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -52,6 +54,7 @@ struct Peer {
 struct Write {
     /// The engine's number for the sync that covers them.
     sync: u64,
+    term: u64,
     last: LogId,
     held: Vec<eraftpb::Message>,
 }
@@ -81,6 +84,8 @@ pub(crate) struct Group {
     cluster_committed: u64,
     /// The term and vote that the log has been given.
     staged_vote: (u64, u64),
+    /// The latest term that is on disk.
+    synced_term: u64,
     /// Whether the log has been given anything since the last [`Self::flush`].
     is_staged: bool,
     writes: VecDeque<Write>,
@@ -123,6 +128,7 @@ impl Group {
             requests: Requests::default(),
             cluster_committed: 0,
             staged_vote: (raft.term, raft.vote),
+            synced_term: raft.term,
             is_staged: false,
             writes: VecDeque::new(),
             raft,
@@ -206,6 +212,7 @@ impl Group {
         let mut released = Vec::new();
         while let Some(write) = self.writes.pop_front_if(|write| write.sync <= sync) {
             self.raft.on_persist_entries(write.last.index, write.last.term);
+            self.synced_term = write.term;
             released.extend(write.held);
         }
         if self.writes.is_empty() && !self.is_staged {

@@ -38,9 +38,14 @@ pub(crate) struct Output {
     pub needs_sync: bool,
 }
 
-fn is_promise(message: &eraftpb::Message) -> bool {
-    let kind = message.msg_type;
-    !message.reject && matches!(kind, MsgAppendResponse | MsgRequestVote | MsgRequestVoteResponse)
+fn is_promise(message: &eraftpb::Message, synced_term: u64) -> bool {
+    match message.msg_type {
+        MsgAppendResponse | MsgRequestVote | MsgRequestVoteResponse => !message.reject,
+        // The only voter leads before its disk knows the term. After a crash it would lead that
+        // term again, and give its learners other entries under the same names.
+        MsgAppend => message.term > synced_term,
+        _ => false,
+    }
 }
 
 impl Group {
@@ -52,10 +57,11 @@ impl Group {
         let mut output =
             Output { needs_sync: std::mem::take(&mut self.is_staged), ..<_>::default() };
         if output.needs_sync {
-            self.writes.push_back(Write { sync: next_sync, last: self.last(), held: Vec::new() });
+            let (term, last) = (self.raft.term, self.last());
+            self.writes.push_back(Write { sync: next_sync, term, last, held: Vec::new() });
         }
         for message in self.raft.msgs.drain(..) {
-            match self.writes.back_mut().filter(|_| is_promise(&message)) {
+            match self.writes.back_mut().filter(|_| is_promise(&message, self.synced_term)) {
                 Some(write) => write.held.push(message),
                 None => ready.push(message),
             }
@@ -97,7 +103,10 @@ impl Group {
                 let progress = self.raft.prs().get(message.to);
                 message.commit = message.commit.min(progress.map_or(0, |it| it.matched));
             }
-            MsgTimeoutNow => message.index = self.raft.raft_log.last_index(),
+            MsgTimeoutNow => {
+                let log = &self.raft.raft_log;
+                (message.log_term, message.index) = (log.last_term(), log.last_index());
+            }
             MsgAppend => {
                 let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
                 let is_heavy =

@@ -63,6 +63,8 @@ pub struct Cluster {
     pub net: SimNet,
     pub disks: Vec<SimDisk>,
     pub history: Arc<History>,
+    /// Other groups on the same hosts, which start and crash with this one.
+    pub siblings: Vec<Arc<Cluster>>,
     founders: Members,
     processes: Mutex<Vec<Option<Process>>>,
     ids: Mutex<Vec<NodeId>>,
@@ -72,16 +74,26 @@ pub struct Cluster {
 impl Cluster {
     /// Starts `nodes` nodes, of which the first `founders` found the group.
     pub async fn found(seed: u64, founders: usize, nodes: usize) -> Arc<Self> {
-        let cluster = Arc::new(Self {
-            group: seed as GroupId,
-            net: SimNet::new(seed),
-            disks: (0..nodes).map(|node| SimDisk::new(seed << 8 | node as u64)).collect(),
-            history: Arc::default(),
-            founders: (0..founders).map(|node| (node as NodeId, address(node))).collect(),
-            processes: Mutex::new(vec![None; nodes]),
-            ids: Mutex::new(vec![0; nodes]),
-            counter: AtomicU64::new(nodes as u64),
-        });
+        Self::found_groups(seed, founders, nodes, 1).await
+    }
+
+    pub async fn found_groups(seed: u64, founders: usize, nodes: usize, groups: u32) -> Arc<Self> {
+        let net = SimNet::new(seed);
+        let disks = Vec::from_iter((0..nodes).map(|node| SimDisk::new(seed << 8 | node as u64)));
+        let group = |number, siblings| {
+            Arc::new(Self {
+                group: seed as GroupId + number,
+                net: net.clone(),
+                disks: disks.clone(),
+                history: Arc::default(),
+                siblings,
+                founders: (0..founders).map(|node| (node as NodeId, address(node))).collect(),
+                processes: Mutex::new(vec![None; nodes]),
+                ids: Mutex::new(vec![0; nodes]),
+                counter: AtomicU64::new(nodes as u64),
+            })
+        };
+        let cluster = group(0, (1..groups).map(|number| group(number, Vec::new())).collect());
         for (node, disk) in cluster.disks.iter().enumerate() {
             Store::open(disk.mount(), node as NodeId).unwrap();
             cluster.start(node).await;
@@ -97,6 +109,10 @@ impl Cluster {
         let address = address(node);
         let host = Host::new(store, address.clone(), self.net.attach(&address), Timing::default());
         self.net.serve(&address, Arc::new(Served(host.clone())));
+        for sibling in &self.siblings {
+            sibling.ids.lock()[node] = self.id(node);
+            sibling.start_replica(node, host.clone()).await;
+        }
         self.start_replica(node, host).await;
     }
 
@@ -111,6 +127,7 @@ impl Cluster {
         self.net.crash(&address(node));
         self.disks[node].power_loss();
         self.processes.lock()[node] = None;
+        self.siblings.iter().for_each(|sibling| sibling.processes.lock()[node] = None);
     }
 
     pub async fn restart(&self, node: usize) {

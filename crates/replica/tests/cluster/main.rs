@@ -1,5 +1,6 @@
 //! Whole groups in the seeded simulation. All times here are simulated.
 
+mod crowded_faults;
 mod disks;
 mod elections;
 mod harness;

@@ -1,5 +1,6 @@
 //! Changing who holds a group.
 
+use convoy_replica::sim::Slowness;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, address, each_seed, ms, others};
@@ -127,5 +128,54 @@ fn a_voter_rolled_back_to_when_it_had_discarded_the_group_blocks_nobody() {
             cluster.start(node).await;
         }
         cluster.assert_whole(&[0, 1, 2]).await;
+    });
+}
+
+/// Makes the last two nodes learners. They stay so, because the very last is out of reach.
+async fn add_learners(cluster: &Cluster) {
+    let nodes = Vec::from_iter(0..cluster.disks.len());
+    cluster.net.isolate(&address(nodes.len() - 1));
+    let leader = cluster.replica(cluster.leader().await);
+    assert!(timeout(ms(1_000), leader.reconfigure(cluster.members(&nodes))).await.is_err());
+}
+
+#[test]
+fn a_learner_that_is_ahead_of_every_voter_after_a_blackout_blocks_nobody() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 5).await;
+        add_learners(&cluster).await;
+        let leader = cluster.replica(cluster.leader().await);
+        (0..3).for_each(|node| cluster.disks[node].set_delay(ms(500)..=ms(500)));
+        assert!(timeout(ms(100), cluster.propose(&leader, 8)).await.is_err());
+
+        (0..4).for_each(|node| cluster.crash(node));
+        // The learner's report is always among the first.
+        let slowness = Slowness { delay: ms(20)..=ms(20), ..Slowness::default() };
+        (0..3).for_each(|node| cluster.net.set_slowness(&address(node), slowness.clone()));
+        for node in (0..4).rev() {
+            cluster.disks[node].set_delay(ms(1)..=ms(3));
+            cluster.start(node).await;
+            sleep(ms(200)).await;
+        }
+        cluster.assert_whole(&[0, 1, 2, 3]).await;
+    });
+}
+
+/// It needs no vote but its own, so it leads before its disk knows the term.
+#[test]
+fn the_only_voter_never_gives_a_learner_two_logs_for_one_term() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 1, 3).await;
+        add_learners(&cluster).await;
+        cluster.restart(0).await;
+        cluster.disks[0].set_delay(ms(500)..=ms(500));
+        let replica = cluster.replica(0);
+        cluster.until("its election", || replica.state().leader).await;
+        assert!(timeout(ms(200), cluster.propose(&replica, 8)).await.is_err());
+
+        cluster.crash(0);
+        cluster.disks[0].set_delay(ms(1)..=ms(3));
+        cluster.start(0).await;
+        cluster.assert_whole(&[0, 1]).await;
     });
 }

@@ -3,7 +3,9 @@
 //! At most one disk at a time has lost data. Anything else may happen to any number of nodes.
 //! `CONVOY_SEEDS=100..2000` chooses other seeds.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use convoy_replica::sim::DiskImage;
 use futures::FutureExt;
@@ -15,12 +17,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::harness::{BULK_BYTES, Cluster, address, ms};
 
-const NODES: usize = 5;
+pub const NODES: usize = 5;
 
 /// Proposes at every node that believes it leads, and checks that reads there are never stale.
-async fn client(cluster: Arc<Cluster>, node: usize) {
-    for bytes in [BULK_BYTES, BULK_BYTES, 8].into_iter().cycle() {
-        sleep(ms(10)).await;
+pub async fn client(cluster: Arc<Cluster>, node: usize, sizes: &[usize], pause: Duration) {
+    for &bytes in sizes.iter().cycle() {
+        sleep(pause).await;
         let Some(process) = cluster.running(node) else { continue };
         if cluster.propose(&process.replica, bytes).await.is_ok() {
             sleep(ms(20)).await;
@@ -32,15 +34,20 @@ async fn client(cluster: Arc<Cluster>, node: usize) {
     }
 }
 
-struct Storm {
-    cluster: Arc<Cluster>,
-    random: StdRng,
-    voters: Vec<usize>,
+pub struct Storm {
+    pub cluster: Arc<Cluster>,
+    pub random: StdRng,
+    pub voters: Vec<usize>,
     images: Vec<DiskImage>,
 }
 
 impl Storm {
-    async fn passing_fault(&mut self) {
+    pub fn new(cluster: Arc<Cluster>, seed: u64, voters: Vec<usize>) -> Self {
+        let images = cluster.disks.iter().map(|disk| disk.image()).collect();
+        Self { cluster, random: StdRng::seed_from_u64(seed), voters, images }
+    }
+
+    pub async fn passing_fault(&mut self) {
         let Self { cluster, random, .. } = self;
         let leader = cluster.leading().filter(|_| random.random());
         let node = leader.unwrap_or_else(|| random.random_range(0..NODES));
@@ -64,13 +71,13 @@ impl Storm {
         }
     }
 
-    async fn restart(&self, node: usize) {
+    pub async fn restart(&self, node: usize) {
         let id = self.cluster.id(node);
         self.cluster.restart(node).await;
         assert_eq!(self.cluster.id(node), id, "a torn write is not damage");
     }
 
-    async fn lose_data(&mut self) {
+    pub async fn lose_data(&mut self) {
         let node = self.voters[self.random.random_range(0..self.voters.len())];
         let disk = &self.cluster.disks[node];
         self.cluster.crash(node);
@@ -98,7 +105,7 @@ impl Storm {
         drop(timeout(ms(self.random.random_range(0..600)), replica.reconfigure(voters)).await);
     }
 
-    async fn heal(&mut self) {
+    pub async fn heal(&mut self) {
         let cluster = &self.cluster;
         cluster.net.heal();
         cluster.net.set_loss(0.0);
@@ -131,10 +138,9 @@ impl Storm {
 
 async fn storm(seed: u64) -> Vec<u64> {
     let cluster = Cluster::found(seed, 3, NODES).await;
-    let images = cluster.disks.iter().map(|disk| disk.image()).collect();
-    let random = StdRng::seed_from_u64(seed);
-    let mut storm = Storm { cluster: cluster.clone(), random, voters: vec![0, 1, 2], images };
-    let mut clients = JoinSet::from_iter((0..NODES).map(|node| client(cluster.clone(), node)));
+    let mut storm = Storm::new(cluster.clone(), seed, vec![0, 1, 2]);
+    let client = |node| client(cluster.clone(), node, &[BULK_BYTES, BULK_BYTES, 8], ms(10));
+    let mut clients = JoinSet::from_iter((0..NODES).map(client));
     for _ in 0..4 {
         let (loss_step, move_step) =
             (storm.random.random_range(0..16), storm.random.random_range(0..20));
@@ -154,11 +160,15 @@ async fn storm(seed: u64) -> Vec<u64> {
     cluster.history.commands.lock().clone()
 }
 
+pub fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("CONVOY_SEEDS") else { return usual };
+    let (first, end) = seeds.split_once("..").expect("CONVOY_SEEDS is a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn nothing_applied_is_ever_lost_and_replicas_agree() {
-    let seeds = std::env::var("CONVOY_SEEDS").unwrap_or("0..60".to_owned());
-    let (first, end) = seeds.split_once("..").expect("CONVOY_SEEDS is a range");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds(0..60) {
         convoy_replica::sim::run(seed, storm(seed));
     }
 }
