@@ -11,6 +11,7 @@
 //!
 //! A cluster runs the stages on its nodes, and [`local`] runs them on threads.
 
+mod blocks;
 pub mod cells;
 pub mod chain;
 mod deferred;
@@ -19,4 +20,6 @@ mod shard;
 pub mod track;
 
 pub use deferred::Deferred;
-pub use shard::{Capture, Draft, LoadError, SHARDS_MAX, Segments, Shard, shard_of};
+pub use shard::{
+    Backlog, Capture, Draft, LoadError, PackedFixes, SHARDS_MAX, Segments, Shard, shard_of,
+};

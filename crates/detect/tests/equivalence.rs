@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::{
-    Fix, Millis, Point, ReceivedBatch, Segment, Settings, Slice, SliceEvents, Verdict,
+    Fix, FixBatch, Millis, Point, ReceivedBatch, Segment, Settings, Slice, SliceEvents, Verdict,
 };
 use convoy_detect::local::Local;
-use convoy_detect::{LoadError, Segments, Shard, track};
+use convoy_detect::{Backlog, LoadError, PackedFixes, Segments, Shard, track};
 use rand::prelude::*;
 
 type Row = (String, Fix, Millis);
@@ -306,6 +306,90 @@ fn a_reloaded_shard_carries_on_like_the_original() {
         assert_eq!(runs[0].told, runs[1].told);
         runs[0].told.len()
     });
+}
+
+/// A batch in which some fixes have a speed or a heading, and a few a time that is years away.
+fn varied_batch(rows: &[Row], rng: &mut StdRng) -> FixBatch {
+    let (mut batch, motion) = (FixBatch::default(), *[0.0, 0.01, 1.0].choose(rng).unwrap());
+    for (name, fix, _) in rows {
+        let fix = Fix {
+            time_ms: fix.time_ms + (i64::from(rng.random_bool(0.002)) << 32),
+            speed_cms: rng.random_bool(motion).then(|| *[0, 7, u16::MAX].choose(rng).unwrap()),
+            heading_cdeg: rng.random_bool(motion).then(|| rng.random_range(0..36_000)),
+            ..*fix
+        };
+        batch.push(name.as_bytes(), &fix).unwrap();
+    }
+    batch
+}
+
+fn keep(saved: &mut Vec<Row>) -> impl FnMut(&[u8], &mut u64, &Fix, Millis) {
+    |name, _, fix, at_ms| saved.push((str::from_utf8(name).unwrap().into(), *fix, at_ms))
+}
+
+#[test]
+fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
+    for_seeds(|rng, settings, epochs| {
+        let mut runs = [(); 3].map(|()| Run::new(settings, 1));
+        let (mut backlog, mut saved) = (Backlog::default(), [(); 3].map(|()| Vec::new()));
+        let (mut seen, mut slotted) = (runs[0].local.shards().next().unwrap().clone(), 0);
+        for (&epoch, rows) in epochs {
+            let lag = rng.random_range(0..3);
+            for run in &mut runs {
+                run.catch_up(epoch - lag, true);
+                run.local.seal(epoch);
+            }
+            let [plain, leader, follower] =
+                runs.each_mut().map(|run| run.local.shards_mut().next().unwrap());
+            for rows in rows.chunks(rng.random_range(1..=rows.len())) {
+                let is_stale = (epoch - seen.sealed()) * settings.slice_ms > 30_000;
+                if is_stale || rng.random_bool(0.02) {
+                    seen = leader.clone();
+                }
+                let (batch, at_ms, mut verdicts) = (varied_batch(rows, rng), rows[0].2, Vec::new());
+                plain.ingest(&batch, at_ms, |name, fix, verdict| {
+                    verdicts.push(verdict);
+                    if verdict == Verdict::Saved {
+                        keep(&mut saved[0])(name, &mut 0, fix, at_ms);
+                    }
+                });
+                let (entry, named) = seen.pack(batch.as_bytes());
+                let fixes = PackedFixes::open(&entry.into(), at_ms);
+                let given = leader.ingest_packed(&fixes, keep(&mut saved[1]));
+                assert_eq!(PackedFixes::reorder(given, &named), verdicts);
+                slotted += rows.len() - named.len();
+                let unpacked = PackedFixes::named(batch.as_bytes().to_vec().into(), at_ms);
+                backlog.push(if rng.random_bool(0.2) { unpacked } else { fixes });
+            }
+            follower.ingest_backlog(&mut backlog, keep(&mut saved[2]));
+            for shard in [leader, follower] {
+                assert_eq!(shard.segments().segments(), plain.segments().segments());
+                assert!(shard.capture().save() == plain.capture().save());
+            }
+        }
+        saved.iter_mut().for_each(|rows| rows.sort_by_key(|row| (row.0.clone(), row.1.time_ms)));
+        assert!(saved[0] == saved[1] && saved[0] == saved[2]);
+        slotted
+    });
+}
+
+#[test]
+fn an_entry_whose_slot_has_gone_to_another_vehicle_saves_nothing() {
+    let (settings, point) = (Settings::default(), Point { lat_e7: 520_000_000, lon_e7: 0 });
+    let mut run = Run::new(settings, 1);
+    let row = |name: &str, time_ms| (name.into(), Fix::new(time_ms, point), time_ms);
+    run.ingest(settings.closed_at(1_000_000), &[row("first", 1_000_000)]);
+    let mut batch = FixBatch::default();
+    batch.push(b"first", &Fix::new(2_000_001, point)).unwrap();
+    let (entry, named) = run.local.shards().next().unwrap().pack(batch.as_bytes());
+    assert!(named.is_empty());
+    run.catch_up(settings.closed_at(2_000_000), true);
+    run.ingest(settings.closed_at(2_000_000), &[row("second", 2_000_000)]);
+    let shard = run.local.shards_mut().next().unwrap();
+    assert_eq!(shard.slots(), 1);
+    let fixes = PackedFixes::open(&entry.into(), 2_000_001);
+    assert_eq!(shard.ingest_packed(&fixes, |_, _, _, _| ()), [Verdict::Retry]);
+    assert_eq!(shard.track(b"second").len(), 1);
 }
 
 #[test]

@@ -1,28 +1,22 @@
 //! The messages between sources and cell owners.
 //!
-//! Numbers go in blocks of 128: the smallest, and then each one's excess over it in as few bits as
-//! the largest needs. A segment is seven such columns, with its end relative to its start and its
-//! key relative to the key before. Over half of a fleet stands still and needs fewer bits, so a
-//! parcel keeps the *calm* segments apart from the rest. Everything is little-endian.
+//! Numbers go in [`crate::blocks`]. A segment is seven such columns, with its end relative to
+//! its start and its key relative to the key before. Over half of a fleet stands still and needs
+//! fewer bits, so a parcel keeps the *calm* segments apart from the rest. Everything is little-endian.
 
 use std::num::NonZeroU32;
 
-use bitpacking::{BitPacker, BitPacker4x};
 use bytes::{Buf, Bytes};
 use convoy_core::{Point, Segment};
 
 use super::amend::Struck;
 use super::{Label, NO_LABEL};
+use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 
 const VERSION: u8 = 2;
-const BLOCK_LEN: usize = BitPacker4x::BLOCK_LEN;
-/// A block with fewer numbers, which only the last can be, is shorter unpacked than padded.
-const PACKED_LEN_MIN: usize = BLOCK_LEN / 2;
 const COLUMNS: usize = 7;
 /// Room for a typical packed segment, with some to spare.
 const SEGMENT_BYTES: usize = 16;
-
-type Column = [i32; BLOCK_LEN];
 
 /// A segment with its key or, for a ghost, with the part that owns it.
 #[derive(Clone, Copy)]
@@ -61,36 +55,6 @@ impl Series {
             }
         }
         NonZeroU32::new(step).map_or(Self::WHOLE, |step| Self { first: keys[0] % step, step })
-    }
-}
-
-fn put_block(values: &[i32], out: &mut Vec<u8>) {
-    if values.len() < PACKED_LEN_MIN {
-        return values.iter().for_each(|&value| out.extend_from_slice(&value.to_le_bytes()));
-    }
-    let (mut least, mut excesses) = (i32::MAX, [0; BLOCK_LEN]);
-    for &value in values {
-        least = least.min(value);
-    }
-    for (excess, value) in excesses.iter_mut().zip(values) {
-        *excess = value.wrapping_sub(least) as u32;
-    }
-    let (packer, mut packed) = (BitPacker4x::new(), [0; 4 * BLOCK_LEN]);
-    let bits = packer.num_bits(&excesses);
-    let length = packer.compress(&excesses, &mut packed, bits);
-    out.extend_from_slice(&least.to_le_bytes());
-    out.push(bits);
-    out.extend_from_slice(&packed[..length]);
-}
-
-fn get_block(bytes: &mut &[u8], values: &mut [i32]) {
-    if values.len() < PACKED_LEN_MIN {
-        return values.fill_with(|| bytes.get_i32_le());
-    }
-    let (least, bits, mut excesses) = (bytes.get_i32_le(), bytes.get_u8(), [0; BLOCK_LEN]);
-    bytes.advance(BitPacker4x::new().decompress(bytes, &mut excesses, bits));
-    for (value, &excess) in values.iter_mut().zip(&excesses) {
-        *value = least.wrapping_add_unsigned(excess);
     }
 }
 

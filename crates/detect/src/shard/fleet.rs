@@ -42,7 +42,6 @@ pub struct Fleet {
     index: Index,
     hasher: RandomState,
     free: BinaryHeap<Reverse<Slot>>,
-    /// How many slots have been swept since the floor moved.
     swept: usize,
 }
 
@@ -127,36 +126,50 @@ impl Fleet {
         shelf.read(words, rule)
     }
 
-    /// Guesses the slots of at most [`RUN`] vehicles, and loads what storing a fix at each one's
-    /// time would touch. [`Self::confirm`] turns a guess into an answer.
+    /// Guesses the slots of at most [`RUN`] vehicles, and loads their records. [`Self::confirm`]
+    /// turns a guess into an answer.
     #[inline]
-    pub fn guess<'a>(
-        &self,
-        run: impl ExactSizeIterator<Item = (&'a [u8], Millis)> + Clone,
-    ) -> [Option<Slot>; RUN] {
-        let (mut hashes, mut guesses, mut lines) =
-            ([0; RUN], [None; RUN], [&0; RUN * INSERT_LINES]);
-        for (at, (vehicle, _)) in run.clone().enumerate() {
+    pub fn guess<'a>(&self, run: impl ExactSizeIterator<Item = &'a [u8]>) -> [Option<Slot>; RUN] {
+        let (mut hashes, mut guesses, mut lines) = ([0; RUN], [None; RUN], [&0; RUN]);
+        let len = run.len();
+        for (at, vehicle) in run.enumerate() {
             hashes[at] = self.hash(vehicle);
             lines[at] = self.index.home_of(hashes[at]);
         }
-        load_together(&lines[..run.len()]);
-        for at in 0..run.len() {
+        load_together(&lines[..len]);
+        for at in 0..len {
             guesses[at] = self.index.find(hashes[at], |_| true);
-            lines[at] = guesses[at].map_or(&0, |slot| self.records[slot as usize].shelf.word());
         }
-        load_together(&lines[..run.len()]);
+        self.load_records(guesses[..len].iter().flatten().copied());
+        guesses
+    }
+
+    /// Loads the records of at most [`RUN`] slots.
+    #[inline]
+    pub fn load_records(&self, run: impl Iterator<Item = Slot>) {
+        let (mut lines, mut len) = ([&0; RUN], 0);
+        for slot in run {
+            lines[len] = self.records[slot as usize].shelf.word();
+            len += 1;
+        }
+        load_together(&lines[..len]);
+    }
+
+    /// Loads what storing a fix at some time would touch, for at most [`RUN`] slots.
+    #[inline]
+    pub fn load_shelves(&self, run: impl Iterator<Item = (Slot, Millis)>) {
         // This loop does nothing but load, so its misses in the lists of blocks overlap too.
-        let shelves = guesses.map(|guess| guess.map(|slot| self.shelf(slot)));
-        let mut count = 0;
-        for (shelf, (_, time_ms)) in shelves.into_iter().zip(run) {
-            let Some((shelf, words)) = shelf else { continue };
+        let mut shelves = [None; RUN];
+        for (shelf, (slot, time_ms)) in shelves.iter_mut().zip(run) {
+            *shelf = Some((self.shelf(slot), time_ms));
+        }
+        let (mut lines, mut count) = ([&0; RUN * INSERT_LINES], 0);
+        for ((shelf, words), time_ms) in shelves.into_iter().flatten() {
             let (all, wanted) = shelf.lines_for_insert(words, time_ms);
             lines[count..][..INSERT_LINES].copy_from_slice(&all);
             count += wanted;
         }
         load_together(&lines[..count]);
-        guesses
     }
 
     #[inline]
@@ -213,6 +226,11 @@ impl Fleet {
         page.make_room(shelf, rule, floor_ms, track);
         let words = page.words_mut(shelf);
         track.iter().for_each(|&new| _ = shelf.insert(words, rule, new));
+    }
+
+    /// How many slots have been swept since the floor moved.
+    pub fn swept(&self) -> usize {
+        self.swept
     }
 
     /// Drops the expired fixes of the next so many slots, from the shelves that would soon be full.

@@ -7,16 +7,25 @@ use convoy_core::{Fix, FixBatch, Millis, Slice, Verdict};
 
 use super::Shard;
 use super::fixes::Window;
-use super::fleet::{RUN, Slot};
+use super::fleet::{RUN, Record, Slot};
 use super::history::KEYS_MAX;
 
 /// At the usual rates, this sweeps the fleet in the first half of a slice.
-const SWEPT_A_ROW: usize = 2;
+pub(super) const SWEPT_A_ROW: usize = 2;
 /// How much a core can expect to keep in its caches.
 const CACHE_BYTES: usize = 4 << 20;
 
 /// A fix, its vehicle and its `received` time.
 type Row<'a> = (&'a [u8], Fix, Millis);
+
+/// A fix whose vehicle has a slot.
+#[derive(Clone, Copy)]
+pub(super) struct SlotRow {
+    pub slot: Slot,
+    /// How long after the close of the sealed slice it was received.
+    pub received_after_ms: u32,
+    pub fix: Fix,
+}
 
 /// What is the same for every fix received between two seals.
 struct Epoch {
@@ -28,7 +37,7 @@ struct Epoch {
 
 /// Refills `run`, and says whether there was anything left.
 #[inline]
-fn take_run<T>(items: &mut impl Iterator<Item = T>, run: &mut Vec<T>) -> bool {
+pub(super) fn take_run<T>(items: &mut impl Iterator<Item = T>, run: &mut Vec<T>) -> bool {
     run.clear();
     run.extend(items.take(RUN));
     !run.is_empty()
@@ -59,14 +68,15 @@ impl Shard {
         rows: impl Iterator<Item = Row<'a>>,
         mut each: impl FnMut(&[u8], &Fix, Verdict, Option<&mut u64>),
     ) {
-        let open = self.sealed + 1;
-        let epoch = Epoch { window: self.window(), open, repeats_from_ms: self.repeats_from_ms() };
+        let (epoch, open) = (self.epoch(), self.sealed + 1);
         let between_closes = self.settings().close_of(self.sealed)..self.settings().close_of(open);
         let (mut rows, mut latest_ms) = (rows.fuse(), None);
         let (mut run, mut count) = (Vec::with_capacity(RUN), 0);
         while take_run(&mut rows, &mut run) {
             count += run.len();
-            let guesses = self.fleet.guess(run.iter().map(|row| (row.0, row.1.time_ms)));
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0));
+            let known = guesses.iter().zip(&run);
+            self.fleet.load_shelves(known.filter_map(|(&slot, row)| Some((slot?, row.1.time_ms))));
             for (row, guess) in run.iter().zip(guesses) {
                 let (vehicle, fix, received_ms) = row;
                 assert!(between_closes.contains(received_ms), "received outside the open epoch");
@@ -84,6 +94,36 @@ impl Shard {
         }
     }
 
+    /// [`Self::ingest_rows`] without the look-ups and the sweep. `each` also gets the `received` time.
+    pub(super) fn ingest_slots(
+        &mut self,
+        rows: &[SlotRow],
+        each: &mut impl FnMut(&[u8], &Fix, Millis, Verdict, Option<&mut u64>),
+    ) {
+        let (epoch, closed_ms) = (self.epoch(), self.settings().close_of(self.sealed));
+        let mut latest_ms = None;
+        for run in rows.chunks(RUN) {
+            self.fleet.load_records(run.iter().map(|row| row.slot));
+            self.fleet.load_shelves(run.iter().map(|row| (row.slot, row.fix.time_ms)));
+            for &SlotRow { slot, received_after_ms, fix } in run {
+                let received_ms = closed_ms + Millis::from(received_after_ms);
+                let verdict = self.judge(&epoch, &mut Some(slot), &(&[], fix, received_ms));
+                let is_saved = verdict == Verdict::Saved;
+                latest_ms = latest_ms.max(is_saved.then_some(fix.time_ms));
+                let Record { vehicle, memo, .. } = &mut self.fleet.records[slot as usize];
+                each(vehicle.as_bytes(), &fix, received_ms, verdict, is_saved.then_some(memo));
+            }
+        }
+        if let Some(latest_ms) = latest_ms {
+            self.note_arrival(epoch.open, latest_ms);
+        }
+    }
+
+    fn epoch(&self) -> Epoch {
+        let open = self.sealed + 1;
+        Epoch { window: self.window(), open, repeats_from_ms: self.repeats_from_ms() }
+    }
+
     /// Gets ready for many fixes at once, by making room for them first. And it loads a small shard
     /// into the cache, if they would touch most of it anyway: memory is ten times as fast in
     /// sequence as at random.
@@ -94,7 +134,7 @@ impl Shard {
         self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);
     }
 
-    #[inline]
+    #[inline(always)]
     fn judge(&mut self, epoch: &Epoch, slot: &mut Option<Slot>, row: &Row) -> Verdict {
         let (vehicle, fix, received_ms) = row;
         let rule = &self.rule;
@@ -163,7 +203,8 @@ impl Shard {
         let mut tracks = tracks.filter(|(_, track)| track.iter().any(|row| is_recent(&row))).fuse();
         let (mut run, mut stamped) = (Vec::with_capacity(RUN), Vec::new());
         while take_run(&mut tracks, &mut run) {
-            let guesses = self.fleet.guess(run.iter().map(|track| (track.0, floor_ms)));
+            let guesses = self.fleet.guess(run.iter().map(|track| track.0));
+            self.fleet.load_shelves(guesses.iter().flatten().map(|&slot| (slot, floor_ms)));
             for (&(vehicle, track), guess) in run.iter().zip(guesses) {
                 let slot = self.fleet.confirm(guess, vehicle);
                 let slot = slot.expect("a vehicle with a recent fix has a slot");

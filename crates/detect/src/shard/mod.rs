@@ -6,6 +6,7 @@
 //! behind. One slice takes [`Shard::segments`], [`Shard::revise`] and [`Shard::nominate`], which
 //! only read and so can run on any replica any number of times, and then [`Shard::advance`].
 
+mod backlog;
 mod fixes;
 mod fleet;
 mod form;
@@ -15,6 +16,7 @@ mod ingest;
 mod lanes;
 mod nominate;
 mod outcome;
+mod packed;
 mod page;
 mod segments;
 mod snapshot;
@@ -27,10 +29,12 @@ use convoy_core::{Fix, Millis, Point, Settings, Slice};
 
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
+pub use backlog::Backlog;
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
 use history::{History, Judgements};
 pub use outcome::Draft;
+pub use packed::PackedFixes;
 pub use segments::Segments;
 pub use snapshot::{Capture, LoadError};
 

@@ -3,6 +3,9 @@
 //! Fixes wait behind every entry, so an entry does only what verdicts depend on. The rest of folding
 //! in a slice, and of making a checkpoint, is [`Deferred`] to a compute thread that holds no lock.
 //!
+//! Only the leader needs its verdicts at once. The other copies let fixes gather in a [`Backlog`],
+//! which costs less a fix, and empty it before anything reads or changes the state.
+//!
 //! A checkpoint leaves out the recent fixes, which are most of the state: the archive files that
 //! it lists hold them anyway, and a restore reads them back from there.
 
@@ -11,8 +14,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::{FixBatch, Millis, Settings, Slice};
-use convoy_detect::{Deferred, Segments, Shard};
+use convoy_core::{Millis, Slice};
+use convoy_detect::{Backlog, Deferred, PackedFixes, Segments, Shard};
 use convoy_formats::archive::decode_tracks;
 use convoy_replica::{Applied, Checkpoint, Files, Machine};
 use convoy_routes::{Assessment, Trips};
@@ -33,10 +36,13 @@ use crate::{Compute, Node};
 const STATE_VERSION: u8 = 2;
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
 /// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
-const INLINE_BYTES_MAX: usize = 16 << 10;
+const INLINE_FIXES_MAX: usize = 2_048;
+/// A backlog is stored once it has a fix for one in so many vehicles: usually after about 3 s.
+const SLOTS_A_WAITING_FIX: usize = 3;
 
 pub struct State {
     pub shard: Shard,
+    backlog: Backlog,
     pub trips: Deferred<Trips>,
     /// The outcome of the shard's next slice.
     staged: Option<Bytes>,
@@ -64,6 +70,10 @@ pub struct ShardMachine {
     urgent: Compute,
     /// The deferred work of the last slice that was folded in.
     settling: Mutex<Option<JoinHandle<()>>>,
+    /// The task that stores the backlog.
+    storing: Mutex<Option<JoinHandle<()>>>,
+    /// Cloned by whoever awaits verdicts from this copy.
+    proposers: Arc<()>,
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
     state: Arc<RwLock<State>>,
     pub progress: watch::Sender<Progress>,
@@ -73,6 +83,7 @@ impl State {
     fn new(shard: Shard, trips: Trips, archive: Archive) -> Self {
         Self {
             shard,
+            backlog: Backlog::default(),
             trips: Deferred::new(trips),
             staged: None,
             archive,
@@ -93,22 +104,16 @@ impl State {
         Progress { sealed: shard.sealed(), next: shard.next(), vehicles: shard.vehicles() }
     }
 
-    /// Decides each fix. `received` is held between the last sealed close and the next, so that
-    /// the export's times tell the same story as the log's order.
-    fn ingest(&mut self, settings: &Settings, batch: Bytes, stamped_ms: Millis) -> Bytes {
-        let sealed = self.shard.sealed();
-        let received_ms =
-            stamped_ms.clamp(settings.close_of(sealed), settings.close_of(sealed + 1) - 1);
-        let mut verdicts = Vec::with_capacity(batch.len() / 16);
-        // The leader has checked the batch.
-        let rows = FixBatch::rows_of(&batch).map(|(vehicle, fix)| (vehicle, fix, received_ms));
-        self.shard.ingest_rows(rows, |vehicle, fix, verdict, memo| {
-            if let Some(memo) = memo {
-                self.archive.push(vehicle, memo, fix, received_ms);
-            }
-            verdicts.push(verdict);
-        });
+    fn ingest(&mut self, fixes: &PackedFixes) -> Bytes {
+        let Self { shard, archive, .. } = self;
+        let verdicts =
+            shard.ingest_packed(fixes, |id, memo, fix, at_ms| archive.push(id, memo, fix, at_ms));
         encode(&verdicts).into()
+    }
+
+    fn store_backlog(&mut self) {
+        let Self { shard, backlog, archive, .. } = self;
+        shard.ingest_backlog(backlog, |id, memo, fix, at_ms| archive.push(id, memo, fix, at_ms));
     }
 
     /// Returns the work that it has deferred.
@@ -160,6 +165,8 @@ impl ShardMachine {
             compute: node.env.compute.clone(),
             urgent: node.env.urgent.clone(),
             settling: Mutex::default(),
+            storing: Mutex::default(),
+            proposers: Arc::default(),
             checkpoint_turn: node.checkpoint_turn.clone(),
             progress: watch::Sender::new(state.progress()),
             state: Arc::new(RwLock::new(state)),
@@ -168,6 +175,14 @@ impl ShardMachine {
 
     /// Takes a short look at the state.
     pub async fn peek<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        if !self.glance(|state| state.backlog.is_empty()).await {
+            self.change(0, |_| ()).await;
+        }
+        self.glance(look).await
+    }
+
+    /// [`Self::peek`], for a look that can do without the last few seconds' fixes of open slices.
+    pub async fn glance<T>(&self, look: impl FnOnce(&State) -> T) -> T {
         look(&*self.state.read().await)
     }
 
@@ -176,20 +191,50 @@ impl ShardMachine {
         &self,
         work: impl FnOnce(&State) -> T + Send + 'static,
     ) -> T {
-        let turn = self.compute.turn().await;
-        let state = self.state.clone().read_owned().await;
-        turn.run(move || work(&state)).await
+        study(self.compute.clone(), self.state.clone(), work).await
     }
 
-    /// Changes the state, on an urgent thread if the work is long. It takes the lock before the
-    /// thread, or shards that are being studied would keep every thread from the others.
+    /// [`Shard::pack`], unless that would mean waiting for the state.
+    pub(super) fn pack(&self, batch: &[u8]) -> Option<(Vec<u8>, Vec<usize>)> {
+        Some(self.state.try_read().ok()?.shard.pack(batch))
+    }
+
+    /// Entries of fixes are answered with their verdicts while this is held.
+    pub(super) fn await_verdicts(&self) -> Arc<()> {
+        self.proposers.clone()
+    }
+
+    /// Once a copy has begun on the slice's segments it stores fixes as they come, so that none is
+    /// left for after the seal.
+    async fn ingest(&self, fixes: PackedFixes) -> Bytes {
+        let mut state = self.state.write().await;
+        if Arc::strong_count(&self.proposers) > 1 || state.segments.get_mut().is_some() {
+            drop(state);
+            return self.change(fixes.len_max(), move |state| state.ingest(&fixes)).await;
+        }
+        state.backlog.push(fixes);
+        let mut storing = self.storing.lock();
+        if state.backlog.len_max() * SLOTS_A_WAITING_FIX >= state.shard.slots()
+            && storing.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            *storing = Some(tokio::spawn(study(self.compute.clone(), self.state.clone(), |_| ())));
+        }
+        Bytes::new()
+    }
+
+    /// Changes the state, on an urgent thread if the work is as long as that of many fixes. It takes
+    /// the lock before the thread, or shards that are being studied would keep every thread from the others.
     async fn change<T: Send + 'static>(
         &self,
-        is_long: bool,
+        fixes: usize,
         work: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> T {
         let mut state = self.state.clone().write_owned().await;
-        let work = move || (work(&mut state), state.progress());
+        let is_long = fixes.saturating_add(state.backlog.len_max()) > INLINE_FIXES_MAX;
+        let work = move || {
+            state.store_backlog();
+            (work(&mut state), state.progress())
+        };
         let (result, progress) = if is_long { self.urgent.run(work).await } else { work() };
         self.progress.send_if_modified(|known| {
             let before = std::mem::replace(known, progress);
@@ -217,7 +262,7 @@ impl ShardMachine {
         let advance = move |state: &mut State| {
             (state.advance(next), is_due.then(|| state.capture(keep_from_ms)))
         };
-        let (settle, make) = self.change(true, advance).await;
+        let (settle, make) = self.change(usize::MAX, advance).await;
         let compute = self.compute.clone();
         *self.settling.lock() = Some(tokio::spawn(async move { compute.run(settle).await }));
 
@@ -231,27 +276,42 @@ impl ShardMachine {
     }
 }
 
+async fn study<T: Send + 'static>(
+    compute: Compute,
+    state: Arc<RwLock<State>>,
+    work: impl FnOnce(&State) -> T + Send + 'static,
+) -> T {
+    let turn = compute.turn().await;
+    if let Some(whole) = Some(state.clone().read_owned().await).filter(|it| it.backlog.is_empty()) {
+        return turn.run(move || work(&whole)).await;
+    }
+    let mut state = state.write_owned().await;
+    let store_first = move || {
+        state.store_backlog();
+        work(&state.downgrade())
+    };
+    turn.run(store_first).await
+}
+
 #[async_trait]
 impl Machine for ShardMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
-        let (settings, mut applied) = (self.charter.settings, Applied::default());
+        let mut applied = Applied::default();
         match command {
             Command::Fixes { received_ms } => {
-                let is_long = payload.len() > INLINE_BYTES_MAX;
-                applied.reply = self
-                    .change(is_long, move |state| state.ingest(&settings, payload, received_ms))
-                    .await;
+                applied.reply = self.ingest(PackedFixes::named(payload, received_ms)).await;
+            }
+            Command::PackedFixes { received_ms } => {
+                applied.reply = self.ingest(PackedFixes::open(&payload, received_ms)).await;
             }
             Command::Seal(through) => {
-                self.change(false, move |state| {
-                    state.shard.seal(through.max(state.shard.sealed()))
-                })
-                .await;
+                self.change(0, move |state| state.shard.seal(through.max(state.shard.sealed())))
+                    .await;
             }
             Command::Stage(slice) if slice == self.progress.borrow().next => {
                 // The first counts, so nothing that arrives after the slice is settled can matter.
-                self.change(false, move |state| _ = state.staged.get_or_insert(payload)).await;
+                self.change(0, move |state| _ = state.staged.get_or_insert(payload)).await;
             }
             Command::Stage(_) => {}
             Command::Advance { next, keep_from_ms } => {
@@ -281,7 +341,7 @@ impl Machine for ShardMachine {
             };
             shard = self.compute.run(reload).await?;
         }
-        self.change(true, move |state| *state = State::new(shard, trips, archive)).await;
+        self.change(usize::MAX, move |state| *state = State::new(shard, trips, archive)).await;
         Ok(())
     }
 }

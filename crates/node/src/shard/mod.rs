@@ -11,12 +11,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
+use convoy_detect::PackedFixes;
 use convoy_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 pub use self::machine::{ShardMachine, State};
 use crate::chunks::Proposer;
-use crate::codec::entry;
+use crate::codec::{decode, encode, entry};
 use crate::ingest::queue::Queue;
 use crate::read::sight::Snapshot;
 use crate::rpc::{Call, Result};
@@ -33,6 +34,8 @@ pub enum Command {
     Stage(Slice),
     /// The slices before `next` are settled, and fixes received before `keep_from_ms` may go.
     Advance { next: Slice, keep_from_ms: Millis },
+    /// What [`ShardCopy::propose`] makes of `Fixes`: the payload is from [`convoy_detect::Shard::pack`].
+    PackedFixes { received_ms: Millis },
 }
 
 pub struct ShardCopy {
@@ -57,9 +60,21 @@ impl ShardCopy {
 
     pub async fn propose(&self, command: Command, payload: &[u8]) -> Result<Bytes> {
         Ok(match command {
-            Command::Fixes { .. } => self.replica.propose_bulk(entry(&command, payload)).await?,
+            Command::Fixes { received_ms } => self.propose_fixes(received_ms, payload).await?,
             _ => self.proposer.propose(&command, payload).await?,
         })
+    }
+
+    /// It waits for nothing before the entry is in the log, so entries keep the order of the calls.
+    async fn propose_fixes(&self, received_ms: Millis, batch: &[u8]) -> Result<Bytes> {
+        let _awaiting = self.machine.await_verdicts();
+        let Some((packed, named_rows)) = self.machine.pack(batch) else {
+            let named = entry(&Command::Fixes { received_ms }, batch);
+            return Ok(self.replica.propose_bulk(named).await?);
+        };
+        let packed = entry(&Command::PackedFixes { received_ms }, &packed);
+        let verdicts = decode(&self.replica.propose_bulk(packed).await?);
+        Ok(encode(&PackedFixes::reorder(verdicts, &named_rows)).into())
     }
 }
 

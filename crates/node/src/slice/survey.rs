@@ -75,7 +75,7 @@ impl Call for Survey {
         let looks =
             copies.filter(|(_, copy)| copy.replica.state().current).map(async |(shard, copy)| {
                 let replica = copy.replica.state();
-                let look = copy.machine.peek(|state| Standpoint {
+                let look = copy.machine.glance(|state| Standpoint {
                     shard,
                     leading: replica.leading,
                     in_step: replica.leader.is_some() && node.disk_delay() <= DISK_DELAY_MAX,

@@ -1,0 +1,214 @@
+//! A batch of fixes as a shard's log holds it, at about 11 bytes a fix.
+//!
+//! Slots are the same on every replica, so the leader replaces each vehicle's ID by its slot. It
+//! only compresses: every replica still judges every fix, once the entry is committed. Other entries
+//! may come between the state that the leader saw and its own. So it uses only slots that
+//! the next half minute's seals cannot free. After more than those, their fixes get [`Verdict::Retry`].
+//!
+//! An entry is a [`Header`]; the fixes that have a slot, as columns in [`crate::blocks`]; and the
+//! *named* rest, as rows of a [`FixBatch`]. No vehicle is among both.
+
+use bytes::Bytes;
+use convoy_core::{Fix, FixBatch, Millis, Point, Slice, Verdict};
+use serde::{Deserialize, Serialize};
+
+use super::fleet::{RUN, Slot};
+use super::ingest::{SWEPT_A_ROW, SlotRow, take_run};
+use super::{REPEAT_MS, Shard};
+use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
+
+/// Slot, time, lat, lon, speed and heading. A block of fixes without the last two leaves them out.
+const COLUMNS: usize = 6;
+const WITHOUT_MOTION: usize = 4;
+/// A row of a [`FixBatch`] takes at least this much.
+const NAMED_BYTES_MIN: usize = 17;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Header {
+    /// The latest slice that the leader had seen sealed. Times count from its close.
+    sealed: Slice,
+    /// How many fixes have a slot, and the bytes that they take.
+    len: usize,
+    bytes: usize,
+}
+
+/// An entry's fixes, and the leader's reading of the clock.
+#[derive(Clone)]
+pub struct PackedFixes {
+    header: Header,
+    columns: Bytes,
+    named: Bytes,
+    stamped_ms: Millis,
+}
+
+impl PackedFixes {
+    /// Opens what [`Shard::pack`] gave.
+    pub fn open(entry: &Bytes, stamped_ms: Millis) -> Self {
+        let (header, rest): (Header, _) = postcard::take_from_bytes(entry).expect("a whole entry");
+        let mut named = entry.slice_ref(rest);
+        Self { header, columns: named.split_to(header.bytes), named, stamped_ms }
+    }
+
+    /// Takes the bytes of a [`FixBatch`] as they are.
+    pub fn named(batch: Bytes, stamped_ms: Millis) -> Self {
+        Self { header: Header::default(), columns: Bytes::new(), named: batch, stamped_ms }
+    }
+
+    /// It has at most this many fixes.
+    pub fn len_max(&self) -> usize {
+        self.header.len + self.named.len() / NAMED_BYTES_MIN
+    }
+
+    /// Puts the verdicts of [`Shard::ingest_packed`] in the order of the batch that was packed.
+    pub fn reorder(mut verdicts: Vec<Verdict>, named_rows: &[usize]) -> Vec<Verdict> {
+        let named = verdicts.split_off(verdicts.len() - named_rows.len());
+        let mut all = Vec::with_capacity(verdicts.len() + named.len());
+        let mut others = verdicts.into_iter();
+        for (&row, verdict) in named_rows.iter().zip(named) {
+            all.extend(others.by_ref().take(row - all.len()));
+            all.push(verdict);
+        }
+        all.extend(others);
+        all
+    }
+
+    pub(super) fn named_rows(&self) -> impl Iterator<Item = (&[u8], Fix)> {
+        FixBatch::rows_of(&self.named)
+    }
+}
+
+/// Packs fixes as they come.
+struct Packer {
+    columns: [Column; COLUMNS],
+    len: usize,
+    from_ms: Millis,
+    bytes: Vec<u8>,
+}
+
+impl Packer {
+    /// A time that is weeks away is late or ahead by any reading, so it need not be exact.
+    #[inline]
+    fn push(&mut self, slot: Slot, fix: &Fix) {
+        let after_ms = (fix.time_ms - self.from_ms).clamp(i32::MIN.into(), i32::MAX.into());
+        let [speed, heading] = [fix.speed_cms, fix.heading_cdeg].map(|it| it.map_or(-1, i32::from));
+        let row =
+            [slot as i32, after_ms as i32, fix.point.lat_e7, fix.point.lon_e7, speed, heading];
+        for (column, value) in self.columns.iter_mut().zip(row) {
+            column[self.len % BLOCK_LEN] = value;
+        }
+        self.len += 1;
+        if self.len.is_multiple_of(BLOCK_LEN) {
+            self.flush(BLOCK_LEN);
+        }
+    }
+
+    fn flush(&mut self, rows: usize) {
+        let is_empty = |column: &Column| column[..rows].iter().fold(-1, |all, it| all & it) < 0;
+        let is_still = self.columns[WITHOUT_MOTION..].iter().all(is_empty);
+        let count = if is_still { WITHOUT_MOTION } else { COLUMNS };
+        self.bytes.push(count as u8);
+        self.columns[..count].iter().for_each(|column| put_block(&column[..rows], &mut self.bytes));
+    }
+}
+
+impl Shard {
+    /// Packs the bytes of a [`FixBatch`] for an entry that follows all that this replica has
+    /// applied. It also says which rows stay named, for [`PackedFixes::reorder`].
+    pub fn pack(&self, batch: &[u8]) -> (Vec<u8>, Vec<usize>) {
+        let kept_from_ms = self.repeats_from_ms() + self.seals_max() * self.settings().slice_ms;
+        let is_kept = |slot: &Slot| self.fleet.records[*slot as usize].shelf.reaches(kept_from_ms);
+        let mut packer = Packer {
+            columns: [[0; BLOCK_LEN]; COLUMNS],
+            len: 0,
+            from_ms: self.settings().close_of(self.sealed),
+            bytes: Vec::with_capacity(batch.len() / 2),
+        };
+        let (mut named, mut named_rows) = (FixBatch::default(), Vec::new());
+        let (mut rows, mut run) = (FixBatch::rows_of(batch), Vec::with_capacity(RUN));
+        while take_run(&mut rows, &mut run) {
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0));
+            for ((vehicle, fix), guess) in run.iter().zip(guesses) {
+                if let Some(slot) = self.fleet.confirm(guess, vehicle).filter(is_kept) {
+                    packer.push(slot, fix);
+                } else {
+                    named_rows.push(packer.len + named.len());
+                    named.push(vehicle, fix).expect("a batch has been checked");
+                }
+            }
+        }
+        if !packer.len.is_multiple_of(BLOCK_LEN) {
+            packer.flush(packer.len % BLOCK_LEN);
+        }
+        let header = Header { sealed: self.sealed, len: packer.len, bytes: packer.bytes.len() };
+        let header = postcard::to_stdvec(&header).expect("a header is plain data");
+        ([&header, &packer.bytes, named.as_bytes()].concat(), named_rows)
+    }
+
+    /// Judges an entry's fixes, and stores those that are [`Verdict::Saved`]. The verdicts of the
+    /// named ones come last. `saved` gets each one's vehicle, memo (see [`Self::ingest_rows`]),
+    /// fix and `received` time.
+    pub fn ingest_packed(
+        &mut self,
+        fixes: &PackedFixes,
+        mut saved: impl FnMut(&[u8], &mut u64, &Fix, Millis),
+    ) -> Vec<Verdict> {
+        let mut rows = Vec::with_capacity(fixes.header.len);
+        self.unpack(fixes, |row| rows.push(row));
+        let mut verdicts = Vec::with_capacity(fixes.len_max());
+        verdicts.resize(fixes.header.len - rows.len(), Verdict::Retry);
+        let mut each = |vehicle: &[u8], fix: &Fix, at_ms, verdict, memo: Option<&mut u64>| {
+            verdicts.push(verdict);
+            if let Some(memo) = memo {
+                saved(vehicle, memo, fix, at_ms);
+            }
+        };
+        self.ingest_slots(&rows, &mut each);
+        self.fleet.sweep(&self.rule, self.floor_ms, rows.len() * SWEPT_A_ROW);
+        let at_ms = self.received_ms(fixes);
+        let named = fixes.named_rows().map(|(vehicle, fix)| (vehicle, fix, at_ms));
+        self.ingest_rows(named, |vehicle, fix, verdict, memo| {
+            each(vehicle, fix, at_ms, verdict, memo)
+        });
+        verdicts
+    }
+
+    /// How many slices may be sealed between an entry's packing and its turn.
+    fn seals_max(&self) -> Slice {
+        (REPEAT_MS / 2 / self.settings().slice_ms).max(1)
+    }
+
+    /// It is held between the last sealed close and the next, so that the export's times tell the
+    /// same story as the log's order.
+    pub(super) fn received_ms(&self, fixes: &PackedFixes) -> Millis {
+        let closes = [self.sealed, self.sealed + 1].map(|slice| self.settings().close_of(slice));
+        fixes.stamped_ms.clamp(closes[0], closes[1] - 1)
+    }
+
+    /// Visits the fixes that have a slot, or none if those slots may have been freed.
+    #[inline]
+    pub(super) fn unpack(&self, fixes: &PackedFixes, mut visit: impl FnMut(SlotRow)) {
+        let Header { sealed, len, .. } = fixes.header;
+        if self.sealed > sealed + self.seals_max() {
+            return;
+        }
+        let (settings, mut bytes) = (self.settings(), &fixes.columns[..]);
+        let received_after_ms = (self.received_ms(fixes) - settings.close_of(self.sealed)) as u32;
+        let (from_ms, mut columns) = (settings.close_of(sealed), [[0; BLOCK_LEN]; COLUMNS]);
+        for first in (0..len).step_by(BLOCK_LEN) {
+            let (rows, count) = (BLOCK_LEN.min(len - first), bytes::Buf::get_u8(&mut bytes));
+            let (present, absent) = columns.split_at_mut(count.into());
+            present.iter_mut().for_each(|column| get_block(&mut bytes, &mut column[..rows]));
+            absent.fill([-1; BLOCK_LEN]);
+            let [slots, after_ms, lat_e7, lon_e7, speed, heading] = &columns;
+            for row in 0..rows {
+                let fix = Fix {
+                    time_ms: from_ms + Millis::from(after_ms[row]),
+                    point: Point { lat_e7: lat_e7[row], lon_e7: lon_e7[row] },
+                    speed_cms: speed[row].try_into().ok(),
+                    heading_cdeg: heading[row].try_into().ok(),
+                };
+                visit(SlotRow { slot: slots[row] as Slot, received_after_ms, fix });
+            }
+        }
+    }
+}
