@@ -83,8 +83,10 @@ fn better_leader(node: &Node, placement: &Placement, replica: &Replica) -> Optio
     if fit && !(node.is_between_closes() && node.disk_is_prompt()) {
         return None;
     }
+    // A peer that has just become slow still seems steady, since its word on that is slow too.
+    let is_doubtful = |at: &str| if fit { node.is_faltering(at) } else { node.is_silent(at) };
     let is_able = |id: &NodeId| {
-        state.voters.get(id).is_some_and(|at| !node.is_silent(at))
+        state.voters.get(id).is_some_and(|at| !is_doubtful(at))
             && replica.keeps_up(*id)
             && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || !fit)
     };
