@@ -6,8 +6,9 @@
 //! ```
 //!
 //! The header's checksum is seeded with the node, the segment and the offset, so a header is valid
-//! only in the place where it was written. After each sync, a header with no table is put where
-//! the next frame will go. Any valid header thus proves that all before it was once synced.
+//! only in the place where it was written, and what a reused file held before is never taken for a
+//! frame. After each sync, a header with no table is put where the next frame will go. Any valid
+//! header thus proves that all before it was once synced.
 
 use std::io;
 
@@ -24,6 +25,7 @@ const MAGIC: [u8; 8] = *b"cnvywal2";
 const HEADER_BYTES: usize = 32;
 /// Commands are gathered into writes of about this size. Larger ones are written uncopied.
 const WRITE_BYTES: usize = 256 << 10;
+const PAGE_BYTES: u64 = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -48,6 +50,8 @@ pub(super) struct Segment {
     pub node: NodeId,
     pub number: u64,
     pub file: std::sync::Arc<dyn DiskFile>,
+    /// How long the file was when this segment took it over.
+    pub reused_bytes: u64,
 }
 
 /// A frame's records, each with the offset of its command, and the frame's end.
@@ -113,7 +117,11 @@ impl Segment {
             }
             end += command.len() as u64;
         }
-        self.file.write_at(end - buffer.len() as u64, &buffer)?;
+        // To write over part of a page that has left the cache, the system would first read it.
+        let page_end = (end + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES);
+        let start = end - buffer.len() as u64;
+        buffer.resize((page_end.min(self.reused_bytes).max(end) - start) as usize, 0);
+        self.file.write_at(start, &buffer)?;
         self.file.sync()?;
         self.file.write_at(end, &self.header(MAGIC, end, 0, 0))?;
         Ok(Frame { records: placed, end })

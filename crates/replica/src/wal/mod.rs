@@ -5,7 +5,7 @@
 //! Memory holds an index of the live entries, and the commands of only the newest.
 //!
 //! There are two kinds of change: an entry, and a group's [`Head`], which says which of its entries
-//! count. Every segment repeats all the heads, so a segment without live entries can be deleted.
+//! count. Every segment repeats all the heads, so a segment without live entries can be dropped.
 
 mod frame;
 mod replay;
@@ -57,7 +57,7 @@ pub(crate) struct Summary {
     pub membership: Option<(u64, Membership)>,
 }
 
-/// A segment, as far as it was written at some instant. Those bytes never change.
+/// A segment, as far as it was written at some instant. Those bytes do not change while it is held.
 pub(crate) struct Written {
     pub path: String,
     pub file: Arc<dyn DiskFile>,
@@ -84,20 +84,32 @@ struct Slot {
 #[derive(Default)]
 struct GroupLog {
     head: Head,
-    slots: BTreeMap<u64, Slot>,
+    /// Every entry after `head.purged`, through `head.last`.
+    slots: VecDeque<Slot>,
 }
 
 impl GroupLog {
+    /// Where in `slots` an index is, or would be.
+    fn position(&self, index: u64) -> Option<usize> {
+        let first = self.slots.front()?.entry.id.index;
+        index.checked_sub(first).map(|position| position as usize)
+    }
+
+    /// How many slots have a lower index.
+    fn count_before(&self, index: u64) -> usize {
+        self.position(index).map_or(0, |position| position.min(self.slots.len()))
+    }
+
     fn set_head(&mut self, head: Head) {
-        self.slots.split_off(&(head.last + 1));
-        self.slots = self.slots.split_off(&(head.purged.index + 1));
+        self.slots.truncate(self.count_before(head.last + 1));
+        self.slots.drain(..self.count_before(head.purged.index + 1));
         self.head = head;
     }
 
-    fn insert(&mut self, slot: Slot) {
-        let index = slot.entry.id.index;
-        self.head.last = self.head.last.max(index);
-        self.slots.insert(index, slot);
+    fn push(&mut self, slot: Slot) {
+        assert_eq!(slot.entry.id.index, self.head.last + 1, "a log has no gaps");
+        self.head.last += 1;
+        self.slots.push_back(slot);
     }
 }
 
@@ -119,7 +131,8 @@ struct State {
 
 impl State {
     fn slot(&mut self, group: GroupId, id: &LogId) -> Option<&mut Slot> {
-        let slot = self.groups.get_mut(&group)?.slots.get_mut(&id.index)?;
+        let log = self.groups.get_mut(&group)?;
+        let slot = log.slots.get_mut(log.position(id.index)?)?;
         (slot.entry.id == *id).then_some(slot)
     }
 
@@ -148,7 +161,7 @@ impl Limits {
     /// A simulated disk gets tiny limits, so that a short run fills segments and misses the cache.
     pub fn of(disk: &dyn Disk) -> Self {
         match disk.simulated_delay() {
-            None => Self { segment_bytes: 64 << 20, cache_bytes: 64 << 20 },
+            None => Self { segment_bytes: 64 << 20, cache_bytes: 16 << 20 },
             Some(_) => Self { segment_bytes: 32 << 10, cache_bytes: 16 << 10 },
         }
     }
@@ -174,7 +187,7 @@ impl Wal {
     pub fn summary(&self, group: GroupId) -> Summary {
         let state = self.state.lock();
         let Some(log) = state.groups.get(&group) else { return Summary::default() };
-        let mut entries = log.slots.values().rev().map(|slot| &slot.entry).peekable();
+        let mut entries = log.slots.iter().rev().map(|slot| &slot.entry).peekable();
         let last = entries.peek().map_or(log.head.purged, |entry| entry.id);
         let membership = entries.find_map(|entry| match &entry.payload {
             Payload::Membership(membership) => Some((entry.id.index, membership.clone())),
@@ -201,7 +214,8 @@ impl Wal {
     pub fn term_at(&self, group: GroupId, index: u64) -> Option<u64> {
         let state = self.state.lock();
         let Some(log) = state.groups.get(&group) else { return (index == 0).then_some(0) };
-        let id = log.slots.get(&index).map_or(log.head.purged, |slot| slot.entry.id);
+        let slot = log.position(index).and_then(|position| log.slots.get(position));
+        let id = slot.map_or(log.head.purged, |slot| slot.entry.id);
         (id.index == index).then_some(id.term)
     }
 
@@ -221,7 +235,7 @@ impl Wal {
             let command = entry.swap_command(Bytes::new());
             state.queue_entry(group, entry.clone(), command.clone());
             let slot = Slot { entry, length: command.len(), command: Some(command), place: None };
-            state.groups.entry(group).or_default().insert(slot);
+            state.groups.entry(group).or_default().push(slot);
         }
     }
 
@@ -259,10 +273,10 @@ impl Wal {
     /// The slots in `range`, from the first on, as far as `bytes_max` allows but at least one.
     fn slots(&self, group: GroupId, range: Range<u64>, bytes_max: usize) -> Vec<Slot> {
         let state = self.state.lock();
-        let all =
-            state.groups.get(&group).into_iter().flat_map(|log| log.slots.range(range.clone()));
+        let Some(log) = state.groups.get(&group) else { return Vec::new() };
+        let all = log.slots.range(log.count_before(range.start)..log.count_before(range.end));
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        for (_, slot) in all {
+        for slot in all {
             bytes += slot.length;
             if bytes > bytes_max && !slots.is_empty() {
                 break;

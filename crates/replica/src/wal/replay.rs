@@ -14,18 +14,25 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::frame::{Frame, Record, Segment};
-use super::writer::Writer;
-use super::{FOLDER, GroupLog, Limits, Place, Slot, State, Wal};
+use super::writer::{SPARES, Writer};
+use super::{FOLDER, GroupLog, Head, Limits, Place, Slot, State, Wal};
 use crate::failure::Failure;
 use crate::sealed::{damage, write_whole};
 use crate::{Disk, GroupId, NodeId};
 
-type Groups = BTreeMap<GroupId, GroupLog>;
+/// A group's log so far. It may have gaps, since old entries are copied forward.
+#[derive(Default)]
+struct Replayed {
+    head: Head,
+    slots: BTreeMap<u64, Slot>,
+}
+
+type Groups = BTreeMap<GroupId, Replayed>;
 
 impl Wal {
     pub fn create(disk: Arc<dyn Disk>, node: NodeId, failure: Failure) -> io::Result<Arc<Self>> {
         disk.create_folder(FOLDER)?;
-        Self::resume(disk, failure, Groups::new(), Writer { node, segments: VecDeque::new() })
+        Self::resume(disk, failure, Groups::new(), Writer::new(node, VecDeque::new()))
     }
 
     pub fn open(disk: Arc<dyn Disk>, node: NodeId, failure: Failure) -> io::Result<Arc<Self>> {
@@ -51,7 +58,7 @@ impl Wal {
                 return Err(damage(format!("entries of group {group} are missing from the log")));
             }
         }
-        Self::resume(disk, failure, groups, Writer { node, segments })
+        Self::resume(disk, failure, groups, Writer::new(node, segments))
     }
 
     /// Always begins a segment, which leaves any torn tail behind for good.
@@ -61,7 +68,12 @@ impl Wal {
         groups: Groups,
         writer: Writer,
     ) -> io::Result<Arc<Self>> {
-        let mut state = State { groups, ..State::default() };
+        SPARES.iter().try_for_each(|path| disk.remove(path))?;
+        let whole = |(group, Replayed { head, slots })| {
+            (group, GroupLog { head, slots: slots.into_values().collect() })
+        };
+        let mut state =
+            State { groups: groups.into_iter().map(whole).collect(), ..State::default() };
         let batch = state.take_batch(true);
         let live_bytes = batch.live_bytes.clone().unwrap_or_default();
         let limits = Limits::of(&*disk);
@@ -83,7 +95,7 @@ fn read(
     is_last: bool,
 ) -> io::Result<(Arc<Segment>, Vec<Frame>)> {
     let path = Segment::path(number);
-    let mut segment = Segment { node, number, file: disk.open(&path)? };
+    let mut segment = Segment { node, number, file: disk.open(&path)?, reused_bytes: 0 };
     let bytes = segment.file.read_at(0, segment.file.size()? as usize)?;
     let (mut frames, mut end) = (Vec::new(), 0);
     while let Some(frame) = segment.parse(&bytes, end) {
@@ -120,11 +132,17 @@ fn replay(
                         return Err(damage(format!("part of the log before {path} is missing")));
                     }
                 }
-                Record::Head { group, head } => groups.entry(group).or_default().set_head(head),
+                Record::Head { group, head } => {
+                    let log = groups.entry(group).or_default();
+                    log.slots.split_off(&(head.last + 1));
+                    log.slots = log.slots.split_off(&(head.purged.index + 1));
+                    log.head = head;
+                }
                 Record::Entry { group, entry, length, checksum } => {
                     let place = Some(Place { segment: segment.clone(), offset, checksum });
-                    let slot = Slot { entry, length, command: None, place };
-                    groups.entry(group).or_default().insert(slot);
+                    let (log, index) = (groups.entry(group).or_default(), entry.id.index);
+                    log.head.last = log.head.last.max(index);
+                    log.slots.insert(index, Slot { entry, length, command: None, place });
                 }
             }
         }

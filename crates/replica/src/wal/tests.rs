@@ -135,9 +135,31 @@ fn a_quiet_group_pins_neither_disk_nor_memory() {
             assert!(disk.files().len() <= 12, "of about 250 segments written");
         }
         let in_memory =
-            |log: &GroupLog| log.slots.values().filter(|slot| slot.command.is_some()).count();
+            |log: &GroupLog| log.slots.iter().filter(|slot| slot.command.is_some()).count();
         assert!(wal.state.lock().groups.values().map(in_memory).sum::<usize>() < 25);
         assert_readable(&wal, 0).await;
+        assert_readable(&reopen(&disk).unwrap(), 0).await;
+    });
+}
+
+#[test]
+fn dead_segments_are_written_over_but_not_while_a_backup_holds_them() {
+    sim::run(0, async {
+        let disk = SimDisk::new(0);
+        let wal = create(&disk);
+        let churn = async || {
+            for _ in 0..100 {
+                append(&wal, 0, 5).await.unwrap();
+                wal.edit(0, |head| head.purged = id(head.last.saturating_sub(19)));
+            }
+        };
+        churn().await;
+        assert!(wal.writer.lock().segments.iter().any(|(segment, _)| segment.reused_bytes > 0));
+        let held = wal.written();
+        let read = |it: &Written| it.file.read_at(0, it.length as usize).unwrap();
+        let before = Vec::from_iter(held.iter().map(read));
+        churn().await;
+        assert!(held.iter().map(read).eq(before));
         assert_readable(&reopen(&disk).unwrap(), 0).await;
     });
 }

@@ -1,7 +1,10 @@
 //! Drains the queue to disk, and keeps the log's size in proportion to its live entries.
 //!
-//! Segments are deleted oldest first, when a new one is begun. A quiet group, which seldom cuts
+//! Segments are dropped oldest first, when a new one is begun. A quiet group, which seldom cuts
 //! its log, would pin them all, so its entries are copied forward once much of the log is dead.
+//!
+//! A dropped segment's file is kept as a *spare*, and a later segment is written over it. Such a
+//! write needs no new pages or blocks, and its fsync no commit of the file system's journal.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -14,7 +17,7 @@ use tokio::runtime::Handle;
 
 use super::frame::{Frame, Record, Segment};
 use super::{Done, FOLDER, Place, Slot, State, Wal};
-use crate::{GroupId, NodeId};
+use crate::{DiskFile, GroupId, NodeId};
 
 /// How many segments' worth of dead entries is never worth copying for.
 const SLACK_SEGMENTS: u64 = 2;
@@ -22,10 +25,20 @@ const SLACK_SEGMENTS: u64 = 2;
 /// socket writes that follow it, which cost more than their bytes do.
 const SYNC_GAP: Duration = Duration::from_millis(4);
 
+pub(super) const SPARES: [&str; 2] = ["data/wal/spare-0", "data/wal/spare-1"];
+
 pub(super) struct Writer {
     pub node: NodeId,
     /// Oldest first, each with the end of its frames.
     pub segments: VecDeque<(Arc<Segment>, u64)>,
+    /// The files at the first so many of [`SPARES`].
+    spares: Vec<Arc<dyn DiskFile>>,
+}
+
+impl Writer {
+    pub fn new(node: NodeId, segments: VecDeque<(Arc<Segment>, u64)>) -> Self {
+        Self { node, segments, spares: Vec::new() }
+    }
 }
 
 pub(super) struct Batch {
@@ -39,7 +52,7 @@ impl State {
     fn placed(&self) -> impl Iterator<Item = (GroupId, &Slot, u64)> {
         self.groups.iter().flat_map(|(&group, log)| {
             let placed = move |slot| Some((group, slot, Slot::segment_number(slot)?));
-            log.slots.values().filter_map(placed)
+            log.slots.iter().filter_map(placed)
         })
     }
 
@@ -136,9 +149,14 @@ impl Wal {
         if live_bytes.is_some() {
             let last = writer.segments.back();
             let (number, previous_length) = last.map_or((0, 0), |(s, end)| (s.number + 1, *end));
-            let file = self.disk.create(&Segment::path(number))?;
+            let file = if let Some(spare) = writer.spares.pop() {
+                self.disk.rename(SPARES[writer.spares.len()], &Segment::path(number))?;
+                spare
+            } else {
+                self.disk.create(&Segment::path(number))?
+            };
             self.disk.sync_folder(FOLDER)?;
-            let segment = Segment { node: writer.node, number, file };
+            let segment = Segment { node: writer.node, number, reused_bytes: file.size()?, file };
             writer.segments.push_back((Arc::new(segment), 0));
             records.insert(0, (Record::Start { previous_length }, Bytes::new()));
         }
@@ -152,11 +170,19 @@ impl Wal {
         Ok(())
     }
 
-    /// Deletes the dead segments at the front, and queues copies of what pins the next ones.
+    /// Drops the dead segments at the front, and queues copies of what pins the next ones.
     pub(super) fn collect(&self, live_bytes: &BTreeMap<u64, u64>) -> io::Result<()> {
-        let segments = &mut self.writer.lock().segments;
+        let Writer { segments, spares, .. } = &mut *self.writer.lock();
         while segments.len() > 1 && !live_bytes.contains_key(&segments[0].0.number) {
-            self.disk.remove(&Segment::path(segments[0].0.number))?;
+            let (dead, path) = (&segments[0].0, Segment::path(segments[0].0.number));
+            // A read or a backup may still hold it.
+            let is_free = Arc::strong_count(dead) == 1 && Arc::strong_count(&dead.file) == 1;
+            if let Some(spare) = SPARES.get(spares.len()).filter(|_| is_free) {
+                self.disk.rename(&path, spare)?;
+                spares.push(dead.file.clone());
+            } else {
+                self.disk.remove(&path)?;
+            }
             // One at a time, so that a power cut cannot leave a gap.
             self.disk.sync_folder(FOLDER)?;
             self.release(segments.pop_front());
