@@ -1,5 +1,6 @@
 //! The random faults again, on hosts with several groups, and with what those seeds never draw:
-//! entries too large for the stream, slow senders, blackouts, and groups of one or two voters.
+//! entries too large for the stream, slow senders and machines, blackouts, and groups of one or two
+//! voters.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ const LARGE_BYTES: usize = 300 << 10;
 
 async fn fault(storm: &mut Storm) {
     let Storm { cluster, random, .. } = storm;
-    match random.random_range(0..10) {
+    match random.random_range(0..11) {
         0 | 1 => {
             let slowness = Slowness {
                 delay: ms(0)..=ms(random.random_range(1..400)),
@@ -31,6 +32,11 @@ async fn fault(storm: &mut Storm) {
             (0..NODES).for_each(|node| cluster.crash(node));
             for node in order {
                 storm.restart(node).await;
+            }
+        }
+        3 => {
+            if let Some(process) = cluster.running(random.random_range(0..NODES)) {
+                *process.ledger.apply_delay.lock() = ms(random.random_range(0..40));
             }
         }
         _ => storm.passing_fault().await,
@@ -79,6 +85,9 @@ async fn storm(seed: u64) {
         }
         moves.shutdown().await;
         (0..NODES).for_each(|node| cluster.net.set_slowness(&address(node), Slowness::default()));
+        for process in (0..NODES).filter_map(|node| cluster.running(node)) {
+            *process.ledger.apply_delay.lock() = ms(0);
+        }
         storm.heal().await;
         for sibling in &cluster.siblings {
             sibling.reconfigure(&storm.voters).await;
