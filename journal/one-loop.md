@@ -62,6 +62,9 @@ The old stories and the 60 random seeds were kept as they were. Three of 36 fail
 The node's simulation then found a copy that counted as behind for ever. Its move had been called off before it stored anything, and only stored copies were ever discarded.
 That leak was in 0.3.0 too.
 
+A review then found two more. The only voter wins without a round trip, so it sent entries before its term was on disk, and after a crash gave a learner other entries of the same term.
+Appends now wait for their term. And an heir stood on the length of its log alone, without regard to its last term or its floor.
+
 **The worst was found only on real machines.** At first, the appends that followed a large one were queued behind it and sent one call at a time. Over a link of 250 ms that is 4 a second,
 while 50 arrive, so one large entry put a follower a minute behind. At the full load, ingest stalled for 23 s. The simulation's entries are all small, and had passed. Now those appends are dropped,
 and Raft sends what has gathered as one when the large one has arrived. A story with one large entry on a long link guards it.

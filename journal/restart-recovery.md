@@ -50,6 +50,13 @@ with blackouts and small groups then met it at seed 451. Now only a voter's log 
 while the longest log still says whom to ask. A committed entry is on a majority of the voters, so
 nothing is lost.
 
+## A membership that came back
+
+Seed 3410 of that test lost acknowledged commands. One old voter had slept through its removal, a second
+had a new disk, and the third was rolled back. They looked like a whole membership with one disk
+replaced, and elected a leader. The new disk held the real log all along, but was only asked for its
+name. Now it says what it knows, and the survey follows that to the newer members.
+
 ## Do the tests have teeth?
 
 The stories all passed on their first run, which proves little. So we broke the code on purpose:
@@ -76,6 +83,8 @@ It checks that no command applied anywhere is ever lost or replaced, and that re
   open after the replica has recovered from the old leader. Another voter would have to get that
   candidate's request more than a lease after confirming the old leader. We reasoned this out and
   have not seen it. With three voters, the confirming majority is everyone else, so it cannot happen.
+- The old membership above still comes back if the new disk does not hold the group, the sleeper has not
+  discarded its copy, and no newer member calls first.
 - Release 0.3.0 let a leader log its own removal. If a group of one or two voters was stopped before
   anyone else had that entry, the others need that node's vote, and it refuses their shorter logs.
 - Two nodes that swap addresses each look to their peers like a replaced disk.

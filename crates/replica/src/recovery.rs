@@ -38,8 +38,8 @@ pub(crate) enum Report {
     Knows(Knowledge),
     /// From a leader that a majority confirmed after the question came.
     Leads(Knowledge),
-    /// Another node has the address.
-    Replaced,
+    /// From another node that has the address. It may know of a newer membership.
+    Replaced(Knowledge),
 }
 
 /// The most that this replica may have promised before it started.
@@ -69,23 +69,24 @@ fn conclude(reports: &BTreeMap<NodeId, Report>) -> Result<Floor, Members> {
     let mut floor = Floor::default();
     let (mut longest, mut newest) = (LogId::default(), None);
     for (node, report) in reports {
-        match report {
+        let known = match report {
             Report::Leads(known) => return Ok(Floor { term: known.term, last: known.last }),
             Report::Knows(known) => {
                 floor.term = floor.term.max(known.term);
                 if known.membership.is_voter(*node) {
                     floor.last = floor.last.max(known.last);
                 }
-                if known.last > longest {
-                    (longest, newest) = (known.last, Some(&known.membership));
-                }
+                known
             }
-            Report::Replaced => (),
+            Report::Replaced(known) => known,
+        };
+        if known.last > longest {
+            (longest, newest) = (known.last, Some(&known.membership));
         }
     }
     let Some(membership) = newest else { return Err(Members::new()) };
     let knows = |node: &NodeId| matches!(reports.get(node), Some(Report::Knows(known)) if known.forgotten <= longest);
-    let replaced = |node: &NodeId| matches!(reports.get(node), Some(Report::Replaced));
+    let replaced = |node: &NodeId| matches!(reports.get(node), Some(Report::Replaced(_)));
     // Without a majority of its own disks this membership can elect nobody, and it may be one
     // that was left behind long ago.
     let complete = |nodes: &BTreeSet<NodeId>| {
@@ -160,7 +161,9 @@ impl Replica {
         let ask = |node, address: Address| async move {
             match caller.ask((node, &address), Request::Survey).await {
                 Ok(report) => Some((node, report)),
-                Err(CallError::Refused(Refusal::OtherNode)) => Some((node, Report::Replaced)),
+                Err(CallError::Refused(Refusal::OtherNode)) => {
+                    Some((node, Report::Replaced(Knowledge::default())))
+                }
                 Err(_) => None,
             }
         };

@@ -41,10 +41,11 @@ impl Host {
 
     fn accept(&self, head: &[u8]) -> Result<Call, Refusal> {
         let call = wire::decode_call(head)?;
-        if call.to != self.store.node_id() {
+        let is_kin = call.cluster == self.cluster.load(Relaxed);
+        if call.to != self.store.node_id() && !(is_kin && matches!(call.request, Request::Survey)) {
             return Err(Refusal::OtherNode);
         }
-        if self.stop.is_cancelled() || call.cluster != self.cluster.load(Relaxed) {
+        if self.stop.is_cancelled() || !is_kin {
             return Err(Refusal::NotRunning);
         }
         Ok(call)
@@ -73,10 +74,13 @@ impl Host {
     }
 
     async fn dispatch(&self, head: &[u8], body: Bytes) -> Answer {
-        let Call { group, from, request, .. } = self.accept(head)?;
+        let Call { to, group, from, request, .. } = self.accept(head)?;
         match request {
             Request::Messages(messages, lengths) => {
                 answer(self.deliver(&from, messages, &lengths, body)?)
+            }
+            Request::Survey if to != self.store.node_id() => {
+                answer(Report::Replaced(self.store.knowledge(group)))
             }
             Request::Survey => answer(self.report(group, &from).await?),
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),

@@ -179,3 +179,29 @@ fn the_only_voter_never_gives_a_learner_two_logs_for_one_term() {
         cluster.assert_whole(&[0, 1]).await;
     });
 }
+
+/// Of the first members, 0 is rolled back, 1 slept through its removal, and 2 has a new disk. Only
+/// that new disk can tell the other two that their membership is long gone.
+#[test]
+fn the_node_that_replaced_a_voter_tells_of_newer_members() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 4).await;
+        cluster.assert_whole(&[0, 1, 2]).await;
+        let old = cluster.disks[0].image();
+        cluster.crash(1);
+        cluster.reconfigure(&[0, 2, 3]).await;
+        cluster.crash(2);
+        cluster.disks[2].wipe();
+        cluster.start(2).await;
+        cluster.reconfigure(&[0, 2, 3]).await;
+        cluster.write(10).await;
+
+        [0, 3].into_iter().for_each(|node| cluster.crash(node));
+        cluster.disks[0].roll_back(&old);
+        cluster.start(1).await;
+        cluster.start(0).await;
+        cluster.assert_leaderless().await;
+        cluster.start(3).await;
+        cluster.assert_whole(&[0, 2, 3]).await;
+    });
+}
