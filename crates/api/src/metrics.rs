@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::extract::MatchedPath;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use convoy_service::{ClusterStatus, Health};
+use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, Health};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -102,6 +102,8 @@ impl Scrape {
         self.0.register("cpu_seconds", "Processor time", ConstCounter::new(health.cpu_s));
         self.0.register("peer_calls", "Calls to other nodes", ConstCounter::new(health.calls));
         self.gauge("ready", "Whether it has joined and caught up", u8::from(health.ready).into());
+        let newest = f64::from(*CLUSTER_VERSIONS.end());
+        self.gauge("newest_version", "The newest cluster version that it speaks", newest);
         self.gauge("problems", "Problems that this node reports", health.problems.len() as f64);
         self.gauge("memory_bytes", "Memory in use", health.memory_bytes as f64);
         self.gauge("disk_free_bytes", "Free space for data", health.disk_free_bytes as f64);
@@ -124,6 +126,7 @@ impl Scrape {
         let leaderless = sets().filter(|set| set.leader.is_none()).count();
         let vehicles: u64 = sets().map(|set| set.vehicles).sum();
         for (name, help, value) in [
+            ("version", "The cluster version in force", status.charter.version().into()),
             ("published_slice", "The latest slice published", status.published as f64),
             ("lag_slices", "Closed slices not yet published", status.lag_slices as f64),
             ("overdue_seconds", "How long the oldest of them has been closed", overdue_s),

@@ -1,7 +1,8 @@
 //! Typed calls between nodes.
 //!
-//! A call's head is its tag, the wire version, the cluster's ID and the call in postcard. Its
-//! reply is a postcard `Result`. Tags and field order are the wire format.
+//! A call's head is its tag, the newest cluster version that the caller speaks, the cluster's ID and
+//! the call in postcard. Its reply is a postcard `Result`. Tags and field order are the wire format,
+//! so a call that has been released never changes: a new one takes its place, behind a [`version`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,18 +13,20 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_net::{Address, Handler, Lane};
 use convoy_replica::{GroupId, NodeId, ProposeError};
-use convoy_service::ServiceError;
+use convoy_service::{ClusterVersion, ServiceError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cluster::topology::CONTROL;
+use crate::cluster::version;
 use crate::codec::encode;
 use crate::{Node, cluster, control, ingest, read, routes, shard, slice};
 
-const WIRE_VERSION: u8 = 10;
 /// Tags a head that holds an address, a lane, and the head of a call to pass on.
 const RELAY_TAG: u8 = 4;
+/// Stands for the cluster's ID in the calls of a node that has not found its cluster.
+const NO_CLUSTER: u64 = 0;
 const LANES: [Lane; 3] = [Lane::Quick, Lane::Slice, Lane::Bulk];
 /// The pause before every holder of a group is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
@@ -46,6 +49,9 @@ pub enum Fault {
     /// A holder of this group took the call, and was still at it when patience ran out.
     #[error("{0}: no answer in time")]
     Slow(String),
+    /// The caller does not speak the cluster version in force, and must stop.
+    #[error("{}", version::too_old(*.0))]
+    TooOld(ClusterVersion),
 }
 
 pub type Result<T> = std::result::Result<T, Fault>;
@@ -172,11 +178,17 @@ impl Handler for Node {
         if head.first() == Some(&convoy_replica::CALL_TAG) {
             return self.host.handle(head, body).await;
         }
-        let Ok(((tag, WIRE_VERSION, cluster), call)) =
-            postcard::take_from_bytes::<(u8, u8, u64)>(&head)
+        let Ok(((tag, newest, cluster), call)) =
+            postcard::take_from_bytes::<(u8, ClusterVersion, u64)>(&head)
         else {
-            return refuse("the peer speaks another wire version");
+            return refuse("the peer cannot read this call");
         };
+        if let Ok(view) = self.view()
+            && [NO_CLUSTER, view.cluster].contains(&cluster)
+            && let Some(needed) = view.topology.version_in_force().filter(|&it| it > newest)
+        {
+            return encode(&Result::<()>::Err(Fault::TooOld(needed))).into();
+        }
         let for_strangers = [
             cluster::founding::Hello::TAG,
             cluster::founding::Invite::TAG,
@@ -208,7 +220,11 @@ impl Node {
         body: Bytes,
     ) -> Result<C::Reply> {
         let reply = self.send(to, C::LANE, self.head(C::TAG, call), body).await?;
-        read_reply(to, &reply)
+        read_reply(to, &reply).inspect_err(|fault| {
+            if matches!(fault, Fault::TooOld(needed) if *needed > version::NEWEST) {
+                self.fail(fault);
+            }
+        })
     }
 
     /// Has `via` make a call to a node that this one cannot reach.
@@ -234,7 +250,7 @@ impl Node {
     }
 
     fn head(&self, tag: u8, call: &impl Serialize) -> Bytes {
-        encode(&(tag, WIRE_VERSION, self.cluster_id().unwrap_or(0), call)).into()
+        encode(&(tag, version::NEWEST, self.cluster_id().unwrap_or(NO_CLUSTER), call)).into()
     }
 
     async fn send(&self, to: &str, lane: Lane, head: Bytes, body: Bytes) -> Result<Bytes> {

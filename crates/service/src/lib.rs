@@ -2,6 +2,7 @@
 //!
 //! Any node answers every call, asking its peers where it must.
 
+mod charter;
 mod ingest;
 mod ledger;
 mod line;
@@ -15,13 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::{
-    Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, Settings, Slice, SliceEvents,
-};
+use convoy_core::{Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, Slice, SliceEvents};
 use convoy_core::{RouteInput, Vehicle, Verdict};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
+pub use charter::{CLUSTER_VERSIONS, Change, Charter, ClusterVersion, FIRST_VERSION};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use line::Line;
@@ -50,26 +50,6 @@ pub enum ServiceError {
 }
 
 pub type Result<T> = std::result::Result<T, ServiceError>;
-
-/// What never changes in a cluster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct Charter {
-    pub cluster: String,
-    pub settings: Settings,
-    /// The first slice that the cluster could take fixes for.
-    pub first_slice: i64,
-    /// How many times faster than real time the clock runs: 1, except in demos and tests.
-    pub clock_speed: u32,
-    /// The instant at which a fast clock agreed with real time.
-    pub clock_origin_ms: i64,
-}
-
-impl Charter {
-    /// The cluster's time at an instant of real time.
-    pub fn clock_ms(&self, real_ms: Millis) -> Millis {
-        self.clock_origin_ms + (real_ms - self.clock_origin_ms) * i64::from(self.clock_speed)
-    }
-}
 
 /// The fate of a batch.
 #[derive(Clone, Debug, Default)]

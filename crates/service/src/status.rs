@@ -73,6 +73,12 @@ pub struct NodeStatus {
     pub machine: String,
     pub up: bool,
     pub draining: bool,
+    /// The release that it runs, if it is up.
+    #[serde(default)]
+    pub release: Option<String>,
+    /// The newest cluster version that it speaks, if it is up.
+    #[serde(default)]
+    pub newest_version: Option<u8>,
     pub health: Health,
 }
 

@@ -140,6 +140,7 @@ fn summary(status: &ClusterStatus) -> String {
     };
     let mut lines = vec![
         format!("cluster    {}, coordinated by {}", status.charter.cluster, status.coordinator),
+        format!("version    {}", version(status)),
         format!("clock      {}", rfc3339(status.now_ms / 1000 * 1000)),
         format!("published  through {}", rfc3339(settings.end_of(status.published))),
         format!("lag        {} closed slices not yet published", status.lag_slices),
@@ -172,6 +173,18 @@ fn summary(status: &ClusterStatus) -> String {
     lines.join("\n")
 }
 
+/// The cluster version, and the nodes that keep it from rising.
+fn version(status: &ClusterStatus) -> String {
+    let version = status.charter.version();
+    let (ahead, others): (Vec<_>, Vec<_>) =
+        status.nodes.iter().partition(|node| node.newest_version > Some(version));
+    if ahead.is_empty() || others.is_empty() {
+        return version.to_string();
+    }
+    let others: Vec<_> = others.iter().map(|node| node.address.as_str()).collect();
+    format!("{version}; it rises once these run a newer release too: {}", others.join(" "))
+}
+
 fn nodes(status: &ClusterStatus) -> String {
     let row = |node: &NodeStatus| {
         let NodeStatus { address, health, .. } = node;
@@ -197,6 +210,8 @@ fn nodes(status: &ClusterStatus) -> String {
             node.url.clone(),
             node.machine.clone(),
             state.into(),
+            (node.release.as_ref().zip(node.newest_version))
+                .map_or("-".into(), |(release, newest)| format!("{release} ({newest})")),
             format!("{}, leads {}", held.count(), led.count()),
             format!("{}, {:.0}%", cells.count(), share * 100.0),
             if_up(format!("{:.0}", health.saved_per_s)),
@@ -204,8 +219,18 @@ fn nodes(status: &ClusterStatus) -> String {
             if_up(format!("{:.1} GiB{days}", health.disk_free_bytes as f64 / f64::from(1 << 30))),
         ]
     };
-    let header =
-        ["NODE", "URL", "MACHINE", "STATE", "COPIES", "CELLS", "FIXES/S", "MEMORY", "DISK FREE"];
+    let header = [
+        "NODE",
+        "URL",
+        "MACHINE",
+        "STATE",
+        "RELEASE",
+        "COPIES",
+        "CELLS",
+        "FIXES/S",
+        "MEMORY",
+        "DISK FREE",
+    ];
     table(header, status.nodes.iter().map(row))
 }
 

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::topology::{Member, Placement, Standing, Topology, View};
+use super::version;
 use crate::codec::encode;
 use crate::rpc::{Call, Result};
 use crate::{Founding, Node, NodeConfig};
@@ -114,8 +115,10 @@ impl NodeConfig {
 
 /// The view on this disk, if it has one and the configuration fits it.
 pub fn recall(store: &Store, config: &NodeConfig) -> anyhow::Result<Option<View>> {
+    version::check_folder(store)?;
     let Some(note) = store.note(VIEW_NOTE) else { return Ok(None) };
     let view: View = postcard::from_bytes(&note).context("the stored topology is unreadable")?;
+    version::check(&view)?;
     check_same_rules(&config.founding, &view.founding)?;
     if let Some(known) = view.topology.nodes.get(&store.node_id()) {
         let (was, is) = (&known.address, &config.address);
@@ -182,6 +185,7 @@ async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
     let greetings: Vec<Greeting> = join_all(calls).await.into_iter().flatten().collect();
     let views = greetings.iter().filter_map(|greeting| greeting.view.as_ref());
     if let Some(view) = views.max_by_key(|view| view.topology.version) {
+        version::check(view)?;
         check_same_rules(&config.founding, &view.founding)?;
         return Ok(Some(View::clone(view)));
     }

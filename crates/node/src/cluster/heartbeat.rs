@@ -9,12 +9,13 @@ use bytes::Bytes;
 use convoy_core::{Millis, Slice};
 use convoy_net::Address;
 use convoy_replica::{GroupId, NodeId};
-use convoy_service::{Health, Service};
+use convoy_service::{ClusterVersion, Health, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::founding::Hello;
 use super::topology::{CONTROL, Member, Topology, View};
+use super::version::{self, Versions};
 use crate::Node;
 use crate::clock::{Reading, since_close};
 use crate::rpc::{Call, Result};
@@ -23,6 +24,7 @@ use crate::rpc::{Call, Result};
 pub struct Heartbeat {
     pub id: NodeId,
     pub member: Member,
+    pub versions: Versions,
     topology_version: u64,
     /// From the last news, which shows that this heartbeat is no older.
     postmark: Option<Postmark>,
@@ -59,6 +61,8 @@ pub struct News {
     /// Whether the heartbeat was recent enough to count.
     counted: bool,
     topology: Option<Topology>,
+    /// The cluster version that the node is to promise.
+    promise: Option<ClusterVersion>,
     wall_ms: Option<Millis>,
     published: Slice,
     /// Whether gateways should let nothing in until the next news.
@@ -92,10 +96,16 @@ impl Call for Heartbeat {
         let published = *control.machine.published.borrow();
         let overdue = (topology.charter.as_ref())
             .map_or(Duration::ZERO, |charter| since_close(charter, published + 1, node.now_ms()));
+        let newest_of = |id: &NodeId| {
+            let reports = node.reports.lock();
+            let (at, beat) = reports.get(id)?;
+            (at.elapsed() < age_max(&view)).then_some(beat.versions.newest)
+        };
         let news = News {
             postmark,
             counted,
             topology: (self.topology_version < topology.version).then(|| topology.clone()),
+            promise: version::promise_due(topology, &self.versions, newest_of),
             wall_ms: node.agreed_wall_ms(&state.voters),
             published,
             give_way: node.precedence.lock().judge(self.is_busy, overdue),
@@ -151,6 +161,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
     Heartbeat {
         id: node.id,
         member: node.config.member(),
+        versions: Versions::of(node),
         topology_version: view.topology.version,
         postmark,
         health: node.own_health(),
@@ -165,6 +176,9 @@ pub async fn run(node: Arc<Node>) {
     let (mut postmark, mut is_repeat) = (None, false);
     for round in node.id as u32 as usize.. {
         let Ok(view) = node.view() else { return };
+        if let Err(error) = version::check(&view) {
+            return node.fail(error);
+        }
         let (heartbeat, asked) = (compose(&node, &view, postmark), Instant::now());
         match node.call_group(CONTROL, &heartbeat, Bytes::new(), Duration::from_secs(1)).await {
             Ok(news) => {
@@ -177,6 +191,9 @@ pub async fn run(node: Arc<Node>) {
                     gateway.gate.shut_for(age_max(&view) * u32::from(news.give_way));
                 }
                 *node.meters.isolation.lock() = None;
+                if let Some(version) = news.promise {
+                    version::promise(&node, version).await;
+                }
                 postmark = Some(news.postmark);
                 is_repeat = !news.counted && !is_repeat;
                 if is_repeat {

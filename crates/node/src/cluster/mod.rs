@@ -6,6 +6,8 @@
 //! moves the voters and the lead of the groups that it leads, also away from its own [`lag`]. Only nodes
 //! that share a group exchange pulses ([`peers`]), so calls grow in step with the nodes.
 //!
+//! The cluster's [`version`] lets nodes be upgraded one at a time.
+//!
 //! For what three copies cannot mend, there are [`backup`], [`restore`] and the list of [`losses`].
 
 pub mod backup;
@@ -21,3 +23,4 @@ pub mod placement;
 pub mod restore;
 pub mod steward;
 pub mod topology;
+pub mod version;

@@ -8,13 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_replica::NodeId;
-use convoy_service::{Charter, Order, ServiceError};
+use convoy_service::{Change, Charter, ClusterVersion, Order, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::heartbeat::{self, Heartbeat};
-use super::placement;
 use super::topology::{CONTROL, Standing, Topology, View};
+use super::{placement, version};
 use crate::Node;
 use crate::control::ControlCopy;
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -44,7 +44,9 @@ pub async fn run(node: Arc<Node>) {
 /// The topology as it should be now.
 fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Instant) -> Topology {
     let mut next = view.topology.clone();
-    let reports = node.fresh_reports();
+    let mut reports = node.fresh_reports();
+    // One may date from just before the version was raised.
+    reports.retain(|_, report| Some(report.versions.newest) >= next.version_in_force());
     admit_nodes(&mut next, &reports);
     settle_groups(&mut next, &reports);
     let active =
@@ -58,6 +60,9 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
     placement::repair(&mut next, &usable, &lost);
 
     if next.charter.is_some() {
+        let promised = reports.iter().map(|(id, it)| (*id, it.versions.promised)).collect();
+        let from = control.machine.state.lock().first_free_slice();
+        version::raise(&mut next, &promised, from);
         placement::replicate(&mut next, &usable);
         let moving = next.groups.iter().filter(|placement| !placement.is_settled()).count();
         let all_heard = next.nodes.keys().all(|id| usable.contains(id) || lost.contains(id));
@@ -70,7 +75,8 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
         && placement::place_shards(&mut next, &usable, view.founding.shard_count()).is_some()
     {
         placement::place_annexes(&mut next, view.founding.annex_count());
-        next.charter = Some(Arc::new(charter(view, wall_ms)));
+        let common = reports.values().map(|report| report.versions.newest).min();
+        next.charter = Some(Arc::new(charter(view, wall_ms, common.unwrap_or(version::OLDEST))));
     }
     crate::routes::memory::choose(&mut next, &reports, &lost);
     let held: BTreeSet<_> = next.groups.iter().flat_map(|placement| &placement.holders).collect();
@@ -81,14 +87,16 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
     next
 }
 
-fn charter(view: &View, wall_ms: Millis) -> Charter {
+fn charter(view: &View, wall_ms: Millis, version: ClusterVersion) -> Charter {
     let settings = view.founding.settings;
+    let first_slice = settings.closed_at(wall_ms) + 1;
     Charter {
         cluster: format!("{:016x}", view.cluster),
         settings,
-        first_slice: settings.closed_at(wall_ms) + 1,
+        first_slice,
         clock_speed: view.founding.clock_speed,
         clock_origin_ms: wall_ms,
+        changes: vec![Change { from: first_slice, version }],
     }
 }
 

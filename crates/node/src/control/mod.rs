@@ -122,9 +122,20 @@ impl State {
         self.ledgers.append(&mut self.records, entries)
     }
 
+    /// The first slice that no node can have begun: its turn comes with a later entry of this log.
+    pub fn first_free_slice(&self) -> Slice {
+        self.alerts.settled + 2
+    }
+
     fn set_topology(&mut self, topology: Topology) -> convoy_service::Result<()> {
         if topology.version != self.topology.version + 1 {
             return Err(ServiceError::Unavailable("the topology has just changed".into()));
+        }
+        if let (Some(old), Some(new)) = (&self.topology.charter, &topology.charter)
+            && let Some(change) = new.changes.get(old.changes.len())
+            && change.from < self.first_free_slice()
+        {
+            return Err(ServiceError::Unavailable("the change's first slice has begun".into()));
         }
         if let (None, Some(charter)) = (&self.topology.charter, &topology.charter) {
             self.alerts = AlertLog::starting_at(charter.first_slice);

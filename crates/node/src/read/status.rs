@@ -92,6 +92,8 @@ fn nodes(topology: &Topology, reports: &Fresh) -> Vec<NodeStatus> {
             machine: node.machine.clone(),
             up: reports.contains_key(id),
             draining: node.standing == Standing::Draining,
+            release: reports.get(id).map(|report| report.versions.release.clone()),
+            newest_version: reports.get(id).map(|report| report.versions.newest),
             health: reports.get(id).map(|report| report.health.clone()).unwrap_or_default(),
         })
         .collect();

@@ -9,7 +9,7 @@ use convoy_detect::cells::Plan;
 use convoy_detect::chain::Scope;
 use convoy_net::Address;
 use convoy_replica::NodeId;
-use convoy_service::Charter;
+use convoy_service::{Charter, ClusterVersion};
 use serde::{Deserialize, Serialize};
 
 use super::survey::{Findings, Standpoint};
@@ -31,6 +31,8 @@ const SPEEDS: [f64; 2] = [0.4, 2.0];
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
     pub plan: Plan,
+    /// Whose rules the slice is judged by. A worker's own charter may not have the latest change.
+    pub version: ClusterVersion,
     /// By shard.
     pub sources: Vec<Address>,
     /// By shard: the life of its source that was surveyed.
@@ -67,6 +69,7 @@ impl Layout {
             lives: sources.iter().map(|id| findings.lives[id]).collect(),
             owners: owners.iter().map(address).collect(),
             early_work: EARLY_WORK_A_VEHICLE * (findings.vehicles() / owners.len()) as u32,
+            version: topology.charter.as_deref().unwrap_or(charter).version_at(slice),
             plan,
         }
     }
