@@ -10,8 +10,8 @@ run again under another rule gives other alerts.
 ## The design
 
 It follows CockroachDB's cluster version and Kafka's `metadata.version`. One number in the control log stands for
-messages, stored forms and rules, and each build speaks a range of them. The number lives in the charter's list of
-changes, each of which names its first slice. `node/src/cluster/version.rs` has the steps.
+messages, stored forms and rules, and each build speaks a range of them. The number lives in the charter, where
+each change names its first slice. `node/src/cluster/version.rs` has the steps.
 
 - **The first slice** is the second after the last settled one. The next may be under way, but the one after it
   begins only with a later entry of the same log. The state machine checks this when it applies the change, since the

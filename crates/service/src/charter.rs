@@ -28,17 +28,16 @@ pub struct Charter {
     pub clock_speed: u32,
     /// The instant at which a fast clock agreed with real time.
     pub clock_origin_ms: i64,
-    /// Oldest first.
+    /// The cluster versions that have been in force, oldest first.
     #[serde(default)]
-    pub changes: Vec<Change>,
+    pub versions: Vec<VersionChange>,
 }
 
-/// What holds from one slice on.
+/// A cluster version, with the slice from which its rules hold.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[schema(as = CharterChange)]
-pub struct Change {
+pub struct VersionChange {
     /// The first slice that it applies to.
-    pub from: i64,
+    pub from_slice: i64,
     /// The cluster version, which is 1 before the first change.
     pub version: u8,
 }
@@ -56,7 +55,7 @@ impl Charter {
 
     /// The cluster version whose rules a slice is judged by.
     pub fn version_at(&self, slice: Slice) -> ClusterVersion {
-        let latest = self.changes.iter().rfind(|change| change.from <= slice);
+        let latest = self.versions.iter().rfind(|change| change.from_slice <= slice);
         latest.map_or(FIRST_VERSION, |change| change.version)
     }
 }
@@ -103,7 +102,7 @@ impl<'de> Visitor<'de> for EitherForm {
         }
         let (settings, first_slice, clock_speed, clock_origin_ms) =
             parts.next_element()?.ok_or_else(cut_short)?;
-        let changes = Vec::new();
-        Ok(Charter { cluster, settings, first_slice, clock_speed, clock_origin_ms, changes })
+        let versions = Vec::new();
+        Ok(Charter { cluster, settings, first_slice, clock_speed, clock_origin_ms, versions })
     }
 }

@@ -21,7 +21,7 @@ use convoy_core::{RouteInput, Vehicle, Verdict};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-pub use charter::{CLUSTER_VERSIONS, Change, Charter, ClusterVersion, FIRST_VERSION};
+pub use charter::{CLUSTER_VERSIONS, Charter, ClusterVersion, FIRST_VERSION, VersionChange};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use line::Line;

@@ -16,7 +16,7 @@ use convoy_core::time::rfc3339;
 use convoy_core::{Millis, ReceivedBatch, Roster, Settings, Slice, Verdict};
 use convoy_formats::Replay;
 use convoy_reference::{Reference, Report};
-use convoy_service::ClusterStatus;
+use convoy_service::{CLUSTER_VERSIONS, ClusterStatus};
 use futures::TryStreamExt;
 use tokio::runtime::Runtime;
 
@@ -106,6 +106,11 @@ fn reason_to_skip_trips(args: &Args, status: &ClusterStatus) -> Option<String> {
 fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
     let status = cluster.runtime.block_on(cluster.client.status())?;
     let (settings, (first, last)) = (status.charter.settings, window(args, &status)?);
+    let version = status.charter.version_at(last);
+    ensure!(
+        version <= *CLUSTER_VERSIONS.end(),
+        "this build does not know the rules of cluster version {version}: use the cluster's release"
+    );
     let end = |slice| rfc3339(settings.end_of(slice));
     let roster = match first > status.charter.first_slice {
         true => cluster.runtime.block_on(cluster.client.groups(&settings, Some(first - 1)))?.1,

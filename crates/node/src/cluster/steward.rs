@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_replica::NodeId;
-use convoy_service::{Change, Charter, ClusterVersion, Order, ServiceError};
+use convoy_service::{Charter, ClusterVersion, Order, ServiceError, VersionChange};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -96,7 +96,7 @@ fn charter(view: &View, wall_ms: Millis, version: ClusterVersion) -> Charter {
         first_slice,
         clock_speed: view.founding.clock_speed,
         clock_origin_ms: wall_ms,
-        changes: vec![Change { from: first_slice, version }],
+        versions: vec![VersionChange { from_slice: first_slice, version }],
     }
 }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use convoy_core::Slice;
 use convoy_replica::{NodeId, Store};
-use convoy_service::{CLUSTER_VERSIONS, Change, ClusterVersion, FIRST_VERSION};
+use convoy_service::{CLUSTER_VERSIONS, ClusterVersion, FIRST_VERSION, VersionChange};
 use serde::{Deserialize, Serialize};
 
 use super::topology::{Standing, Topology, View};
@@ -117,7 +117,7 @@ pub fn raise(topology: &mut Topology, promised: &BTreeMap<NodeId, ClusterVersion
         && version > charter.version()
     {
         tracing::info!(version, from, "raising the cluster version");
-        Arc::make_mut(charter).changes.push(Change { from, version });
+        Arc::make_mut(charter).versions.push(VersionChange { from_slice: from, version });
     }
 }
 
@@ -144,7 +144,7 @@ mod tests {
             first_slice: 0,
             clock_speed: 1,
             clock_origin_ms: 0,
-            changes: Vec::new(),
+            versions: Vec::new(),
         };
         let nodes = (0..4).map(|id| (id, member(id))).collect();
         Topology { charter: Some(Arc::new(charter)), nodes, ..Topology::default() }
@@ -168,7 +168,7 @@ mod tests {
         let mut versions_after = |promised: &[ClusterVersion]| {
             raise(&mut topology, &(0..).zip(promised.iter().copied()).collect(), 7);
             let charter = topology.charter.clone().unwrap();
-            (charter.version_at(6), charter.version_at(7), charter.changes.len())
+            (charter.version_at(6), charter.version_at(7), charter.versions.len())
         };
         assert_eq!(versions_after(&[2, 2, 1]), (1, 1, 0), "one went back just in time");
         assert_eq!(versions_after(&[2, 2]), (1, 1, 0), "one is down");

@@ -132,8 +132,8 @@ impl State {
             return Err(ServiceError::Unavailable("the topology has just changed".into()));
         }
         if let (Some(old), Some(new)) = (&self.topology.charter, &topology.charter)
-            && let Some(change) = new.changes.get(old.changes.len())
-            && change.from < self.first_free_slice()
+            && let Some(change) = new.versions.get(old.versions.len())
+            && change.from_slice < self.first_free_slice()
         {
             return Err(ServiceError::Unavailable("the change's first slice has begun".into()));
         }

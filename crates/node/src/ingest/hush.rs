@@ -65,7 +65,7 @@ mod tests {
             first_slice: 0,
             clock_origin_ms: 0,
             clock_speed,
-            changes: Vec::new(),
+            versions: Vec::new(),
         };
         let wait = |ms| until_beat(&charter, published, 30, settings.close_of(9) + ms);
         after_ms.map(|ms| wait(ms).map(|wait| wait.as_millis()))
