@@ -52,6 +52,17 @@ test("each request needs its scope", async () => {
     ["PUT", "/v1/webhooks/a", hook, "dispatch"],
     ["DELETE", "/v1/webhooks/a", undefined, "dispatch"],
     ["PUT", "/console/settings", {}, "dispatch"],
+    ["GET", "/v1/search", undefined, "ingest"],
+    ["GET", "/v1/log", undefined, "ingest"],
+    ["GET", "/v1/tags", undefined, "ingest"],
+    ["GET", "/v1/vehicles/a", undefined, "ingest"],
+    ["GET", "/console/track/a", undefined, "ingest"],
+    ["POST", "/v1/tags", [], "read"],
+    ["POST", "/v1/actions", {}, "read"],
+    ["POST", "/v1/zones", {}, "read"],
+    ["PATCH", "/v1/zones/a", { name: "b" }, "read"],
+    ["PUT", "/v1/priorities", {}, "dispatch"],
+    ["POST", "/v1/webhooks/a/test", undefined, "dispatch"],
   ];
   for (const [method, target, data, refused] of requests) {
     const status = async (headers = {}) =>
@@ -118,6 +129,12 @@ test("signing out signs out the other tabs too", async () => {
   await click("Sign out");
   await other.getByLabel("Token").waitFor();
   await other.close();
+});
+
+test("somebody who may only look is told why there are no buttons", async () => {
+  await signIn(token("read"));
+  await page.getByText("Your token can only look.").waitFor();
+  await click("Sign out");
 });
 
 test("a dispatcher stays signed in when the node dies, and acts under the token's name", async () => {

@@ -4,7 +4,17 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import path from "node:path";
 import { after, test } from "node:test";
-import { Cluster, Fleet, PORT, convoy, degrees, eventually, openBrowser } from "./support.js";
+import {
+  Cluster,
+  Fleet,
+  PORT,
+  convoy,
+  degrees,
+  eventually,
+  five,
+  handsOn,
+  openBrowser,
+} from "./support.js";
 
 const [REST_S, DRIVE_S, SPEED_MPS] = [420, 600, 15];
 
@@ -51,6 +61,7 @@ test("a route alert shows the normal path under the driven one, and its link out
   const fleet = new Fleet(cluster);
   t.after(() => fleet.stop());
   fleet.add(["stray"], trip(true));
+  fleet.add(five("Forgotten-"), (seconds) => (seconds < 300 ? [15 * seconds, 50_000] : null));
 
   await page.goto(url);
   await page.getByRole("link", { name: "Off its route: stray" }).click();
@@ -75,5 +86,41 @@ test("a route alert shows the normal path under the driven one, and its link out
 
   await page.goto(`${url}/#/incident/1-nobody`);
   await page.getByText("there is no such incident").waitFor();
+});
+
+test("an alert that nobody has handled is still listed hours later, by a node that has restarted", async () => {
+  process.kill(cluster.nodes[0].pid, "SIGKILL");
+  await eventually("it starts again", () => cluster.up().then(() => true));
+  await page.goto(url);
+  await page.locator(".incident").getByText("Forgotten-0, ").waitFor();
+  await handsOn(page).counted("New", 1);
+});
+
+test("a search finds what has left the list, which returns when it is reopened", async () => {
+  const { click, counted } = handsOn(page);
+  await page.getByRole("link", { name: "Search", exact: true }).click();
+  await page.getByText("2 alerts in all").waitFor();
+  await page.getByLabel("Vehicle").fill("STRAY");
+  await page.getByLabel("State").selectOption("acknowledged");
+  await click("Search");
+  await page.getByText("1 alert in all").waitFor();
+  await page.getByRole("link", { name: "Off its route: stray" }).click();
+  await click("Reopen");
+  await page.getByRole("link", { name: "← Alerts" }).click();
+  await counted("New", 2);
+
+  /** @param {string} query @returns {Promise<Summary[]>} */
+  const found = async (query) => {
+    const all = [];
+    for (let after = ""; ;) {
+      const { incidents, next } = await cluster.ask("GET", `/v1/search?limit=1&${query}${after}`);
+      all.push(...incidents);
+      if (!next) return all;
+      after = `&after=${encodeURIComponent(next)}`;
+    }
+  };
+  const [later, earlier] = await found("");
+  assert.deepEqual(await found(`until=${later.ended}`), [earlier]);
+  assert.deepEqual(await found(`from=${later.ended}`), [later]);
   assert.deepEqual(faults, []);
 });

@@ -198,7 +198,7 @@ export const five = (prefix) => [0, 1, 2, 3, 4].map((number) => `${prefix}${numb
 /** Takes only the messages that the Standard Webhooks library verifies. */
 export class Receiver {
   secret = `whsec_${Buffer.from(crypto.getRandomValues(new Uint8Array(32))).toString("base64")}`;
-  /** @type {{key: string, type: string, data: Line & {released?: {lon: number}, zones: string[]}}[]} */
+  /** @type {{key: string, type: string, assessment?: Summary, data: Line & {released?: {lon: number}, zones: string[]}}[]} */
   messages = [];
   /** @type {unknown[]} */
   unverified = [];

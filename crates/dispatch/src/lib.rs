@@ -1,8 +1,10 @@
-//! Gets alerts to dispatchers: the console, acknowledgements, zones, mutes and webhooks.
+//! Gets alerts to dispatchers: the console, acknowledgements, priorities, tags, zones, mutes and
+//! webhooks.
 //!
 //! Everything here reads the alert feed and never writes to it, so nothing that a dispatcher does
 //! can change what is recorded. What people decide (`actions`, `rules`) and how far each webhook
-//! has come (`webhooks`) is kept in the service's replicated records. What consoles look at is the
+//! has come (`webhooks`) is kept in the service's replicated records and ledgers, and so is
+//! what `triage` finds. What consoles look at is the
 //! `board`, which each node derives for itself while somebody is looking.
 //!
 //! `docs/console.md` and `docs/webhooks.md` are the manuals.
@@ -16,8 +18,11 @@ mod ledger;
 mod locate;
 mod rules;
 mod store;
+mod tags;
 #[cfg(test)]
 mod testing;
+mod triage;
+mod vehicles;
 mod webhooks;
 
 use std::sync::Arc;
@@ -32,6 +37,7 @@ use utoipa::OpenApi;
 
 /// Replays that may run or wait at once.
 const REPLAYS_MAX: usize = 64;
+const SEARCHES_MAX: usize = 32;
 const PULSES_MAX: usize = 1024;
 /// How soon a node notices that it has become the coordinator.
 const ROLE_GAP: Duration = Duration::from_millis(50);
@@ -46,10 +52,16 @@ pub struct Dispatch {
     last_saved: console::last_saved::LastSaved,
     /// Taken to add actions, which would otherwise refuse each other.
     acting: tokio::sync::Mutex<()>,
+    tagging: tokio::sync::Mutex<()>,
+    periods: incidents::period::Periods,
+    triage: triage::Shared,
+    searches: Places,
     pulses: Places,
     uploads: Places,
     /// For reading files and the past.
     bulk: Lane,
+    /// For triage, which webhooks wait for.
+    ranking: Lane,
     /// For rendering tracks and maps.
     lane: Lane,
 }
@@ -68,7 +80,16 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     rules::import::post,
     rules::zones::list,
     rules::zones::put,
+    rules::zones::patch,
     rules::zones::delete,
+    incidents::search::get,
+    tags::endpoints::get,
+    tags::endpoints::post,
+    triage::weights::get,
+    triage::weights::put,
+    vehicles::search,
+    vehicles::get,
+    webhooks::change::test,
     rules::mutes::list,
     rules::mutes::post,
     rules::mutes::delete,
@@ -93,6 +114,11 @@ impl Dispatch {
             acting: Default::default(),
             uploads: Places::new(1, "large file"),
             bulk: Lane::new(1),
+            ranking: Lane::new(1),
+            tagging: Default::default(),
+            periods: Default::default(),
+            triage: Default::default(),
+            searches: Places::new(SEARCHES_MAX, "searches"),
             lane: Lane::new(1),
         })
     }
@@ -118,7 +144,10 @@ impl Dispatch {
                     .post(rules::import::post)
                     .layer(DefaultBodyLimit::max(rules::import::BODY_BYTES_MAX)),
             )
-            .route("/v1/zones/{name}", put(rules::zones::put).delete(rules::zones::delete))
+            .route(
+                "/v1/zones/{name}",
+                put(rules::zones::put).patch(rules::zones::patch).delete(rules::zones::delete),
+            )
             .route("/v1/mutes", get(rules::mutes::list).post(rules::mutes::post))
             .route("/v1/mutes/{id}", delete(rules::mutes::delete))
             .route("/v1/webhooks", get(endpoints::list))
@@ -126,6 +155,17 @@ impl Dispatch {
                 "/v1/webhooks/{name}",
                 put(change::put).patch(change::patch).delete(change::delete),
             )
+            .route("/v1/webhooks/{name}/test", post(change::test))
+            .route("/v1/search", get(incidents::search::get))
+            .route("/v1/priorities", get(triage::weights::get).put(triage::weights::put))
+            .route(
+                "/v1/tags",
+                get(tags::endpoints::get)
+                    .post(tags::endpoints::post)
+                    .layer(DefaultBodyLimit::max(tags::endpoints::BODY_BYTES_MAX)),
+            )
+            .route("/v1/vehicles", get(vehicles::search))
+            .route("/v1/vehicles/{id}", get(vehicles::get))
             .merge(console::routes())
             .with_state(self.clone())
     }
@@ -139,7 +179,7 @@ impl Dispatch {
     /// Keeps the board current while it is wanted, and delivers webhooks while this node is the
     /// coordinator. It never returns; drop it to stop.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(board::follow(self.clone()), self.coordinate());
+        tokio::join!(board::follow(self.clone()), self.coordinate(), triage::report_use(&self));
     }
 
     /// Does the coordinator's duties, whenever this node is that.
@@ -154,6 +194,7 @@ impl Dispatch {
             tokio::select! {
                 () = until(false) => {}
                 () = webhooks::run_endpoints(self) => {}
+                () = triage::run(self) => {}
                 () = actions::pins::sweep_for_ever(&*self.service) => {}
             }
         }

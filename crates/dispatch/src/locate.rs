@@ -2,12 +2,14 @@
 //!
 //! A convoy whose members do not change has no events, however far it drives.
 
-use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 use convoy_service::Service;
 use tokio::time::{Instant, timeout_at};
+
+use crate::triage::facts::Tracks;
 
 /// With three members, one wild fix cannot move a group out of its zone.
 pub const WITNESSES: usize = 3;
@@ -17,27 +19,36 @@ const LOOK_BACK_MS: Millis = 40_000;
 const VEHICLES_A_CALL: usize = 1_000;
 const TIME_MAX: Duration = Duration::from_secs(3);
 
+/// The fixes of any number of vehicles. Those whose shards do not answer in time are left out.
+pub async fn tracks(
+    service: &dyn Service,
+    mut vehicles: Vec<Vehicle>,
+    window: Range<Millis>,
+    time_max: Duration,
+) -> Tracks {
+    vehicles.sort_unstable();
+    vehicles.dedup();
+    let (mut tracks, deadline) = (Tracks::with_capacity(vehicles.len()), Instant::now() + time_max);
+    for chunk in vehicles.chunks(VEHICLES_A_CALL) {
+        let call = timeout_at(deadline, service.tracks(chunk.to_vec(), window.start, window.end));
+        let Ok(Ok(found)) = call.await else { break };
+        tracks.extend(found);
+    }
+    tracks
+}
+
 /// The place of each set of vehicles at a slice's close. It is `None` if they were all silent, or if
 /// their shards cannot answer in time: the caller keeps the last place, and asks again next slice.
-pub async fn places(
+pub async fn places<'a>(
     service: &dyn Service,
     settings: &Settings,
     slice: Slice,
-    sets: &[Vec<Vehicle>],
+    sets: &'a [Vec<Vehicle>],
 ) -> Vec<Option<Point>> {
-    let mut vehicles = sets.concat();
-    vehicles.sort();
-    vehicles.dedup();
-    let (from_ms, until_ms) = (settings.end_of(slice) - LOOK_BACK_MS, settings.close_of(slice));
-    let (mut latest, deadline) = (HashMap::new(), Instant::now() + TIME_MAX);
-    for chunk in vehicles.chunks(VEHICLES_A_CALL) {
-        let call = timeout_at(deadline, service.tracks(chunk.to_vec(), from_ms, until_ms));
-        let Ok(Ok(tracks)) = call.await else { break };
-        for (vehicle, fixes) in tracks {
-            latest.extend(fixes.last().map(|fix| (vehicle, fix.point)));
-        }
-    }
-    let points = |set: &[Vehicle]| set.iter().filter_map(|it| latest.get(it).copied()).collect();
+    let window = settings.end_of(slice) - LOOK_BACK_MS..settings.close_of(slice);
+    let tracks = tracks(service, sets.concat(), window, TIME_MAX).await;
+    let latest = |vehicle| Some(tracks.get(vehicle)?.last()?.point);
+    let points = |set: &'a [Vehicle]| set.iter().filter_map(latest).collect();
     sets.iter().map(|set| medoid(points(set))).collect()
 }
 

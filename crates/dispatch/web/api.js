@@ -2,7 +2,39 @@
 
 const TIMEOUT_MS = 10_000;
 
-export const nodes = { current: location.origin, all: [location.origin] };
+const ANSWER_MS_MAX = 2500;
+const GREETED_MAX = 32;
+
+export const nodes = {
+  current: location.origin,
+  all: [location.origin],
+  /** @type {Set<string>} */
+  greeted: new Set(),
+};
+
+/** @param {string} url of a node */
+export const originOf = (url) => url.replace(/\/$/, "");
+
+/** @param {string} node */
+export const answersAt = (node) =>
+  once(node, "/healthz", { timeoutMs: ANSWER_MS_MAX }).then(
+    () => true,
+    () => false,
+  );
+
+/**
+ * Notes the cluster's nodes, and calls each once. A node lets this page in only if it knows the
+ * page's node, which it cannot find out any more when the coordinator is gone.
+ * @param {string[]} urls
+ */
+export function meetNodes(urls) {
+  nodes.all = [...new Set([...urls.map(originOf), location.origin])];
+  for (const node of nodes.all) {
+    if (nodes.greeted.has(node) || nodes.greeted.size >= GREETED_MAX) continue;
+    nodes.greeted.add(node);
+    answersAt(node);
+  }
+}
 
 export const session = {
   token: sessionStorage.getItem("token") ?? localStorage.getItem("token"),
@@ -22,17 +54,21 @@ export class Refusal extends Error {
 }
 
 /** @typedef {Record<string, string | number | undefined>} Query */
-/** @typedef {{method?: string, query?: Query, body?: unknown, timeoutMs?: number}} Options */
+/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number}} Options */
 
 /** @param {string} node @param {string} path @param {Options} options */
-export async function once(node, path, { method, query = {}, body, timeoutMs = TIMEOUT_MS }) {
+export async function once(
+  node,
+  path,
+  { method, query = {}, body, type = "application/json", timeoutMs = TIMEOUT_MS },
+) {
   const url = new URL(node + path);
   for (const [name, value] of Object.entries(query)) {
     if (value !== undefined && value !== "") url.searchParams.set(name, String(value));
   }
   const headers = new Headers();
   if (session.token) headers.set("authorization", `Bearer ${session.token}`);
-  if (body) headers.set("content-type", "application/json");
+  if (body) headers.set("content-type", type);
   const content = body instanceof Blob ? body : JSON.stringify(body);
   let response, blob;
   try {
@@ -89,6 +125,9 @@ export const incidentPath = (id) => `/v1/incidents/${encodeURIComponent(id)}`;
 
 /** @param {string} id */
 export const incidentLink = (id) => `#/incident/${encodeURIComponent(id)}`;
+
+/** @param {string} id */
+export const vehicleLink = (id) => `#/vehicle/${encodeURIComponent(id)}`;
 
 /** Who is acting, where no token says so. */
 export const ownName = () => localStorage.getItem("name") || undefined;

@@ -1,6 +1,10 @@
 // Builds elements. Strings only ever become text nodes, so no ID or note can turn into markup.
 
+import { request } from "./api.js";
+
 /** @typedef {Node | string | false | null | undefined} Child */
+
+const DOWNLOAD_MS_MAX = 60_000;
 
 /** @param {(Child | Child[])[]} children */
 const present = (children) => /** @type {(Node | string)[]} */ (children.flat().filter(Boolean));
@@ -26,7 +30,7 @@ export function h(tag, properties = {}, ...children) {
  */
 export function fill(parent, ...children) {
   const look = (/** @type {Node} */ node) =>
-    node instanceof Element ? node.outerHTML : node.nodeValue;
+    node instanceof Element ? node.outerHTML.replaceAll(' aria-busy="true"', "") : node.nodeValue;
   const old = new Map([...parent.childNodes].map((node) => [look(node), node]));
   const wanted = present(children).map((child) => {
     const node = typeof child === "string" ? new Text(child) : child;
@@ -34,12 +38,88 @@ export function fill(parent, ...children) {
     old.delete(look(node));
     return same ?? node;
   });
-  const kept = new Set(wanted);
+  const [kept, focused] = [new Set(wanted), document.activeElement];
+  const focusedAt = [...parent.children].findIndex((child) => child.contains(focused));
   [...parent.childNodes].filter((node) => !kept.has(node)).forEach((node) => node.remove());
   wanted.forEach((node, index) => {
     if (parent.childNodes[index] !== node)
       parent.insertBefore(node, parent.childNodes[index] ?? null);
   });
+  if (focusedAt >= 0 && focused !== document.activeElement) refocus(parent, focused, focusedAt);
+}
+
+/**
+ * Keeps the keyboard's place when the control that had the focus has moved or gone. It never goes to
+ * a button that acts, since the key may be pressed again.
+ * @param {Element} parent @param {Element | null} focused @param {number} index of the child that had it
+ */
+function refocus(parent, focused, index) {
+  const SAFE = "a, [role=tab]";
+  const heir = parent.children[Math.min(index, parent.children.length - 1)];
+  const target = focused?.isConnected
+    ? focused
+    : heir?.matches(SAFE)
+      ? heir
+      : heir?.querySelector(SAFE);
+  const element = /** @type {HTMLElement} */ (target ?? parent);
+  if (!target) element.tabIndex = -1;
+  element.focus({ preventScroll: true });
+}
+
+/**
+ * A value that outlasts a reload of this tab.
+ * @template T @param {string} key @param {T} initial @returns {{value: T, save: () => void}}
+ */
+export function remembered(key, initial) {
+  const kept = {
+    value: JSON.parse(sessionStorage.getItem(`draft ${key}`) ?? "null") ?? initial,
+    save: () => sessionStorage.setItem(`draft ${key}`, JSON.stringify(kept.value)),
+  };
+  return kept;
+}
+
+/**
+ * Makes what is typed into a control outlast a reload.
+ * @template {HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement} Control
+ * @param {string} key @param {Control} control
+ */
+export function draft(key, control) {
+  const kept = remembered(key, control.value);
+  control.value = kept.value;
+  control.addEventListener("input", () => Object.assign(kept, { value: control.value }).save());
+  return control;
+}
+
+/** Saves an answer as a file. @param {string} path @param {import("./api.js").Query} query @param {string} name */
+export async function download(path, query, name) {
+  const href = URL.createObjectURL(await request(path, { query, timeoutMs: DOWNLOAD_MS_MAX }));
+  h("a", { href, download: name.replace(/[^\w.-]/g, "_") }).click();
+  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_MS_MAX);
+}
+
+/** Leaves out the terms that have nothing to say. @param {[term: string, said: Child | Child[]][]} pairs */
+export const definitions = (pairs) =>
+  h(
+    "dl",
+    {},
+    pairs.flatMap(([term, said]) => (said ? [h("dt", {}, term), h("dd", {}, said)] : [])),
+  );
+
+/**
+ * A button that reads a file, and shows that it is at work.
+ * @param {string} label @param {string} sort of file @param {string} accept @param {(file: File) => Promise<unknown>} job
+ */
+export function filePicker(label, sort, accept, job) {
+  const input = h("input", { type: "file", accept, hidden: true, ariaLabel: `${sort} file` });
+  const progress = h("progress", { hidden: true, ariaLabel: "Importing" });
+  input.onchange = async () => {
+    const chosen = input.files?.[0];
+    if (!chosen) return;
+    progress.hidden = false;
+    await job(chosen).catch((error) => toast(causeOf(error), true));
+    [progress.hidden, input.value] = [true, ""];
+  };
+  return [button(label, () => input.click()), input, progress];
 }
 
 /** @param {string} id */
@@ -59,18 +139,20 @@ export function toast(text, failed = false) {
 }
 
 /**
- * Runs what somebody asked for, with its button disabled, and shows a failure.
- * @param {HTMLButtonElement | null} control
+ * Runs what somebody asked for, once at a time, and shows a failure. The button is not disabled,
+ * since it would lose the focus.
+ * @param {HTMLButtonElement} control
  * @param {() => unknown} job
  */
 async function perform(control, job) {
-  if (control) control.disabled = true;
+  if (control.ariaBusy) return;
+  control.ariaBusy = "true";
   try {
     await job();
   } catch (error) {
     toast(causeOf(error), true);
   } finally {
-    if (control) control.disabled = false;
+    control.ariaBusy = null;
   }
 }
 

@@ -1,6 +1,6 @@
 // The pulse: one long poll that says what has changed. Pages fetch only when it tells them to.
 
-import { Refusal, get, json, nodes } from "./api.js";
+import { Refusal, get, json, meetNodes } from "./api.js";
 import { causeOf } from "./dom.js";
 
 /** A node answers within 2 s. */
@@ -20,6 +20,8 @@ export const live = {
   zones: [],
   /** @type {Mute[]} */
   mutes: [],
+  /** Whether the zones and mutes have been read. */
+  hasRules: false,
 };
 
 const news = new EventTarget();
@@ -80,7 +82,7 @@ function followRules() {
     (pulse) => pulse.rules,
     async () => {
       const [zones, mutes] = await Promise.all([get("/v1/zones"), get("/v1/mutes")]);
-      [live.zones, live.mutes] = [zones.features, mutes.mutes];
+      [live.zones, live.mutes, live.hasRules] = [zones.features, mutes.mutes, true];
       news.dispatchEvent(new Event("rules"));
     },
   );
@@ -98,9 +100,7 @@ export async function followPulse() {
       /** @type {Pulse} */
       const pulse = await json("/console/pulse", { query, timeoutMs: PULSE_TIMEOUT_MS });
       Object.assign(live, { pulse, heardAt: performance.now(), failure: "" });
-      nodes.all = [
-        ...new Set([...pulse.nodes.map((url) => url.replace(/\/$/, "")), location.origin]),
-      ];
+      meetNodes(pulse.nodes);
       news.dispatchEvent(new Event("pulse"));
     } catch (error) {
       if (error instanceof Refusal && error.status === 401) return;

@@ -9,13 +9,17 @@ import { alertsPage } from "./pages/alerts.js";
 import { clusterPage } from "./pages/cluster.js";
 import { incidentPage } from "./pages/incident.js";
 import { logPage } from "./pages/log.js";
+import { searchPage } from "./pages/search.js";
 import { settingsPage } from "./pages/settings.js";
+import { vehiclePage } from "./pages/vehicle.js";
 import { zonesPage } from "./pages/zones.js";
 import { offerSound } from "./sound.js";
 
 /** @type {Map<string, Page>} */
 const PAGES = new Map([
   ["incident", incidentPage],
+  ["vehicle", vehiclePage],
+  ["search", searchPage],
   ["zones", zonesPage],
   ["log", logPage],
   ["cluster", clusterPage],
@@ -29,7 +33,7 @@ function showPage() {
   leave.abort();
   leave = new AbortController();
   const [, name = "", argument = ""] = /^#\/([a-z]*)\/?(.*)$/.exec(location.hash) ?? [];
-  const tab = PAGES.has(name) && name !== "incident" ? name : "";
+  const tab = PAGES.has(name) && !["incident", "vehicle"].includes(name) ? name : "";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#/${tab}` ? "page" : null;
   }
@@ -49,9 +53,15 @@ function forgetToken() {
   location.reload();
 }
 
+/** The next person at this desk must not find the drafts. */
+function forgetAll() {
+  sessionStorage.clear();
+  forgetToken();
+}
+
 function signOut() {
   signOuts.postMessage(null);
-  forgetToken();
+  forgetAll();
 }
 
 /** @param {string} problem @returns {Promise<void>} */
@@ -105,7 +115,7 @@ function showUser() {
   fill(byId("user"), name);
 }
 
-signOuts.onmessage = forgetToken;
+signOuts.onmessage = forgetAll;
 ignoreRepeats();
 offerSound();
 await signIn();

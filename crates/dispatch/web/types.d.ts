@@ -1,6 +1,7 @@
 // The answers of a node, as far as the console reads them.
 
-type Kind = "convoy" | "stationary" | "crowd" | "route" | "pace";
+type Kind = "convoy" | "stationary" | "crowd" | "route" | "pace" | "silent";
+type Concern = "gathering" | "creeping" | "moving_crowd";
 type State = "new" | "acknowledged" | "resolved";
 type Section = "attention" | "acknowledged" | "standing" | "muted" | "resolved";
 /** `[lon, lat]` in degrees, or a place on the map from 0 to 1 each way. */
@@ -47,6 +48,26 @@ interface LogEntry {
   detail: string;
 }
 
+interface Motion {
+  speed_kmh: number;
+  heading_deg: number | null;
+  length_m: number;
+}
+
+interface VehicleDetail {
+  vehicle: string;
+  tags: { owner: string; cargo: string; watched: boolean };
+  last_fix: { time: string; lat: number; lon: number } | null;
+  motion: Motion | null;
+  zones: string[];
+}
+
+interface Refused {
+  at: string;
+  status: string;
+  reason: string;
+}
+
 interface Summary {
   id: string;
   kind: Kind;
@@ -63,6 +84,14 @@ interface Summary {
   ended: string | null;
   reason: string | null;
   explanation: string | null;
+  priority: number;
+  reasons: { points: number; text: string }[];
+  concern: Concern | null;
+  since: string;
+  motion: Motion | null;
+  earlier: { id: string; raised: string }[];
+  owners: string[];
+  cargoes: string[];
   raised_at: { lat: number; lon: number } | null;
   decision: Action | null;
   last_action: Action | null;
@@ -107,6 +136,7 @@ interface Zone {
 interface Mute {
   id: string;
   zone: string | null;
+  tag: string | null;
   vehicles: string[];
   until: string;
   by: string;
@@ -156,7 +186,14 @@ interface Status {
 interface Webhook {
   name: string;
   url: string;
-  filter: { types: string[]; kinds: Kind[]; zones: string[]; every_change: boolean };
+  filter: {
+    types: string[];
+    kinds: Kind[];
+    zones: string[];
+    every_change: boolean;
+    tags: string[];
+    min_priority: number;
+  };
   has_ca: boolean;
   parallel: number;
   lag_slices: number;

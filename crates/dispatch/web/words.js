@@ -39,6 +39,7 @@ export const KINDS = {
   convoy: "Convoy",
   route: "Unusual route",
   pace: "Unusual pace",
+  silent: "Gone silent",
   stationary: "Standing group",
   crowd: "Crowd",
 };
@@ -52,9 +53,32 @@ const REASONS = {
   halt: "Unexpected stop",
 };
 
+/** @type {Record<Concern, string>} */
+const CONCERNS = {
+  gathering: "Gathering",
+  creeping: "Creeping group",
+  moving_crowd: "Moving crowd",
+};
+const COMPASS = "north north-east east south-east south south-west west north-west".split(" ");
+
+/** @param {Motion} motion */
+export const motionWords = ({ speed_kmh, heading_deg, length_m }) => [
+  heading_deg === null
+    ? "standing"
+    : `${speed_kmh} km/h ${COMPASS[Math.round(heading_deg / 45) % 8]}`,
+  ...(length_m ? [`${number(length_m)} m long`] : []),
+];
+
+/** How it moves, and since when. @param {Summary} incident */
+export const facts = ({ motion, since }) => [
+  ...(motion ? motionWords(motion) : []),
+  `since ${clock(since)}`,
+];
+
 /** @param {Summary} incident */
-export function title({ kind, alert, size, reason, vehicles }) {
-  if (kind === "route" || kind === "pace")
+export function title({ kind, alert, size, reason, vehicles, concern }) {
+  if (concern && kind !== "convoy") return `${CONCERNS[concern]} of ${number(size)}`;
+  if (kind === "route" || kind === "pace" || kind === "silent")
     return `${REASONS[reason ?? ""] ?? KINDS[kind]}: ${vehicles[0]}`;
   return `${alert && kind === "stationary" ? "Stopped convoy" : KINDS[kind]} of ${number(size)}`;
 }
@@ -62,7 +86,7 @@ export function title({ kind, alert, size, reason, vehicles }) {
 /** @param {Summary} incident */
 export const look = ({ kind, alert }) => (alert && kind === "stationary" ? "stopped" : kind);
 
-/** @param {Summary} incident */
+/** @param {{zones: string[], lat: number, lon: number}} place */
 export const whereabouts = ({ zones, lat, lon }) =>
   zones.length ? `In ${zones.join(", ")}` : `${lat.toFixed(4)}, ${lon.toFixed(4)}`;
 

@@ -32,6 +32,7 @@ async fn every_documented_route_asks_for_its_scope() {
                 ("whoami", _) => [false, true, true, true, true],
                 ("positions" | "osmand" | "traccar", _) => [false, true, false, false, true],
                 ("admin" | "history" | "webhooks", _) => [false, false, false, false, true],
+                ("priorities", "put") => [false, false, false, false, true],
                 (_, "get") => [false, false, true, true, true],
                 _ => [false, false, false, true, true],
             };

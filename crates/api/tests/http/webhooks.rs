@@ -121,7 +121,10 @@ async fn a_change_keeps_what_it_does_not_name() {
     let patch = |change: Value| node.request(Method::PATCH, PAGER).json(&change);
     assert_eq!(status(patch(json!({}))).await, 404);
     let ca = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap().cert.pem();
-    let filter = json!({ "types": [], "kinds": ["route"], "zones": [], "every_change": true });
+    let filter = json!({
+        "types": [], "kinds": ["route"], "zones": [], "every_change": true,
+        "tags": ["owner:acme"], "min_priority": 7,
+    });
     let new = json!({ "url": "https://localhost/a", "ca": ca, "filter": filter, "parallel": 8 });
     let secret = json(node.request(Method::PUT, PAGER).json(&new), 200).await;
 

@@ -4,26 +4,27 @@
 //! follows its last. An action is appended only if the ledger has not grown since its author looked
 //! at the incident, so it never undoes one that it has not seen.
 //!
-//! Each is entered under the hour in which it was taken, or in which its incident ended if that is
+//! Each is entered under the hour in which it was taken, or in which its incident closed if that is
 //! earlier. So an incident's actions lie in the hours of its life, however late they come.
 
 pub mod log;
 pub mod pins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
 use convoy_service::{
-    Append, HOUR_MS, Hour, Ledger, LedgerQuery, RecordChange, Result, Service, ServiceError,
+    Append, Hour, Ledger, LedgerQuery, RecordChange, Result, Service, ServiceError,
 };
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use self::log::ActionsPage;
+use crate::board::incident::{Incident, IncidentId};
 use crate::board::query::Detail;
 use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
 use crate::{Dispatch, Shared, board, incidents, ledger, store};
@@ -60,17 +61,24 @@ pub struct Action {
     pub note_only: bool,
 }
 
-/// The actions on some incidents, which are named in order and lived in these hours.
-pub async fn on(
+/// Gives each of some incidents, which lived in these hours, its actions.
+pub async fn join(
     service: &dyn Service,
-    incidents: Vec<String>,
+    incidents: Vec<(IncidentId, Incident)>,
     hours: RangeInclusive<Hour>,
-) -> Result<Vec<Action>> {
-    let query =
-        LedgerQuery { hours, keys: incidents.clone(), ..LedgerQuery::after(Ledger::Actions, 0) };
-    let mut actions = ledger::read::<Action>(service, query).await?.entries;
-    actions.retain(|action| incidents.binary_search(&action.incident).is_ok());
-    Ok(actions)
+) -> Result<Vec<(IncidentId, Incident, Vec<Action>)>> {
+    let mut actions =
+        BTreeMap::from_iter(incidents.iter().map(|(id, _)| (id.to_string(), Vec::new())));
+    let keys = actions.keys().cloned().collect();
+    let query = LedgerQuery { hours, keys, ..LedgerQuery::after(Ledger::Actions, 0) };
+    for action in ledger::read::<Action>(service, query).await?.entries {
+        actions.entry(action.incident.clone()).or_default().push(action);
+    }
+    let join = |(id, incident): (IncidentId, _)| {
+        let actions = actions.remove(&id.to_string()).unwrap_or_default();
+        (id, incident, actions)
+    };
+    Ok(incidents.into_iter().map(join).collect())
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -132,8 +140,7 @@ impl Decision {
         for found in found {
             let number = last + 1 + plan.actions.len() as u64;
             let Some(action) = self.on(found, number, at) else { continue };
-            let hour = found.summary.ended.unwrap_or(found.shown_until).as_millisecond() / HOUR_MS;
-            plan.append.entries.push(ledger::entry(hour, action.incident.clone(), &action));
+            plan.append.entries.push(ledger::entry(found.hour, action.incident.clone(), &action));
             plan.changes.extend(found.summary.ended.is_none().then(|| pins::pin(&action)));
             plan.actions.push(action);
         }
@@ -152,8 +159,12 @@ impl Decision {
         let attempt = || async {
             let last = board::catch_up(dispatch).await?;
             let found = incidents::find_all(dispatch, ids).await?;
-            let Plan { changes, append, actions } =
+            let Plan { mut changes, append, actions } =
                 self.plan(&found, last, stamp(service.now_ms()));
+            if self.state == Some(State::New) {
+                let hours = found.iter().map(|found| found.hour).collect();
+                changes.push(board::backlog::reopen(service, &hours).await?);
+            }
             Ok::<_, ApiError>(service.append(changes, append).await.map(|()| actions))
         };
         let actions = store::retry(attempt).await?;

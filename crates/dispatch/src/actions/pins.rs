@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use convoy_core::{GroupId, Millis};
+use convoy_core::Millis;
 use convoy_service::{RecordChange, Result, Service};
 use tokio::time::sleep;
 
 use super::Action;
 use crate::board::RECENT_MS;
-use crate::board::incident::{IncidentId, Subject};
+use crate::board::incident::IncidentId;
 use crate::store::{self, Stored};
 
 /// Releases before 0.4.0 kept every action here, so theirs are pins too.
@@ -51,10 +51,14 @@ async fn sweep(service: &dyn Service) -> Result<()> {
     }
     let start = start.max(service.status().await?.retained_from - 1);
     let (_, roster) = service.groups(Some(start)).await?;
-    let is_over = |pin: &&Stored<Action>| match pin.value.incident.parse() {
-        Ok(IncidentId { born, vehicle, subject: Subject::Group }) => {
-            !roster.groups.contains_key(&GroupId { born, vehicle })
-        }
+    let is_over = |pin: &&Stored<Action>| match pin
+        .value
+        .incident
+        .parse()
+        .ok()
+        .and_then(|id: IncidentId| id.group())
+    {
+        Some(group) => !roster.groups.contains_key(&group),
         _ => pin.value.slice < start - EPISODE_MS_MAX / settings.slice_ms,
     };
     let over =

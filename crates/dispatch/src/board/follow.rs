@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use convoy_api::Lane;
 use convoy_core::Slice;
-use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service, ServiceError};
+use convoy_service::{Hour, Ledger, LedgerEntry, LedgerQuery, Result, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Board, RECENT_MS};
-use crate::actions::{Action, pins};
+use super::{Board, RECENT_MS, backlog};
+use crate::actions::{Action, State, pins};
 use crate::ledger::{self, Found};
-use crate::{Dispatch, locate};
+use crate::triage::assessment;
+use crate::{Dispatch, locate, store};
 
 /// How long the board is kept after the last request.
 const LINGER: Duration = Duration::from_secs(300);
@@ -92,7 +93,7 @@ impl Shared {
         self.work(|board| look(board)).await
     }
 
-    async fn work<T: Send + 'static>(
+    pub(super) async fn work<T: Send + 'static>(
         &self,
         job: impl FnOnce(&mut Board) -> T + Send + 'static,
     ) -> Result<T> {
@@ -106,7 +107,7 @@ impl Shared {
     }
 
     /// Makes a change, and tells the consoles if it returns true.
-    async fn change(
+    pub(super) async fn change(
         &self,
         job: impl FnOnce(&mut Board, &mut Beat) -> bool + Send + 'static,
     ) -> Result<()> {
@@ -163,7 +164,7 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
     let records = async {
         loop {
             sleep(RECORDS_GAP).await;
-            read_records(dispatch).await.ok();
+            _ = tokio::join!(read_records(dispatch), read_assessments(dispatch));
         }
     };
     let places = async {
@@ -177,6 +178,7 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
         result = feed => result,
         result = records => result,
         result = places => result,
+        () = backlog::follow(dispatch) => Ok(()),
     }
 }
 
@@ -186,10 +188,19 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     let status = service.status().await?;
     let settings = status.charter.settings;
     let oldest = (status.retained_from - 1).min(status.published);
-    let (start, roster) =
-        service.groups(Some(oldest.max(status.published - RECENT_MS / settings.slice_ms))).await?;
-    let rules = dispatch.rules.current(service).await?;
-    shared.replace(move || Some(Board::new(settings, start, &roster, rules))).await;
+    let start = oldest.max(status.published - RECENT_MS / settings.slice_ms);
+    let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
+    let ((_, roster), rules, assessments) = tokio::try_join!(
+        service.groups(Some(start)),
+        dispatch.rules.current(service),
+        assessment::read(service, 0, hours, Vec::new()),
+    )?;
+    let begin = move || {
+        let mut board = Board::new(settings, start, &roster, rules);
+        board.learn_assessments(assessments);
+        Some(board)
+    };
+    shared.replace(begin).await;
     while !read_feed(dispatch, Duration::ZERO).await? {}
     let actions = actions_since(service, ledger::hour_of(&settings, start)).await?;
     let (rules, now_ms) = (dispatch.rules.current(service).await?, service.now_ms());
@@ -242,11 +253,31 @@ async fn read_records(dispatch: &Dispatch) -> Result<()> {
     }
     let last = dispatch.board.work(|board| board.last_action).await?;
     let rules = dispatch.rules.current(service).await?;
-    let actions = ledger::read(service, LedgerQuery::after(Ledger::Actions, last)).await?;
+    let read =
+        |_, entry: &LedgerEntry| Some((store::from_bytes::<Action>(&entry.value)?, entry.hour));
+    let Found { entries, through, expired } =
+        ledger::scan(service, LedgerQuery::after(Ledger::Actions, last), read).await?;
     let now_ms = service.now_ms();
     // The board may have been rebuilt meanwhile, and must not skip the actions up to `last`.
     let learn = move |board: &mut Board, _: &mut Beat| {
-        board.last_action >= last && board.learn(rules, actions, now_ms)
+        for (action, hour) in
+            entries.iter().filter(|it| it.0.state == State::New && !it.0.note_only)
+        {
+            let is_missing = action.incident.parse().is_ok_and(|id| board.get(&id).is_none());
+            board.backlog.reopened.extend(hour.filter(|_| is_missing && action.of_alert));
+        }
+        let entries = entries.into_iter().map(|(action, _)| action).collect();
+        board.last_action >= last && board.learn(rules, Found { entries, through, expired }, now_ms)
+    };
+    dispatch.board.change(learn).await
+}
+
+pub async fn read_assessments(dispatch: &Dispatch) -> Result<()> {
+    let last = dispatch.board.work(|board| board.last_assessment).await?;
+    let found =
+        assessment::read(&*dispatch.service, last, Hour::MIN..=Hour::MAX, Vec::new()).await?;
+    let learn = move |board: &mut Board, _: &mut Beat| {
+        board.last_assessment >= last && board.learn_assessments(found)
     };
     dispatch.board.change(learn).await
 }

@@ -1,17 +1,21 @@
-//! One group, or one route or pace episode, from its start to its end.
+//! One group, one route or pace episode, or one silence of a watched vehicle, from its start to its end.
 
 use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use convoy_core::{
-    Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Slice, TripEvent, TripEventType,
-    Vehicle,
+    Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Settings, Slice, TripEvent,
+    TripEventType, Vehicle,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::alarm::Alarm;
 use crate::actions::State;
+use crate::rules::Rules;
+use crate::triage::assessment::Assessment;
 
 /// A timeline keeps its first entry and its latest.
 const TIMELINE_MAX: usize = 48;
@@ -23,6 +27,7 @@ pub enum Subject {
     Group,
     Route,
     Pace,
+    Silent,
 }
 
 /// The `id` of the incident's events.
@@ -34,6 +39,16 @@ pub struct IncidentId {
 }
 
 impl IncidentId {
+    /// One that sorts after every real one.
+    pub fn last() -> Self {
+        Self { born: Slice::MAX, vehicle: Vehicle::default(), subject: Subject::Group }
+    }
+
+    pub fn group(&self) -> Option<GroupId> {
+        let id = || GroupId { born: self.born, vehicle: self.vehicle.clone() };
+        (self.subject == Subject::Group).then(id)
+    }
+
     pub fn of(event: &Event) -> Self {
         use TripEventType::{RouteEnded, RouteStarted};
         match event {
@@ -59,6 +74,7 @@ impl fmt::Display for IncidentId {
             Subject::Group => "",
             Subject::Route => "route-",
             Subject::Pace => "pace-",
+            Subject::Silent => "silent-",
         };
         write!(f, "{prefix}{}-{}", self.born, self.vehicle)
     }
@@ -71,6 +87,7 @@ impl FromStr for IncidentId {
         let (subject, rest) = match text.split_once('-') {
             Some(("route", rest)) => (Subject::Route, rest),
             Some(("pace", rest)) => (Subject::Pace, rest),
+            Some(("silent", rest)) => (Subject::Silent, rest),
             _ => (Subject::Group, text),
         };
         Ok(Self { subject, ..Self::from(&rest.parse::<GroupId>()?) })
@@ -85,6 +102,8 @@ pub enum IncidentKind {
     Crowd,
     Route,
     Pace,
+    /// A watched vehicle has gone silent while it moved.
+    Silent,
 }
 
 impl IncidentKind {
@@ -96,7 +115,12 @@ impl IncidentKind {
         }
     }
 
-    /// Whether it calls for a dispatcher.
+    /// A standing group or a crowd that is an alert also counts as a convoy.
+    pub fn is_among(self, kinds: &[Self], is_alert: bool) -> bool {
+        kinds.contains(&self) || (is_alert && !self.is_alert() && kinds.contains(&Self::Convoy))
+    }
+
+    /// Whether it calls for a dispatcher by its kind alone.
     pub fn is_alert(self) -> bool {
         !matches!(self, Self::Stationary | Self::Crowd)
     }
@@ -168,14 +192,23 @@ pub enum Happening {
     },
 }
 
+impl Happening {
+    /// The first of the members that have left.
+    pub fn left(&self) -> &[Vehicle] {
+        match self {
+            Self::Changed { left, .. } => &left.names,
+            _ => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Incident {
     pub kind: IncidentKind,
     /// Sorted. After the end, the last members.
     pub vehicles: Vec<Vehicle>,
     pub place: Point,
-    /// The last slice in which it was of a kind that is an alert, or `Slice::MAX` while it is.
-    pub alert_until: Option<Slice>,
+    pub alarm: Alarm,
     /// When and where it last began to call for a dispatcher, or else its birth.
     pub raised: (Slice, Point),
     /// Whether that was before the events that have been read, so that `raised` is a guess.
@@ -184,7 +217,10 @@ pub struct Incident {
     pub surfaced: Slice,
     pub ended: Option<Slice>,
     pub muted: bool,
+    /// Whether it was muted when it closed. It then stays so.
+    pub closed_muted: bool,
     pub state: State,
+    pub assessment: Option<Arc<Assessment>>,
     /// The start of a route or pace episode.
     pub trip: Option<Box<TripEvent>>,
     pub timeline: VecDeque<(Slice, Happening)>,
@@ -198,13 +234,15 @@ impl Incident {
             kind,
             vehicles,
             place,
-            alert_until: kind.is_alert().then_some(Slice::MAX),
+            alarm: if kind.is_alert() { Alarm::Calling } else { Alarm::Quiet },
             raised: (born, place),
             raised_unseen: false,
             surfaced: born,
             ended: None,
             muted: false,
+            closed_muted: false,
             state: State::New,
+            assessment: None,
             trip: None,
             timeline: VecDeque::new(),
             abridged: false,
@@ -215,6 +253,28 @@ impl Incident {
     pub fn under_way(born: Slice, group: &Group) -> Self {
         let known = Self::new(group.kind.into(), group.vehicles.clone(), born, group.place);
         Self { abridged: true, raised_unseen: true, ..known }
+    }
+
+    /// An episode of which only the end has been read. Apply that next.
+    pub fn ending(event: &Event) -> Option<Self> {
+        let Event::Trip(trip) = event else { return None };
+        let vehicles = vec![trip.vehicle.clone()];
+        let known = Self::new(IncidentKind::of(event), vehicles, trip.since, trip.place);
+        Some(Self {
+            abridged: true,
+            raised_unseen: true,
+            trip: Some(Box::new(trip.clone())),
+            ..known
+        })
+    }
+
+    /// The incident that an assessment starts, if it is of a silence. Assess it next.
+    pub fn of_silence(assessment: &Assessment) -> Option<Self> {
+        let (IncidentId { born, vehicle, .. }, kind) = (&assessment.incident, IncidentKind::Silent);
+        assessment.silence?;
+        let started = Happening::Started { kind, size: 1, from: Names::default() };
+        let known = Self::new(kind, vec![vehicle.clone()], *born, assessment.place);
+        Some(Self { timeline: VecDeque::from([(*born, started)]), ..known })
     }
 
     /// The incident that an event starts, if it starts one.
@@ -235,12 +295,62 @@ impl Incident {
     }
 
     pub fn is_alert(&self) -> bool {
-        self.alert_until.is_some()
+        self.alarm != Alarm::Quiet
+    }
+
+    /// The slice in which it ended, or in which its alert lapses if that is sooner.
+    pub fn closes(&self, settings: &Settings) -> Option<Slice> {
+        self.ended.into_iter().chain(self.alarm.lapses(settings)).min()
+    }
+
+    /// Whether it is an alert that somebody has yet to look at.
+    pub fn is_unhandled(&self) -> bool {
+        self.is_alert() && self.state == State::New && !self.closed_muted
+    }
+
+    /// Makes it a plain standing group or crowd again.
+    pub fn calm(&mut self) {
+        (self.alarm, self.assessment) = (Alarm::Quiet, None);
+    }
+
+    /// An alert that is over can wait, so it counts half.
+    pub fn priority(&self) -> u32 {
+        let assessed = self.assessment.as_ref().map_or(0, |it| it.priority());
+        if self.ended.is_some() { assessed / 2 } else { assessed }
+    }
+
+    /// Triage may know of an alert that this board does not, or that it was raised earlier.
+    pub fn assess(&mut self, assessment: Arc<Assessment>) {
+        if self.assessment.as_ref().is_some_and(|known| known.slice > assessment.slice) {
+            return;
+        }
+        let Assessment { slice, raised, raised_at, called, .. } = *assessment;
+        let knows_better = slice >= self.raised.0 && (raised_at.is_some() || self.raised_unseen);
+        if !self.is_alert() || knows_better {
+            self.raised = (raised, raised_at.unwrap_or(self.raised.1));
+            (self.raised_unseen, self.surfaced) = (raised_at.is_none(), self.surfaced.max(raised));
+        }
+        self.alarm.hear(called, assessment.concern.is_some());
+        if let Some((ended, why)) = assessment.silence.and_then(|it| it.ended)
+            && self.ended.replace(ended).is_none()
+        {
+            self.note(ended, Happening::Ended { reason: why.words().into(), into: None });
+        }
+        self.assessment = Some(assessment);
+    }
+
+    /// The members, and then those who have left.
+    pub fn cast(&self) -> impl Iterator<Item = &Vehicle> {
+        self.vehicles.iter().chain(self.timeline.iter().rev().flat_map(|(_, what)| what.left()))
     }
 
     /// Whether it is open, and may be somewhere else than at its last event.
     pub fn may_move(&self) -> bool {
-        self.ended.is_none() && self.kind != IncidentKind::Stationary
+        self.ended.is_none()
+            && match self.kind {
+                IncidentKind::Stationary => matches!(self.alarm, Alarm::Concerned(_)),
+                kind => kind != IncidentKind::Silent,
+            }
     }
 
     pub fn note(&mut self, slice: Slice, happening: Happening) {
@@ -251,8 +361,8 @@ impl Incident {
         self.timeline.push_back((slice, happening));
     }
 
-    /// Takes a change or an end. `rested_muted` says whether its last place was in a muted zone.
-    pub fn apply(&mut self, slice: Slice, event: &Event, rested_muted: bool) {
+    /// Takes a change or an end.
+    pub fn apply(&mut self, settings: &Settings, rules: &Rules, slice: Slice, event: &Event) {
         let happening = match event {
             Event::Trip(trip) => Happening::Ended { reason: trip.explanation.clone(), into: None },
             Event::Group(event) => match &event.change {
@@ -263,7 +373,12 @@ impl Incident {
                 },
                 GroupChange::Changed { joined, left, was } => {
                     change_members(&mut self.vehicles, joined, left);
-                    self.become_kind(slice, event, rested_muted);
+                    self.kind = event.kind.into();
+                    let rested_muted = || rules.mutes_place(self.place, settings.close_of(slice));
+                    if self.alarm.turn(settings, slice, self.kind.is_alert(), rested_muted) {
+                        (self.raised, self.surfaced) = ((slice, event.place), slice);
+                        self.raised_unseen = false;
+                    }
                     let (joined, left) = (Names::of(joined), Names::of(left));
                     let (kind, was, size) = (self.kind, (*was).into(), event.size);
                     Happening::Changed { kind, was, size, joined, left }
@@ -273,21 +388,6 @@ impl Incident {
         self.place = event.place();
         self.ended = is_end(event).then_some(slice);
         self.note(slice, happening);
-    }
-
-    /// A convoy that waits at a junction stays one alert. One that sets off from a muted depot, or
-    /// after a long rest, is raised anew.
-    fn become_kind(&mut self, slice: Slice, event: &GroupEvent, rested_muted: bool) {
-        let was = std::mem::replace(&mut self.kind, event.kind.into());
-        if self.kind.is_alert() && !was.is_alert() {
-            if !self.is_alert() || rested_muted {
-                (self.raised, self.surfaced) = ((slice, event.place), slice);
-                self.raised_unseen = false;
-            }
-            self.alert_until = Some(Slice::MAX);
-        } else if was.is_alert() && !self.kind.is_alert() {
-            self.alert_until = Some(slice - 1);
-        }
     }
 }
 

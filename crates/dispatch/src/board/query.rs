@@ -1,30 +1,32 @@
 //! What the board answers: a page of a section, one incident, and the marks on a map.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use convoy_core::{Point, Slice, Vehicle};
-use convoy_service::Result;
+use convoy_service::{Phrase, Result};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::incident::{Happening, Incident, IncidentId, IncidentKind};
-use super::{Board, decision};
+use super::{ACTIONS_MAX, Board, decision};
 use crate::actions::{Action, State};
 use crate::input::stamp;
-use crate::rules::zones;
+use crate::rules::{Rules, zones};
+use crate::tags::{Tag, Tagged};
+use crate::triage::ranking::Ranking;
 
 const SUMMARY_VEHICLES: usize = 8;
 const MEMBERS_MAX: usize = 1_000;
-const ACTIONS_MAX: usize = 200;
 const PAGES_KEPT: usize = 32;
 
 /// Every incident is in one section.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Section {
-    /// Convoys, and route and pace alerts, that nobody has acknowledged.
+    /// Alerts that nobody has acknowledged.
     #[default]
     Attention,
     Acknowledged,
@@ -53,7 +55,36 @@ pub struct Filter {
     pub kinds: Vec<IncidentKind>,
     pub zone: Option<String>,
     /// Part of a member's ID.
-    pub vehicle: Option<String>,
+    pub vehicle: Option<Phrase>,
+    /// Whether that must be the whole ID.
+    pub whole_id: bool,
+    /// Whether a member that has left will do.
+    pub former_members: bool,
+    pub tag: Option<Tag>,
+}
+
+impl Filter {
+    /// Fails if the zone is unknown.
+    pub fn test(&self, rules: &Arc<Rules>) -> Result<impl Fn(&Incident) -> bool + use<>> {
+        let zone =
+            self.zone.as_ref().map(|name| rules.zone(name).ok_or_else(|| zones::unknown(name)));
+        let shape = zone.transpose()?.map(|zone| zone.shape.clone());
+        let (Self { kinds, vehicle, whole_id, former_members, tag, .. }, tags) =
+            (self.clone(), rules.tags.clone());
+        Ok(move |incident: &Incident| {
+            let count = if former_members { usize::MAX } else { incident.vehicles.len() };
+            let has = |phrase: &Phrase| {
+                incident
+                    .cast()
+                    .take(count)
+                    .any(|it| if whole_id { phrase.is(it) } else { phrase.is_in(it) })
+            };
+            (kinds.is_empty() || incident.kind.is_among(&kinds, incident.is_alert()))
+                && shape.as_ref().is_none_or(|shape| shape.contains(incident.place))
+                && vehicle.as_ref().is_none_or(has)
+                && tag.as_ref().is_none_or(|tag| tags.any_has(&incident.vehicles, tag))
+        })
+    }
 }
 
 /// Asks for one page.
@@ -82,7 +113,7 @@ impl From<Point> for Place {
 pub struct Summary {
     pub id: String,
     pub kind: IncidentKind,
-    /// True for route and pace episodes, for convoys, and for an hour after a convoy stops.
+    /// Whether it calls for a dispatcher, or has within the last hour, or has and is not handled.
     pub alert: bool,
     pub state: State,
     pub muted: bool,
@@ -104,6 +135,11 @@ pub struct Summary {
     /// Of a route or pace episode, as in its first event.
     pub reason: Option<String>,
     pub explanation: Option<String>,
+    #[serde(flatten)]
+    pub ranking: Ranking,
+    /// The first 8 owners of its members, and of their cargoes.
+    pub owners: Vec<String>,
+    pub cargoes: Vec<String>,
     /// Where it was raised, if that is known.
     pub raised_at: Option<Place>,
     /// The action that put it in its state.
@@ -127,7 +163,9 @@ pub struct Counts {
 #[schema(as = IncidentsPage)]
 pub struct Page {
     pub counts: Counts,
-    /// Open ones first, and then the newest first.
+    /// False while some old alerts that nobody has handled are found only by `/v1/search`.
+    pub complete: bool,
+    /// The highest priority first. Among equals, open ones first, and then the newest.
     pub incidents: Vec<Summary>,
 }
 
@@ -155,6 +193,9 @@ pub struct Detail {
     /// The end of that slice.
     #[serde(skip)]
     pub shown_until: Timestamp,
+    /// The hour under which an action on it is entered.
+    #[serde(skip)]
+    pub hour: convoy_service::Hour,
     #[serde(skip)]
     pub origin: Option<Point>,
 }
@@ -170,21 +211,7 @@ impl Board {
         &'a self,
         filter: &'a Filter,
     ) -> Result<impl Iterator<Item = (Section, Entry<'a>)>> {
-        let zone = filter
-            .zone
-            .as_ref()
-            .map(|name| self.rules.zone(name).ok_or_else(|| zones::unknown(name)));
-        let zone = zone.transpose()?;
-        let passes = move |incident: &Incident| {
-            let is_stopped_convoy = incident.is_alert() && !incident.kind.is_alert();
-            let is_kind = |kind: &IncidentKind| {
-                *kind == incident.kind || (is_stopped_convoy && *kind == IncidentKind::Convoy)
-            };
-            (filter.kinds.is_empty() || filter.kinds.iter().any(is_kind))
-                && zone.is_none_or(|zone| zone.shape.contains(incident.place))
-                && (filter.vehicle.as_ref())
-                    .is_none_or(|part| incident.vehicles.iter().any(|it| it.contains(part)))
-        };
+        let passes = filter.test(&self.rules)?;
         let passing = self.incidents.iter().filter(move |(_, incident)| passes(incident));
         Ok(passing.filter_map(|entry| Some((Section::of(entry.1)?, entry))))
     }
@@ -215,7 +242,7 @@ impl Board {
         }
         let shown = first(found, offset.saturating_add(limit)).into_iter().skip(offset);
         let incidents = shown.map(|(id, it)| self.summary(id, it, self.actions_on(id))).collect();
-        Ok(Page { counts, incidents })
+        Ok(Page { counts, complete: self.backlog.is_complete(), incidents })
     }
 
     /// The open incidents in view: the first `limit` that somebody has to deal with, and the rest
@@ -254,10 +281,20 @@ impl Board {
         self.actions.get(id).map_or(&[], Vec::as_slice)
     }
 
-    fn summary(&self, id: &IncidentId, incident: &Incident, actions: &[Action]) -> Summary {
+    pub fn summary(&self, id: &IncidentId, incident: &Incident, actions: &[Action]) -> Summary {
         let end_of = |slice| stamp(self.settings.end_of(slice));
         let decision = decision(incident, actions);
+        let tagged = incident.vehicles.iter().take(MEMBERS_MAX).map(|it| self.rules.tags.of(it));
+        let words = |of: fn(Tagged) -> &str| {
+            let all = BTreeSet::from_iter(tagged.clone().map(of).filter(|word| !word.is_empty()));
+            all.into_iter().take(SUMMARY_VEHICLES).map(String::from).collect()
+        };
+        let assessment = incident.assessment.as_deref();
+        let ranking = Ranking::new(&self.settings, id, assessment, incident.raised.0);
         Summary {
+            ranking: Ranking { priority: incident.priority(), ..ranking },
+            owners: words(|it| it.owner),
+            cargoes: words(|it| it.cargo),
             id: id.to_string(),
             kind: incident.kind,
             alert: incident.is_alert(),
@@ -293,6 +330,10 @@ impl Board {
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
             published: self.published,
             shown_until: stamp(self.settings.end_of(self.published)),
+            hour: crate::ledger::hour_of(
+                &self.settings,
+                self.closed(incident).unwrap_or(self.published),
+            ),
             origin: incident.trip.as_ref().and_then(|trip| trip.origin),
         }
     }
@@ -300,7 +341,9 @@ impl Board {
 
 /// The first `count` in the list's order, without sorting the rest.
 fn first<'a>(mut entries: Vec<Entry<'a>>, count: usize) -> Vec<Entry<'a>> {
-    let order = |&(id, it): &Entry<'a>| (it.ended.is_some(), Reverse(it.surfaced), id);
+    let order = |&(id, it): &Entry<'a>| {
+        (Reverse(it.priority()), it.ended.is_some(), Reverse(it.surfaced), id)
+    };
     if count < entries.len() {
         entries.select_nth_unstable_by_key(count, order);
         entries.truncate(count);

@@ -64,7 +64,10 @@ fn alerts_come_first_and_standing_groups_are_folded_away() {
         only(Filter { zone: Some("depot".into()), ..Filter::default() }),
         ["1-b0", "pace-1-t-1"]
     );
-    assert_eq!(only(Filter { vehicle: Some("a3".into()), ..Filter::default() }), ["1-a0"]);
+    assert_eq!(
+        only(Filter { vehicle: Some(convoy_service::Phrase::new("A3")), ..Filter::default() }),
+        ["1-a0"]
+    );
     assert_eq!(
         only(Filter { kinds: vec![IncidentKind::Route], ..Filter::default() }),
         ["route-1-t-1"]
@@ -126,14 +129,29 @@ fn when_a_mute_ends_only_open_alerts_come_back() {
 }
 
 #[test]
-fn an_ended_alert_stays_for_an_hour() {
+fn an_alert_stays_until_an_hour_after_it_has_been_handled() {
     let mut board = Board::under(Vec::new());
-    board.publish(1, vec![starts("a", Convoy, ROAD), starts("b", Stationary, ROAD)]);
-    board.publish(2, vec![ends("a", Convoy, ROAD), ends("b", Stationary, ROAD)]);
-    board.publish(361, Vec::new());
-    assert_eq!((board.waiting(), board.incidents.len()), (vec!["1-a0".to_owned()], 1));
-    board.publish(362, Vec::new());
-    assert!(board.incidents.is_empty());
+    let kinds = [("a", Convoy), ("b", Stationary), ("c", Convoy)];
+    board.publish(1, kinds.map(|(name, kind)| starts(name, kind, ROAD)).into());
+    let halt = turns("c", Convoy, Stationary, ROAD);
+    board.publish(2, vec![ends("a", Convoy, ROAD), ends("b", Stationary, ROAD), halt]);
+    board.publish(5_000, Vec::new());
+    assert_eq!((board.waiting(), board.incidents.len()), (vec!["1-c0".into(), "1-a0".into()], 2));
+    board.act("1-a0", State::Resolved);
+    board.publish(5_359, Vec::new());
+    assert_eq!(board.ids(&Filter::default(), Section::Resolved), ["1-a0"]);
+    board.publish(5_360, Vec::new());
+    assert_eq!(board.incidents.len(), 1);
+}
+
+#[test]
+fn a_full_board_says_that_it_has_let_unhandled_alerts_go() {
+    let mut board = Board::under(Vec::new());
+    let names = Vec::from_iter((0..=ENDED_MAX).map(|number| format!("v{number:05}-")));
+    board.publish(1, names.iter().map(|name| starts(name, Convoy, ROAD)).collect());
+    board.publish(2, names.iter().map(|name| ends(name, Convoy, ROAD)).collect());
+    assert_eq!((board.incidents.len(), board.backlog.crowded_out.len()), (ENDED_MAX, 1));
+    assert!(!board.has_room() && !board.backlog.is_complete());
 }
 
 #[test]

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::board::incident::IncidentKind;
 use crate::board::query::Mark;
+use crate::tags::Tag;
 use crate::{Shared, incidents};
 
 pub const WORLD: Area = Area {
@@ -56,6 +57,7 @@ pub struct MapQuery {
     kind: Option<List<IncidentKind>>,
     zone: Option<String>,
     vehicle: Option<String>,
+    tag: Option<Tag>,
 }
 
 /// West, south, east and north. Across the antimeridian, east is past 180.
@@ -157,7 +159,7 @@ pub async fn get(
         let closer = service.sight(view.area(), DOTS_MIN).await?;
         traffic = dispatch.lane.run(move || Traffic::of(&closer, view)).await;
     }
-    let filter = incidents::filter(query.kind, query.zone, query.vehicle);
+    let filter = incidents::filter(query.kind, query.zone, query.vehicle, query.tag);
     let in_view = move |point| view.place(point).is_some();
     let marks =
         dispatch.board.read(move |board| board.marks(&filter, in_view, MARKS_MAX)).await??;

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::board::Beat;
-use crate::{Dispatch, Shared, incidents};
+use crate::{Dispatch, Shared, incidents, vehicles};
 
 /// A console that hears nothing for much longer than this tries another node.
 const PULSE_WAIT: Duration = Duration::from_secs(2);
@@ -36,6 +36,7 @@ pub fn routes() -> Router<Arc<Dispatch>> {
         .route("/console/pulse", get(pulse))
         .route("/console/status", get(status))
         .route("/console/replay/{id}", get(incidents::replay::show))
+        .route("/console/track/{id}", get(vehicles::track))
         .route("/console/map", get(map::get))
         .route("/console/settings", get(settings::get).put(settings::put))
 }
@@ -103,6 +104,7 @@ async fn pulse(
     Params(query): Params<PulseQuery>,
 ) -> std::result::Result<Json<Pulse>, ApiError> {
     let _place = dispatch.pulses.take(1)?;
+    dispatch.triage.want();
     // The status comes first, so that asking for it never delays an alert by much.
     let renewed = dispatch.status.renew(&*dispatch.service).await;
     let status =

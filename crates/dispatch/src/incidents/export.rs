@@ -28,9 +28,17 @@ fn feature(points: impl Iterator<Item = Point>, properties: Value) -> Value {
     json!({ "type": "Feature", "properties": properties, "geometry": geometry })
 }
 
+pub fn track_features(tracks: &[(Vehicle, Vec<Fix>)]) -> impl Iterator<Item = Value> {
+    tracks.iter().map(|(vehicle, fixes)| {
+        let times: Vec<Millis> = fixes.iter().map(|fix| fix.time_ms).collect();
+        let about = json!({ "role": "track", "vehicle": vehicle, "times_ms": times });
+        feature(fixes.iter().map(|fix| fix.point), about)
+    })
+}
+
 /// Keeps a spreadsheet from running people's text: an apostrophe goes before whatever could start a
 /// formula, also where a reader that splits at semicolons, tabs or line breaks would start a cell.
-fn inert(text: &str) -> Cow<'_, str> {
+pub fn inert(text: &str) -> Cow<'_, str> {
     const STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
     if !text.contains(STARTS) {
         return text.into();
@@ -59,11 +67,7 @@ impl Replay {
         let incident = feature([Point::from_degrees(summary.lat, summary.lon)].into_iter(), about);
         let paths = (self.normal_paths.iter())
             .map(|path| feature(path.iter().copied(), json!({ "role": "normal_path" })));
-        let tracks = self.tracks.iter().map(|(vehicle, fixes)| {
-            let times: Vec<Millis> = fixes.iter().map(|fix| fix.time_ms).collect();
-            let about = json!({ "role": "track", "vehicle": vehicle, "times_ms": times });
-            feature(fixes.iter().map(|fix| fix.point), about)
-        });
+        let tracks = track_features(&self.tracks);
         let features: Vec<Value> = [incident].into_iter().chain(paths).chain(tracks).collect();
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
     }

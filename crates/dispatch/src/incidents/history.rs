@@ -1,19 +1,22 @@
 //! Reads of the stored feed and fixes, which take turns since each can mean many files.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Duration;
 
 use convoy_api::{ApiError, Places};
 use convoy_core::{Event, GroupChange, Millis, Roster, Slice};
+use convoy_service::{Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Dispatch;
 use crate::board::Board;
-use crate::board::incident::{Incident, IncidentId};
+use crate::board::incident::{Incident, IncidentId, Subject};
+use crate::ledger::hour_of;
+use crate::triage::assessment;
 
-/// How much of an old incident's life is read.
+/// How much of an old incident's life is read at a stretch.
 const SCAN_MS_MAX: Millis = 6 * 3_600_000;
 const READS_AT_ONCE: usize = 2;
 const INCIDENTS_KEPT: usize = 32;
@@ -21,8 +24,8 @@ const INCIDENTS_KEPT: usize = 32;
 pub struct History {
     places: Places,
     turns: Semaphore,
-    /// The incidents last rebuilt, each with the slice up to which it has been read.
-    kept: Mutex<VecDeque<(IncidentId, Slice, Incident)>>,
+    /// The incidents last rebuilt.
+    kept: Mutex<VecDeque<(IncidentId, Incident)>>,
 }
 
 impl History {
@@ -46,26 +49,74 @@ impl History {
         dispatch: &Dispatch,
         id: &IncidentId,
     ) -> Result<Option<Incident>, ApiError> {
-        let known = self.kept.lock().iter().find(|(kept, ..)| kept == id).cloned();
-        let settings = dispatch.service.charter()?.settings;
-        let mut board = Board::new(settings, id.born - 1, &Roster::default(), Arc::default());
-        if let Some((id, through, incident)) = known {
-            if incident.ended.is_some() {
-                return Ok(Some(incident));
-            }
-            board.published = through;
-            board.put(id, incident);
+        let known = self.kept.lock().iter().find(|(kept, _)| kept == id).cloned();
+        if let Some((_, incident)) = known {
+            return Ok(Some(incident));
         }
-        let last = id.born + SCAN_MS_MAX / settings.slice_ms;
-        let board = self.in_turn(scan(dispatch, board, id, last)).await?;
-        let Some(mut incident) = board.get(id).cloned() else { return Ok(None) };
-        incident.abridged |= incident.ended.is_none() && board.published >= last;
+        let incident = self.in_turn(rebuild(dispatch, id)).await?;
         let mut kept = self.kept.lock();
-        kept.retain(|(kept, ..)| kept != id);
-        kept.push_front((id.clone(), board.published, incident.clone()));
-        kept.truncate(INCIDENTS_KEPT);
-        Ok(Some(incident))
+        kept.extend(incident.clone().filter(|it| it.ended.is_some()).map(|it| (id.clone(), it)));
+        let excess = kept.len().saturating_sub(INCIDENTS_KEPT);
+        kept.drain(..excess);
+        Ok(incident)
     }
+}
+
+/// Reads an incident's first hours and, if it is a group that has lasted longer, its last.
+async fn rebuild(dispatch: &Dispatch, id: &IncidentId) -> Result<Option<Incident>, ServiceError> {
+    let (service, status) = (&*dispatch.service, dispatch.service.status().await?);
+    let (settings, rules) = (status.charter.settings, dispatch.rules.current(service).await?);
+    let (span, start) = (SCAN_MS_MAX / settings.slice_ms, id.born.max(status.retained_from) - 1);
+    let mut board = Board::new(settings, start, &Roster::default(), rules);
+    if start >= id.born {
+        resume(service, &mut board, id, start).await?;
+    }
+    let mut board = scan(dispatch, board, id, start + span).await?;
+    if board.published >= start + span && board.get(id).is_some_and(|it| it.ended.is_none()) {
+        let last_seen = last_seen(service, id, board.published..status.published, span / 6).await?;
+        let from = (last_seen - span / 6).max(board.published);
+        resume(service, &mut board, id, from).await?;
+        board = scan(dispatch, board, id, from + span).await?;
+    }
+    // A silence is told of only by its assessments.
+    let last = if id.subject == Subject::Silent { start + 2 * span } else { board.published };
+    let hours = hour_of(&settings, start.max(last - 2 * span))..=hour_of(&settings, last);
+    board.published = last;
+    board.learn_assessments(assessment::read(service, 0, hours, vec![id.to_string()]).await?);
+    Ok(board.get(id).cloned())
+}
+
+/// Moves a board on to a later slice, and takes the group as it was then.
+async fn resume(
+    service: &dyn Service,
+    board: &mut Board,
+    id: &IncidentId,
+    slice: Slice,
+) -> Result<(), ServiceError> {
+    let (_, roster) = service.groups(Some(slice)).await?;
+    if let Some(group) = id.group().and_then(|group| roster.groups.get(&group)) {
+        let timeline = board.get(id).map(|it| it.timeline.clone()).unwrap_or_default();
+        board.put(id.clone(), Incident { timeline, ..Incident::under_way(id.born, group) });
+        board.published = slice;
+    }
+    Ok(())
+}
+
+/// Bisects some slices for one that has the group, and is within `precision` of its end.
+async fn last_seen(
+    service: &dyn Service,
+    id: &IncidentId,
+    mut slices: Range<Slice>,
+    precision: Slice,
+) -> Result<Slice, ServiceError> {
+    while let Some(group) = id.group().filter(|_| slices.end - slices.start > precision) {
+        let middle = slices.start.midpoint(slices.end);
+        match service.groups(Some(middle)).await?.1.groups.contains_key(&group) {
+            true => slices.start = middle,
+            false => slices.end = middle,
+        }
+    }
+    Ok(slices.start)
 }
 
 fn concerns(event: &Event, id: &IncidentId) -> bool {

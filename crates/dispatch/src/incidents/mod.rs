@@ -1,8 +1,10 @@
 //! `/v1/incidents`: groups and episodes, with what dispatchers have done about them.
 
-mod export;
+pub mod export;
 pub mod history;
+pub mod period;
 pub mod replay;
+pub mod search;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use std::time::Duration;
 use axum::Json;
 use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, page_limit, scope};
 use convoy_core::Slice;
-use convoy_service::{Hour, ServiceError};
+use convoy_service::{Hour, Phrase, ServiceError};
 use serde::Deserialize;
 
 use crate::board::Board;
@@ -19,6 +21,7 @@ use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::query::{Detail, Filter, Listing, Page, Section};
 use crate::input::Named;
 use crate::ledger::hour_of;
+use crate::tags::Tag;
 use crate::{Dispatch, Shared, actions};
 
 /// How long to wait for an incident's first slice, which another node may have shown already.
@@ -31,13 +34,15 @@ pub struct ListQuery {
     /// By default, `attention`.
     #[param(inline)]
     section: Option<Section>,
-    /// Only these kinds. `convoy` includes one that has stopped.
+    /// Only these kinds. `convoy` includes any other group that is an alert.
     #[param(value_type = Option<Vec<IncidentKind>>, explode = false, min_items = 1)]
     kind: Option<List<IncidentKind>>,
     /// Only those that are in this zone.
     zone: Option<String>,
-    /// Only those with a member whose ID contains this.
+    /// Only those with a member whose ID contains this, in either case.
     vehicle: Option<String>,
+    /// Only those with a member that has this tag.
+    tag: Option<Tag>,
     offset: Option<usize>,
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<usize>,
@@ -47,11 +52,14 @@ pub fn filter(
     kind: Option<List<IncidentKind>>,
     zone: Option<String>,
     vehicle: Option<String>,
+    tag: Option<Tag>,
 ) -> Filter {
-    Filter { kinds: kind.map(|list| list.0).unwrap_or_default(), zone, vehicle }
+    let (kinds, vehicle) =
+        (kind.map(|list| list.0).unwrap_or_default(), vehicle.as_deref().map(Phrase::new));
+    Filter { kinds, zone, vehicle, tag, ..Filter::default() }
 }
 
-/// List the open incidents, and the alerts of the last hour
+/// List the open incidents, the unhandled alerts, and the alerts of the last hour
 #[utoipa::path(get, path = "/v1/incidents", operation_id = "incidents", tag = "incidents",
     params(ListQuery),
     responses(
@@ -64,7 +72,8 @@ pub async fn list(
     Params(query): Params<ListQuery>,
 ) -> Result<Json<Arc<Page>>, ApiError> {
     let (offset, limit) = (query.offset.unwrap_or(0), page_limit(query.limit, 100, 1000)?);
-    let filter = filter(query.kind, query.zone, query.vehicle);
+    let filter = filter(query.kind, query.zone, query.vehicle, query.tag);
+    dispatch.triage.want();
     let section = query.section.unwrap_or_default();
     let listing = Listing { filter, section, offset, limit };
     Ok(Json(dispatch.board.read(move |board| board.shared_page(listing)).await??))
@@ -127,12 +136,27 @@ pub async fn find_all(
     };
     let (mut found, older) = dispatch.board.read(look).await?;
     let (service, settings) = (&*dispatch.service, dispatch.service.charter()?.settings);
+    let mut olds = Vec::new();
     for id in older {
-        let old = dispatch.history.incident(dispatch, &id).await?.ok_or_else(unknown)?;
-        let until = old.ended.map_or(Hour::MAX, |ended| hour_of(&settings, ended));
-        let hours = hour_of(&settings, id.born)..=until;
-        let actions = actions::on(service, vec![id.to_string()], hours).await?;
-        found.push(dispatch.board.read(move |board| board.detail(&id, &old, &actions)).await?);
+        let old = match dispatch.periods.recall(&id) {
+            Some(old) => old,
+            None => dispatch.history.incident(dispatch, &id).await?.ok_or_else(unknown)?,
+        };
+        olds.push((id, old));
     }
+    let Some(first) = olds.first().map(|(id, _)| hour_of(&settings, id.born)) else {
+        return Ok(found);
+    };
+    let ends = olds.iter().map(|(_, old)| old.ended.map_or(Hour::MAX, |it| hour_of(&settings, it)));
+    let hours = first..=ends.max().unwrap_or(first);
+    let olds = actions::join(service, olds, hours).await?;
+    let describe = move |board: &Board| {
+        let details = olds.into_iter().map(|(id, mut old, actions)| {
+            board.recall(&id, &mut old, &actions);
+            board.detail(&id, &old, &actions)
+        });
+        Vec::from_iter(details)
+    };
+    found.extend(dispatch.board.read(describe).await?);
     Ok(found)
 }

@@ -7,11 +7,11 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Time, scope};
 use convoy_core::time::rfc3339;
-use convoy_core::{Millis, Settings, Vehicle};
+use convoy_core::{Fix, Millis, Settings, Vehicle};
 use serde::Deserialize;
 
 use super::export::Replay;
-use crate::board::incident::{Happening, IncidentKind};
+use crate::board::incident::IncidentKind;
 use crate::board::query::Detail;
 use crate::input::Named;
 use crate::{Dispatch, Shared};
@@ -53,7 +53,7 @@ fn window(
     now_ms: Millis,
 ) -> Range<Millis> {
     let lead_ms = match detail.summary.kind {
-        IncidentKind::Route | IncidentKind::Pace => TRIP_LEAD_MS,
+        IncidentKind::Route | IncidentKind::Pace | IncidentKind::Silent => TRIP_LEAD_MS,
         _ => settings.duration_ms + GROUP_LEAD_MS,
     };
     let from_ms = query.from.map_or(detail.summary.raised.as_millisecond() - lead_ms, |it| it.0);
@@ -64,10 +64,7 @@ fn window(
 
 /// The members, and then those who have left.
 fn cast(detail: &Detail) -> Vec<Vehicle> {
-    let former = detail.timeline.iter().rev().flat_map(|entry| match &entry.what {
-        Happening::Changed { left, .. } => left.names.as_slice(),
-        _ => &[],
-    });
+    let former = detail.timeline.iter().rev().flat_map(|entry| entry.what.left());
     let mut cast = Vec::new();
     for vehicle in detail.members.iter().chain(former) {
         if cast.len() < VEHICLES_MAX && !cast.contains(vehicle) {
@@ -109,14 +106,21 @@ pub async fn show(
     Ok(render(&dispatch, read(&dispatch, &id, &query).await?, None).await)
 }
 
-async fn read(dispatch: &Arc<Dispatch>, id: &str, query: &TracksQuery) -> Result<Replay, ApiError> {
-    let (service, detail) = (&*dispatch.service, super::find(dispatch, id).await?);
-    let window = window(query, &detail, &service.charter()?.settings, service.now_ms());
+pub async fn tracks(
+    dispatch: &Dispatch,
+    vehicles: Vec<Vehicle>,
+    window: &Range<Millis>,
+) -> Result<Vec<(Vehicle, Vec<Fix>)>, ApiError> {
     if !(0..=SPAN_MS_MAX).contains(&window.end.saturating_sub(window.start)) {
         return Err(ApiError::bad_request("`until` must lie within the hour after `from`"));
     }
-    let tracks = service.tracks(cast(&detail), window.start, window.end);
-    let tracks = dispatch.history.in_turn(tracks).await?;
+    dispatch.history.in_turn(dispatch.service.tracks(vehicles, window.start, window.end)).await
+}
+
+async fn read(dispatch: &Arc<Dispatch>, id: &str, query: &TracksQuery) -> Result<Replay, ApiError> {
+    let (service, detail) = (&*dispatch.service, super::find(dispatch, id).await?);
+    let window = window(query, &detail, &service.charter()?.settings, service.now_ms());
+    let tracks = tracks(dispatch, cast(&detail), &window).await?;
     let normal_paths = match detail.origin {
         Some(origin) => service.normal_paths(origin).await?,
         None => Vec::new(),

@@ -1,4 +1,4 @@
-//! Zones and mutes, and the question that they answer: is this incident muted?
+//! Zones, mutes, tags and weights, and the question that they answer: is this incident muted?
 //!
 //! Every change also swaps one head record. Its version tells a node whether its copy is current,
 //! and makes limits and references hold under concurrent changes.
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use convoy_api::Change;
+use convoy_api::{Change, Lane};
 use convoy_core::{Millis, Point, Vehicle};
 use convoy_service::{RecordChange, Result, Service};
 use rstar::RTree;
@@ -22,6 +22,9 @@ use rstar::primitives::{GeomWithData, Rectangle};
 use self::former::Former;
 use self::mutes::Mute;
 use self::shape::Shape;
+use crate::tags::{Tag, Tags};
+use crate::triage::priority::Weights;
+use crate::triage::weights;
 use crate::{Dispatch, board, store, webhooks};
 
 const HEAD_KEY: &str = "rules";
@@ -49,6 +52,9 @@ pub struct Rules {
     /// By name.
     pub zones: Vec<Zone>,
     pub mutes: Vec<Mute>,
+    pub weights: Weights,
+    /// They have a head record and a version of their own.
+    pub tags: Arc<Tags>,
     /// Each zone that a webhook filters by, and that webhook.
     webhook_zones: BTreeMap<String, String>,
     bounds: Bounds,
@@ -56,6 +62,7 @@ pub struct Rules {
     former: Vec<Former>,
     former_bounds: Bounds,
     muted_vehicles: HashMap<Vehicle, Spans>,
+    muted_tags: Vec<(Tag, Range<Millis>)>,
 }
 
 /// Finds shapes by their place in a list.
@@ -77,8 +84,10 @@ impl Rules {
     pub fn new(version: u64, shapes: BTreeMap<String, Shape>, mutes: Vec<Mute>) -> Self {
         let mut muted_zones = HashMap::<&str, Spans>::new();
         let mut muted_vehicles = HashMap::<Vehicle, Spans>::new();
+        let mut muted_tags = Vec::new();
         for mute in &mutes {
             let span = mute.from.as_millisecond()..mute.until.as_millisecond();
+            muted_tags.extend(mute.tag.clone().map(|tag| (tag, span.clone())));
             if let Some(zone) = &mute.zone {
                 muted_zones.entry(zone).or_default().0.push(span.clone());
             }
@@ -92,7 +101,7 @@ impl Rules {
         };
         let zones: Vec<Zone> = shapes.into_iter().map(zone).collect();
         let bounds = bounds_of(zones.iter().map(|zone| &zone.shape));
-        Self { version, zones, mutes, bounds, muted_vehicles, ..Self::default() }
+        Self { version, zones, mutes, bounds, muted_vehicles, muted_tags, ..Self::default() }
     }
 
     fn with_former(mut self, former: Vec<Former>) -> Self {
@@ -103,6 +112,11 @@ impl Rules {
             }
         }
         Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
+    }
+
+    /// Grows with every change, those to tags included.
+    pub fn revision(&self) -> u64 {
+        self.version.max(self.tags.version)
     }
 
     /// Makes a change fail if zones, mutes or webhooks have changed since these rules were read.
@@ -138,22 +152,47 @@ impl Rules {
             })
     }
 
+    pub fn mutes_place(&self, place: Point, time_ms: Millis) -> bool {
+        self.mutes_places(place, place, time_ms)
+    }
+
     /// Whether every vehicle is muted. One muted escort must not hide the trucks that follow it.
     pub fn mutes_vehicles(&self, vehicles: &[Vehicle], time_ms: Millis) -> bool {
-        let is_muted = |it| self.muted_vehicles.get(it).is_some_and(|spans| spans.cover(time_ms));
+        let tags = self.muted_tags.iter().filter(|(_, span)| span.contains(&time_ms));
+        let is_muted = |vehicle: &Vehicle| {
+            self.muted_vehicles.get(vehicle).is_some_and(|spans| spans.cover(time_ms))
+                || tags.clone().any(|(tag, _)| self.tags.of(vehicle).has(tag))
+        };
         !vehicles.is_empty() && vehicles.iter().all(is_muted)
     }
 }
 
 /// This node's copy of the rules.
-#[derive(Default)]
-pub struct Cache(tokio::sync::Mutex<Arc<Rules>>);
+pub struct Cache(tokio::sync::Mutex<Arc<Rules>>, Lane);
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self(Default::default(), Lane::new(1))
+    }
+}
 
 impl Cache {
+    /// Takes tags that this node has just saved.
+    pub async fn adopt_tags(&self, tags: Arc<Tags>) {
+        let mut kept = self.0.lock().await;
+        if kept.tags.version < tags.version {
+            Arc::make_mut(&mut kept).tags = tags;
+        }
+    }
+
     /// The rules with every change made before the call.
     pub async fn current(&self, service: &dyn Service) -> Result<Arc<Rules>> {
-        let (version, ()) = store::get_or_default(service, HEAD_KEY).await?;
+        let ((version, ()), head) =
+            tokio::try_join!(store::get_or_default(service, HEAD_KEY), Tags::head(service))?;
         let mut kept = self.0.lock().await;
+        if let Some(tags) = kept.tags.newer(service, &self.1, head).await? {
+            Arc::make_mut(&mut kept).tags = Arc::new(tags);
+        }
         if kept.version < version {
             let zones = store::all(service, zones::PREFIX).await?.into_iter();
             let mutes = store::all(service, mutes::PREFIX).await?.into_iter();
@@ -165,7 +204,8 @@ impl Cache {
             );
             let former = store::all(service, former::PREFIX).await?.into_iter();
             let rules = rules.with_former(former.map(|former| former.value).collect());
-            *kept = Arc::new(Rules { webhook_zones, ..rules });
+            let (_, weights) = store::get_or_default(service, weights::KEY).await?;
+            *kept = Arc::new(Rules { webhook_zones, weights, tags: kept.tags.clone(), ..rules });
         }
         Ok(kept.clone())
     }

@@ -1,4 +1,4 @@
-//! `/v1/mutes`: silences for a zone or for some vehicles.
+//! `/v1/mutes`: silences for a zone, for some vehicles or for a tag.
 //!
 //! A mute is a span of time, and is kept after it ends. So a search, or a webhook that catches up
 //! after an outage, judges each event by the mutes that held when it was published.
@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 
 use super::{Rules, zones};
 use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
+use crate::tags::Tag;
 use crate::{Shared, store};
 
 pub const PREFIX: &str = "mute/";
@@ -36,6 +37,7 @@ pub struct Mute {
     pub until: Timestamp,
     pub by: String,
     pub note: String,
+    pub tag: Option<Tag>,
 }
 
 impl Mute {
@@ -45,14 +47,15 @@ impl Mute {
 
     fn logged(&self) -> Change {
         let zone = self.zone.as_ref().map(|zone| format!("the zone {zone}"));
-        let what = zone.unwrap_or_else(|| self.vehicles.join(", "));
+        let tag = self.tag.as_ref().map(|tag| format!("the tag {tag}"));
+        let what = zone.or(tag).unwrap_or_else(|| self.vehicles.join(", "));
         let note = if self.note.is_empty() { String::new() } else { format!(": {}", self.note) };
         Change::new(Some(self.by.clone()), self.from.as_millisecond(), "mute.started", &self.id)
             .with(format!("{what}, until {}{note}", self.until))
     }
 }
 
-/// Give either `zone` or `vehicles`.
+/// Give one of `zone`, `vehicles` and `tag`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMute {
@@ -61,6 +64,8 @@ pub struct NewMute {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     vehicles: Vec<Vehicle>,
+    /// Mutes every vehicle that has this tag.
+    tag: Option<Tag>,
     /// Up to a year.
     #[schema(minimum = 1, maximum = 31_622_400)]
     duration_s: u32,
@@ -76,8 +81,9 @@ impl NewMute {
         for vehicle in &self.vehicles {
             check_vehicle(vehicle.as_bytes()).map_err(ApiError::bad_request)?;
         }
-        let problem = if self.zone.is_some() != self.vehicles.is_empty() {
-            "give either zone or vehicles".into()
+        let given = [self.zone.is_some(), !self.vehicles.is_empty(), self.tag.is_some()];
+        let problem = if given.into_iter().filter(|it| *it).count() != 1 {
+            "give one of zone, vehicles and tag".into()
         } else if self.vehicles.len() > VEHICLES_MAX {
             format!("a mute lists up to {VEHICLES_MAX} vehicles")
         } else if !(1..=DURATION_S_MAX).contains(&self.duration_s) {
@@ -125,7 +131,7 @@ fn make_room<'a>(rules: &'a Rules, new: &Mute) -> Option<Vec<&'a Mute>> {
     Some(mutes)
 }
 
-/// Mute a zone or some vehicles
+/// Mute a zone, some vehicles or a tag
 #[utoipa::path(post, path = "/v1/mutes", operation_id = "mute", tag = "zones",
     request_body = NewMute,
     responses(
@@ -148,6 +154,7 @@ pub async fn post(
         until: stamp(now_ms + Millis::from(new.duration_s) * 1000),
         by: author(caller.name, new.by)?,
         note: new.note,
+        tag: new.tag,
     };
     let plan = |rules: &Rules| {
         if let Some(zone) = &mute.zone {

@@ -8,13 +8,17 @@ use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
 use convoy_core::Millis;
 use convoy_service::{RecordChange, ServiceError};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::former::Former;
+use super::mutes::Mute;
 use super::shape::{GeoJson, Shape};
 use super::{Rules, former};
 use crate::input::{Named, check_name};
-use crate::{Shared, store};
+use crate::triage::weights;
+use crate::webhooks::endpoints;
+use crate::{Shared, board, store};
 
 pub const PREFIX: &str = "zone/";
 /// About 250,000 positions, which with their names fit one change.
@@ -108,6 +112,71 @@ pub async fn put(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// The change to the weights, if they name this zone.
+fn replace_risk_zone(rules: &Rules, old: &str, new: Option<&String>) -> Option<RecordChange> {
+    let mut weights = rules.weights.clone();
+    weights.risk_zones.take(old)?;
+    weights.risk_zones.extend(new.cloned());
+    Some(store::put(weights::KEY, &weights))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ZoneChange {
+    name: String,
+}
+
+/// The changes that rename a zone and all that names it, but for webhooks.
+fn renaming(rules: &Rules, old: &str, new: &String) -> convoy_service::Result<Vec<RecordChange>> {
+    let zone = rules.zone(old).ok_or_else(|| unknown(old))?;
+    if rules.zone(new).is_some() {
+        return Err(ServiceError::Rejected(format!("there is a zone named {new:?}")));
+    }
+    let mut changes = vec![
+        rules.guard(),
+        store::remove(format!("{PREFIX}{old}")),
+        store::put(format!("{PREFIX}{new}"), &zone.shape),
+    ];
+    for mute in rules.mutes.iter().filter(|mute| mute.zone.as_deref() == Some(old)) {
+        changes.push(store::put(mute.key(), &Mute { zone: Some(new.clone()), ..mute.clone() }));
+    }
+    for former in rules.former.iter().filter(|former| former.name == old) {
+        let renamed = Former { name: new.clone(), ..former.clone() };
+        changes.extend([store::remove(former.key()), store::put(renamed.key(), &renamed)]);
+    }
+    changes.extend(replace_risk_zone(rules, old, Some(new)));
+    Ok(changes)
+}
+
+/// Rename a zone
+///
+/// Its mutes, the webhooks that filter by it and the zones of risk follow.
+#[utoipa::path(patch, path = "/v1/zones/{name}", operation_id = "rename_zone", tag = "zones",
+    params(("name" = String, Path)), request_body = ZoneChange,
+    responses(
+        (status = 204, description = "It is renamed"),
+        (status = 404, description = "There is no such zone", body = ErrorBody),
+        (status = 409, description = "The name is taken", body = ErrorBody),
+    ))]
+pub async fn patch(
+    caller: Allowed<scope::Dispatch>,
+    dispatch: Shared,
+    Named(old): Named,
+    JsonBody(ZoneChange { name: new }): JsonBody<ZoneChange>,
+) -> Result<StatusCode, ApiError> {
+    check_name(&new)?;
+    let service = &*dispatch.service;
+    let plan = || async {
+        let mut changes = renaming(&*dispatch.rules.current(service).await?, &old, &new)?;
+        changes.extend(endpoints::renaming_zone(service, &old, &new).await?);
+        Ok((changes, ()))
+    };
+    let logged = Change::new(caller.name, service.now_ms(), "zone.renamed", &old);
+    store::change(service, &logged.with(format!("to {new}")), plan).await?;
+    board::show_own_change(&dispatch).await;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 /// Delete a zone and its mutes
 #[utoipa::path(delete, path = "/v1/zones/{name}", operation_id = "delete_zone", tag = "zones",
     params(("name" = String, Path)),
@@ -130,7 +199,9 @@ pub async fn delete(
         }
         let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(&name));
         let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
-        Ok(keys.map(store::remove).chain(former::keep(rules, [zone].into_iter(), now_ms)).collect())
+        let mut changes = former::keep(rules, [zone].into_iter(), now_ms);
+        changes.extend(keys.map(store::remove).chain(replace_risk_zone(rules, &name, None)));
+        Ok(changes)
     };
     super::change(&dispatch, Change::new(caller.name, now_ms, "zone.deleted", &name), plan).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -19,6 +19,7 @@ use super::state;
 use crate::board::incident::IncidentKind;
 use crate::input::{Named, check_length, check_name};
 use crate::rules::zones;
+use crate::tags::Tag;
 use crate::{Dispatch, Shared, store};
 
 const ENDPOINTS_MAX: usize = 32;
@@ -83,6 +84,8 @@ struct WebhookFilterChange {
     kinds: Option<Vec<IncidentKind>>,
     zones: Option<Vec<String>>,
     every_change: Option<bool>,
+    tags: Option<Vec<Tag>>,
+    min_priority: Option<u32>,
 }
 
 /// Tells a field that is `null` from one that is left out.
@@ -92,7 +95,7 @@ fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>
 
 impl From<NewWebhook> for WebhookChange {
     fn from(new: NewWebhook) -> Self {
-        let Filter { types, kinds, zones, every_change } = new.filter;
+        let Filter { types, kinds, zones, every_change, tags, min_priority } = new.filter;
         Self {
             url: Some(new.url),
             filter: WebhookFilterChange {
@@ -100,6 +103,8 @@ impl From<NewWebhook> for WebhookChange {
                 kinds: Some(kinds),
                 zones: Some(zones),
                 every_change: Some(every_change),
+                tags: Some(tags),
+                min_priority: Some(min_priority),
             },
             secret: new.secret,
             ca: Some(new.ca),
@@ -114,14 +119,16 @@ impl WebhookChange {
     fn check(&self) -> Result<(), ApiError> {
         let ca = self.ca.as_ref().and_then(Option::as_deref);
         check_length("ca", ca.unwrap_or_default(), CA_BYTES_MAX)?;
-        let WebhookFilterChange { types, kinds, zones, .. } = &self.filter;
+        let WebhookFilterChange { types, kinds, zones, tags, .. } = &self.filter;
         let lengths = [
             types.as_ref().map(Vec::len),
             kinds.as_ref().map(Vec::len),
             zones.as_ref().map(Vec::len),
+            tags.as_ref().map(Vec::len),
         ];
         if lengths.into_iter().flatten().any(|length| length > FILTER_ITEMS_MAX) {
-            let why = format!("a filter lists up to {FILTER_ITEMS_MAX} types, kinds and zones");
+            let why =
+                format!("a filter lists up to {FILTER_ITEMS_MAX} types, kinds, zones and tags");
             return Err(ApiError::bad_request(why));
         }
         if self.parallel.is_some_and(|it| !(1..=PARALLEL_MAX).contains(&it)) {
@@ -156,6 +163,8 @@ impl WebhookChange {
                 kinds: new.kinds.unwrap_or(filter.kinds),
                 zones: new.zones.unwrap_or(filter.zones),
                 every_change: new.every_change.unwrap_or(filter.every_change),
+                tags: new.tags.unwrap_or(filter.tags),
+                min_priority: new.min_priority.unwrap_or(filter.min_priority),
             },
         }
     }
@@ -223,6 +232,7 @@ async fn commit(
     blank: Option<Endpoint>,
 ) -> Result<Json<WebhookSecret>, ApiError> {
     change.check()?;
+    dispatch.triage.want();
     let service = &*dispatch.service;
     let now = Cursor::after_slice(service.published().await?);
     if let Some(after) = change.after {
@@ -264,6 +274,35 @@ async fn check_cursor(service: &dyn Service, after: Cursor, now: Cursor) -> Resu
 
 fn unknown() -> ServiceError {
     ServiceError::NotFound("there is no such webhook".into())
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct WebhookTrial {
+    /// Why the receiver did not take the message, if it did not.
+    problem: Option<String>,
+}
+
+/// Send a webhook one signed message of the type `test`
+#[utoipa::path(post, path = "/v1/webhooks/{name}/test", operation_id = "test_webhook",
+    tag = "webhooks", params(("name" = String, Path)),
+    responses(
+        (status = 200, description = "It has been tried once, from this node", body = WebhookTrial),
+        (status = 404, description = "There is no such webhook", body = ErrorBody),
+    ))]
+pub async fn test(
+    _: Allowed<scope::Admin>,
+    dispatch: Shared,
+    Named(name): Named,
+) -> Result<Json<WebhookTrial>, ApiError> {
+    let service = &*dispatch.service;
+    let endpoint = store::get::<Endpoint>(service, &format!("{PREFIX}{name}")).await?;
+    let sender = endpoint.ok_or_else(unknown)?.value.sender().map_err(ApiError::bad_request)?;
+    let id = format!("{}_test_{:016x}", service.charter()?.cluster, rand::random::<u64>());
+    let timestamp = convoy_core::time::rfc3339(service.now_ms());
+    let body =
+        serde_json::json!({ "type": "test", "timestamp": timestamp, "data": { "webhook": name } });
+    let failure = sender.post(&id, body.to_string().as_bytes()).await.err();
+    Ok(Json(WebhookTrial { problem: failure.map(|failure| failure.cause) }))
 }
 
 /// Delete a webhook

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use convoy_api::{Allowed, ApiError, scope};
 use convoy_service::wire::Cursor;
-use convoy_service::{Result, Service, WebhookStatus};
+use convoy_service::{RecordChange, Result, Service, WebhookStatus};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -61,6 +61,26 @@ pub async fn statuses(service: &dyn Service) -> Result<Vec<WebhookStatus>> {
         lost_slices: value.lost_slices,
     });
     Ok(statuses.collect())
+}
+
+/// The changes to the endpoints that filter by a zone which is renamed.
+pub async fn renaming_zone(
+    service: &dyn Service,
+    old: &str,
+    new: &str,
+) -> Result<Vec<RecordChange>> {
+    let rename = |Stored { name, mut value, .. }: Stored<Endpoint>| {
+        value.filter.zones.iter().any(|zone| zone == old).then(|| {
+            value
+                .filter
+                .zones
+                .iter_mut()
+                .filter(|zone| *zone == old)
+                .for_each(|zone| *zone = new.into());
+            store::put(format!("{PREFIX}{name}"), &value)
+        })
+    };
+    Ok(all(service).await?.into_iter().filter_map(rename).collect())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -4,9 +4,11 @@
 //! space and loses nothing. The coordinator runs a task for each, and saves its progress in the
 //! records; the next coordinator carries on from there, and may repeat a few messages.
 
+mod assessed;
 pub mod change;
 mod delivery;
 pub mod endpoints;
+mod message;
 mod policy;
 #[cfg(test)]
 mod policy_tests;

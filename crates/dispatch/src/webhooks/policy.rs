@@ -1,21 +1,25 @@
 //! Which events an endpoint is told of. It does no I/O.
 //!
-//! An event *raises* an incident if it starts it, or makes it a convoy for the first time. Such an
-//! event passes by kind and zone, unless it is muted. If a muted incident can move, its event is
-//! held, and is sent late if the incident leaves the zone or outlasts the mute. Whoever was told of
+//! An event *raises* an incident if it starts it, or if the [`Alarm`] says so. Such an event passes
+//! by kind and zone, unless it is withheld: by a mute, or for want of a tag or of priority. If the
+//! incident can move, its event is then held, and is sent late if the cause goes. Whoever was told of
 //! an alert is also told of its end, wherever that is and whatever its kind has become.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use convoy_core::{
-    Event, EventType, GroupChange, GroupEvent, GroupId, Millis, Point, Roster, Slice, SliceEvents,
+    Event, EventType, GroupChange, GroupEvent, Millis, Point, Roster, Settings, Slice, SliceEvents,
     Vehicle,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::board::incident::{IncidentId, IncidentKind, Subject, change_members, is_end};
+use super::assessed::Latest;
+use crate::board::alarm::Alarm;
+use crate::board::incident::{IncidentId, IncidentKind, change_members, is_end};
 use crate::rules::Rules;
+use crate::tags::Tag;
+use crate::triage::assessment::Assessment;
 
 /// This keeps an endpoint's held events within one record. Past it an endpoint hears more, not less:
 /// a muted event is sent at once.
@@ -27,15 +31,19 @@ const HELD_MAX: usize = 4_000;
 #[schema(as = WebhookFilter)]
 pub struct Filter {
     pub types: Vec<EventType>,
-    /// If empty, the alerts: convoy, route and pace. A large fleet has more standing groups than an
+    /// If empty, all alerts. A large fleet has more standing groups than an
     /// endpoint can take, and its alerts would queue behind them.
     pub kinds: Vec<IncidentKind>,
     pub zones: Vec<String>,
     /// Also send each change of members or kind.
     pub every_change: bool,
+    /// Only incidents with a member that has one of these tags.
+    pub tags: Vec<Tag>,
+    /// An alert is sent once its priority reaches this.
+    pub min_priority: u32,
 }
 
-/// A raising event that a mute has held back.
+/// A raising event that has been withheld.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Held {
     pub slice: Slice,
@@ -47,12 +55,10 @@ pub struct Held {
 }
 
 /// What an endpoint must remember of open incidents. Standing groups need nothing.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Memory {
     /// The alerts that it has been told of.
-    pub told: BTreeSet<IncidentId>,
-    /// Those of them that have stopped in a muted zone, and are raised anew when they set off.
-    pub parked: BTreeSet<IncidentId>,
+    pub told: BTreeMap<IncidentId, Alarm>,
     pub held: BTreeMap<IncidentId, Held>,
 }
 
@@ -70,29 +76,17 @@ pub struct Notice {
 pub struct Judge<'a> {
     pub filter: &'a Filter,
     pub rules: &'a Rules,
-    /// When the slice closed.
-    pub time_ms: Millis,
+    pub settings: &'a Settings,
+    pub slice: Slice,
+    pub assessed: &'a Latest,
     /// The groups of the slice before.
     pub before: &'a Roster,
 }
 
 /// An incident's members in a roster.
 pub fn members_in(roster: &Roster, id: &IncidentId) -> Vec<Vehicle> {
-    if id.subject != Subject::Group {
-        return vec![id.vehicle.clone()];
-    }
-    let group = roster.groups.get(&GroupId { born: id.born, vehicle: id.vehicle.clone() });
-    group.map(|group| group.vehicles.clone()).unwrap_or_default()
-}
-
-/// The kind that a group has changed from, if the event is a change.
-fn kind_before(event: &Event) -> Option<IncidentKind> {
-    match event {
-        Event::Group(GroupEvent { change: GroupChange::Changed { was, .. }, .. }) => {
-            Some((*was).into())
-        }
-        _ => None,
-    }
+    let Some(group) = id.group() else { return vec![id.vehicle.clone()] };
+    roster.groups.get(&group).map(|group| group.vehicles.clone()).unwrap_or_default()
 }
 
 impl Judge<'_> {
@@ -111,19 +105,35 @@ impl Judge<'_> {
         members
     }
 
-    fn is_muted(&self, raised_at: Point, place: Point, members: &[Vehicle]) -> bool {
-        self.rules.mutes_places(raised_at, place, self.time_ms)
-            || self.rules.mutes_vehicles(members, self.time_ms)
+    fn time_ms(&self) -> Millis {
+        self.settings.close_of(self.slice)
     }
 
-    fn selects(&self, event: &Event) -> bool {
+    fn withholds(
+        &self,
+        id: &IncidentId,
+        [raised_at, place]: [Point; 2],
+        members: &[Vehicle],
+    ) -> bool {
+        let Filter { tags, min_priority, .. } = self.filter;
+        self.rules.mutes_places(raised_at, place, self.time_ms())
+            || self.rules.mutes_vehicles(members, self.time_ms())
+            || !(tags.is_empty() || tags.iter().any(|tag| self.rules.tags.any_has(members, tag)))
+            || self.assessed.get(id).map_or(0, |it| it.priority()) < *min_priority
+    }
+
+    fn selects(&self, kind: IncidentKind, is_alert: bool, place: Point) -> bool {
         let Filter { kinds, zones, .. } = self.filter;
-        let holds = |name: &String| {
-            self.rules.zone(name).is_some_and(|it| it.shape.contains(event.place()))
-        };
-        let kind = IncidentKind::of(event);
-        (kinds.contains(&kind) || (kinds.is_empty() && kind.is_alert()))
+        let holds =
+            |name: &String| self.rules.zone(name).is_some_and(|it| it.shape.contains(place));
+        (kind.is_among(kinds, is_alert) || (kinds.is_empty() && is_alert))
             && (zones.is_empty() || zones.iter().any(holds))
+    }
+
+    /// Whether a group was in a muted zone at its event before.
+    fn rested_muted(&self, id: &IncidentId) -> bool {
+        let group = id.group().and_then(|group| self.before.groups.get(&group));
+        group.is_some_and(|group| self.rules.mutes_place(group.place, self.time_ms()))
     }
 
     pub fn wants_type(&self, event: &Event) -> bool {
@@ -136,8 +146,7 @@ impl Memory {
     fn tell(&mut self, id: IncidentId, is_alert: bool) {
         self.held.remove(&id);
         if is_alert {
-            self.parked.remove(&id);
-            self.told.insert(id);
+            self.told.insert(id, Alarm::Calling);
         }
     }
 
@@ -168,27 +177,36 @@ impl Memory {
         event: &Event,
     ) -> Option<Vec<Vehicle>> {
         let (id, kind, place) = (IncidentId::of(event), IncidentKind::of(event), event.place());
-        let was_told = self.told.contains(&id);
-        let is_end = is_end(event);
+        let (known, is_end) = (self.told.get(&id).copied(), is_end(event));
+        let (was_told, mut raises) = (known.is_some(), false);
         if is_end {
             self.told.remove(&id);
-            self.parked.remove(&id);
             if self.held.remove(&id).is_some() && !was_told {
                 return None;
             }
-        } else if !kind.is_alert() && judge.rules.mutes_places(place, place, judge.time_ms) {
-            self.park(&id, kind);
+        } else if let Event::Group(GroupEvent {
+            change: GroupChange::Changed { was, .. }, ..
+        }) = event
+        {
+            let untold =
+                if IncidentKind::from(*was).is_alert() { Alarm::Calling } else { Alarm::Quiet };
+            let mut alarm = known.unwrap_or(untold);
+            raises = alarm.turn(judge.settings, slice, kind.is_alert(), || judge.rested_muted(&id));
+            self.told.entry(id.clone()).and_modify(|told| *told = alarm);
+            // Setting off again will raise it, so one that stands need not be watched meanwhile.
+            if kind == IncidentKind::Stationary && judge.rules.mutes_place(place, judge.time_ms()) {
+                self.held.remove(&id);
+            }
+        } else {
+            raises = true;
         }
-        let is_unannounced = !was_told || self.parked.contains(&id);
-        let sets_off = |was: IncidentKind| kind.is_alert() && !was.is_alert() && is_unannounced;
-        let raises = !is_end && kind_before(event).is_none_or(sets_off);
         let is_news =
             raises || is_end || (judge.filter.every_change && !self.held.contains_key(&id));
-        if !is_news || !(was_told || judge.selects(event)) {
+        if !is_news || !(was_told || judge.selects(kind, kind.is_alert(), place)) {
             return None;
         }
         let members = judge.members(&id, event);
-        if !(was_told && is_end) && judge.is_muted(place, place, &members) {
+        if !(was_told && is_end) && judge.withholds(&id, [place; 2], &members) {
             if !raises || kind == IncidentKind::Stationary {
                 return None;
             }
@@ -204,18 +222,37 @@ impl Memory {
         Some(members)
     }
 
-    /// A group has stopped being a convoy in a muted zone. Setting off again will raise it, so one
-    /// that stands need not be watched meanwhile.
-    fn park(&mut self, id: &IncidentId, kind: IncidentKind) {
-        if self.told.contains(id) {
-            self.parked.insert(id.clone());
+    /// Takes the latest assessment of an alert that triage has raised, which is of this kind and has
+    /// these members now. Returns whether the endpoint is to be told of its start, or of its end.
+    pub fn hear(
+        &mut self,
+        judge: &Judge,
+        assessment: &Assessment,
+        kind: IncidentKind,
+        members: &[Vehicle],
+    ) -> bool {
+        let Assessment { incident: id, place, called, .. } = assessment;
+        if assessment.silence.is_some_and(|silence| silence.ended.is_some()) {
+            return self.told.remove(id).is_some();
         }
-        if kind == IncidentKind::Stationary {
+        let told =
+            self.told.get_mut(id).filter(|it| !it.has_lapsed(judge.settings, assessment.raised));
+        if let Some(alarm) = told {
+            alarm.hear(*called, true);
+            return false;
+        }
+        let alarm = if kind.is_alert() { Alarm::Calling } else { Alarm::Concerned(*called) };
+        let is_due = !alarm.has_lapsed(judge.settings, judge.slice)
+            && judge.selects(kind, true, *place)
+            && !judge.withholds(id, [assessment.raised_at.unwrap_or(*place), *place], members);
+        if is_due {
             self.held.remove(id);
+            self.told.insert(id.clone(), alarm);
         }
+        is_due
     }
 
-    /// Lets a held event go if its incident, with these members and at this place, is no longer muted.
+    /// Lets a held event go if its incident, with these members and at this place, is no longer withheld.
     pub fn release(
         &mut self,
         judge: &Judge,
@@ -225,7 +262,7 @@ impl Memory {
     ) -> Option<Held> {
         let held = self.held.get_mut(id)?;
         held.place = seen_at.unwrap_or(held.place);
-        if judge.is_muted(held.raised_at, held.place, vehicles) {
+        if judge.withholds(id, [held.raised_at, held.place], vehicles) {
             return None;
         }
         let held = held.clone();

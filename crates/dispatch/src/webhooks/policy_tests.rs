@@ -13,8 +13,9 @@ fn play(filter: Filter, mutes: Vec<Mute>, story: Vec<(Option<Event>, f64)>) -> V
     let (rules, mut roster, mut memory, mut sent) =
         (rules(mutes), Roster::default(), Memory::default(), Vec::new());
     for (slice, (event, lon)) in (1..).zip(story) {
-        let (time_ms, before) = (Settings::default().close_of(slice), &roster.clone());
-        let judge = Judge { filter: &filter, rules: &rules, time_ms, before };
+        let (settings, before, assessed) =
+            (&Settings::default(), &roster.clone(), &Default::default());
+        let judge = Judge { filter: &filter, rules: &rules, settings, slice, assessed, before };
         let events = SliceEvents { slice, events: Vec::from_iter(event) };
         let notices = memory.take(&judge, &events);
         roster.apply(&events.events);

@@ -3,23 +3,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{Event, GroupChange, Roster, Slice, SliceEvents, Vehicle};
+use convoy_core::{Event, EventType, GroupChange, Roster, Slice, SliceEvents, Vehicle};
 use convoy_service::wire::Cursor;
-use convoy_service::{Result, ServiceError};
+use convoy_service::{Charter, Result, ServiceError};
 use tokio::time::sleep;
 
+use super::assessed::Assessed;
 use super::delivery::Delivery;
 use super::endpoints::{self, Endpoint};
+use super::message::Writer;
 use super::policy::{Held, Judge, Memory, Notice, members_in};
 use super::rosters::Rosters;
 use super::state::State;
 use crate::Dispatch;
-use crate::board::incident::IncidentId;
+use crate::board::incident::{IncidentId, IncidentKind};
 use crate::locate::{self, WITNESSES};
 use crate::rules::Rules;
 use crate::store::Stored;
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
+/// How long the latest slice's messages wait for their priorities and facts, and how long the
+/// endpoint then waits for the alerts that triage raises. What comes later goes with the next slice.
+const RANKING_WAIT: Duration = Duration::from_millis(250);
+const TRIAGE_WAIT: Duration = Duration::from_secs(2);
 const RESTART_GAP: Duration = Duration::from_millis(200);
 
 pub async fn run(dispatch: Arc<Dispatch>, rosters: Arc<Rosters>, endpoint: Stored<Endpoint>) {
@@ -38,6 +44,8 @@ struct Runner<'a> {
     dispatch: &'a Dispatch,
     rosters: &'a Rosters,
     endpoint: &'a Arc<Endpoint>,
+    charter: Arc<Charter>,
+    assessed: Assessed,
     delivery: Delivery,
     state: State<'a>,
     /// The groups of the last slice judged, from the first time that they were needed.
@@ -53,12 +61,13 @@ impl<'a> Runner<'a> {
     ) -> Result<Self> {
         let service = &*dispatch.service;
         let delivery = Delivery {
-            charter: service.charter()?,
             sender: endpoint.sender().map_err(ServiceError::Rejected)?,
             parallel: endpoints::parallel(service, name).await?.into(),
         };
         let state = State::load(service, name).await?;
-        Ok(Self { dispatch, rosters, endpoint, delivery, state, roster: None })
+        let charter = service.charter()?;
+        let assessed = Assessed::new(charter.settings, state.progress.after.through());
+        Ok(Self { dispatch, rosters, endpoint, charter, assessed, delivery, state, roster: None })
     }
 
     async fn follow(mut self) -> Result<()> {
@@ -81,7 +90,8 @@ impl<'a> Runner<'a> {
                 slices.push(Arc::new(SliceEvents { slice: page.through, events: Vec::new() }));
             }
             for events in slices {
-                self.take(&rules, events).await?;
+                let is_latest = events.slice >= page.published;
+                self.take(&rules, events, is_latest).await?;
             }
             self.state.save().await?;
         }
@@ -123,11 +133,18 @@ impl<'a> Runner<'a> {
             self.roster = self.groups_before(events.slice, &events.events).await?;
         }
         let before = self.roster.clone().unwrap_or_default();
-        let time_ms = self.delivery.charter.settings.close_of(events.slice);
+        let (settings, assessed) = (self.charter.settings, self.assessed.latest.clone());
         let (mut memory, lane) = (self.state.memory().clone(), &self.dispatch.lane);
         let (endpoint, rules, judged) = (self.endpoint.clone(), rules.clone(), events.clone());
         let decide = move || {
-            let judge = Judge { filter: &endpoint.filter, rules: &rules, time_ms, before: &before };
+            let judge = Judge {
+                filter: &endpoint.filter,
+                rules: &rules,
+                settings: &settings,
+                slice: judged.slice,
+                assessed: &assessed,
+                before: &before,
+            };
             (memory.take(&judge, &judged), memory)
         };
         let decided = lane.run(decide).await;
@@ -137,37 +154,93 @@ impl<'a> Runner<'a> {
         Ok(decided)
     }
 
-    /// Delivers a slice's events, and then the held ones that it lets go.
-    async fn take(&mut self, rules: &Arc<Rules>, events: Arc<SliceEvents>) -> Result<()> {
-        let slice = events.slice;
+    /// Delivers a slice's events, the held ones that it lets go, and what triage raises after it.
+    async fn take(
+        &mut self,
+        rules: &Arc<Rules>,
+        events: Arc<SliceEvents>,
+        is_latest: bool,
+    ) -> Result<()> {
+        let (service, triage, slice) =
+            (&*self.dispatch.service, &self.dispatch.triage, events.slice);
+        if is_latest && !events.events.is_empty() {
+            triage.wait(RANKING_WAIT, |done| done.new >= slice).await;
+        }
+        self.assessed.reach(service, slice).await?;
         let (notices, mut memory) = self.judge(rules, &events).await?;
         let after = &mut self.state.progress.after;
         if after.slice < slice {
             // The slices between had no events.
             *after = Cursor::after_slice(slice - 1);
         }
-        let due = notices.into_iter().filter(|it| Some(it.index) > after.index);
-        let messages = due.map(|it| (&events.events[it.index as usize], it)).collect();
-        self.delivery.deliver(&mut self.state, rules, messages).await?;
+        let (delivered, writer) = (
+            after.index,
+            Writer { charter: &self.charter, rules, assessed: &self.assessed.latest },
+        );
+        let due = notices.into_iter().filter(|it| Some(it.index) > delivered);
+        let mut messages = due.map(|it| writer.of_event(&events.events[it.index as usize], &it));
+        self.delivery.deliver(&mut self.state, &mut messages).await?;
+        if is_latest {
+            triage.wait(TRIAGE_WAIT, |done| done.all >= slice).await;
+            self.assessed.reach(service, slice).await?;
+        }
         if !memory.held.is_empty() {
             self.release(rules, slice, &mut memory).await?;
         }
+        self.deliver_triaged(rules, slice, &mut memory).await?;
+        self.assessed.forget(slice);
         self.state.advance(memory, Cursor::after_slice(slice)).await
     }
 
+    /// The groups of the slice that has just been judged.
+    async fn roster(&mut self, slice: Slice) -> Result<Arc<Roster>> {
+        if self.roster.is_none() {
+            self.roster = Some(self.dispatch.service.groups(Some(slice)).await?.1);
+        }
+        Ok(self.roster.clone().unwrap_or_default())
+    }
+
+    /// Delivers the alerts that have no event in the feed.
+    async fn deliver_triaged(
+        &mut self,
+        rules: &Rules,
+        slice: Slice,
+        memory: &mut Memory,
+    ) -> Result<()> {
+        let assessed = self.assessed.latest.clone();
+        let has_concern = assessed.values().any(|it| it.concern.is_some());
+        let roster = if has_concern { self.roster(slice).await? } else { Arc::default() };
+        let (filter, settings) = (&self.endpoint.filter, &self.charter.settings);
+        let judge = Judge { filter, rules, settings, slice, assessed: &assessed, before: &roster };
+        let writer = Writer { charter: &self.charter, rules, assessed: &assessed };
+        let wants =
+            |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
+        let mut messages = assessed.iter().filter_map(|(id, assessment)| {
+            if let Some(silence) = assessment.silence {
+                let members = std::slice::from_ref(&id.vehicle);
+                let is_due =
+                    wants(None) && memory.hear(&judge, assessment, IncidentKind::Silent, members);
+                return is_due.then(|| writer.of_silence(assessment, silence));
+            }
+            let group = roster.groups.get(&assessment.concern.and(id.group())?)?;
+            let kind = IncidentKind::from(group.kind);
+            let is_due = !kind.is_alert() && memory.hear(&judge, assessment, kind, &group.vehicles);
+            (is_due && wants(Some(EventType::GroupChanged)))
+                .then(|| writer.of_concern(assessment, group))?
+        });
+        self.delivery.deliver(&mut self.state, &mut messages).await
+    }
+
     async fn release(&mut self, rules: &Rules, slice: Slice, memory: &mut Memory) -> Result<()> {
-        let (service, settings) = (&*self.dispatch.service, self.delivery.charter.settings);
-        let roster = match &self.roster {
-            Some(roster) => roster,
-            None => self.roster.insert(service.groups(Some(slice)).await?.1),
-        };
+        let (service, settings) = (&*self.dispatch.service, self.charter.settings);
+        let roster = self.roster(slice).await?;
         let held: Vec<_> =
-            memory.held.keys().map(|id| (id.clone(), members_in(roster, id))).collect();
+            memory.held.keys().map(|id| (id.clone(), members_in(&roster, id))).collect();
         let witnesses = held.iter().map(|(_, all)| all.iter().take(WITNESSES).cloned().collect());
         let witnesses: Vec<Vec<Vehicle>> = witnesses.collect();
         let places = locate::places(service, &settings, slice, &witnesses).await;
-        let (filter, time_ms) = (&self.endpoint.filter, settings.close_of(slice));
-        let judge = Judge { filter, rules, time_ms, before: &Roster::default() };
+        let (filter, assessed) = (&self.endpoint.filter, &*self.assessed.latest);
+        let judge = Judge { filter, rules, settings: &settings, slice, assessed, before: &roster };
         let released = held.iter().zip(places);
         let mut released: Vec<_> = released
             .filter_map(|((id, members), place)| memory.release(&judge, id, members, place))
@@ -192,14 +265,17 @@ impl<'a> Runner<'a> {
         let events =
             events.ok_or_else(|| ServiceError::Unavailable("the feed is behind".into()))?;
         let before = &self.groups_before(slice, &events).await?.unwrap_or_default();
-        let time_ms = self.delivery.charter.settings.close_of(slice);
-        let judge = Judge { filter: &self.endpoint.filter, rules, time_ms, before };
+        let (charter, assessed) = (&*self.charter, &*self.assessed.latest);
+        let (filter, settings) = (&self.endpoint.filter, &charter.settings);
+        let judge = Judge { filter, rules, settings, slice, assessed, before };
         let wanted = released.iter().zip(&events).filter(|it| judge.wants_type(it.1));
         let messages = wanted.map(|(held, event)| {
             let vehicles = judge.members(&IncidentId::of(event), event);
-            (event, Notice { slice, index: held.index, vehicles, released_at: Some(held.place) })
+            let notice =
+                Notice { slice, index: held.index, vehicles, released_at: Some(held.place) };
+            Writer { charter, rules, assessed }.of_event(event, &notice)
         });
-        let messages = messages.collect();
-        self.delivery.deliver(&mut self.state, rules, messages).await
+        let mut messages = Vec::from_iter(messages).into_iter();
+        self.delivery.deliver(&mut self.state, &mut messages).await
     }
 }

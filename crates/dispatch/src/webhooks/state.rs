@@ -7,6 +7,7 @@
 //! Each open alert that the endpoint was told of has a record of its own. So there is no limit to
 //! their number, and a slice writes only those that it changed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use convoy_core::Slice;
@@ -15,7 +16,8 @@ use convoy_service::{RecordChange, Result, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::policy::Memory;
+use super::policy::{Held, Memory};
+use crate::board::alarm::Alarm;
 use crate::board::incident::IncidentId;
 use crate::store::{self, Stored};
 
@@ -39,7 +41,16 @@ impl Progress {
     }
 }
 
-/// An incident's ID follows, and the value says whether it is parked. No name holds a tab.
+/// An endpoint's held events. Up to 0.3.0 this record also had the alerts that it was told of, and
+/// those of them that were to be raised anew.
+#[derive(Default, Serialize, Deserialize)]
+struct Kept {
+    told: BTreeSet<IncidentId>,
+    parked: BTreeSet<IncidentId>,
+    held: BTreeMap<IncidentId, Held>,
+}
+
+/// An incident's ID follows, and the value is its alarm. No name holds a tab.
 fn told_prefix(name: &str) -> String {
     format!("told/{name}\t")
 }
@@ -63,7 +74,7 @@ pub async fn restart(
     // The memory still holds after a move within a slice, such as past one refused message.
     if old.map(|old| old.value.after.through()) != after.map(Cursor::through) {
         let prefix = told_prefix(name);
-        let told = store::all::<bool>(service, &prefix).await?;
+        let told = store::all::<Alarm>(service, &prefix).await?;
         changes.extend(told.iter().map(|it| store::remove(format!("{prefix}{}", it.name))));
         changes.push(store::remove(format!("{MEMORY_PREFIX}{name}")));
     }
@@ -85,19 +96,20 @@ impl<'a> State<'a> {
         let progress = store::get(service, &format!("{PROGRESS_PREFIX}{name}")).await?;
         let Stored { version, value: progress, .. } =
             progress.ok_or_else(|| ServiceError::NotFound("it was deleted".into()))?;
-        let (_, kept): (_, Memory) =
+        let (_, kept): (_, Kept) =
             store::get_or_default(service, &format!("{MEMORY_PREFIX}{name}")).await?;
         let mut memory = Memory { held: kept.held.clone(), ..Memory::default() };
-        for told in store::all::<bool>(service, &told_prefix(name)).await? {
+        for told in store::all::<Alarm>(service, &told_prefix(name)).await? {
             let id: IncidentId =
                 told.name.parse().map_err(|why: &str| ServiceError::Unavailable(why.into()))?;
-            memory.parked.extend(told.value.then(|| id.clone()));
-            memory.told.insert(id);
+            memory.told.insert(id, told.value);
         }
         let mut state = Self { service, name, progress, memory, version, saved_at: Instant::now() };
-        // Up to 0.3.0, the one record held all of the memory.
         if !kept.told.is_empty() {
-            state.commit(kept, state.progress.after).await?;
+            let alarm =
+                |id| if kept.parked.contains(id) { Alarm::Resting(0) } else { Alarm::Calling };
+            let told = kept.told.iter().map(|id| (id.clone(), alarm(id))).collect();
+            state.commit(Memory { told, held: kept.held }, state.progress.after).await?;
         }
         Ok(state)
     }
@@ -119,17 +131,15 @@ impl<'a> State<'a> {
     /// finds some of them written judges the slice again, with the same memory as its result.
     async fn commit(&mut self, memory: Memory, after: Cursor) -> Result<()> {
         let prefix = told_prefix(self.name);
-        let record = |id: &IncidentId| match memory.told.contains(id) {
-            true => store::put(format!("{prefix}{id}"), &memory.parked.contains(id)),
-            false => store::remove(format!("{prefix}{id}")),
-        };
-        let changed = (memory.told.symmetric_difference(&self.memory.told))
-            .chain(memory.parked.symmetric_difference(&self.memory.parked));
-        let mut changes: Vec<_> = changed.map(record).collect();
+        let ended = self.memory.told.keys().filter(|id| !memory.told.contains_key(id));
+        let changed =
+            memory.told.iter().filter(|(id, alarm)| self.memory.told.get(id) != Some(alarm));
+        let mut changes: Vec<_> = ended.map(|id| store::remove(format!("{prefix}{id}"))).collect();
+        changes.extend(changed.map(|(id, alarm)| store::put(format!("{prefix}{id}"), alarm)));
         while changes.len() > RECORDS_A_CHANGE {
             self.save_with(changes.split_off(changes.len() - RECORDS_A_CHANGE)).await?;
         }
-        let held = Memory { held: memory.held.clone(), ..Memory::default() };
+        let held = Kept { held: memory.held.clone(), ..Kept::default() };
         changes.push(store::put(format!("{MEMORY_PREFIX}{}", self.name), &held));
         (self.memory, self.progress.after) = (memory, after);
         self.save_with(changes).await

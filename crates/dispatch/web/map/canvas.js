@@ -1,4 +1,4 @@
-// A Web Mercator map on a canvas: panning, zooming and pointing. Layers draw what is on it.
+// A Web Mercator map on a canvas: panning, zooming, pinching and pointing. Layers draw what is on it.
 
 import { button, h } from "../dom.js";
 import { baseMap, drawTiles } from "./tiles.js";
@@ -7,6 +7,7 @@ const EQUATOR_M = 40_075_017;
 const [SCALE_MIN, SCALE_MAX] = [512, 256 * 2 ** 20];
 const SETTLE_MS = 200;
 const REACH_PX = 12;
+const CLICK_PX_MAX = 4;
 const KEY_STEP_PX = 80;
 
 /** @param {Pair} degrees @returns {Pair} */
@@ -20,6 +21,11 @@ export const unproject = ([x, y]) => [
   (x - 0.5) * 360,
   (Math.atan(Math.sinh((0.5 - y) * 2 * Math.PI)) * 180) / Math.PI,
 ];
+
+/** The middle of one or two pointers, and how far apart they are. @param {Pair[]} pointers */
+function grip([[x0, y0], [x1, y1] = [x0, y0]]) {
+  return { x: (x0 + x1) / 2, y: (y0 + y1) / 2, spread: Math.hypot(x1 - x0, y1 - y0) };
+}
 
 /** @typedef {{x: number, y: number, label: string, href?: string}} Target */
 
@@ -40,6 +46,8 @@ export class MapView {
   onMove = () => {};
   /** @type {((place: Pair) => void) | null} Takes the clicks, if set. */
   onPick = null;
+  /** @type {((place: Pair) => ((to: Pair) => void) | null) | null} May take over a drag. */
+  onGrab = null;
   #frame = 0;
   #settling = 0;
   #canvas = h("canvas", { tabIndex: 0, role: "img", ariaLabel: "Map" });
@@ -77,22 +85,29 @@ export class MapView {
   #listenToPointer() {
     const canvas = this.#canvas;
     let draggedPx = 0;
-    /** @type {Pair | null} */
-    let held = null;
-    canvas.onpointerdown = (event) => {
-      [held, draggedPx] = [[event.clientX, event.clientY], 0];
-      canvas.setPointerCapture(event.pointerId);
+    /** @type {Map<number, Pair>} Where each finger or mouse that is down was last. */
+    const held = new Map();
+    /** @type {((to: Pair) => void) | null} */
+    let grabbed = null;
+    canvas.onpointerdown = ({ pointerId, offsetX, offsetY }) => {
+      held.set(pointerId, [offsetX, offsetY]);
+      draggedPx = held.size > 1 ? Infinity : 0;
+      grabbed = held.size > 1 ? null : (this.onGrab?.(this.toWorld(offsetX, offsetY)) ?? null);
+      canvas.setPointerCapture(pointerId);
     };
-    canvas.onlostpointercapture = () => (held = null);
+    canvas.onlostpointercapture = ({ pointerId }) => held.delete(pointerId);
     canvas.onpointerleave = () => (this.#tip.hidden = true);
     canvas.onpointermove = (event) => {
-      if (!held) return this.#point(event);
-      const [right, down] = [held[0] - event.clientX, held[1] - event.clientY];
-      [held, draggedPx] = [[event.clientX, event.clientY], draggedPx + Math.hypot(right, down)];
-      this.#pan(right, down);
+      if (!held.has(event.pointerId)) return this.#point(event);
+      const before = grip([...held.values()]);
+      const now = grip([...held.set(event.pointerId, [event.offsetX, event.offsetY]).values()]);
+      draggedPx += Math.hypot(before.x - now.x, before.y - now.y);
+      if (grabbed) return draggedPx > CLICK_PX_MAX && grabbed(this.toWorld(now.x, now.y));
+      this.#pan(before.x - now.x, before.y - now.y);
+      if (before.spread && now.spread) this.zoom(now.spread / before.spread, now.x, now.y);
     };
     canvas.onclick = (event) => {
-      if (draggedPx > 4) return;
+      if (draggedPx > CLICK_PX_MAX) return;
       const href = this.#targetAt(event)?.href;
       if (this.onPick) this.onPick(this.toWorld(event.offsetX, event.offsetY));
       else if (href) location.hash = href;

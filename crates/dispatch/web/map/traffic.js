@@ -93,7 +93,7 @@ export class TrafficMap extends MapView {
         ? `About ${number(Number(traffic.total.toPrecision(2)))} vehicles in view, ${number(share)} to a dot`
         : `${plural(traffic.total, "vehicle")} in view`;
     if (traffic.marks.filter(([, section]) => isLoud(section)).length >= MARKS_MAX) {
-      this.caption.append(`. Only the newest ${MARKS_MAX} alerts are marked`);
+      this.caption.append(`. Only the first ${MARKS_MAX} alerts are marked`);
     }
     this.redraw();
   }
@@ -135,9 +135,9 @@ export class TrafficMap extends MapView {
     for (const [id, section, kind, size, lat, lon] of marks.toReversed()) {
       if (!isLoud(section) && kind !== "crowd" && this.metresAPixel > STANDING_M_MAX) continue;
       const [x, y] = this.toScreen(project([lon, lat]));
-      const isStopped = section === "attention" && kind === "stationary";
-      const shown = isStopped ? "convoy" : kind;
-      const text = `${isStopped ? "Stopped convoy" : KINDS[kind]}${size > 1 ? ` of ${number(size)}` : ""}`;
+      const isStanding = section === "attention" && kind === "stationary";
+      const shown = isStanding ? "convoy" : kind;
+      const text = `${KINDS[kind]}${size > 1 ? ` of ${number(size)}` : ""}`;
       const radius = kind === "crowd" ? 10 : loudCount > LABELS_MAX && isLoud(section) ? 3.5 : 6.5;
       this.pen.globalAlpha = isLoud(section) ? 1 : 0.6;
       mark(this, [x, y], shown, radius, section === "attention");

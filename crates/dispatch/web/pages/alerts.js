@@ -1,18 +1,18 @@
 // The alert list beside the live map. The node filters and pages, so the page stays small.
 
-import { Refusal, act, get, incidentLink, may } from "../api.js";
-import { button, chip, fill, h, options, symbol } from "../dom.js";
-import { clusterNow, live, on, watch } from "../live.js";
-import { project } from "../map/canvas.js";
+import { Refusal, get } from "../api.js";
+import { button, fill, h, options, remembered, symbol } from "../dom.js";
+import { live, on, watch } from "../live.js";
 import { ringsOf } from "../map/layers.js";
 import { TrafficMap } from "../map/traffic.js";
-import { DEEDS, KINDS, clock, look, number, some, span, title, whereabouts } from "../words.js";
+import { KINDS, number } from "../words.js";
+import { afterTyping, readOnlyHint, tagField, vehicleLinks } from "./fields.js";
+import { IncidentList } from "./rows.js";
 
 const PAGE_ROWS = 50;
 /** Rows keep still for this long after the pointer moves on them, so that a click hits its aim. */
 const STILL_MS = 700;
 const STILL_MS_MAX = 3000;
-const TYPING_MS = 250;
 
 /** @type {[Section, name: string, whenEmpty: string][]} */
 const SECTIONS = [
@@ -23,65 +23,12 @@ const SECTIONS = [
   ["resolved", "Resolved", "Nothing was resolved lately."],
 ];
 
-/** Kept while other pages are shown. */
-const filter = { kind: "", zone: "", vehicle: "" };
-const place = { section: /** @type {Section} */ ("attention"), offset: 0 };
-
-/**
- * A row that is updated in place, so that its buttons keep the focus while its incident moves.
- * @param {Summary} incident @param {TrafficMap} map @param {() => void} refresh
- */
-function row(incident, map, refresh) {
-  const [sign, about, side] = [h("div"), h("div", "about"), h("div", "side")];
-  const element = h("li", "incident", sign, about, side);
-  const acknowledge = () => act(incident, "acknowledged").finally(refresh);
-  const locate = () => map.fit([project([incident.lon, incident.lat])], 2500);
-  element.onpointerenter = () => Object.assign(map, { highlight: incident.id }).redraw();
-  element.onpointerleave = () => Object.assign(map, { highlight: "" }).redraw();
-  return (/** @type {Summary} */ latest) => {
-    const { id, state, ended, explanation, decision, last_action: action } = (incident = latest);
-    const age = span(Math.max(clusterNow() - Date.parse(latest.raised), 60_000));
-    const deed = decision && state !== "new" && `${DEEDS[state]} by ${decision.by}`;
-    const mayAcknowledge = state === "new" && may("dispatch");
-    element.classList.toggle("over", Boolean(ended));
-    fill(sign, symbol(look(latest)));
-    fill(
-      about,
-      h("div", "row", h("a", { href: incidentLink(id) }, title(latest)), ended && chip("Ended")),
-      explanation
-        ? h("div", "explanation", explanation)
-        : h("div", "line", some(latest.vehicles.slice(0, 3), latest.size)),
-      h("div", "line quiet", whereabouts(latest)),
-      deed && h("div", "line deed", deed, decision.note && `: ${decision.note}`),
-      action?.note_only && action.note && h("div", "line deed", `${action.by}: ${action.note}`),
-    );
-    fill(
-      side,
-      h("time", { title: clock(latest.raised) }, `${age} ago`),
-      h(
-        "div",
-        "row",
-        button("Map", locate, "small"),
-        mayAcknowledge && button("Acknowledge", acknowledge, "small"),
-      ),
-    );
-    return element;
-  };
-}
-
-/** @param {HTMLElement} list @param {TrafficMap} map @param {() => void} refresh */
-function rows(list, map, refresh) {
-  /** @type {Map<string, ReturnType<typeof row>>} */
-  let shown = new Map();
-  return (/** @type {Summary[]} */ incidents, /** @type {string} */ whenEmpty) => {
-    shown = new Map(incidents.map((it) => [it.id, shown.get(it.id) ?? row(it, map, refresh)]));
-    fill(
-      list,
-      incidents.map((it) => shown.get(it.id)?.(it)),
-      !incidents.length && h("li", "empty", whenEmpty),
-    );
-  };
-}
+/** Kept while other pages are shown, and over a reload. */
+const view = remembered("alerts", {
+  filter: { kind: "", zone: "", vehicle: "", tag: "" },
+  place: { section: /** @type {Section} */ ("attention"), offset: 0 },
+});
+const { filter, place } = view.value;
 
 /** @param {Record<Section, number>} counts @param {(to: Partial<typeof place>) => void} go */
 function tabsOf(counts, go) {
@@ -110,29 +57,27 @@ function filters(signal, map, changed) {
   );
   const zone = h("select", { ariaLabel: "Zone" });
   const vehicle = h("input", { type: "search", placeholder: "Vehicle", ariaLabel: "Vehicle" });
+  const tag = tagField(filter.tag);
   [kind.value, vehicle.value] = [filter.kind, filter.vehicle];
   const read = () => {
-    Object.assign(filter, { kind: kind.value, zone: zone.value, vehicle: vehicle.value.trim() });
+    Object.assign(filter, { kind: kind.value, zone: zone.value, tag: tag.read() });
+    filter.vehicle = vehicle.value.trim();
     changed();
   };
   on("rules", signal, () => {
     const names = live.zones.map((it) => it.properties.name);
     fill(zone, options([["", "All zones"]]), options(names.map((name) => [name, name])));
     zone.value = names.includes(filter.zone) ? filter.zone : "";
-    if (zone.value !== filter.zone) queueMicrotask(read);
+    if (live.hasRules && zone.value !== filter.zone) queueMicrotask(read);
   });
-  let typing = 0;
   kind.onchange = read;
   zone.onchange = () => {
     const chosen = live.zones.find((it) => it.properties.name === zone.value);
     if (chosen) map.fit(ringsOf(chosen).flat());
     read();
   };
-  vehicle.oninput = () => {
-    clearTimeout(typing);
-    typing = window.setTimeout(read, TYPING_MS);
-  };
-  return h("div", "filters", kind, zone, vehicle);
+  [vehicle, tag.element].forEach((control) => afterTyping(control, read));
+  return h("div", "filters", vehicle, kind, zone, tag.element, vehicleLinks(vehicle));
 }
 
 /** @param {TrafficMap} map */
@@ -153,16 +98,21 @@ function legend(map) {
 /** @type {Page} */
 export function alertsPage(main, signal) {
   const map = new TrafficMap(signal, () => filter);
-  const [tabs, list, pager] = [
-    h("div", { className: "tabs", role: "tablist" }),
-    h("ul", "list", h("li", "empty", "Reading the latest alerts…")),
-    h("div", { className: "pager", hidden: true }),
-  ];
+  const rows = new IncidentList(() => refreshNow(), map);
+  const [tabs, list] = [h("div", { className: "tabs", role: "tablist" }), rows.element];
+  const pager = h("div", { className: "pager", hidden: true });
+  const older = h(
+    "a",
+    { href: "#/search/new", className: "pager", hidden: true },
+    "Older unhandled ones may be missing here. Search for them",
+  );
+  rows.show([], "Reading the latest alerts…");
   let movedAt = -Infinity;
   list.onpointermove = () => (movedAt = performance.now());
   /** @param {Partial<typeof place>} to */
   const go = (to) => {
     Object.assign(place, to);
+    view.save();
     list.scrollTop = 0;
     refreshNow();
   };
@@ -170,26 +120,26 @@ export function alertsPage(main, signal) {
     movedAt = -Infinity;
     refresh();
   };
-  const showRows = rows(list, map, refreshNow);
 
-  /** @param {{counts: Record<Section, number>, incidents: Summary[]}} page */
-  const show = ({ counts, incidents }) => {
+  /** @param {{counts: Record<Section, number>, complete: boolean, incidents: Summary[]}} page */
+  const show = ({ counts, complete, incidents }) => {
     const { section, offset } = place;
     fill(tabs, tabsOf(counts, go));
     const isFiltered = Object.values(filter).some(Boolean);
     const whenEmpty = isFiltered
       ? "Nothing here matches the filters."
       : SECTIONS.find(([name]) => name === section)?.[2];
-    showRows(incidents, whenEmpty ?? "");
+    rows.show(incidents, whenEmpty ?? "");
+    older.hidden = complete || section !== "attention";
     const end = offset + incidents.length;
     pager.hidden = counts[section] <= PAGE_ROWS && !offset;
     fill(
       pager,
       h("span", "quiet", `${number(offset + 1)} to ${number(end)} of ${number(counts[section])}`),
       offset > 0 &&
-        button("Newer", () => go({ offset: Math.max(0, place.offset - PAGE_ROWS) }), "small"),
+        button("Previous", () => go({ offset: Math.max(0, place.offset - PAGE_ROWS) }), "small"),
       end < counts[section] &&
-        button("Older", () => go({ offset: place.offset + PAGE_ROWS }), "small"),
+        button("Next", () => go({ offset: place.offset + PAGE_ROWS }), "small"),
     );
     if (offset > 0 && !incidents.length) go({ offset: 0 });
   };
@@ -212,5 +162,18 @@ export function alertsPage(main, signal) {
     map.refresh();
   };
   map.element.append(legend(map));
-  main.append(h("aside", {}, tabs, filters(signal, map, filtered), list, pager), map.element);
+  main.append(
+    h(
+      "aside",
+      {},
+      tabs,
+      filters(signal, map, filtered),
+      readOnlyHint(),
+      rows.bar,
+      list,
+      pager,
+      older,
+    ),
+    map.element,
+  );
 }

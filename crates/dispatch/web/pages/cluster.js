@@ -1,6 +1,6 @@
 // The cluster: its nodes, its cells on the map, what it takes in and how soon it alerts.
 
-import { get, once } from "../api.js";
+import { answersAt, get, nodes, originOf } from "../api.js";
 import { causeOf, chip, fill, h, table, tableRow } from "../dom.js";
 import { project } from "../map/canvas.js";
 import { area, hue, label } from "../map/layers.js";
@@ -8,7 +8,6 @@ import { TrafficMap } from "../map/traffic.js";
 import { bytes, number, plural } from "../words.js";
 
 const REFRESH_MS = 2000;
-const ANSWER_MS_MAX = 2500;
 const SLICES_SHOWN = 60;
 const REFUSALS = [
   ["late", "Their slice had closed"],
@@ -24,11 +23,10 @@ const sum = (values) => values.reduce((a, b) => a + b, 0);
 const figure = (name, value, isBad = false) =>
   h("div", "card figure", h("b", isBad ? "urgent" : "", value), name);
 
-/** Without a coordinator there is no status, but each node can be asked. @param {NodeStatus[]} known */
-async function rollCall(known) {
-  const ask = (/** @type {NodeStatus} */ { url }) =>
-    once(url.replace(/\/$/, ""), "/healthz", { timeoutMs: ANSWER_MS_MAX });
-  const answers = (await Promise.allSettled(known.map(ask))).map((it) => it.status === "fulfilled");
+/** Without a coordinator there is no status, but each node can be asked. @param {NodeStatus[]} all */
+async function rollCall(all) {
+  const known = all.filter(({ url }) => nodes.greeted.has(originOf(url)));
+  const answers = await Promise.all(known.map(({ url }) => answersAt(originOf(url))));
   const count = answers.filter(Boolean).length;
   return {
     tiles: known.length ? [figure("nodes answer", `${count} of ${known.length}`, true)] : [],

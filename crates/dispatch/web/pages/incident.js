@@ -1,13 +1,26 @@
 // One incident: what happened, who did what about it, and the replay.
 
-import { Refusal, act, get, incidentLink, incidentPath, may, nodes, request } from "../api.js";
-import { button, chip, consume, fill, h, symbol, toast } from "../dom.js";
+import { Refusal, act, get, incidentLink, incidentPath, may, nodes, vehicleLink } from "../api.js";
+import {
+  button,
+  causeOf,
+  chip,
+  consume,
+  definitions,
+  download,
+  draft,
+  fill,
+  h,
+  symbol,
+  toast,
+} from "../dom.js";
 import { clusterNow, watch } from "../live.js";
 import { hue } from "../map/layers.js";
 import {
   DEEDS,
   KINDS,
   clock,
+  facts,
   look,
   number,
   plural,
@@ -16,7 +29,9 @@ import {
   title,
   whereabouts,
 } from "../words.js";
-import { Replay, TRACKS_TIMEOUT_MS } from "./replay.js";
+import { readOnlyHint } from "./fields.js";
+import { Replay } from "./replay.js";
+import { priorityBadge } from "./rows.js";
 import { muteForm } from "./zones.js";
 
 /** @typedef {import("../dom.js").Child} Child */
@@ -61,6 +76,7 @@ function tell(what) {
     case "absorbed":
       return ["Joined by the group ", link(what.group)];
     case "ended":
+      if (what.reason === "silent") return ["Ended: its members went silent"];
       return what.into ? ["Ended: merged into ", link(what.into)] : [`Ended: ${what.reason}`];
   }
 }
@@ -88,10 +104,6 @@ function timeline({ timeline, actions, abridged }) {
 function heading(incident) {
   const { state, ended, started, decision } = incident;
   const lasted = span((ended ? Date.parse(ended) : clusterNow()) - Date.parse(started));
-  const fact = (/** @type {string} */ name, /** @type {string} */ text) => [
-    h("dt", {}, name),
-    h("dd", {}, text),
-  ];
   return [
     h("h1", {}, symbol(look(incident)), title(incident)),
     h(
@@ -104,14 +116,40 @@ function heading(incident) {
       incident.muted && chip("Muted"),
     ),
     incident.explanation && h("p", "explanation", incident.explanation),
-    h(
-      "dl",
-      {},
-      fact("Detected", clock(started)),
-      fact(ended ? "Last place" : "Place", whereabouts(incident)),
-      fact("ID", incident.id),
-    ),
+    definitions([
+      ["Priority", incident.alert && h("ul", {}, priority(incident))],
+      ["Facts", facts(incident).join(", ")],
+      ["Detected", clock(started)],
+      [ended ? "Last place" : "Place", whereabouts(incident)],
+      ["Owners", incident.owners.join(", ")],
+      ["Cargo", incident.cargoes.join(", ")],
+      ["ID", incident.id],
+    ]),
   ];
+}
+
+/** @param {Summary} incident */
+function priority(incident) {
+  const { reasons, ended } = incident;
+  const sum = reasons.length ? ended && " (halved, since it has ended)" : " (nothing raises it)";
+  return [
+    h("li", {}, priorityBadge(incident), sum),
+    ...reasons.map(({ points, text }) => h("li", "reasons", `+${points} ${text}`)),
+  ];
+}
+
+/** An earlier alert on the same vehicles, with what was said of it. @param {Summary["earlier"][0]} earlier */
+function meeting({ id, raised }) {
+  const said = h("div");
+  /** @param {Detail} detail */
+  const show = ({ summary: { state, decision }, actions }) =>
+    fill(
+      said,
+      h("div", "quiet", decision ? `${DEEDS[state]} by ${decision.by}` : "Nobody has acted on it"),
+      actions.map(({ by, note }) => note && h("blockquote", {}, `${by}: ${note}`)),
+    );
+  get(incidentPath(id)).then(show, (error) => fill(said, h("div", "quiet", causeOf(error))));
+  return h("div", {}, h("a", { href: incidentLink(id) }, clock(raised)), said);
 }
 
 /** @param {Detail} detail @param {Replay} replay */
@@ -119,7 +157,7 @@ function members({ members, summary }, replay) {
   const chips = members.slice(0, MEMBERS_SHOWN).map((vehicle) => {
     const [swatch, index] = [h("i"), replay.tracks.findIndex((track) => track.vehicle === vehicle)];
     if (index >= 0) swatch.style.background = hue(index);
-    return h("li", "chip", swatch, h("span", {}, vehicle));
+    return h("li", "chip", swatch, h("a", { href: vehicleLink(vehicle) }, vehicle));
   });
   const more = summary.size - chips.length;
   return [
@@ -128,23 +166,19 @@ function members({ members, summary }, replay) {
   ];
 }
 
-/** Saves what the replay shows. @param {Replay} replay @param {string} format */
-async function download({ id, from, until }, format) {
-  const query = { format, from: from || undefined, until: until || undefined };
-  const blob = await request(`${incidentPath(id)}/tracks`, { query, timeoutMs: TRACKS_TIMEOUT_MS });
-  const href = URL.createObjectURL(blob);
-  h("a", { href, download: `incident-${id.replace(/[^\w-]/g, "_")}.${format}` }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
-}
-
-/** @param {Replay} replay */
-function sharing(replay) {
+/** @param {string} id @param {Replay} replay */
+function sharing(id, replay) {
+  /** Saves what the replay shows. @param {string} format */
+  const save = (format) => {
+    const query = { format, from: replay.from || undefined, until: replay.until || undefined };
+    return download(`${incidentPath(id)}/tracks`, query, `incident-${id}.${format}`);
+  };
   const copy = () =>
     navigator.clipboard
-      .writeText(`${nodes.current}/${incidentLink(replay.id)}`)
+      .writeText(`${nodes.current}/${incidentLink(id)}`)
       .then(() => toast("Link copied"));
   const exports = ["GeoJSON", "CSV"].map((name) =>
-    button(name, () => download(replay, name.toLowerCase()), "small"),
+    button(name, () => save(name.toLowerCase()), "small"),
   );
   return h(
     "div",
@@ -157,7 +191,7 @@ function sharing(replay) {
 
 /** @type {Page} */
 export function incidentPage(main, signal, id) {
-  const replay = new Replay(id, signal);
+  const replay = new Replay(`/console/replay/${encodeURIComponent(id)}`, signal);
   const [head, buttons, roll, history] = [
     h("div", "stack"),
     h("div", "row"),
@@ -165,6 +199,12 @@ export function incidentPage(main, signal, id) {
     h("ol", "timeline"),
   ];
   const note = h("textarea", { rows: 2, placeholder: "Note (optional)", ariaLabel: "Note" });
+  const before = h(
+    "div",
+    { className: "stack before", hidden: true },
+    h("h2", {}, "They have met before"),
+  );
+  draft(`note ${id}`, note);
   /** @type {Detail | null} */
   let detail = null;
   /** @param {State} [state] none, to add only a note */
@@ -173,7 +213,9 @@ export function incidentPage(main, signal, id) {
   const addNote = () => (note.value.trim() ? decide() : note.focus());
   const show = () => {
     if (!detail) return;
-    const { state } = detail.summary;
+    const { state, earlier } = detail.summary;
+    if (before.hidden && earlier.length)
+      Object.assign(before, { hidden: false }).append(...earlier.map(meeting));
     fill(head, heading(detail.summary));
     fill(
       buttons,
@@ -204,18 +246,19 @@ export function incidentPage(main, signal, id) {
     detail && (replay.until ? replay.extend() : replay.load()).then(show);
   const refreshTracks = watch(signal, (pulse) => pulse.published, loadTracks);
 
-  const mute = muteForm("Mute", () => ({ vehicles: detail?.members }));
+  const mute = muteForm(`mute ${id}`, () => ({ vehicles: detail?.members }));
   const muting = may("dispatch") && h("details", {}, h("summary", {}, "Mute these vehicles"), mute);
-  const acting = may("dispatch") && h("div", "stack", note, buttons);
+  const acting = readOnlyHint() || h("div", "stack", note, buttons);
   const body = h(
     "div",
     "body",
     head,
     acting,
+    before,
     roll,
     muting,
     h("div", "stack", h("h2", {}, "Timeline"), history),
   );
-  const [panel, missing] = [h("aside", {}, sharing(replay), body), h("p", "empty")];
+  const [panel, missing] = [h("aside", {}, sharing(id, replay), body), h("p", "empty")];
   main.append(panel, replay.element);
 }

@@ -1,4 +1,4 @@
-// Replays an incident's tracks on a map, with a trip's normal paths under them.
+// Replays the tracks of an incident or a vehicle on a map, with a trip's normal paths under them.
 
 import { json } from "../api.js";
 import { button, fill, h, options, tick } from "../dom.js";
@@ -8,7 +8,7 @@ import { colour, disc, drawZones, hue, label, mark, stroke } from "../map/layers
 import { clock } from "../words.js";
 
 /** Reading a long replay from the archive takes a while in a large fleet. */
-export const TRACKS_TIMEOUT_MS = 60_000;
+const TRACKS_TIMEOUT_MS = 60_000;
 const STEP_MS = 1_800_000;
 /** How long before an alert its replay may start. */
 const LEAD_MS_MAX = 900_000;
@@ -79,9 +79,9 @@ export class Replay {
   #legend = h("div", "legend", "Loading the tracks…");
   #later = button("Later", () => this.load(this.until), "small");
 
-  /** @param {string} id @param {AbortSignal} signal */
-  constructor(id, signal) {
-    this.id = id;
+  /** @param {string} path of the tracks @param {AbortSignal} signal */
+  constructor(path, signal) {
+    this.path = path;
     this.map = new MapView(signal);
     this.map.layers = [drawZones, () => this.#draw()];
     this.map.tools.append(
@@ -117,15 +117,15 @@ export class Replay {
   async #fetch(from, until) {
     const query = { from: from && Math.floor(from), until: until && Math.floor(until) };
     /** @type {{features: ReplayFeature[]}} */
-    const { features } = await json(`/console/replay/${encodeURIComponent(this.id)}`, {
+    const { features } = await json(this.path, {
       query,
       timeoutMs: TRACKS_TIMEOUT_MS,
     });
     const found = {
       tracks: /** @type {Track[]} */ ([]),
       normalPaths: /** @type {Pair[][]} */ ([]),
-      from: 0,
-      until: 0,
+      from: query.from ?? 0,
+      until: query.until ?? 0,
     };
     for (const feature of features) {
       const [about, places] = [feature.properties, placesOf(feature)];
@@ -157,6 +157,11 @@ export class Replay {
     this.#isLive = this.until > askedAt - OVERLAP_MS;
     this.#showAll();
     this.#seek(this.until);
+  }
+
+  /** Loads the half hour that ends a little after an instant, or now. @param {number} time */
+  loadUntil(time) {
+    return this.load(Math.min(time + TAIL_MS, clusterNow()) - STEP_MS);
   }
 
   /** Adds what has come since the last load. */
@@ -268,7 +273,7 @@ export class Replay {
     });
     if (!incident?.alert || !incident.raised_at) return;
     const raisedAt = project([incident.raised_at.lon, incident.raised_at.lat]);
-    const kind = incident.kind === "route" || incident.kind === "pace" ? incident.kind : "convoy";
+    const kind = incident.kind === "stationary" ? "convoy" : incident.kind;
     const text = `Alert at ${clock(incident.raised)}`;
     mark(map, map.toScreen(raisedAt), kind, 10, false);
     label(map, map.toScreen(raisedAt), text, colour("text"), 17);

@@ -1,8 +1,8 @@
-// What only an admin may set: webhooks and the base map.
+// What only an admin may set: webhooks, priorities and the base map.
 
 import { get, may, send } from "../api.js";
-import { field, form, h, toast } from "../dom.js";
-import { watch } from "../live.js";
+import { field, fill, form, h, options, toast } from "../dom.js";
+import { live, on, watch } from "../live.js";
 import { baseMap } from "../map/tiles.js";
 import { webhookSettings } from "./webhooks.js";
 
@@ -25,6 +25,46 @@ function baseMapForm(signal) {
   return form("Save", save, h("div", "row", field("Tile URL", url), field("Attribution", credit)));
 }
 
+const WEIGHTS = {
+  watched: "A watched member",
+  newly_watched: "Its first 2 min",
+  silent_member: "A member gone silent",
+  risk_zone: "A zone of risk",
+  trip_alert: "A route or pace alert",
+  time_together: "30 min together",
+  empty_road: "An empty road",
+  mixed_owners: "Mixed owners",
+};
+
+/** @param {AbortSignal} signal */
+function prioritiesForm(signal) {
+  const inputs = Object.keys(WEIGHTS).map((name) =>
+    h("input", { name, type: "number", min: "0", max: "1000", required: true }),
+  );
+  const zones = h("select", { multiple: true, size: 4 });
+  const chosen = () => [...zones.selectedOptions].map(({ value }) => value);
+  /** @param {string[]} names */
+  const showZones = (names) => {
+    const all = new Set([...names, ...live.zones.map(({ properties }) => properties.name)]);
+    fill(zones, options([...all].map((name) => [name, name])));
+    [...zones.options].forEach((option) => (option.selected = names.includes(option.value)));
+  };
+  const load = async () => {
+    const saved = await get("/v1/priorities");
+    inputs.forEach((input) => (input.value ||= saved[input.name]));
+    showZones(saved.risk_zones);
+  };
+  on("rules", signal, () => showZones(chosen()));
+  watch(signal, () => "once", load);
+  const save = async () => {
+    const weights = Object.fromEntries(inputs.map((it) => [it.name, it.valueAsNumber]));
+    await send("PUT", "/v1/priorities", { ...weights, risk_zones: chosen() });
+    toast("Open alerts are ranked by these from the next slice on.");
+  };
+  const fields = Object.values(WEIGHTS).map((label, index) => field(label, inputs[index]));
+  return form("Save priorities", save, h("div", "weights", fields), field("Zones of risk", zones));
+}
+
 /** @type {Page} */
 export function settingsPage(main, signal) {
   if (!may("admin")) return main.append(h("p", "empty", "Only an admin can see the settings."));
@@ -38,6 +78,11 @@ export function settingsPage(main, signal) {
       "Webhooks",
       "Signed messages, in order, when an incident starts, first becomes a convoy, and ends.",
       webhookSettings(signal),
+    ),
+    card(
+      "Priorities",
+      "The points that each reason adds to an alert. The list is sorted by their sum.",
+      [prioritiesForm(signal)],
     ),
     card("Base map", "Optional. The tile server learns which places dispatchers look at.", [
       baseMapForm(signal),

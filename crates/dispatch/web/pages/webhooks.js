@@ -1,9 +1,10 @@
 // The webhooks: their progress, and a form that adds or edits one.
 
-import { get, send } from "../api.js";
+import { get, json, send } from "../api.js";
 import {
   button,
   chip,
+  draft,
   field,
   fill,
   form,
@@ -16,11 +17,14 @@ import {
 } from "../dom.js";
 import { live, on, watch } from "../live.js";
 import { KINDS, number, plural } from "../words.js";
+import { tagField } from "./fields.js";
 
 const REFRESH_MS = 2000;
 /** A webhook that is working is often a slice or two behind, since its place is saved afterwards. */
 const LAG_SLICES_OK = 3;
-const ALERT_KINDS = ["convoy", "route", "pace"];
+const ALERT_KINDS = ["convoy", "route", "pace", "silent"];
+/** A receiver has 15 s to answer. */
+const TEST_TIMEOUT_MS = 25_000;
 
 /** @param {string} name */
 const webhookPath = (name) => `/v1/webhooks/${encodeURIComponent(name)}`;
@@ -30,6 +34,14 @@ function webhookRow(webhook, refresh, edit) {
   const { name, url, filter, lag_slices, delivered, problem, lost_slices } = webhook;
   const remove = () =>
     confirm(`Delete the webhook ${name}?`) && send("DELETE", webhookPath(name)).then(refresh);
+  const test = async () => {
+    const path = `${webhookPath(name)}/test`;
+    const { problem } = await json(path, { method: "POST", timeoutMs: TEST_TIMEOUT_MS });
+    toast(
+      problem ? `The test failed: ${problem}` : `${name} took the test message`,
+      Boolean(problem),
+    );
+  };
   const behind = `${plural(lag_slices, "slice")} behind`;
   const state = problem
     ? chip(`Failing, ${behind}`, "bad")
@@ -39,6 +51,8 @@ function webhookRow(webhook, refresh, edit) {
   const sends = [
     ...(filter.kinds.length ? filter.kinds : ["all alerts"]),
     ...filter.types,
+    ...filter.tags,
+    ...(filter.min_priority ? [`priority ${filter.min_priority} or more`] : []),
     ...filter.zones.map((zone) => `in ${zone}`),
   ].join(", ");
   return tableRow([
@@ -52,6 +66,7 @@ function webhookRow(webhook, refresh, edit) {
     h(
       "div",
       "row wrap end",
+      button("Test", test, "small"),
       button("Edit", () => edit(name), "small"),
       button("Delete", remove, "small"),
     ),
@@ -59,8 +74,9 @@ function webhookRow(webhook, refresh, edit) {
 }
 
 /** The inputs for a filter. @param {AbortSignal} signal @param {Partial<Webhook["filter"]>} old */
-function filterFields(signal, { kinds = [], zones = [] }) {
-  const zone = h("select");
+function filterFields(signal, { kinds = [], zones = [], tags = [], min_priority = 0 }) {
+  const [zone, tag] = [h("select"), tagField(tags[0] ?? "")];
+  const least = h("input", { type: "number", min: "0", required: true, value: `${min_priority}` });
   const boxes = Object.keys(KINDS).map((value) =>
     h("input", { value, checked: (kinds.length ? kinds : ALERT_KINDS).some((it) => it === value) }),
   );
@@ -75,21 +91,28 @@ function filterFields(signal, { kinds = [], zones = [] }) {
     const ticked = boxes.filter((box) => box.checked).map((box) => box.value);
     if (!ticked.length) throw new Error("Choose at least one kind.");
     const isDefault = !kinds.length && ticked.join() === ALERT_KINDS.join();
-    return { kinds: isDefault ? [] : ticked, zones: JSON.parse(zone.value) };
+    return {
+      kinds: isDefault ? [] : ticked,
+      zones: JSON.parse(zone.value),
+      tags: tag.read() === (tags[0] ?? "") ? tags : [tag.read()].filter(Boolean),
+      min_priority: least.valueAsNumber,
+    };
   };
   const ticks = Object.values(KINDS).map((text, index) => tick(text, boxes[index]));
-  return { read, fields: [h("div", "row", field("Zone", zone)), h("div", "row wrap", ticks)] };
+  const inputs = [field("Zone", zone), field("With", tag.element), field("Least priority", least)];
+  return { read, fields: [h("div", "row", inputs), h("div", "row wrap", ticks)] };
 }
 
 /**
  * An edit changes only what the form shows.
  * @param {AbortSignal} signal @param {Webhook | undefined} old
- * @param {(name: string, change: object) => Promise<void>} save
+ * @param {(name: string, change: object) => Promise<() => void>} save gives what to do next
  */
 function webhookForm(signal, old, save) {
   const name = h("input", { required: true, value: old?.name ?? "", readOnly: Boolean(old) });
   const url = h("input", { required: true, type: "url", placeholder: "https://" });
   url.value = old?.url ?? "";
+  const drafts = old ? [] : [draft("webhook-name", name), draft("webhook-url", url)];
   const parallel = h("input", { type: "number", min: "1", max: "64", required: true });
   parallel.valueAsNumber = old?.parallel ?? 1;
   const filter = filterFields(signal, old?.filter ?? {});
@@ -100,7 +123,9 @@ function webhookForm(signal, old, save) {
       filter: filter.read(),
     };
     element.inert = true;
-    await save(name.value.trim(), change).finally(() => (element.inert = false));
+    const show = await save(name.value.trim(), change).finally(() => (element.inert = false));
+    drafts.forEach((it) => Object.assign(it, { value: "" }).dispatchEvent(new Event("input")));
+    show();
   };
   const element = form(
     old ? "Save webhook" : "Add webhook",
@@ -129,12 +154,13 @@ export function webhookSettings(signal) {
       fill(secret, `Give the receiver of ${name} this signing secret: `, code);
       secret.hidden = Boolean(old);
       if (old) toast(`Saved ${name}`);
-      edit();
       refresh();
+      return () => edit();
     });
     if (old) element.lastElementChild?.append(button("Cancel", () => edit()));
+    const isShown = editor.isConnected;
     editor.replaceChildren(element);
-    if (old) element.querySelector("input")?.focus();
+    if (old || isShown) element.querySelector("input")?.focus({ preventScroll: !old });
   };
   const load = async () => {
     ({ webhooks } = await get("/v1/webhooks"));

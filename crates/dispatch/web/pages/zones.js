@@ -1,12 +1,27 @@
-// Zones, drawn on the map or read from GeoJSON, and the mutes in force.
+// Zones, drawn on the map or read from GeoJSON, the mutes in force, and the vehicles' tags.
 
 import { Refusal, json, may, ownName, send } from "../api.js";
-import { button, causeOf, chip, consume, field, fill, form, h, options, toast } from "../dom.js";
+import {
+  button,
+  causeOf,
+  chip,
+  consume,
+  download,
+  draft,
+  field,
+  filePicker,
+  fill,
+  form,
+  h,
+  options,
+  toast,
+} from "../dom.js";
 import { clusterNow, live, mutesInForce, on } from "../live.js";
-import { unproject } from "../map/canvas.js";
-import { area, colour, disc, ringsOf } from "../map/layers.js";
+import { ringsOf } from "../map/layers.js";
 import { TrafficMap } from "../map/traffic.js";
 import { number, plural, some, span } from "../words.js";
+import { readOnlyHint, tagField } from "./fields.js";
+import { OutlineEditor, zonePath } from "./outline.js";
 
 const ROWS_MAX = 100;
 const IMPORT_TIMEOUT_MS = 120_000;
@@ -20,52 +35,57 @@ const DURATIONS = [
   ["31536000", "1 year"],
 ];
 
-/** @param {string} name */
-const zonePath = (name) => `/v1/zones/${encodeURIComponent(name)}`;
-
-/** @param {string} name */
-const isTaken = (name) => live.zones.some((zone) => zone.properties.name === name);
-
 /**
- * @param {string} label
- * @param {() => {zone?: string, vehicles?: string[]}} target
+ * @param {string} key under which its draft is kept
+ * @param {() => {zone?: string, vehicles?: string[], tag?: string}} target
  * @param {...HTMLElement} fields
  */
-export function muteForm(label, target, ...fields) {
-  const [duration, note] = [h("select", {}, options(DURATIONS)), h("input")];
+export function muteForm(key, target, ...fields) {
+  const [duration, note] = [h("select", {}, options(DURATIONS)), draft(key, h("input"))];
   const mute = async () => {
     const body = { ...target(), duration_s: Number(duration.value), by: ownName() };
     await consume(note, (text) => send("POST", "/v1/mutes", { ...body, note: text }));
     toast(`Muted for ${duration.selectedOptions[0].text}`);
   };
-  return form(label, mute, fields, h("div", "row", field("For", duration), field("Reason", note)));
+  return form("Mute", mute, fields, h("div", "row", field("For", duration), field("Reason", note)));
 }
 
 /** @param {AbortSignal} signal */
 function newMute(signal) {
-  const [zone, vehicles] = [h("select"), h("textarea", { rows: 2, required: true })];
+  // No zone has these names, since a name has no line break.
+  const [VEHICLES, TAG] = ["\nvehicles", "\ntag"];
+  const vehicles = draft("mute-vehicles", h("textarea", { rows: 2, required: true }));
+  const [what, tag] = [h("select"), tagField("watched", "Choose a tag")];
   const list = field("Vehicles, one a line or with commas between", vehicles);
-  zone.onchange = () => (vehicles.disabled = list.hidden = Boolean(zone.value));
+  const show = () => {
+    vehicles.disabled = list.hidden = what.value !== VEHICLES;
+    tag.element.hidden = what.value !== TAG;
+  };
+  what.onchange = show;
   on("rules", signal, () => {
     fill(
-      zone,
-      options([["", "Some vehicles"]]),
+      what,
+      options([
+        [VEHICLES, "Some vehicles"],
+        [TAG, "All that have a tag"],
+      ]),
       options(live.zones.map(({ properties: { name } }) => [name, `Zone: ${name}`])),
     );
-    zone.dispatchEvent(new Event("change"));
+    show();
   });
   const listed = () =>
     vehicles.value
       .split(/[\n\t,;]/)
       .map((line) => line.trim())
       .filter(Boolean);
-  const target = () => (zone.value ? { zone: zone.value } : { vehicles: listed() });
-  return h(
-    "details",
-    {},
-    h("summary", {}, "New mute"),
-    muteForm("Mute", target, field("What", zone), list),
-  );
+  const target = () =>
+    what.value === VEHICLES
+      ? { vehicles: listed() }
+      : what.value === TAG
+        ? { tag: tag.read() }
+        : { zone: what.value };
+  const mute = muteForm("mute", target, field("What", what), list, tag.element);
+  return h("details", {}, h("summary", {}, "New mute"), mute);
 }
 
 /** Saves all of a file's polygons, or none. @param {File} file */
@@ -88,68 +108,48 @@ async function importZones(file) {
   toast(`Imported ${plural(answer.saved, "zone")}${answer.skipped ? skipped : ""}`);
 }
 
+/** @param {File} file */
+async function importTags(file) {
+  const options = { method: "POST", body: file, type: "text/csv", timeoutMs: IMPORT_TIMEOUT_MS };
+  const { rows, tagged, watched } = await json("/v1/tags", options);
+  const now = `${plural(tagged, "vehicle")} tagged, ${number(watched)} watched`;
+  toast(`Imported ${plural(rows, "row")}. Now ${now}`);
+}
+
+function tagTools() {
+  const about = "A CSV file with the column vehicle, and any of owner, cargo and watched.";
+  const picker = may("dispatch") && filePicker("Import tags", "Tags", ".csv", importTags);
+  const save = button("Export tags", () => download("/v1/tags", {}, "tags.csv"));
+  return h(
+    "div",
+    "stack",
+    h("h2", {}, "Tags"),
+    h("p", "quiet", about),
+    h("div", "row", picker, save),
+  );
+}
+
 /** @param {TrafficMap} map */
 function zoneTools(map) {
-  /** @type {Pair[]} */
-  const corners = [];
-  const name = h("input", { required: true });
-  const file = h("input", {
-    type: "file",
-    accept: ".geojson,.json",
-    hidden: true,
-    ariaLabel: "GeoJSON file",
-  });
-  const progress = h("progress", { hidden: true, ariaLabel: "Importing" });
-  file.onchange = async () => {
-    const chosen = file.files?.[0];
-    if (!chosen) return;
-    progress.hidden = false;
-    await importZones(chosen).catch((error) => toast(`Nothing imported: ${causeOf(error)}`, true));
-    [progress.hidden, file.value] = [true, ""];
-  };
-  /** @param {boolean} isDrawing */
-  const setDrawing = (isDrawing) => {
-    [corners.length, name.value, editor.hidden, starters.hidden] = [0, "", !isDrawing, isDrawing];
-    map.onPick = isDrawing ? (place) => corners.push(place) && map.redraw() : null;
-    map.redraw();
-  };
-  const save = async () => {
-    if (corners.length < 3) throw new Error("Click at least three corners on the map.");
-    if (isTaken(name.value.trim()) && !confirm(`Replace ${name.value}?`)) return;
-    await send("PUT", zonePath(name.value.trim()), {
-      type: "Polygon",
-      coordinates: [[...corners, corners[0]].map(unproject)],
-    });
-    setDrawing(false);
-  };
-  const editor = form(
-    "Save zone",
-    save,
-    h("p", "hint", "Click the zone's corners on the map."),
-    field("Name", name),
-  );
-  editor.lastElementChild?.append(
-    button("Undo corner", () => corners.pop() && map.redraw(), "repeats"),
-    button("Cancel", () => setDrawing(false)),
-  );
+  /** @param {File} file */
+  const read = (file) =>
+    importZones(file).catch((error) => toast(`Nothing imported: ${causeOf(error)}`, true));
   const starters = h(
     "div",
     "row",
-    button("Draw a zone", () => setDrawing(true), "primary"),
-    button("Import GeoJSON", () => file.click()),
-    file,
-    progress,
+    button("Draw a zone", () => editor.draw(), "primary"),
+    filePicker("Import GeoJSON", "GeoJSON", ".geojson,.json", read),
   );
-  map.layers.push(() => {
-    if (corners.length) area(map, [[...corners, corners[0]]], colour("accent"), 0.2);
-    corners.forEach((corner) => disc(map, map.toScreen(corner), 5, colour("accent")));
+  const editor = new OutlineEditor(map, (isOpen) => {
+    const hadFocus = !isOpen && starters.hidden;
+    starters.hidden = isOpen;
+    if (hadFocus) starters.querySelector("button")?.focus();
   });
-  setDrawing(false);
-  return [starters, editor];
+  return { editor, elements: [starters, editor.element] };
 }
 
-/** @param {Zone} zone @param {TrafficMap} map @param {boolean} isMuted */
-function zoneRow(zone, map, isMuted) {
+/** @param {Zone} zone @param {TrafficMap} map @param {boolean} isMuted @param {OutlineEditor} [editor] */
+function zoneRow(zone, map, isMuted, editor) {
   const { name } = zone.properties;
   const current = () => live.zones.find((it) => it.properties.name === name) ?? zone;
   const remove = () =>
@@ -161,16 +161,21 @@ function zoneRow(zone, map, isMuted) {
     h("span", "line grow", name),
     isMuted && chip("Muted"),
     locate,
-    may("dispatch") && button("Delete", remove, "small"),
+    editor && button("Edit", () => editor.edit(current()), "small"),
+    editor && button("Delete", remove, "small"),
   );
 }
 
 /** @param {Mute} mute */
-function muteRow({ id, zone, vehicles, until, by, note }) {
+function muteRow({ id, zone, tag, vehicles, until, by, note }) {
   const about = h(
     "div",
     "grow",
-    h("div", "line", zone ? `Zone: ${zone}` : some(vehicles.slice(0, 4), vehicles.length)),
+    h(
+      "div",
+      "line",
+      zone ? `Zone: ${zone}` : tag ? `Tag: ${tag}` : some(vehicles.slice(0, 4), vehicles.length),
+    ),
     h(
       "div",
       "line quiet",
@@ -197,6 +202,7 @@ function rows(items, row, whenEmpty) {
 /** @type {Page} */
 export function zonesPage(main, signal) {
   const map = new TrafficMap(signal);
+  const tools = may("dispatch") ? zoneTools(map) : undefined;
   const [zones, mutes] = [h("ul", "plain zones"), h("ul", "plain mutes")];
   const search = h("input", {
     type: "search",
@@ -211,12 +217,16 @@ export function zonesPage(main, signal) {
     const found = live.zones.filter((zone) => matches(zone.properties.name));
     fill(
       zones,
-      rows(found, (zone) => zoneRow(zone, map, muted.has(zone.properties.name)), "No zones."),
+      rows(
+        found,
+        (zone) => zoneRow(zone, map, muted.has(zone.properties.name), tools?.editor),
+        "No zones.",
+      ),
     );
     fill(
       mutes,
       rows(
-        inForce.filter((mute) => [mute.zone, ...mute.vehicles].some(matches)),
+        inForce.filter((mute) => [mute.zone, mute.tag, ...mute.vehicles].some(matches)),
         muteRow,
         "No mutes.",
       ),
@@ -230,8 +240,9 @@ export function zonesPage(main, signal) {
   const body = h(
     "div",
     "body",
+    readOnlyHint(),
     search,
-    h("div", "stack", h("h2", {}, "Zones"), may("dispatch") && zoneTools(map), zones),
+    h("div", "stack", h("h2", {}, "Zones"), tools?.elements, zones),
     h(
       "div",
       "stack",
@@ -240,6 +251,7 @@ export function zonesPage(main, signal) {
       may("dispatch") && newMute(signal),
       mutes,
     ),
+    tagTools(),
   );
   map.element.append(h("div", "legend", map.caption));
   main.append(h("aside", {}, body), map.element);

@@ -1,0 +1,136 @@
+//! `/v1/tags`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, scope};
+use convoy_service::{RecordChange, ServiceError};
+use futures::StreamExt;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::rows::{self, Edits, Row};
+use super::{BUCKETS, Bucket, HEAD_KEY, Tags};
+use crate::incidents::export::inert;
+use crate::input::Upload;
+use crate::{Dispatch, Shared, board, store};
+
+pub const BODY_BYTES_MAX: usize = 96 << 20;
+/// A commit ends with the bucket that takes it past this, so that no alert waits long behind it.
+const COMMIT_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, ToSchema)]
+pub struct TagsSaved {
+    /// The rows of this request.
+    rows: usize,
+    /// The vehicles that now have any tag.
+    tagged: usize,
+    watched: usize,
+}
+
+/// The changes that bring the next few buckets from `old` to `new`, and the first that is left.
+fn step(old: &Tags, new: &Tags, mut next: usize) -> (Vec<RecordChange>, Tags, usize) {
+    let (mut changes, mut bytes, mut reached) = (Vec::new(), 0, old.clone());
+    reached.buckets.resize(BUCKETS, Default::default());
+    while next < BUCKETS && bytes < COMMIT_BYTES {
+        if new.buckets[next].0 != reached.buckets[next].0 {
+            reached.buckets[next] = new.buckets[next].clone();
+            let record = new.buckets[next].1.record(next);
+            bytes += record.value.as_ref().map_or(0, |value| value.len());
+            changes.push(record);
+        }
+        next += 1;
+    }
+    let counts = Vec::from_iter(reached.buckets.iter().map(|(count, _)| *count));
+    changes.push(store::swap(HEAD_KEY, old.version, &counts));
+    (changes, reached, next)
+}
+
+/// Commits all the edits. If another writer comes between, the inner result says so.
+async fn save(
+    dispatch: &Dispatch,
+    edits: &Arc<Edits>,
+) -> convoy_service::Result<convoy_service::Result<Arc<Tags>>> {
+    let service = &*dispatch.service;
+    let mut old = dispatch.rules.current(service).await?.tags.clone();
+    let (before, edits) = (old.clone(), edits.clone());
+    let new = dispatch.bulk.run(move || before.edited(&edits, 0..BUCKETS)).await;
+    let (new, mut next) = (Arc::new(new.map_err(ServiceError::Rejected)?), 0);
+    while next < BUCKETS {
+        let (from, to) = (old.clone(), new.clone());
+        let (changes, mut reached, left) = dispatch.bulk.run(move || step(&from, &to, next)).await;
+        if let Err(refusal) = service.change_records(changes).await {
+            return Ok(Err(refusal));
+        }
+        let (version, counts) = Tags::head(service).await?;
+        if !reached.buckets.iter().map(|(count, _)| count).eq(&counts) {
+            return Ok(Err(ServiceError::Rejected("the tags have changed meanwhile".into())));
+        }
+        reached.version = version;
+        (old, next) = (Arc::new(reached), left);
+    }
+    dispatch.rules.adopt_tags(old.clone()).await;
+    Ok(Ok(old))
+}
+
+/// Set the tags of some vehicles
+///
+/// The body is checked as a whole first. It is then saved in parts, so repeat a request that fails.
+#[utoipa::path(post, path = "/v1/tags", operation_id = "tag", tag = "vehicles",
+    request_body(content((Vec<Row> = "application/json"), (String = "text/csv"))),
+    responses(
+        (status = 200, description = "All rows are stored", body = TagsSaved),
+        (status = 409, description = "The tags would pass their limit", body = ErrorBody),
+    ))]
+pub async fn post(
+    caller: Allowed<scope::Dispatch>,
+    dispatch: Shared,
+    headers: HeaderMap,
+    upload: Upload,
+) -> Result<Json<TagsSaved>, ApiError> {
+    let _turn = dispatch.tagging.lock().await;
+    let media_type = headers.get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok());
+    let is_json = media_type.is_some_and(|it| it.starts_with("application/json"));
+    let body = upload.bytes.clone();
+    let read = move || if is_json { rows::read_json(&body) } else { rows::read_csv(&body) };
+    let edits = Arc::new(dispatch.bulk.run(read).await.map_err(ApiError::bad_request)?);
+    let tags = store::retry(|| save(&dispatch, &edits)).await?;
+    let (rows, tagged, watched) = (edits.count(), tags.count(), tags.watched().count());
+    dispatch.bulk.run(move || drop(edits)).await;
+    let logged = Change::new(caller.name, dispatch.service.now_ms(), "tags.saved", "");
+    let detail = format!("{rows} rows; now {tagged} vehicles are tagged and {watched} watched");
+    dispatch.service.append(Vec::new(), logged.with(detail).append()).await?;
+    dispatch.triage.want();
+    board::show_own_change(&dispatch).await;
+    Ok(Json(TagsSaved { rows, tagged, watched }))
+}
+
+fn to_csv(bucket: &Bucket) -> Vec<u8> {
+    let mut out = csv::Writer::from_writer(Vec::new());
+    for (vehicle, tagged) in bucket.rows() {
+        let watched = if tagged.watched { "true" } else { "false" };
+        let cells = [vehicle, tagged.owner, tagged.cargo, watched].map(inert);
+        out.write_record(cells.iter().map(|cell| cell.as_bytes())).expect("a vector has room");
+    }
+    out.into_inner().expect("a vector has room")
+}
+
+/// Read all tags, as CSV
+#[utoipa::path(get, path = "/v1/tags", operation_id = "tags", tag = "vehicles",
+    responses((status = 200, description = "In no order", content((String = "text/csv")))))]
+pub async fn get(caller: Allowed<scope::Read>, dispatch: Shared) -> Result<Response, ApiError> {
+    let service = &*dispatch.service;
+    let buckets = dispatch.rules.current(service).await?.tags.buckets.clone();
+    let logged = Change::new(caller.name, service.now_ms(), "tags.exported", "");
+    service.append(Vec::new(), logged.append()).await?;
+    let rows = futures::stream::iter(buckets).then(move |(_, bucket)| {
+        let dispatch = dispatch.clone();
+        async move { dispatch.bulk.run(move || to_csv(&bucket)).await }
+    });
+    let chunks = futures::stream::iter([b"vehicle,owner,cargo,watched\n".to_vec()]).chain(rows);
+    let body = Body::from_stream(chunks.map(Ok::<_, ServiceError>));
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
+}

@@ -1,0 +1,226 @@
+//! What the customer knows of each vehicle: its owner, its cargo, and whether it is watched.
+//!
+//! Vehicles are dealt by hash to [`BUCKETS`] records, each a compressed table. So two million take
+//! a few megabytes of the control log, and a change to one rewrites a few kilobytes. A head record
+//! counts each bucket's changes, so a node fetches only those that it lacks.
+
+pub mod endpoints;
+mod rows;
+
+use std::fmt;
+use std::sync::Arc;
+
+use convoy_api::Lane;
+use convoy_core::Vehicle;
+use convoy_service::{Phrase, RecordChange, Result, Service, ServiceError};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::store;
+
+const BUCKETS: usize = 256;
+const FETCHES_AT_ONCE: usize = 16;
+const HEAD_KEY: &str = "tags";
+const PREFIX: &str = "tags/";
+const VEHICLES_MAX: usize = 5_000_000;
+/// Each is looked up after every slice.
+const WATCHED_MAX: usize = 100_000;
+
+/// Picks vehicles: `watched`, `owner:NAME` or `cargo:NAME`. Names match whatever their case.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Tag(String, Pick);
+
+impl utoipa::PartialSchema for Tag {
+    fn schema() -> RefOr<Schema> {
+        let text = ObjectBuilder::new().schema_type(Type::String);
+        text.description(Some("`watched`, `owner:NAME` or `cargo:NAME`")).into()
+    }
+}
+
+impl ToSchema for Tag {}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Pick {
+    Watched,
+    Owner(Phrase),
+    Cargo(Phrase),
+}
+
+impl TryFrom<String> for Tag {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> std::result::Result<Self, Self::Error> {
+        let parts =
+            text.split_once(':').filter(|it| (1..=rows::WORD_BYTES_MAX).contains(&it.1.len()));
+        let pick = match parts {
+            None if text == "watched" => Pick::Watched,
+            Some(("owner", name)) => Pick::Owner(Phrase::new(name)),
+            Some(("cargo", name)) => Pick::Cargo(Phrase::new(name)),
+            _ => return Err("a tag is watched, owner:NAME or cargo:NAME"),
+        };
+        Ok(Self(text, pick))
+    }
+}
+
+impl From<Tag> for String {
+    fn from(tag: Tag) -> Self {
+        tag.0
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// One vehicle's tags. A word that is not known is empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, ToSchema)]
+pub struct Tagged<'a> {
+    pub owner: &'a str,
+    pub cargo: &'a str,
+    pub watched: bool,
+}
+
+impl Tagged<'_> {
+    pub fn has(&self, tag: &Tag) -> bool {
+        match &tag.1 {
+            Pick::Watched => self.watched,
+            Pick::Owner(name) => name.is(self.owner),
+            Pick::Cargo(name) => name.is(self.cargo),
+        }
+    }
+}
+
+/// A table by columns, in the order of the vehicles.
+#[derive(Default, Serialize, Deserialize)]
+struct Bucket {
+    vehicles: Vec<Vehicle>,
+    /// Places in `words`.
+    owners: Vec<u32>,
+    cargoes: Vec<u32>,
+    watched: Vec<bool>,
+    words: Vec<Vehicle>,
+}
+
+impl Bucket {
+    fn of<'a>(rows: impl Iterator<Item = (&'a Vehicle, Tagged<'a>)>) -> Self {
+        let (mut bucket, mut places) = (Self::default(), std::collections::HashMap::new());
+        for (vehicle, Tagged { owner, cargo, watched }) in rows {
+            let [owner, cargo] = [owner, cargo].map(|word| {
+                *places.entry(word).or_insert_with(|| {
+                    bucket.words.push(word.into());
+                    bucket.words.len() as u32 - 1
+                })
+            });
+            bucket.vehicles.push(vehicle.clone());
+            bucket.owners.push(owner);
+            bucket.cargoes.push(cargo);
+            bucket.watched.push(watched);
+        }
+        bucket
+    }
+
+    fn row(&self, index: usize) -> Tagged<'_> {
+        let [owner, cargo] =
+            [&self.owners, &self.cargoes].map(|column| self.words[column[index] as usize].as_str());
+        Tagged { owner, cargo, watched: self.watched[index] }
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {
+        self.vehicles.iter().enumerate().map(|(index, vehicle)| (vehicle, self.row(index)))
+    }
+
+    fn watched(&self) -> impl Iterator<Item = &Vehicle> {
+        self.vehicles.iter().zip(&self.watched).filter(|it| *it.1).map(|it| it.0)
+    }
+
+    fn record(&self, number: usize) -> RecordChange {
+        let packed = zstd::encode_all(&store::to_bytes(self)[..], 0).expect("a vector has room");
+        store::put(key(number), &bytes::Bytes::from(packed))
+    }
+
+    fn unpack(packed: &[u8]) -> Option<Self> {
+        store::from_bytes(&zstd::decode_all(packed).ok()?)
+    }
+}
+
+fn key(bucket: usize) -> String {
+    format!("{PREFIX}{bucket:03}")
+}
+
+fn bucket_of(vehicle: &str) -> usize {
+    (xxh3_64(vehicle.as_bytes()) % BUCKETS as u64) as usize
+}
+
+#[derive(Clone, Default)]
+pub struct Tags {
+    /// That of the head record.
+    pub version: u64,
+    /// Each with how often it has changed. There are none until a vehicle is tagged.
+    buckets: Vec<(u64, Arc<Bucket>)>,
+}
+
+impl Tags {
+    pub fn of(&self, vehicle: &str) -> Tagged<'_> {
+        let row = self.buckets.get(bucket_of(vehicle)).and_then(|(_, bucket)| {
+            let index = bucket.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle));
+            Some(bucket.row(index.ok()?))
+        });
+        row.unwrap_or_default()
+    }
+
+    pub fn any_has(&self, vehicles: &[Vehicle], tag: &Tag) -> bool {
+        vehicles.iter().any(|vehicle| self.of(vehicle).has(tag))
+    }
+
+    pub fn watched(&self) -> impl Iterator<Item = &Vehicle> {
+        self.buckets.iter().flat_map(|(_, bucket)| bucket.watched())
+    }
+
+    fn count(&self) -> usize {
+        self.buckets.iter().map(|(_, bucket)| bucket.vehicles.len()).sum()
+    }
+
+    /// The head's version, which is 0 until a vehicle is tagged, and each bucket's count of changes.
+    pub async fn head(service: &dyn Service) -> Result<(u64, Vec<u64>)> {
+        store::get_or_default(service, HEAD_KEY).await
+    }
+
+    /// The tags as of a head, or `None` if these are as new.
+    pub async fn newer(
+        &self,
+        service: &dyn Service,
+        lane: &Lane,
+        (version, changes): (u64, Vec<u64>),
+    ) -> Result<Option<Self>> {
+        if version <= self.version {
+            return Ok(None);
+        }
+        let mut buckets = self.buckets.clone();
+        buckets.resize(BUCKETS, Default::default());
+        let stale = Vec::from_iter((0..BUCKETS).filter(|&it| buckets[it].0 != changes[it]));
+        let fetch = |number| async move {
+            let (_, packed) = store::get_or_default::<bytes::Bytes>(service, &key(number)).await?;
+            let bucket = lane.run(move || Bucket::unpack(&packed)).await;
+            let unreadable =
+                || ServiceError::Unavailable("this version cannot read the tags".into());
+            Result::Ok((number, bucket.ok_or_else(unreadable)?))
+        };
+        let mut fetched = stream::iter(stale).map(fetch).buffer_unordered(FETCHES_AT_ONCE);
+        while let Some((number, bucket)) = fetched.try_next().await? {
+            buckets[number] = (changes[number], Arc::new(bucket));
+        }
+        Ok(Some(Self { version, buckets }))
+    }
+
+    #[cfg(test)]
+    pub fn from_csv(csv: &str) -> Self {
+        let edits = rows::read_csv(csv.as_bytes()).unwrap();
+        Self::default().edited(&edits, 0..BUCKETS).unwrap()
+    }
+}

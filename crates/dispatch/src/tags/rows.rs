@@ -1,0 +1,184 @@
+//! Changes to tags, as CSV or JSON, and what they do to the table.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use convoy_core::{Vehicle, check_vehicle};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::{BUCKETS, Bucket, Tagged, Tags, VEHICLES_MAX, WATCHED_MAX, bucket_of};
+
+pub const WORD_BYTES_MAX: usize = 100;
+const COLUMNS: [&str; 4] = ["vehicle", "owner", "cargo", "watched"];
+
+/// A field that is left out stays as it is. An empty word removes that tag.
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = TagRow)]
+pub struct Row {
+    #[schema(value_type = String)]
+    vehicle: Vehicle,
+    #[schema(value_type = Option<String>)]
+    owner: Option<Vehicle>,
+    #[schema(value_type = Option<String>)]
+    cargo: Option<Vehicle>,
+    watched: Option<bool>,
+}
+
+/// The rows of each bucket, in the order given.
+pub struct Edits(Vec<Vec<Row>>);
+
+impl Edits {
+    fn new() -> Self {
+        Self((0..BUCKETS).map(|_| Vec::new()).collect())
+    }
+
+    fn push(&mut self, row: Row) -> Result<(), String> {
+        check_vehicle(row.vehicle.as_bytes()).map_err(|why| why.to_string())?;
+        let is_fit =
+            |word: &Vehicle| word.len() <= WORD_BYTES_MAX && !word.contains(char::is_control);
+        if !row.owner.iter().chain(&row.cargo).all(is_fit) {
+            return Err(format!("an owner or cargo is up to {WORD_BYTES_MAX} bytes on one line"));
+        }
+        let bucket = &mut self.0[bucket_of(&row.vehicle)];
+        if bucket.len() > 2 * VEHICLES_MAX / BUCKETS {
+            return Err(format!("a cluster holds tags for {VEHICLES_MAX} vehicles"));
+        }
+        bucket.push(row);
+        Ok(())
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+}
+
+pub fn read_json(body: &[u8]) -> Result<Edits, String> {
+    let rows: Vec<Row> = serde_json::from_slice(body).map_err(|why| why.to_string())?;
+    let mut edits = Edits::new();
+    for (number, row) in (1..).zip(rows) {
+        edits.push(row).map_err(|why| format!("row {number}: {why}"))?;
+    }
+    Ok(edits)
+}
+
+fn read_watched(text: &str) -> Result<bool, String> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "yes" | "1" => Ok(true),
+        "false" | "no" | "0" | "" => Ok(false),
+        _ => Err(format!("watched is {text:?}; allowed: true, yes, 1, false, no, 0 or nothing")),
+    }
+}
+
+/// The place of each of [`COLUMNS`] in the header.
+fn read_header(header: &csv::StringRecord) -> Result<[Option<usize>; 4], String> {
+    let mut places = [None; 4];
+    for (place, name) in header.iter().enumerate() {
+        let Some(column) = COLUMNS.iter().position(|it| it.eq_ignore_ascii_case(name)) else {
+            let name = &name[..name.floor_char_boundary(80)];
+            return Err(format!(
+                "the header has the column {name:?}; allowed: vehicle, owner, cargo and watched, \
+                 with commas between"
+            ));
+        };
+        if places[column].replace(place).is_some() {
+            return Err(format!("the header has {name} twice"));
+        }
+    }
+    if places[0].is_none() || header.len() < 2 {
+        return Err("the header needs vehicle, and one of owner, cargo and watched".into());
+    }
+    Ok(places)
+}
+
+pub fn read_csv(body: &[u8]) -> Result<Edits, String> {
+    let explain = |error: csv::Error| match error.kind() {
+        csv::ErrorKind::Utf8 { .. } => format!("save the file as UTF-8: {error}"),
+        _ => error.to_string(),
+    };
+    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(body);
+    let places = read_header(reader.headers().map_err(explain)?)?;
+    let (mut edits, mut record) = (Edits::new(), csv::StringRecord::new());
+    while reader.read_record(&mut record).map_err(explain)? {
+        if record.iter().all(str::is_empty) {
+            continue;
+        }
+        let [vehicle, owner, cargo, watched] = places.map(|place| record.get(place?));
+        let row = watched.map(read_watched).transpose().and_then(|watched| {
+            let vehicle = vehicle.unwrap_or_default();
+            if is_rounded(vehicle) {
+                return Err(format!("a spreadsheet has rounded the ID {vehicle}; save it as text"));
+            }
+            let (owner, cargo) = (owner.map(Into::into), cargo.map(Into::into));
+            edits.push(Row { vehicle: vehicle.into(), owner, cargo, watched })
+        });
+        row.map_err(|why| format!("line {}: {why}", record.position().map_or(0, |it| it.line())))?;
+    }
+    Ok(edits)
+}
+
+/// Such as `3.56938E+14`.
+fn is_rounded(vehicle: &str) -> bool {
+    vehicle.contains("E+") && vehicle.parse::<f64>().is_ok()
+}
+
+impl Tags {
+    /// These tags with the edits of some buckets made.
+    pub(super) fn edited(&self, edits: &Edits, buckets: Range<usize>) -> Result<Self, String> {
+        let mut tags = self.clone();
+        tags.buckets.resize(BUCKETS, Default::default());
+        for number in buckets.filter(|&number| !edits.0[number].is_empty()) {
+            let (changes, old) = tags.buckets[number].clone();
+            let mut rows: BTreeMap<_, _> = old.rows().collect();
+            for row in &edits.0[number] {
+                let tagged = rows.entry(&row.vehicle).or_default();
+                tagged.owner = row.owner.as_deref().unwrap_or(tagged.owner);
+                tagged.cargo = row.cargo.as_deref().unwrap_or(tagged.cargo);
+                tagged.watched = row.watched.unwrap_or(tagged.watched);
+            }
+            let kept = rows.into_iter().filter(|(_, tagged)| *tagged != Tagged::default());
+            tags.buckets[number] = (changes + 1, Arc::new(Bucket::of(kept)));
+        }
+        if tags.count() > VEHICLES_MAX || tags.watched().count() > WATCHED_MAX {
+            return Err(format!(
+                "a cluster holds tags for {VEHICLES_MAX} vehicles, of which {WATCHED_MAX} may be watched"
+            ));
+        }
+        Ok(tags)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_as_a_spreadsheet_saves_it_changes_only_the_columns_that_it_has() {
+        let first = "\u{feff}Vehicle,Owner,Watched\r\n007,\"Müller, Inc\",TRUE\r\nb,x,\r\n,,\r\n";
+        let tags = Tags::from_csv(first);
+        let edits = read_csv(b"vehicle,cargo\n007,steel\n").unwrap();
+        let tags = tags.edited(&edits, 0..BUCKETS).unwrap();
+        assert_eq!(tags.of("007"), Tagged { owner: "Müller, Inc", cargo: "steel", watched: true });
+        assert!(tags.of("007").has(&String::from("owner:MÜLLER, inc").try_into().unwrap()));
+        let edits = read_json(br#"[{"vehicle":"b","owner":""}]"#).unwrap();
+        assert_eq!(tags.edited(&edits, 0..BUCKETS).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_names_the_cause() {
+        let cases: [(&[u8], &str); 6] = [
+            (b"vehicle;owner\na;b\n", "with commas between"),
+            (b"a,acme\n", "the column \"a\""),
+            (b"vehicle,owner\na,M\xfcller\n", "UTF-8"),
+            (b"vehicle,watched\na,1\nb,maybe\n", "line 3: watched"),
+            (b"vehicle,watched\n3.56938E+14,1\n", "rounded"),
+            (b"vehicle,watched\n,1\n", "line 2"),
+        ];
+        for (file, cause) in cases {
+            let found = read_csv(file).err().unwrap();
+            assert!(found.contains(cause), "{found}");
+        }
+    }
+}

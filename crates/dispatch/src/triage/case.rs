@@ -1,0 +1,203 @@
+//! The incidents that triage has to look at, copied off the board. It does no I/O.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
+
+use super::assessment::Assessment;
+use super::facts::{self, Tracks};
+use super::priority::{self, Reason, Signs, Such};
+use crate::board::Board;
+use crate::board::incident::{Incident, IncidentId, IncidentKind, Subject};
+use crate::rules::Rules;
+
+/// An open alert is assessed anew at least this often, so a new board soon finds it.
+const RENEW_SLICES: Slice = 6;
+/// So many members of a group are looked up.
+const SAMPLE_MAX: usize = 40;
+/// For this long, a member that has left is still missed if it is silent.
+const MISSED_MS: Millis = 600_000;
+
+pub struct Case {
+    pub kind: IncidentKind,
+    pub members: Vec<Vehicle>,
+    left_lately: Vec<Vehicle>,
+    on_trip_alert: Option<Such>,
+    /// Whether today's fixes say anything about it.
+    pub is_live: bool,
+    pub is_alert: bool,
+    pub has_closed: bool,
+    pub previous: Option<Arc<Assessment>>,
+    /// What is known so far.
+    pub assessment: Assessment,
+}
+
+/// The vehicles that have an open route or pace alert, with how many each has.
+pub struct TripAlerts<'a>(HashMap<&'a Vehicle, u8>);
+
+impl<'a> TripAlerts<'a> {
+    pub fn on(board: &'a Board) -> Self {
+        let mut counts = HashMap::new();
+        for (id, _) in board.iter().filter(|(_, it)| it.trip.is_some() && it.ended.is_none()) {
+            *counts.entry(&id.vehicle).or_default() += 1;
+        }
+        Self(counts)
+    }
+}
+
+/// Whether an alert has had no assessment since it was raised.
+pub fn is_new(incident: &Incident) -> bool {
+    incident.is_alert()
+        && incident.assessment.as_ref().is_none_or(|it| it.slice < incident.raised.0)
+}
+
+/// Whether an alert is still open, or has closed since its last assessment.
+pub fn is_current(board: &Board, incident: &Incident) -> bool {
+    let assessed = incident.assessment.as_ref().map_or(Slice::MIN, |it| it.slice);
+    incident.is_alert() && board.closed(incident).is_none_or(|closed| assessed < closed)
+}
+
+impl Case {
+    pub fn new(board: &Board, trips: &TripAlerts, id: &IncidentId, incident: &Incident) -> Self {
+        let slice = board.closed(incident).unwrap_or(board.published);
+        let since = slice - MISSED_MS / board.settings.slice_ms;
+        let lately = incident.timeline.iter().filter(|(when, _)| *when > since);
+        let left = lately.flat_map(|(_, what)| what.left());
+        let left = left.filter(|vehicle| incident.vehicles.binary_search(vehicle).is_err());
+        let own = u8::from(incident.trip.is_some() && incident.ended.is_none());
+        let has_other = |member: &&Vehicle| trips.0.get(member).is_some_and(|count| *count > own);
+        let previous = incident.assessment.clone().filter(|_| incident.is_alert());
+        let kept = previous.as_deref().filter(|it| it.slice >= incident.raised.0);
+        let assessment = Assessment {
+            incident: id.clone(),
+            slice,
+            raised: incident.raised.0,
+            raised_at: (!incident.raised_unseen).then_some(incident.raised.1),
+            called: incident.alarm.rests_since().unwrap_or(slice),
+            place: incident.place,
+            concern: kept.and_then(|it| it.concern),
+            silence: kept.and_then(|it| it.silence),
+            motion: kept.and_then(|it| it.motion),
+            others_near: kept.and_then(|it| it.others_near),
+            reasons: Vec::new(),
+            earlier: kept.map(|it| it.earlier.clone()).unwrap_or_default(),
+        };
+        Self {
+            kind: incident.kind,
+            members: incident.vehicles.clone(),
+            left_lately: left.take(SAMPLE_MAX).cloned().collect(),
+            on_trip_alert: Such::of(incident.vehicles.iter().filter(has_other)),
+            is_live: slice + 1 >= board.published,
+            is_alert: incident.is_alert(),
+            has_closed: board.closed(incident).is_some(),
+            previous,
+            assessment,
+        }
+    }
+
+    /// A vehicle that has just gone silent.
+    pub fn of_silence(assessment: Assessment) -> Self {
+        Self {
+            kind: IncidentKind::Silent,
+            members: vec![assessment.incident.vehicle.clone()],
+            left_lately: Vec::new(),
+            on_trip_alert: None,
+            is_live: false,
+            is_alert: true,
+            has_closed: false,
+            previous: None,
+            assessment,
+        }
+    }
+
+    pub fn is_group(&self) -> bool {
+        self.assessment.incident.subject == Subject::Group
+    }
+
+    pub fn sample(&self) -> Vec<Vehicle> {
+        self.members
+            .iter()
+            .step_by(self.members.len().div_ceil(SAMPLE_MAX).max(1))
+            .cloned()
+            .collect()
+    }
+
+    /// The vehicles whose fixes it needs.
+    pub fn witnesses(&self) -> impl Iterator<Item = Vehicle> {
+        let all = self.sample().into_iter().chain(self.left_lately.iter().cloned());
+        all.filter(|_| self.is_live && self.kind != IncidentKind::Silent)
+    }
+
+    /// Where one of its members was last seen, which is later than the slice.
+    pub fn latest_place(&self, tracks: &Tracks) -> Option<Point> {
+        let latest = self.sample().into_iter().filter_map(|it| tracks.get(&it)?.last().copied());
+        latest.max_by_key(|fix| fix.time_ms).map(|fix| fix.point)
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.previous.as_ref().is_none_or(|it| it.slice + RENEW_SLICES <= self.assessment.slice)
+    }
+
+    pub fn measure(&mut self, settings: &Settings, tracks: &Tracks) {
+        let time_ms = settings.end_of(self.assessment.slice);
+        // Members that are dispersing say nothing of the group that they were.
+        if self.is_live && (self.assessment.motion.is_none() || !self.has_closed) {
+            let motion = facts::motion(tracks, &self.sample(), time_ms);
+            self.assessment.motion = motion.or(self.assessment.motion);
+        }
+    }
+
+    /// The members that have not been heard for longer than their tracks can be reckoned on.
+    fn silent(&self, settings: &Settings, tracks: &Tracks) -> Option<Such> {
+        if self.kind == IncidentKind::Silent {
+            return Such::of(self.members.iter());
+        }
+        let heard_ms = settings.end_of(self.assessment.slice) - settings.reckon_ms_max;
+        let witnesses = Vec::from_iter(self.witnesses());
+        // Parked vehicles switch their trackers off. One whose shard gave no answer has no track.
+        if !matches!(self.kind, IncidentKind::Convoy | IncidentKind::Crowd) {
+            return None;
+        } else if witnesses.is_empty() || !witnesses.iter().all(|it| tracks.contains_key(it)) {
+            return self.previous.as_ref()?.reasons.iter().find_map(|(reason, _)| match reason {
+                Reason::Silent(such) => Some(such.clone()),
+                _ => None,
+            });
+        }
+        Such::of(
+            witnesses
+                .iter()
+                .filter(|it| tracks[*it].last().is_none_or(|fix| fix.time_ms < heard_ms)),
+        )
+    }
+
+    pub fn rank(&mut self, settings: &Settings, rules: &Rules, tracks: &Tracks) {
+        let Assessment { slice, raised, place, others_near, .. } = self.assessment;
+        let age_ms = (slice - raised) * settings.slice_ms;
+        let is_over =
+            self.has_closed || self.assessment.silence.is_some_and(|it| it.ended.is_some());
+        let signs = Signs {
+            members: &self.members,
+            place,
+            silent: self.silent(settings, tracks),
+            on_trip_alert: self.on_trip_alert.clone(),
+            age_ms: (!is_over).then_some(age_ms),
+            together_ms: if self.is_group() { age_ms + settings.duration_ms } else { 0 },
+            others_near,
+        };
+        self.assessment.reasons = priority::reasons(signs, rules);
+    }
+
+    /// Whether its assessment says anything that the last did not.
+    pub fn is_news(&self) -> bool {
+        let new = &self.assessment;
+        self.is_due()
+            || self.has_closed
+            || self.previous.as_deref().is_some_and(|old| {
+                old.slice < new.raised
+                    || (&old.reasons, old.concern, old.silence)
+                        != (&new.reasons, new.concern, new.silence)
+                    || (old.others_near, &old.earlier) != (new.others_near, &new.earlier)
+            })
+    }
+}

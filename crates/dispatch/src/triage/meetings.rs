@@ -1,0 +1,107 @@
+//! Which earlier alerts had the same vehicles.
+//!
+//! Each group's first alert is entered in a ledger with some of its members. The coordinator holds
+//! the latest [`KEPT`] of them: a day's worth at two million vehicles, and years' in a small fleet.
+
+use std::collections::{HashMap, VecDeque};
+
+use convoy_core::{Slice, Vehicle};
+use convoy_service::{Ledger, LedgerQuery, Result, Service};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::board::incident::IncidentId;
+use crate::ledger;
+
+const KEPT: usize = 200_000;
+/// A larger group is known by the members whose digests are smallest.
+const MEMBERS_MAX: usize = 8;
+const EARLIER_MAX: usize = 3;
+/// So many of each vehicle's meetings are remembered.
+const PER_VEHICLE: usize = 4;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Meeting {
+    pub incident: IncidentId,
+    pub raised: Slice,
+    members: Vec<u64>,
+}
+
+impl Meeting {
+    pub fn new(incident: IncidentId, raised: Slice, members: &[Vehicle]) -> Self {
+        let mut members: Vec<u64> = members.iter().map(|it| xxh3_64(it.as_bytes())).collect();
+        members.sort_unstable();
+        members.truncate(MEMBERS_MAX);
+        members.shrink_to_fit();
+        Self { incident, raised, members }
+    }
+}
+
+#[derive(Default)]
+pub struct Meetings {
+    kept: VecDeque<Meeting>,
+    /// How many have left the front of `kept`.
+    dropped: u32,
+    /// Each vehicle's latest meetings, the last first, counted from 1.
+    by_member: HashMap<u64, [u32; PER_VEHICLE]>,
+}
+
+impl Meetings {
+    pub async fn read(service: &dyn Service) -> Result<Vec<Meeting>> {
+        let last = service.ledger(LedgerQuery::after(Ledger::Meetings, u64::MAX)).await?.last;
+        let latest = LedgerQuery::after(Ledger::Meetings, last.saturating_sub(KEPT as u64));
+        Ok(ledger::read(service, latest).await?.entries)
+    }
+
+    pub fn add(&mut self, meeting: Meeting) {
+        let number = self.dropped + self.kept.len() as u32 + 1;
+        for &member in &meeting.members {
+            let latest = self.by_member.entry(member).or_default();
+            latest.rotate_right(1);
+            latest[0] = number;
+        }
+        self.kept.push_back(meeting);
+        if self.kept.len() > KEPT {
+            self.dropped += 1;
+            for member in self.kept.pop_front().into_iter().flat_map(|old| old.members) {
+                if self.by_member.get(&member).is_some_and(|latest| latest[0] <= self.dropped) {
+                    self.by_member.remove(&member);
+                }
+            }
+        }
+    }
+
+    /// The latest other incidents that had most of these members.
+    pub fn before(&self, meeting: &Meeting) -> Vec<(IncidentId, Slice)> {
+        let numbers = meeting.members.iter().filter_map(|member| self.by_member.get(member));
+        let mut numbers: Vec<u32> = numbers.flatten().copied().collect();
+        numbers.sort_unstable();
+        let shared =
+            numbers.chunk_by(|a, b| a == b).filter(|it| 2 * it.len() > meeting.members.len());
+        let found = shared
+            .rev()
+            .filter_map(|it| self.kept.get(it[0].checked_sub(self.dropped + 1)? as usize));
+        let others =
+            found.filter(|it| it.incident != meeting.incident && it.raised < meeting.raised);
+        others.take(EARLIER_MAX).map(|it| (it.incident.clone(), it.raised)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_meeting_recalls_those_that_had_most_of_its_members() {
+        let meeting = |raised: Slice, members: &str| {
+            let members: Vec<Vehicle> = members.split(' ').map(Into::into).collect();
+            Meeting::new(format!("{raised}-a").parse().unwrap(), raised, &members)
+        };
+        let mut meetings = Meetings::default();
+        for (raised, members) in [(1, "a b c d e"), (2, "a b x y z"), (3, "c d e f g")] {
+            meetings.add(meeting(raised, members));
+        }
+        let earlier = meetings.before(&meeting(4, "a b c d e"));
+        assert_eq!(Vec::from_iter(earlier.iter().map(|it| it.1)), [3, 1]);
+    }
+}

@@ -1,0 +1,258 @@
+//! What triage does after each slice: first the new alerts, which webhooks wait for, then the rest.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use convoy_core::{Settings, Slice, Vehicle};
+use convoy_service::{Append, Ledger, LedgerEntry, Result, Sighting};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::assessment::{Assessment, Silence};
+use super::case::{self, Case, TripAlerts};
+use super::concerns::{self, Concerns, Patrol};
+use super::facts::{self, Tracks};
+use super::meetings::{Meeting, Meetings};
+use super::places::{self, Places};
+use super::silence::Lookout;
+use crate::board::incident::{IncidentId, IncidentKind, Subject};
+use crate::board::{self, Board};
+use crate::rules::Rules;
+use crate::{Dispatch, ledger, locate};
+
+/// The most alerts that are assessed after one slice. Those that have waited longest come first.
+const CASES_MAX: usize = 4_000;
+/// Evidence that takes longer than this is done without.
+const EVIDENCE_TIME_MAX: Duration = Duration::from_secs(3);
+/// An append stays small, so that no slice waits long behind it.
+const ENTRIES_AN_APPEND: usize = 1_000;
+
+/// What is remembered from slice to slice. It is worked on off the async threads.
+struct Memory {
+    meetings: Meetings,
+    lookout: Lookout,
+}
+
+pub struct Triage<'a> {
+    dispatch: &'a Dispatch,
+    settings: Settings,
+    concerns: Arc<tokio::sync::Mutex<Concerns>>,
+    memory: Arc<Mutex<Memory>>,
+}
+
+/// The alerts that pass a test, those that were assessed longest ago first.
+fn cases(
+    board: &Board,
+    trips: &TripAlerts,
+    test: impl Fn(&board::incident::Incident) -> bool,
+) -> Vec<Case> {
+    let mut found: Vec<_> = board.iter().filter(|(_, incident)| test(incident)).collect();
+    found.sort_by_key(|(_, it)| (it.assessment.as_ref().map(|it| it.slice), -it.raised.0));
+    found.into_iter().take(CASES_MAX).map(|(id, it)| Case::new(board, trips, id, it)).collect()
+}
+
+impl<'a> Triage<'a> {
+    pub async fn load(dispatch: &'a Dispatch) -> Result<Self> {
+        let service = &*dispatch.service;
+        let (places, earlier) = tokio::try_join!(Places::load(service), Meetings::read(service))?;
+        let index = move || {
+            let mut meetings = Meetings::default();
+            earlier.into_iter().for_each(|meeting| meetings.add(meeting));
+            meetings
+        };
+        let memory =
+            Memory { meetings: dispatch.ranking.run(index).await, lookout: Lookout::default() };
+        Ok(Self {
+            dispatch,
+            settings: service.charter()?.settings,
+            concerns: Arc::new(Concerns::new(places).into()),
+            memory: Arc::new(memory.into()),
+        })
+    }
+
+    pub async fn round(&mut self) -> Result<()> {
+        let (dispatch, began) = (self.dispatch, Instant::now());
+        let pick = |board: &Board| {
+            (
+                board.published,
+                board.rules.clone(),
+                cases(board, &TripAlerts::on(board), case::is_new),
+            )
+        };
+        let (slice, rules, mut new) = dispatch.board.read(pick).await?;
+        let tracks = self.latest(slice, new.iter().flat_map(Case::witnesses).collect()).await;
+        new.iter_mut().for_each(|case| case.measure(&self.settings, &tracks));
+        let met = self.record(rules, new, tracks).await?;
+        dispatch.triage.done.send_modify(|done| done.new = slice);
+        let new_took = began.elapsed();
+
+        board::read_assessments(dispatch).await?;
+        let more_met = self.assess_the_rest().await?;
+        dispatch.triage.done.send_modify(|done| done.all = slice);
+        board::read_assessments(dispatch).await?;
+        self.append(Ledger::Meetings, [met, more_met].concat()).await?;
+        let part = slice.rem_euclid(places::PARTS as Slice) as usize;
+        self.concerns.lock().await.places.save(&*dispatch.service, part).await?;
+        tracing::debug!(slice, ?new_took, took = ?began.elapsed(), "triaged");
+        Ok(())
+    }
+
+    /// The fixes that the shards still have in memory.
+    async fn latest(&self, slice: Slice, vehicles: Vec<Vehicle>) -> Tracks {
+        let (service, settings) = (&*self.dispatch.service, &self.settings);
+        let slice = slice.max(settings.closed_at(service.now_ms()));
+        let window =
+            settings.end_of(slice + 1) - settings.look_back_ms..settings.close_of(slice + 1);
+        locate::tracks(service, vehicles, window, EVIDENCE_TIME_MAX).await
+    }
+
+    async fn assess_the_rest(&self) -> Result<Vec<LedgerEntry>> {
+        let (service, settings) = (&*self.dispatch.service, self.settings);
+        let mut concerns = self.concerns.clone().lock_owned().await;
+        let pick = move |board: &Board| {
+            let trips = TripAlerts::on(board);
+            let mut cases = cases(board, &trips, |incident| case::is_current(board, incident));
+            let (suspects, patrol): (_, Patrol) = concerns.suspects(board, &trips);
+            cases.extend(suspects);
+            (board.published, board.rules.clone(), cases, patrol, concerns)
+        };
+        let (slice, rules, mut cases, patrol, mut concerns) =
+            self.dispatch.board.read(pick).await?;
+        let witnesses =
+            cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.2.clone()));
+        let mut tracks = self.latest(slice, witnesses.collect()).await;
+        concerns.note_strays(patrol, &tracks);
+        let measure = move || {
+            for case in &mut cases {
+                case.measure(&settings, &tracks);
+                concerns::follow(case);
+            }
+            (cases, tracks)
+        };
+        (cases, tracks) = self.dispatch.ranking.run(measure).await;
+
+        let around = self.count_neighbours(&mut cases, &tracks).await;
+        let suspects = around.iter().filter(|(index, _)| !cases[**index].is_alert);
+        let others = suspects.flat_map(|(index, around)| concerns::others(&cases[*index], around));
+        tracks.extend(self.latest(slice, others.cloned().collect()).await);
+        let suspects = cases.iter_mut().enumerate().filter(|(_, case)| !case.is_alert);
+        let alone = suspects.filter_map(|(index, case)| {
+            concerns.judge(case, around.get(&index), &tracks, service.now_ms()).then_some(case)
+        });
+        let mut alone = alone.collect();
+        concerns.spare_while_learning(&mut alone, &rules.tags, service.now_ms());
+        concerns.raise_gatherings(service, &settings, alone).await;
+        cases.retain(|case| case.is_alert);
+        let cases = self.look_out(slice, &rules, cases).await;
+        self.record(rules, cases, tracks).await
+    }
+
+    /// Returns the vehicles around the groups that are due, each by its place in `cases`.
+    async fn count_neighbours(
+        &self,
+        cases: &mut [Case],
+        tracks: &Tracks,
+    ) -> HashMap<usize, Sighting> {
+        let is_due = |case: &Case| {
+            let is_wanted = case.is_alert || case.kind == IncidentKind::Stationary;
+            case.is_group()
+                && is_wanted
+                && !case.has_closed
+                && (case.is_due() || case.assessment.others_near.is_none())
+        };
+        let due = cases.iter().enumerate().filter(|(_, case)| is_due(case));
+        let placed = due.filter_map(|(index, case)| Some((index, case.latest_place(tracks)?)));
+        let (indices, places): (Vec<_>, Vec<_>) = placed.unzip();
+        if places.is_empty() {
+            return HashMap::new();
+        }
+        let found = timeout(EVIDENCE_TIME_MAX, self.dispatch.service.neighbours(places)).await;
+        let found = found.ok().and_then(Result::ok).unwrap_or_default();
+        for (&index, around) in indices.iter().zip(&found) {
+            let case = &mut cases[index];
+            let beyond_members = around.total.saturating_sub(case.members.len() as u64) as usize;
+            case.assessment.others_near =
+                Some(concerns::others(case, around).count().max(beyond_members) as u32);
+        }
+        indices.into_iter().zip(found).collect()
+    }
+
+    /// Adds a case for each watched vehicle that has gone silent, and ends those that are over.
+    async fn look_out(&self, slice: Slice, rules: &Arc<Rules>, mut cases: Vec<Case>) -> Vec<Case> {
+        let latest = self.latest(slice, rules.tags.watched().cloned().collect()).await;
+        let (memory, settings, rules) = (self.memory.clone(), self.settings, rules.clone());
+        let look = move || {
+            let lookout = &mut memory.lock().lookout;
+            let silent = lookout.look(&settings, slice, &latest);
+            for case in &mut cases {
+                let Assessment { incident, silence: Some(silence), .. } = &mut case.assessment
+                else {
+                    continue;
+                };
+                let is_watched = rules.tags.of(&incident.vehicle).watched;
+                let end = lookout.end_of(&settings, slice, incident, is_watched);
+                silence.ended = silence.ended.or(end.map(|end| (slice, end)));
+            }
+            for (vehicle, track) in silent.into_iter().filter(|it| rules.tags.of(&it.0).watched) {
+                let (last, members) = (track[track.len() - 1], [vehicle.clone()]);
+                let motion =
+                    facts::motion(&[(vehicle.clone(), track)].into(), &members, last.time_ms);
+                cases.push(Case::of_silence(Assessment {
+                    incident: IncidentId { born: slice, vehicle, subject: Subject::Silent },
+                    slice,
+                    raised: slice,
+                    raised_at: Some(last.point),
+                    called: slice,
+                    place: last.point,
+                    concern: None,
+                    silence: Some(Silence { last_fix_ms: last.time_ms, ended: None }),
+                    motion,
+                    others_near: None,
+                    reasons: Vec::new(),
+                    earlier: Vec::new(),
+                }));
+            }
+            cases
+        };
+        self.dispatch.ranking.run(look).await
+    }
+
+    /// Ranks the cases, and enters those that have changed. Returns the entries of new meetings.
+    async fn record(
+        &self,
+        rules: Arc<Rules>,
+        cases: Vec<Case>,
+        tracks: Tracks,
+    ) -> Result<Vec<LedgerEntry>> {
+        let (memory, settings) = (self.memory.clone(), self.settings);
+        let rank = move || {
+            let (mut assessed, mut met, mut memory) = (Vec::new(), Vec::new(), memory.lock());
+            for mut case in cases {
+                let hour = ledger::hour_of(&settings, case.assessment.slice);
+                let Assessment { incident, raised, .. } = case.assessment.clone();
+                if case.is_group() && case.previous.is_none() {
+                    let meeting = Meeting::new(incident.clone(), raised, &case.members);
+                    case.assessment.earlier = memory.meetings.before(&meeting);
+                    met.push(ledger::entry(hour, String::new(), &meeting));
+                    memory.meetings.add(meeting);
+                }
+                case.rank(&settings, &rules, &tracks);
+                if case.is_news() {
+                    assessed.push(ledger::entry(hour, incident.to_string(), &case.assessment));
+                }
+            }
+            (assessed, met)
+        };
+        let (assessed, met) = self.dispatch.ranking.run(rank).await;
+        self.append(Ledger::Assessments, assessed).await.map(|()| met)
+    }
+
+    async fn append(&self, ledger: Ledger, entries: Vec<LedgerEntry>) -> Result<()> {
+        for entries in entries.chunks(ENTRIES_AN_APPEND) {
+            let append = Append { ledger, if_last: None, entries: entries.to_vec() };
+            self.dispatch.service.append(Vec::new(), append).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! `/v1/priorities`: the weights by which alerts are ranked.
+
+use axum::Json;
+use axum::http::StatusCode;
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, scope};
+
+use super::priority::{WEIGHT_MAX, Weights};
+use crate::rules::{self, Rules, zones};
+use crate::{Shared, store};
+
+pub const KEY: &str = "priorities";
+
+/// Show the weights of the reasons for priority
+#[utoipa::path(get, path = "/v1/priorities", operation_id = "priorities", tag = "incidents",
+    responses((status = 200, description = "Those in force", body = Weights)))]
+pub async fn get(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Json<Weights>, ApiError> {
+    Ok(Json(dispatch.rules.current(&*dispatch.service).await?.weights.clone()))
+}
+
+/// Set the weights of the reasons for priority
+///
+/// Open alerts are ranked by them from the next slice on.
+#[utoipa::path(put, path = "/v1/priorities", operation_id = "put_priorities", tag = "incidents",
+    request_body = Weights,
+    responses(
+        (status = 204, description = "They are stored"),
+        (status = 404, description = "There is no such zone", body = ErrorBody),
+    ))]
+pub async fn put(
+    caller: Allowed<scope::Admin>,
+    dispatch: Shared,
+    JsonBody(weights): JsonBody<Weights>,
+) -> Result<StatusCode, ApiError> {
+    let mut shown = serde_json::json!(weights);
+    let mut fields = shown.as_object().into_iter().flatten();
+    if let Some((name, weight)) = fields.find(|it| it.1.as_u64() > Some(WEIGHT_MAX.into())) {
+        return Err(ApiError::bad_request(format!(
+            "{name} is {weight}; allowed: 0 to {WEIGHT_MAX}"
+        )));
+    }
+    let plan = |rules: &Rules| {
+        for zone in &weights.risk_zones {
+            rules.zone(zone).ok_or_else(|| zones::unknown(zone))?;
+        }
+        Ok(vec![store::put(KEY, &weights)])
+    };
+    shown["risk_zones"] = weights.risk_zones.len().into();
+    let logged = Change::new(caller.name, dispatch.service.now_ms(), "priorities.saved", "");
+    rules::change(&dispatch, logged.with(shown.to_string()), plan).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,137 @@
+//! `/v1/vehicles`: finding a vehicle, and where it is and has been.
+
+use std::ops::Range;
+
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use convoy_api::{Allowed, ApiError, Params, Time, scope};
+use convoy_core::{Fix, Millis, Vehicle, check_vehicle};
+use convoy_service::Phrase;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::Shared;
+use crate::incidents::{export, replay};
+use crate::input::{NAME_BYTES_MAX, Named, check_length, stamp};
+use crate::tags::Tagged;
+use crate::triage::facts::{self, Motion};
+
+/// How far back the last fix is looked for, in steps: memory has the first.
+const LOOK_BACKS_MS: [Millis; 3] = [90_000, 600_000, 3_600_000];
+
+#[derive(Serialize, ToSchema)]
+pub struct LastFix {
+    #[schema(value_type = String)]
+    time: Timestamp,
+    lat: f64,
+    lon: f64,
+}
+
+impl From<Fix> for LastFix {
+    fn from(fix: Fix) -> Self {
+        Self { time: stamp(fix.time_ms), lat: fix.point.lat(), lon: fix.point.lon() }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VehiclesQuery {
+    /// Part of the ID, in either case.
+    search: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct VehicleFound {
+    #[schema(value_type = String)]
+    vehicle: Vehicle,
+    last_fix: LastFix,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct VehiclesFound {
+    /// Up to 24, the shortest IDs first.
+    vehicles: Vec<VehicleFound>,
+    total: u64,
+}
+
+/// Find the vehicles that are reporting, by part of their ID
+#[utoipa::path(get, path = "/v1/vehicles", operation_id = "vehicles", tag = "vehicles",
+    params(VehiclesQuery), responses((status = 200, description = "Some of them", body = VehiclesFound)))]
+pub async fn search(
+    _: Allowed<scope::Read>,
+    dispatch: Shared,
+    Params(VehiclesQuery { search }): Params<VehiclesQuery>,
+) -> Result<Json<VehiclesFound>, ApiError> {
+    check_length("search", &search, NAME_BYTES_MAX)?;
+    let found = dispatch.service.vehicles_named(Phrase::new(&search));
+    let found = dispatch.history.in_turn(found).await?;
+    let vehicles = found.vehicles.into_iter();
+    let vehicles = vehicles.map(|(vehicle, fix)| VehicleFound { vehicle, last_fix: fix.into() });
+    Ok(Json(VehiclesFound { vehicles: vehicles.collect(), total: found.total }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct VehicleDetail<'a> {
+    vehicle: &'a str,
+    tags: Tagged<'a>,
+    /// None if it has not reported for an hour.
+    last_fix: Option<LastFix>,
+    /// At that fix.
+    motion: Option<Motion>,
+    zones: Vec<String>,
+}
+
+fn checked(vehicle: &str) -> Result<Vehicle, ApiError> {
+    check_vehicle(vehicle.as_bytes()).map(|()| vehicle.into()).map_err(ApiError::bad_request)
+}
+
+/// Show a vehicle's tags and where it is
+#[utoipa::path(get, path = "/v1/vehicles/{id}", operation_id = "vehicle", tag = "vehicles",
+    params(("id" = String, Path)),
+    responses((status = 200, description = "What is known of it", body = VehicleDetail)))]
+pub async fn get(
+    _: Allowed<scope::Read>,
+    dispatch: Shared,
+    Named(id): Named,
+) -> Result<Response, ApiError> {
+    let (service, vehicles) = (&*dispatch.service, [checked(&id)?]);
+    let (now_ms, ahead_ms) = (service.now_ms(), service.charter()?.settings.ahead_ms_max);
+    let mut tracks = facts::Tracks::new();
+    for look_back_ms in LOOK_BACKS_MS {
+        if tracks.values().all(Vec::is_empty) {
+            let read = service.tracks(vehicles.to_vec(), now_ms - look_back_ms, now_ms + ahead_ms);
+            tracks = dispatch.history.in_turn(read).await?.into_iter().collect();
+        }
+    }
+    let (rules, last) =
+        (dispatch.rules.current(service).await?, tracks.values().flatten().last().copied());
+    let detail = VehicleDetail {
+        vehicle: &id,
+        tags: rules.tags.of(&id),
+        last_fix: last.map(LastFix::from),
+        motion: last.and_then(|fix| facts::motion(&tracks, &vehicles, fix.time_ms)),
+        zones: last.map(|fix| rules.zones_at(fix.point)).unwrap_or_default(),
+    };
+    Ok(Json(detail).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrackQuery {
+    from: Time,
+    until: Time,
+}
+
+/// A vehicle's track, in the form of an incident's replay.
+pub async fn track(
+    _: Allowed<scope::Read>,
+    dispatch: Shared,
+    Named(id): Named,
+    Params(TrackQuery { from, until }): Params<TrackQuery>,
+) -> Result<Json<serde_json::Value>, ApiError> {
+    let window: Range<Millis> = from.0..until.0;
+    let tracks = replay::tracks(&dispatch, vec![checked(&id)?], &window).await?;
+    Ok(Json(serde_json::json!({ "features": Vec::from_iter(export::track_features(&tracks)) })))
+}

@@ -1,0 +1,65 @@
+// Inputs and hints that several pages share.
+
+import { get, may, vehicleLink } from "../api.js";
+import { fill, h, options } from "../dom.js";
+import { number } from "../words.js";
+
+const TYPING_MS = 250;
+const VEHICLES_SHOWN = 6;
+
+/** Says why a page has no buttons. */
+export const readOnlyHint = () =>
+  !may("dispatch") &&
+  h(
+    "p",
+    "hint read-only",
+    "Your token can only look. To act, ask your admin for a dispatch token.",
+  );
+
+/** Calls `job` once the typing has paused. @param {HTMLElement} control @param {() => void} job */
+export function afterTyping(control, job) {
+  let timer = 0;
+  control.addEventListener("input", () => {
+    clearTimeout(timer);
+    timer = window.setTimeout(job, TYPING_MS);
+  });
+}
+
+/** Picks one tag. @param {string} tag such as `owner:acme` @param {string} none */
+export function tagField(tag, none = "Any tag") {
+  const choices = { "": none, watched: "Watched", "owner:": "Owner…", "cargo:": "Cargo…" };
+  const sort = h("select", { ariaLabel: "Tag" }, options(Object.entries(choices)));
+  const word = h("input", { ariaLabel: "Owner or cargo", placeholder: "Which?", maxLength: 100 });
+  const colon = tag.indexOf(":") + 1;
+  [sort.value, word.value] = colon ? [tag.slice(0, colon), tag.slice(colon)] : [tag, ""];
+  const show = () => (word.hidden = !sort.value.endsWith(":"));
+  sort.oninput = show;
+  show();
+  const read = () =>
+    word.hidden ? sort.value : word.value.trim() && sort.value + word.value.trim();
+  return { element: h("div", "row tag", sort, word), read };
+}
+
+/** Links to the vehicles whose IDs hold what is typed. @param {HTMLInputElement} input */
+export function vehicleLinks(input) {
+  const element = h("div", { className: "row wrap found", hidden: true });
+  const show = async () => {
+    const search = input.value.trim();
+    const none = { vehicles: [], total: 0 };
+    /** @type {{vehicles: {vehicle: string}[], total: number}} */
+    const found = search ? await get("/v1/vehicles", { search }).catch(() => none) : none;
+    if (search !== input.value.trim()) return;
+    const ids = found.vehicles.slice(0, VEHICLES_SHOWN).map(({ vehicle }) => vehicle);
+    element.hidden = !search;
+    fill(
+      element,
+      h("span", "quiet", ids.length ? "Reporting:" : "No such ID is reporting. Look up"),
+      (ids.length ? ids : [search]).map((id) => h("a", { href: vehicleLink(id) }, id)),
+      found.total > ids.length &&
+        h("span", "quiet", `and ${number(found.total - ids.length)} more`),
+    );
+  };
+  afterTyping(input, show);
+  show();
+  return element;
+}

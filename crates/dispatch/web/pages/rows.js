@@ -1,0 +1,168 @@
+// A list of incidents, of which a dispatcher can pick several and act on them at once.
+
+import { act, incidentLink, may, ownName, send } from "../api.js";
+import { button, chip, fill, h, symbol, tick, toast } from "../dom.js";
+import { clusterNow } from "../live.js";
+import { project } from "../map/canvas.js";
+import { DEEDS, clock, facts, look, plural, some, span, title, whereabouts } from "../words.js";
+
+/** @typedef {import("../map/traffic.js").TrafficMap} TrafficMap */
+
+/** From this priority on, an alert stands out. It is the default weight of a watched member. */
+const PRIORITY_HIGH = 50;
+/** The most that a node takes in one request. */
+const PICKED_MAX = 1000;
+
+/** @param {Summary} incident */
+export function priorityBadge({ alert, priority }) {
+  const className = priority >= PRIORITY_HIGH ? "priority high" : "priority";
+  return alert && h("b", { className, title: "Priority" }, String(priority));
+}
+
+/** @param {Summary} incident */
+function description(incident) {
+  const { id, state, ended, explanation, reasons, earlier, decision } = incident;
+  const [note, motion] = [incident.last_action, facts(incident).join(" · ")];
+  const why = reasons.map(({ text }) => text).join(" · ");
+  return [
+    h(
+      "div",
+      "row",
+      h("a", { href: incidentLink(id) }, title(incident)),
+      ended && chip("Ended"),
+      earlier.length > 0 && chip("Met before", "warn"),
+    ),
+    explanation && h("div", "explanation", explanation),
+    incident.size > 1 && h("div", "line", some(incident.vehicles.slice(0, 3), incident.size)),
+    why && h("div", "reasons", why),
+    h("div", "quiet", motion),
+    decision &&
+      state !== "new" &&
+      h(
+        "div",
+        "line deed",
+        `${DEEDS[state]} by ${decision.by}`,
+        decision.note && `: ${decision.note}`,
+      ),
+    note?.note_only && note.note && h("div", "line deed", `${note.by}: ${note.note}`),
+    h("div", "line quiet", whereabouts(incident)),
+  ];
+}
+
+/** A row that is updated in place, so that its controls keep the focus while its incident moves. */
+class Row {
+  box = h("input", { type: "checkbox", ariaLabel: "Pick", hidden: !may("dispatch") });
+  #parts = [h("div", "rank"), h("div", "about"), h("div", "side")];
+  element = h("li", "incident", h("div", "sign", this.#parts[0], this.box), this.#parts.slice(1));
+
+  /** @param {Summary} incident @param {() => void} refresh @param {TrafficMap} [map] */
+  constructor(incident, refresh, map) {
+    this.incident = incident;
+    const acknowledge = () => act(this.incident, "acknowledged").finally(refresh);
+    const locate = () => map?.fit([project([this.incident.lon, this.incident.lat])], 2500);
+    this.buttons = () => [
+      map && button("Map", locate, "small"),
+      this.incident.state === "new" &&
+        may("dispatch") &&
+        button("Acknowledge", acknowledge, "small"),
+    ];
+    if (!map) return;
+    this.element.onpointerenter = () => Object.assign(map, { highlight: incident.id }).redraw();
+    this.element.onpointerleave = () => Object.assign(map, { highlight: "" }).redraw();
+  }
+
+  /** @param {Summary} incident */
+  show(incident) {
+    const [rank, about, side] = this.#parts;
+    const age = span(Math.max(clusterNow() - Date.parse(incident.raised), 60_000));
+    this.incident = incident;
+    this.element.classList.toggle("over", Boolean(incident.ended));
+    fill(rank, symbol(look(incident)), priorityBadge(incident));
+    fill(about, description(incident));
+    fill(
+      side,
+      h("time", { title: clock(incident.raised) }, `${age} ago`),
+      h("div", "row", this.buttons()),
+    );
+    return this.element;
+  }
+}
+
+export class IncidentList {
+  /** @type {Map<string, Row>} */
+  #rows = new Map();
+  #all = h("input");
+  #deeds = h("div", "row");
+  bar = h(
+    "div",
+    { className: "row picking", hidden: true },
+    tick("Pick all", this.#all),
+    this.#deeds,
+  );
+  element = h("ul", "list");
+
+  /** @param {() => void} refresh called after an action @param {TrafficMap} [map] */
+  constructor(refresh, map) {
+    this.refresh = refresh;
+    this.map = map;
+    this.element.onchange = () => this.#offer();
+    this.#all.onchange = () => {
+      this.#rows.forEach((row) => (row.box.checked = this.#all.checked));
+      this.#offer();
+    };
+  }
+
+  #picked() {
+    return [...this.#rows.values()].filter((row) => row.box.checked);
+  }
+
+  /** Acts on those that are still as they were shown. @param {State} state */
+  async #act(state) {
+    const rows = this.#picked().filter((row) => row.incident.state !== state);
+    const shown = rows.map(({ incident }) => incident);
+    let count = 0;
+    for (const if_state of new Set(shown.map((it) => it.state))) {
+      const ids = shown.filter((it) => it.state === if_state).map((it) => it.id);
+      while (ids.length) {
+        const action = { state, if_state, by: ownName() };
+        const body = { incidents: ids.splice(0, PICKED_MAX), action };
+        count += (await send("POST", "/v1/actions", body)).actions.length;
+      }
+    }
+    this.#rows.forEach((row) => (row.box.checked = false));
+    const others = count < rows.length ? `. Colleagues had acted on ${rows.length - count}` : "";
+    toast(`${DEEDS[state]} ${plural(count, "incident")}${others}`);
+    this.#offer();
+    this.refresh();
+  }
+
+  #offer() {
+    const states = this.#picked().map((row) => row.incident.state);
+    /** @param {string} verb @param {State} state */
+    const offer = (verb, state) => {
+      const count = states.filter((it) => it !== state).length;
+      return count > 0 && button(`${verb} ${count}`, () => this.#act(state), "small");
+    };
+    this.bar.hidden = !this.#rows.size || !may("dispatch");
+    this.#all.checked = states.length > 0 && states.length === this.#rows.size;
+    this.#all.indeterminate = states.length > 0 && !this.#all.checked;
+    fill(
+      this.#deeds,
+      !states.includes("resolved") && offer("Acknowledge", "acknowledged"),
+      offer("Resolve", "resolved"),
+    );
+  }
+
+  /** @param {Summary[]} incidents @param {string} whenEmpty */
+  show(incidents, whenEmpty) {
+    const rowOf = (/** @type {Summary} */ it) =>
+      this.#rows.get(it.id) ?? new Row(it, this.refresh, this.map);
+    this.#rows = new Map(incidents.map((it) => [it.id, rowOf(it)]));
+    fill(
+      this.element,
+      [...new Map(incidents.map((it) => [it.id, it])).values()].map((it) => rowOf(it).show(it)),
+      !incidents.length && whenEmpty && h("li", "empty", whenEmpty),
+    );
+    this.#offer();
+  }
+}

@@ -1,0 +1,101 @@
+// One vehicle: where it is, its tags, its last refusal, its alerts, and its track at any time.
+
+import { get, may, nodes, once, send } from "../api.js";
+import { chip, definitions, field, fill, form, h, tick, toast } from "../dom.js";
+import { clusterNow, watch } from "../live.js";
+import { clock, motionWords, span, whereabouts } from "../words.js";
+import { readOnlyHint } from "./fields.js";
+import { Replay } from "./replay.js";
+import { Results } from "./search.js";
+
+/** How long its alerts are searched for before the dispatcher is asked whether to go further back. */
+const SEARCH_MS = 2000;
+const ANSWER_MS_MAX = 2500;
+
+/** Each node remembers only its own refusals. @param {string} vehicle */
+async function lastRefusal(vehicle) {
+  /** @param {string} node @returns {Promise<Refused | null>} */
+  const ask = async (node) => {
+    const answer = await once(node, "/v1/refusals", {
+      query: { vehicle },
+      timeoutMs: ANSWER_MS_MAX,
+    });
+    return JSON.parse(await answer.text()).last;
+  };
+  const all = await Promise.all(nodes.all.map((node) => ask(node).catch(() => null)));
+  const found = all.filter((it) => it !== null);
+  return found.sort((a, b) => Date.parse(a.at) - Date.parse(b.at)).at(-1);
+}
+
+/** @param {VehicleDetail} detail @param {Refused | undefined} refusal */
+function heading({ vehicle, tags, last_fix: fix, motion, zones }, refusal) {
+  const age = fix && span(clusterNow() - Date.parse(fix.time));
+  return [
+    h("h1", {}, vehicle, tags.watched && chip("Watched", "warn")),
+    definitions([
+      ["Last seen", fix ? `${clock(fix.time)}, ${age} ago` : "Not in the last hour"],
+      ["Place", fix && whereabouts({ ...fix, zones })],
+      ["Moving", motion && motionWords(motion).join(", ")],
+      ["Owner", tags.owner],
+      ["Cargo", tags.cargo],
+      ["Refused", refusal && `${clock(refusal.at)}, ${refusal.status}: ${refusal.reason}`],
+    ]),
+  ];
+}
+
+/** @param {VehicleDetail} detail @param {() => void} refresh */
+function tagsForm({ vehicle, tags }, refresh) {
+  const [owner, cargo] = [tags.owner, tags.cargo].map((value) => h("input", { value }));
+  const watched = h("input", { checked: tags.watched });
+  const save = async () => {
+    const row = { owner: owner.value.trim(), cargo: cargo.value.trim(), watched: watched.checked };
+    await send("POST", "/v1/tags", [{ vehicle, ...row }]);
+    toast("Tags saved");
+    refresh();
+  };
+  const fields = [
+    h("div", "row", field("Owner", owner), field("Cargo", cargo)),
+    tick("Watched", watched),
+  ];
+  return h("details", {}, h("summary", {}, "Change its tags"), form("Save tags", save, fields));
+}
+
+/** @type {Page} */
+export function vehiclePage(main, signal, vehicle) {
+  const name = encodeURIComponent(vehicle);
+  const [replay, results] = [new Replay(`/console/track/${name}`, signal), new Results(signal)];
+  const [head, tagging, from] = [
+    h("div", "stack"),
+    h("div"),
+    h("input", { type: "datetime-local", required: true }),
+  ];
+  const load = async () => {
+    /** @type {[VehicleDetail, Refused | undefined]} */
+    const [detail, refusal] = await Promise.all([
+      get(`/v1/vehicles/${name}`),
+      lastRefusal(vehicle),
+    ]);
+    fill(head, heading(detail, refusal));
+    if (!tagging.firstChild && may("dispatch")) tagging.append(tagsForm(detail, refresh));
+    await (replay.until
+      ? replay.extend()
+      : replay.loadUntil(Date.parse(detail.last_fix?.time ?? "") || clusterNow()));
+  };
+  const refresh = watch(signal, (pulse) => pulse.published, load);
+  results.start({ vehicle, whole_id: "true" }, SEARCH_MS);
+  const bar = h("div", "row bar", h("a", { href: "#/" }, "← Alerts"));
+  const body = h(
+    "div",
+    "body",
+    head,
+    readOnlyHint(),
+    tagging,
+    form(
+      "Show track",
+      () => replay.load(new Date(from.value).getTime()),
+      field("Track from", from),
+    ),
+    h("div", "stack", h("h2", {}, "Its alerts"), results.element),
+  );
+  main.append(h("aside", {}, bar, body), replay.element);
+}
