@@ -16,24 +16,38 @@ pub fn is_within(part: &Value, whole: &Value) -> bool {
     part.as_object().is_some_and(|part| part.iter().all(|(name, value)| whole[name] == *value))
 }
 
+/// Every item of a list that is paged by number.
+async fn numbered(nodes: &Nodes, node: usize, path: &str, field: &str) -> Result<Vec<Value>> {
+    let mut all = Vec::<Value>::new();
+    loop {
+        let after = all.last().and_then(|last| last["number"].as_u64()).unwrap_or(0);
+        let mut page = nodes.json(node, &format!("/v1/{path}?after={after}")).await?;
+        let page: Vec<Value> = serde_json::from_value(page[field].take())?;
+        let Some(last) = page.last() else { return Ok(all) };
+        ensure!(last["number"].as_u64() > Some(after), "{last} follows {after}");
+        all.extend(page);
+    }
+}
+
 pub async fn check(
     nodes: &Nodes,
     node: usize,
     writes: &BTreeMap<(Kind, String), Known>,
 ) -> Result<()> {
     let items = |page: &mut Value, name| serde_json::from_value::<Vec<Value>>(page[name].take());
-    let mut actions = Vec::new();
-    loop {
-        let path = format!("/v1/actions?after={}", actions.len());
-        let page = items(&mut nodes.json(node, &path).await?, "actions")?;
-        if page.is_empty() {
-            break;
-        }
-        for action in page {
-            ensure!(action["number"] == actions.len() + 1, "{action} follows {}", actions.len());
-            actions.push(action);
-        }
+    let actions = numbered(nodes, node, "actions", "actions").await?;
+    // Actions share one numbering with changes and exports. The whole log has no gap.
+    let log = numbered(nodes, node, "log", "entries").await?;
+    for (number, entry) in (1_u64..).zip(&log) {
+        ensure!(entry["number"] == number, "{entry} follows {}", number - 1);
     }
+    let is_action = |entry: &&Value| {
+        entry["what"]
+            .as_str()
+            .is_some_and(|it| it.starts_with("incident.") && it != "incident.exported")
+    };
+    let logged = log.iter().filter(is_action).map(|entry| &entry["number"]);
+    ensure!(logged.eq(actions.iter().map(|it| &it["number"])), "the log has other actions");
     let (mut inputs, mut from) = (Vec::new(), Some(0));
     while let Some(slice) = from {
         let mut page = nodes.json(node, &format!("/v1/route-inputs?from={slice}")).await?;
