@@ -20,6 +20,9 @@ pub struct FileArgs {
     /// Print each slice's groups instead of the events
     #[arg(long)]
     pub groups: bool,
+    /// Also print the early warnings, group.forming
+    #[arg(long, conflicts_with = "groups")]
+    warnings: bool,
     /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -31,10 +34,19 @@ pub struct FileArgs {
     #[command(flatten)]
     pub read: ReadOptions,
     #[command(flatten)]
-    pub settings: SettingsArgs,
+    settings: SettingsArgs,
 }
 
 impl FileArgs {
+    /// The checked settings. Warnings change no other event, so they are sought only if wanted.
+    pub fn settings(&self) -> Result<Settings> {
+        let settings = self.settings.resolve()?;
+        Ok(Settings {
+            warning_slices: settings.warning_slices * u32::from(self.warnings),
+            ..settings
+        })
+    }
+
     /// The lines of `--route-inputs`, each with the first slice that it applies to.
     pub fn route_inputs(&self) -> Result<Vec<(Slice, RouteInput)>> {
         let Some(path) = &self.route_inputs else { return Ok(Vec::new()) };
@@ -121,6 +133,9 @@ pub struct SettingsArgs {
     /// For how many slices a group stays when none of its members is in any group
     #[arg(long, value_name = "N")]
     linger_slices: Option<u32>,
+    /// How many slices ahead a convoy is warned of, to readers who ask; 0 for no warnings
+    #[arg(long, value_name = "N")]
+    warning_slices: Option<u32>,
     /// Follow no trips, and so raise no route or pace alerts
     #[arg(long)]
     no_routes: bool,
@@ -158,6 +173,7 @@ impl SettingsArgs {
             speed_mps_max: self.speed_mps_max.unwrap_or(base.speed_mps_max),
             rejudge_slices: self.rejudge_slices.unwrap_or(base.rejudge_slices),
             linger_slices: self.linger_slices.unwrap_or(base.linger_slices),
+            warning_slices: self.warning_slices.unwrap_or(base.warning_slices),
             routes: base.routes && !self.no_routes,
             route_memory_mib: self.route_memory_mib.unwrap_or(base.route_memory_mib),
         };

@@ -63,7 +63,7 @@ fn settings_come_from_flags_and_from_a_status() {
 #[test]
 fn a_late_start_carries_on_the_earlier_ids() {
     let (whole, tail) =
-        (standing(&[(START_S, START_S + 900)]), standing(&[(START_S + 290, START_S + 900)]));
+        (standing(&[(START_S, START_S + 900)]), standing(&[(START_S + 240, START_S + 900)]));
     let groups = standing(&[]);
     fs::write(&groups, scan(whole.path(), &["--groups"]).stdout).unwrap();
     let start = ["--start-groups", groups.path().to_str().unwrap(), "--first-slice", "178000060"];
@@ -74,6 +74,21 @@ fn a_late_start_carries_on_the_earlier_ids() {
 
     let too_short = scan(standing(&[(START_S + 500, START_S + 900)]).path(), &start);
     assert!(!too_short.status.success() && too_short.stdout.is_empty());
+}
+
+#[test]
+fn a_convoy_is_warned_of_once_and_40_s_early_if_that_is_asked() {
+    let file = case("merges.csv");
+    let (all, plain) = (lines(scan(&file, &["--warnings"])), lines(scan(&file, &[])));
+    let (warnings, others): (Vec<_>, Vec<_>) =
+        all.into_iter().partition(|it| it["type"] == "group.forming");
+    assert_eq!(others, plain);
+    let told = |it: &serde_json::Value, lead| {
+        (it["slice"].as_i64().unwrap() + lead, it["vehicles"].clone())
+    };
+    let starts = plain.iter().filter(|it| it["type"] == "group.started").map(|it| told(it, 0));
+    assert_eq!(Vec::from_iter(warnings.iter().map(|it| told(it, 4))), Vec::from_iter(starts));
+    assert!(!warnings.is_empty());
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub struct AlertQuery {
     pub types: Vec<String>,
     /// Of the group events, only these kinds, such as `convoy`, unless empty.
     pub kinds: Vec<String>,
+    /// Also the early warnings, `group.forming`.
+    pub warnings: bool,
 }
 
 #[derive(Debug)]
@@ -131,6 +133,7 @@ impl AlertQuery {
             ("type", self.types.join(",")),
             ("kind", self.kinds.join(",")),
         ];
+        pairs.extend(self.warnings.then(|| ("warnings", "true".into())));
         pairs.retain(|(_, value)| !value.is_empty());
         request.query(&pairs).header(ACCEPT_ENCODING, "zstd")
     }

@@ -64,12 +64,33 @@ pub enum EventType {
     PaceStarted,
     #[serde(rename = "pace.ended")]
     PaceEnded,
+    #[serde(rename = "group.forming")]
+    GroupForming,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     Group(GroupEvent),
     Trip(TripEvent),
+    Warning(Warning),
+}
+
+/// Vehicles that are likely to be a convoy soon. Only readers who ask get these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warning {
+    /// The slice and the smallest vehicle. A group that follows has an ID of its own.
+    pub id: GroupId,
+    /// Sorted.
+    pub vehicles: Vec<Vehicle>,
+    /// Where the smallest was at the slice's end.
+    pub place: Point,
+}
+
+impl Warning {
+    /// The event's ID, which no group has.
+    pub fn name(&self) -> String {
+        format!("forming-{}", self.id)
+    }
 }
 
 /// A group's start, change or end. Every list is sorted.
@@ -128,7 +149,8 @@ impl Ending {
     }
 }
 
-/// A slice's events: group events in ID order, then trip events by vehicle and type.
+/// A slice's events: group events in ID order, then trip events by vehicle and type, then warnings
+/// in ID order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceEvents {
     pub slice: Slice,
@@ -143,6 +165,7 @@ impl Event {
                 GroupChange::Changed { .. } => EventType::GroupChanged,
                 GroupChange::Ended { .. } => EventType::GroupEnded,
             },
+            Self::Warning(_) => EventType::GroupForming,
             Self::Trip(event) => match event.event_type {
                 TripEventType::RouteStarted => EventType::RouteStarted,
                 TripEventType::RouteEnded => EventType::RouteEnded,
@@ -156,6 +179,7 @@ impl Event {
     pub fn type_name(&self) -> &'static str {
         match self {
             Self::Trip(event) => event.type_name(),
+            Self::Warning(_) => "group.forming",
             Self::Group(event) => match event.change {
                 GroupChange::Started { .. } => "group.started",
                 GroupChange::Changed { .. } => "group.changed",
@@ -169,6 +193,7 @@ impl Event {
         match self {
             Self::Group(event) => event.id.to_string(),
             Self::Trip(event) => event.id(),
+            Self::Warning(warning) => warning.name(),
         }
     }
 
@@ -176,6 +201,16 @@ impl Event {
         match self {
             Self::Group(event) => event.place,
             Self::Trip(event) => event.place,
+            Self::Warning(warning) => warning.place,
+        }
+    }
+
+    /// What orders a slice's events. Trip events come in their order.
+    fn rank(&self) -> (u8, Option<&GroupId>) {
+        match self {
+            Self::Group(event) => (0, Some(&event.id)),
+            Self::Trip(_) => (1, None),
+            Self::Warning(warning) => (2, Some(&warning.id)),
         }
     }
 }
@@ -186,10 +221,12 @@ impl SliceEvents {
         let mut events = Vec::with_capacity(parts.iter().map(Vec::len).sum());
         parts.into_iter().for_each(|mut part| events.append(&mut part));
         // The sort is stable, and merges the runs that it finds.
-        events.sort_by(|a, b| match (a, b) {
-            (Event::Group(a), Event::Group(b)) => a.id.cmp(&b.id),
-            _ => matches!(a, Event::Trip(_)).cmp(&matches!(b, Event::Trip(_))),
-        });
+        events.sort_by(|a, b| a.rank().cmp(&b.rank()));
         Self { slice, events }
+    }
+
+    /// The events that every reader gets.
+    pub fn without_warnings(&self) -> &[Event] {
+        &self.events[..self.events.partition_point(|event| !matches!(event, Event::Warning(_)))]
     }
 }

@@ -26,6 +26,10 @@ impl EventWriter {
         json.raw(&self.opening).raw(event.type_name()).raw(r#"","id":"#);
         match event {
             Event::Group(group) => json.group_event(group),
+            Event::Warning(warning) => {
+                json.text(&warning.name()).raw(r#","vehicles":"#).texts(&warning.vehicles);
+                json.place(warning.place).raw(r#","size":"#).integer(warning.vehicles.len());
+            }
             Event::Trip(trip) => {
                 json.text(&trip.id()).raw(r#","vehicle":"#).text(&trip.vehicle).place(trip.place);
                 json.raw(r#","reason":"#).text(&trip.reason);

@@ -16,13 +16,15 @@ pub mod time;
 mod trip_event;
 
 pub use batch::{BatchError, FixBatch, ReceivedBatch};
-pub use event::{Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents};
+pub use event::{
+    Ending, Event, EventType, GroupChange, GroupEvent, GroupId, Kind, SliceEvents, Warning,
+};
 pub use fix::{Fix, Invalid, VEHICLE_BYTES_MAX, Vehicle, Verdict, check_vehicle};
 pub use geo::Point;
 pub use json::EventWriter;
 pub use roster::{Group, Roster};
 pub use route_input::{PAST_TRIP_POINTS_MAX, RouteInput, RouteInputLine};
 pub use segment::Segment;
-pub use settings::{ROUTE_MEMORY_MIB_USUAL, SettingError, Settings};
+pub use settings::{ROUTE_MEMORY_MIB_USUAL, SettingError, Settings, WARNING_SLICES_MAX};
 pub use time::{Millis, Slice};
 pub use trip_event::{TripEvent, TripEventType};

@@ -33,6 +33,7 @@ fn settings(rng: &mut StdRng) -> Settings {
         route_memory_mib: 0,
         rejudge_slices: rng.random_range(0..4),
         linger_slices: rng.random_range(0..4),
+        warning_slices: rng.random_range(0..3),
     };
     if rng.random_bool(0.25) { Settings::default() } else { drawn }
 }

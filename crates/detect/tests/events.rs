@@ -17,7 +17,7 @@ const FIRST: i64 = 10;
 
 fn settings() -> Settings {
     let brief = Settings { duration_ms: 20_000, group_size: 2, ..Settings::default() };
-    let brief = Settings { rejudge_slices: 0, linger_slices: 0, ..brief };
+    let brief = brief.with_first_rule();
     Settings { lateness_ms: 1_000, reckon_ms_max: 0, look_back_ms: 0, ..brief }
 }
 

@@ -8,7 +8,7 @@ use convoy_detect::local::Local;
 use serde_json::Value;
 
 fn groups(csv: &str, shards: usize, parts: usize) -> Vec<u8> {
-    let settings = Settings { rejudge_slices: 0, linger_slices: 0, ..Settings::default() };
+    let settings = Settings::default().with_first_rule();
     let row = |line| {
         let fields: Vec<&str> = str::split(line, ',').collect();
         let number = |at: usize| fields.get(at).unwrap_or(&fields[1]).parse::<f64>().unwrap();

@@ -43,6 +43,13 @@ impl Trace {
 /// Each group's trace, by its smallest member.
 pub type Traces = HashMap<Vehicle, Trace>;
 
+/// Those of the groups that linger.
+pub fn lingering(roster: &Roster, traces: &Traces) -> Roster {
+    let lingers = |group: &Group| traces.get(&group.vehicles[0]).is_some_and(|it| it.missed > 0);
+    let groups = roster.groups.iter().filter(|(_, group)| lingers(group));
+    Roster { groups: groups.map(|(id, group)| (id.clone(), group.clone())).collect() }
+}
+
 /// Replaces the groups of the slice before with those `found` and those that linger, and gives the
 /// events in ID order. `place` says where a vehicle is, if it has a segment.
 pub fn advance(

@@ -51,6 +51,10 @@ impl Fleet {
         &self.vehicles[number]
     }
 
+    pub fn len(&self) -> usize {
+        self.tracks.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tracks.iter().all(Vec::is_empty)
     }

@@ -42,6 +42,10 @@ impl Snapshot {
         Some(self.member(number)?.place)
     }
 
+    pub fn is_moving(&self, number: usize) -> bool {
+        self.member(number).is_some_and(|member| member.moving)
+    }
+
     fn member(&self, number: usize) -> Option<Member> {
         self.0.get(number).copied().flatten()
     }
@@ -58,16 +62,26 @@ impl Snapshot {
     }
 }
 
+/// The parts of a set that are large enough for a group, and shared a cluster in every snapshot.
+pub fn refine<'a>(
+    settings: &Settings,
+    set: Vec<usize>,
+    snapshots: impl Iterator<Item = &'a Snapshot>,
+) -> Vec<Vec<usize>> {
+    let mut sets = vec![set];
+    for snapshot in snapshots {
+        sets = sets.into_par_iter().flat_map_iter(|set| snapshot.intersect(set)).collect();
+        sets.retain(|set| set.len() >= settings.group_size as usize);
+    }
+    sets
+}
+
 /// The groups of the last slice of `history`.
 pub fn find(settings: &Settings, fleet: &Fleet, history: &VecDeque<Snapshot>) -> Vec<Found> {
     if history.len() < settings.duration_slices() {
         return Vec::new();
     }
-    let mut sets: Vec<Vec<usize>> = vec![(0..history[0].0.len()).collect()];
-    for snapshot in history {
-        sets = sets.into_par_iter().flat_map_iter(|set| snapshot.intersect(set)).collect();
-        sets.retain(|set| set.len() >= settings.group_size as usize);
-    }
+    let sets = refine(settings, (0..fleet.len()).collect(), history.iter());
     let found = |set: &Vec<usize>| {
         let members = history
             .iter()

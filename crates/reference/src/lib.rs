@@ -9,6 +9,7 @@
 //! | `dbscan` | clusters |
 //! | `groups` | groups and kinds, by set intersection |
 //! | `events` | heirs, IDs and events |
+//! | `warnings` | early warnings |
 //! | `trips` | route and pace events, by the production rules |
 //!
 //! Memory follows the fleet, not the length of the run: a fix is dropped once no view can hold it.
@@ -19,6 +20,7 @@ mod events;
 mod fleet;
 mod groups;
 mod trips;
+mod warnings;
 
 use std::collections::VecDeque;
 
@@ -45,9 +47,11 @@ fn slices_at_once(threads: usize, vehicles: usize) -> usize {
 type Segments = Vec<Option<convoy_core::Segment>>;
 
 /// The first slice to cluster. It gives whole histories to all the slices in which a group that
-/// lingers into `first` may last have been found.
+/// lingers into `first` may last have been found, or a set may have been forming.
 fn warm_up_from(settings: &Settings, first: Slice) -> Slice {
-    first - Slice::from(settings.linger_slices) - settings.duration_slices() as Slice
+    first
+        - settings.warning_pause().max(settings.linger_slices.into())
+        - settings.duration_slices() as Slice
 }
 
 /// Takes fixes in the order in which they were received, and gives each slice's events and groups.
@@ -69,6 +73,7 @@ pub struct Reference {
     history: VecDeque<Snapshot>,
     roster: Roster,
     traces: events::Traces,
+    warner: warnings::Warner,
     /// The groups of the slice before `first`, until they replace those of the warm-up.
     known: Option<Roster>,
     scorer: Scorer,
@@ -97,6 +102,7 @@ impl Reference {
             history: VecDeque::new(),
             roster: Roster::default(),
             traces: events::Traces::default(),
+            warner: warnings::Warner::default(),
             known: Some(roster),
             scorer: Scorer::new(settings, 1),
             trip_events: VecDeque::new(),
@@ -142,7 +148,9 @@ impl Reference {
         while self.next <= through {
             let (settings, next) = (&self.settings, self.next);
             self.empty_slices = if self.fleet.is_empty() { self.empty_slices + 1 } else { 0 };
-            self.fleet.forget_before(settings, next - lag);
+            // Warnings read the views of the slices that are waiting.
+            let earliest = self.waiting.first().map_or(next, |(slice, ..)| *slice);
+            self.fleet.forget_before(settings, earliest.min(next - lag));
             let segments = self.fleet.segments(settings, next, next);
             if self.settings.routes && self.next >= self.trips_from {
                 let present =
@@ -160,7 +168,7 @@ impl Reference {
             // By now every group has ended, and further empty slices change nothing.
             self.next =
                 if is_empty && self.next >= self.first { through + 1 } else { self.next + 1 };
-            if self.waiting.len() >= at_once {
+            if self.waiting.len() >= at_once || is_empty {
                 self.flush(each)?;
             }
         }
@@ -190,10 +198,14 @@ impl Reference {
             }
             let found = groups::find(settings, &self.fleet, &self.history);
             let place = |vehicle: &str| self.history.back()?.place(self.fleet.number(vehicle)?);
+            let lingering = events::lingering(&self.roster, &self.traces);
+            let warnings =
+                self.warner.warn(settings, (slice, &self.fleet), &self.history, &lingering);
             let groups = (&mut self.roster, &mut self.traces);
             let mut events = events::advance(settings, groups, slice, found, place);
             if slice >= self.first {
                 events.extend(self.trip_events.pop_front().into_iter().flatten().map(Event::Trip));
+                events.extend(warnings.into_iter().map(Event::Warning));
                 each(Report { events: SliceEvents { slice, events }, roster: &self.roster })?;
             }
             if let Some((first, again)) =

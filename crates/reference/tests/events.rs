@@ -66,7 +66,7 @@ fn random_settings(rng: &mut StdRng) -> Settings {
         lateness_ms: pick(&[0, 5_000, 45_000, 120_000]),
         radius_m: pick(&[10, 60, 60, 400]) as f64,
         group_size: pick(&[2, 3, 5, 8]) as u32,
-        duration_ms: slice_ms * pick(&[2, 3, 4, 6, 7, 18]),
+        duration_ms: slice_ms * pick(&[2, 3, 4, 6, 8, 18]),
         density: pick(&[2, 3, 3, 4, 7]) as u32,
         gap_ms_max: pick(&[15_000, 65_000, 200_000]),
         reckon_ms_max: pick(&[0, 35_000, 90_000]),
@@ -76,6 +76,7 @@ fn random_settings(rng: &mut StdRng) -> Settings {
         speed_mps_max: pick(&[20, 70]) as f64,
         rejudge_slices: pick(&[0, 1, 2, 2, 4]) as u32,
         linger_slices: pick(&[0, 1, 3, 3, 8]) as u32,
+        warning_slices: pick(&[0, 1, 4, 4]) as u32,
         ..Settings::default()
     }
 }
@@ -174,8 +175,9 @@ impl Case {
                     .with_halo_scaled(halo_factor);
                 let segments = local.segments();
                 let trips = scorer.score(local.next(), &fleets(local.shards(), &segments));
-                let mut slice = local.detect_from(segments, &plan, rng.random_range(1..5), |_| {});
-                slice.events.extend(trips.into_iter().map(Event::Trip));
+                let slice = local.detect_from(segments, &plan, rng.random_range(1..5), |_| {});
+                let trips = trips.into_iter().map(Event::Trip).collect();
+                let slice = SliceEvents::merge(slice.slice, vec![slice.events, trips]);
                 slices.extend(Some(slice).filter(|slice| !slice.events.is_empty()));
                 if scorer.idle() {
                     local.skip_idle(epoch + 1);
@@ -219,11 +221,12 @@ fn soil(rng: &mut StdRng, settings: &Settings, reports: &mut Vec<(Millis, Fix)>)
 
 #[test]
 fn shards_and_cells_give_the_references_events() {
-    const MARKS: [&str; 8] = [
+    const MARKS: [&str; 9] = [
         "changed",
         "merged",
         "dispersed",
         "silent",
+        "forming",
         "convoy",
         "stationary",
         "crowd",
@@ -254,7 +257,7 @@ fn the_reference_resumes_from_a_roster() {
     // A roster holds groups alone: route and pace events depend on every trip before them.
     let group_events = |(mut slices, _): (Vec<SliceEvents>, u64)| {
         slices.retain_mut(|slice| {
-            slice.events.retain(|event| matches!(event, Event::Group(_)));
+            slice.events.retain(|event| !matches!(event, Event::Trip(_)));
             !slice.events.is_empty()
         });
         slices

@@ -72,6 +72,9 @@ pub struct AlertsQuery {
     /// Of the group events, only those of these kinds.
     #[param(value_type = Option<Vec<Kind>>, explode = false, min_items = 1)]
     kind: Option<List<Kind>>,
+    /// Also the early warnings, `group.forming`. Naming that type does the same.
+    #[param(default = false)]
+    warnings: Option<bool>,
 }
 
 /// Read the alert feed
@@ -102,7 +105,8 @@ pub async fn get(
         return Err(ApiError::bad_request(format!("wait is {wait_s}; allowed: 0 to {WAIT_S_MAX}")));
     }
     let start = text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref());
-    let filter = Filter { types: query.r#type.map(|it| it.0), kinds: query.kind.map(|it| it.0) };
+    let (types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
+    let filter = Filter { warnings: query.warnings == Some(true) || types.is_some(), types, kinds };
     let first_step = async {
         let cursor = match start {
             None => None,

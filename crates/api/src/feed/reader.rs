@@ -17,8 +17,10 @@ use crate::Stopping;
 
 pub struct Filter {
     pub types: Option<Vec<EventType>>,
-    /// Route and pace events have no kind, and pass.
+    /// Route and pace events and warnings have no kind, and pass.
     pub kinds: Option<Vec<Kind>>,
+    /// Without this, a slice ends before its warnings.
+    pub warnings: bool,
 }
 
 impl Filter {
@@ -99,7 +101,8 @@ impl Reader {
     /// Adds a slice's unread events that pass the filter. If room runs out, says where.
     fn take(&mut self, slice: &Arc<Rendered>, room: &mut usize) -> Option<Cursor> {
         let read = self.cursor.filter(|cursor| cursor.slice == slice.slice).and_then(|it| it.index);
-        let unread = read.map_or(0, |index| index as usize + 1)..slice.classes.len();
+        let count = if self.filter.warnings { slice.classes.len() } else { slice.warnings_from };
+        let unread = read.map_or(0, |index| index as usize + 1)..count;
         let passing = unread.filter(|&index| self.filter.passes(slice.classes[index]));
         let (mut events, mut length) = (None, 0);
         for index in passing.take(*room) {
@@ -115,7 +118,7 @@ impl Reader {
             bytes: slice.offsets[start] + comma..slice.offsets[end],
             length: length - comma,
         });
-        let index = (end < slice.classes.len()).then_some(end as u32 - 1);
+        let index = (end < count).then_some(end as u32 - 1);
         (*room == 0).then_some(Cursor { slice: slice.slice, index })
     }
 

@@ -35,7 +35,7 @@ impl Class {
     fn of(event: &Event) -> Self {
         let kind = match event {
             Event::Group(group) => Some(group.kind),
-            Event::Trip(_) => None,
+            Event::Trip(_) | Event::Warning(_) => None,
         };
         Self { event_type: event.event_type(), kind }
     }
@@ -47,6 +47,8 @@ pub struct Rendered {
     pub classes: Vec<Class>,
     /// Where each event starts, and where the last one ends.
     pub offsets: Vec<usize>,
+    /// The index of the first warning, or the count of events if there is none.
+    pub warnings_from: usize,
     pub size_bytes: usize,
     blocks: Vec<(Bytes, SharedFrame)>,
 }
@@ -83,7 +85,8 @@ impl Rendered {
             bytes.drain(..ready);
         }
         let size_bytes = size_of::<Self>() + offsets[count] + size_of_val(&offsets[..]);
-        Self { slice, classes, offsets, size_bytes, blocks }
+        let warnings_from = events.without_warnings().len();
+        Self { slice, classes, offsets, warnings_from, size_bytes, blocks }
     }
 
     /// Takes the start of some bytes, up to the end of its block, without copying it.
@@ -92,8 +95,9 @@ impl Rendered {
         let (block, frame) = &self.blocks[number];
         let end = block.len().min(start + bytes.len());
         bytes.start += end - start;
-        // Most pages begin with a slice, and drop the comma before its first event.
-        let is_usual = (start, end) == (usize::from(number == 0), block.len());
+        // Most pages begin with a slice, and drop the comma before its first event, and end before its warnings.
+        let usual_end = self.offsets[self.warnings_from].saturating_sub(number * BLOCK_BYTES);
+        let is_usual = (start, end) == (usize::from(number == 0), block.len().min(usual_end));
         Run { bytes: block.slice(start..end), frame: is_usual.then(|| frame.clone()) }
     }
 

@@ -21,7 +21,7 @@ pub struct Alert {
     /// The group's ID, or that of the route or pace episode.
     id: String,
     kind: Option<Kind>,
-    /// `group.started`: the members, sorted.
+    /// `group.started` and `group.forming`: the members, sorted.
     vehicles: Option<Vec<String>>,
     /// Route and pace events: the vehicle.
     vehicle: Option<String>,

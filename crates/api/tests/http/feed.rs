@@ -85,6 +85,29 @@ async fn every_limit_and_filter_gives_each_event_once_in_order() {
 }
 
 #[tokio::test]
+async fn warnings_go_only_to_readers_who_ask() {
+    let node = Node::open().await;
+    let id = GroupId { born: FIRST, vehicle: "w".into() };
+    let warning =
+        Event::Warning(Warning { id, vehicles: vec!["w".into()], place: Point::default() });
+    node.fake.publish(vec![started(FIRST, "a", Kind::Convoy), warning.clone()]);
+    node.fake.publish(vec![warning]);
+    (0..6).for_each(|_| node.fake.publish(Vec::new()));
+    let all = scanned_events(&node);
+    for (query, expected) in [
+        ("limit=1", &all[..1]),
+        ("kind=convoy", &all[..1]),
+        ("type=group.started", &all[..1]),
+        ("limit=1&warnings=true", &all[..]),
+        ("type=group.forming", &all[1..]),
+    ] {
+        let pages = pages(&node, query).await;
+        let events = pages.iter().flat_map(|page| page["events"].as_array().unwrap());
+        assert!(events.eq(expected), "{query}");
+    }
+}
+
+#[tokio::test]
 async fn the_client_gives_the_bytes_of_scan() {
     let node = Node::open().await;
     story(&node);

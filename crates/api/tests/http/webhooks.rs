@@ -123,7 +123,7 @@ async fn a_change_keeps_what_it_does_not_name() {
     let ca = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap().cert.pem();
     let filter = json!({
         "types": [], "kinds": ["route"], "zones": [], "every_change": true,
-        "tags": ["owner:acme"], "min_priority": 7,
+        "tags": ["owner:acme"], "min_priority": 7, "warnings": true,
     });
     let new = json!({ "url": "https://localhost/a", "ca": ca, "filter": filter, "parallel": 8 });
     let secret = json(node.request(Method::PUT, PAGER).json(&new), 200).await;

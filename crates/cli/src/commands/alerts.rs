@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, short)]
     follow: bool,
     /// Print each group in each slice, not events
-    #[arg(long, conflicts_with_all = ["types", "kinds"])]
+    #[arg(long, conflicts_with_all = ["types", "kinds", "warnings"])]
     groups: bool,
     /// Start after this: `now`, a SLICE, or an event's SLICE.INDEX [default: the oldest retained]
     #[arg(long, value_name = "CURSOR", value_parser = parse_start)]
@@ -30,6 +30,9 @@ pub struct Args {
     /// Of the group events, only these kinds: convoy, stationary, crowd
     #[arg(long = "kind", value_name = "KIND", value_delimiter = ',')]
     kinds: Vec<String>,
+    /// Also print the early warnings, group.forming
+    #[arg(long)]
+    warnings: bool,
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {
@@ -40,7 +43,8 @@ fn parse_start(text: &str) -> Result<Start, &'static str> {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connect.connect()?;
     let start = args.after.unwrap_or_default();
-    let mut query = AlertQuery { start, types: args.types, kinds: args.kinds };
+    let mut query =
+        AlertQuery { start, types: args.types, kinds: args.kinds, warnings: args.warnings };
     let mut printer = match args.groups {
         true => Printer::of_groups(&client, &mut query).await?,
         false => Printer::Events,

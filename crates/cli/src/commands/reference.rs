@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub fn run(Args { common: args }: Args) -> Result<()> {
-    let settings = args.settings.resolve()?;
+    let settings = args.settings()?;
     let start = args.span.start(&settings)?;
     let (first, roster) = start.unwrap_or((settings.closed_at(0) + 1, Roster::default()));
     args.start_threads()?;

@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(Args { timings, common: args }: Args) -> Result<()> {
-    let settings = args.settings.resolve()?;
+    let settings = args.settings()?;
     let start = args.span.start(&settings)?;
     args.start_threads()?;
     allocator::keep_freed_memory(config::machine_memory_bytes() / 5 * 4);
@@ -145,7 +145,7 @@ impl Scan {
             self.watch.lap("routes");
             trips
         });
-        let mut events =
+        let SliceEvents { slice, events } =
             self.local.detect_from(segments, &self.local.plan(parts), parts, |stage| {
                 self.watch.lap(match stage {
                     Stage::Clusters => "clusters",
@@ -155,7 +155,8 @@ impl Scan {
                     Stage::Advance => "advance",
                 });
             });
-        events.events.extend(trips.into_iter().flatten().map(Event::Trip));
+        let trips = trips.into_iter().flatten().map(Event::Trip).collect();
+        let events = SliceEvents::merge(slice, vec![events, trips]);
         self.slices += 1;
         match self.start {
             Some(_) => self.roster.apply(&events.events),
@@ -182,7 +183,7 @@ impl Scan {
     fn print(&mut self) -> Result<()> {
         let last = self.last_so_far();
         while let Some(events) = self.waiting.pop_front_if(|events| Some(events.slice) <= last) {
-            self.has_found |= events.events.iter().any(|event| !matches!(event, Event::Trip(_)));
+            self.has_found |= events.events.iter().any(|event| matches!(event, Event::Group(_)));
             if self.groups {
                 self.roster.apply(&events.events);
             }

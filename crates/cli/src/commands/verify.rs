@@ -257,7 +257,13 @@ struct Key {
 
 impl<'a> Feed<'a> {
     fn new(cluster: &'a Cluster, settings: Settings, first: Slice, with_trips: bool) -> Self {
-        let (query, lines) = (AlertQuery::after_slice(first - 1), VecDeque::new());
+        let (query, lines) = (
+            AlertQuery {
+                warnings: settings.warning_slices > 0,
+                ..AlertQuery::after_slice(first - 1)
+            },
+            VecDeque::new(),
+        );
         Self {
             cluster,
             settings,
@@ -267,7 +273,7 @@ impl<'a> Feed<'a> {
             matched: 0,
             with_trips,
             trip_events: 0,
-            may_lack_silent: (settings.rejudge_slices, settings.linger_slices) == (0, 0),
+            may_lack_silent: settings == settings.with_first_rule(),
         }
     }
 

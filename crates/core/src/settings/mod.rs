@@ -2,12 +2,19 @@
 
 mod stored;
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, Slice};
 
 /// The most that a cluster gives to route alerts by itself, and what a file gets.
 pub const ROUTE_MEMORY_MIB_USUAL: u32 = 1_024;
+
+/// The furthest that a warning can look ahead.
+pub const WARNING_SLICES_MAX: usize = 6;
+/// The most vehicles in one warning, whatever a crowd is. Each is tested against every other.
+const WARNING_SIZE_MAX: u32 = 200;
 
 /// The detection settings.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -46,6 +53,8 @@ pub struct Settings {
     pub rejudge_slices: u32,
     /// For how many slices a group stays when none of its members is in any group.
     pub linger_slices: u32,
+    /// How many slices ahead a convoy is warned of: at most a quarter of the duration.
+    pub warning_slices: u32,
 }
 
 impl Default for Settings {
@@ -67,6 +76,7 @@ impl Default for Settings {
             route_memory_mib: 0,
             rejudge_slices: 2,
             linger_slices: 3,
+            warning_slices: 4,
         }
     }
 }
@@ -96,6 +106,7 @@ impl Settings {
             ("route_memory_mib", f64::from(self.route_memory_mib), 0.0, 65_536.0),
             ("rejudge_slices", f64::from(self.rejudge_slices), 0.0, 6.0),
             ("linger_slices", f64::from(self.linger_slices), 0.0, 30.0),
+            ("warning_slices", f64::from(self.warning_slices), 0.0, WARNING_SLICES_MAX as f64),
         ];
         for (name, value, least, most) in ranges {
             if !(least..=most).contains(&value) {
@@ -106,6 +117,11 @@ impl Settings {
             return Err(SettingError("duration_ms must be a multiple of slice_ms".into()));
         }
         Ok(())
+    }
+
+    /// The same settings with the rule of releases up to 0.3.0, which their clusters keep.
+    pub fn with_first_rule(self) -> Self {
+        Self { rejudge_slices: 0, linger_slices: 0, warning_slices: 0, ..self }
     }
 
     /// The memory that route alerts may take.
@@ -124,6 +140,23 @@ impl Settings {
     pub fn rejudge_lag(&self) -> usize {
         let slices = self.rejudge_slices as usize;
         if slices + 3 <= self.duration_slices() { slices } else { 0 }
+    }
+
+    /// How many slices ahead warnings look, or 0 if there are none. The slices that they do not look
+    /// back at have all been judged for good.
+    pub fn warning_lead(&self) -> usize {
+        let duration = self.duration_slices();
+        (self.warning_slices as usize).min(duration / 4).min(duration - self.rejudge_lag() - 2)
+    }
+
+    /// How many vehicles a set may have to be warned of.
+    pub fn warning_sizes(&self) -> RangeInclusive<usize> {
+        self.group_size as usize..=self.crowd_above.min(WARNING_SIZE_MAX) as usize
+    }
+
+    /// For how many slices a vehicle of a forming set is in no further warning.
+    pub fn warning_pause(&self) -> Slice {
+        2 * self.warning_lead() as Slice
     }
 
     /// Whether a group that has lost its members did so for want of their positions.

@@ -38,6 +38,7 @@ fn from_unversioned(slice_ms: i64, rest: Unversioned) -> Settings {
         route_memory_mib: 0,
         rejudge_slices: 0,
         linger_slices: 0,
+        warning_slices: 0,
     }
 }
 

@@ -16,21 +16,23 @@
 //! reducer then defers the few blocks that it cannot decide without them, and asks for a second round.
 
 mod block;
+mod forming;
 mod quiet;
 mod sieve;
 mod wire;
 
 use bytes::Bytes;
-use convoy_core::{Event, GroupEvent, Kind, Settings, Slice};
+use convoy_core::{Event, GroupEvent, Kind, Settings, Slice, Warning};
 
 use crate::cells::Label;
 use crate::shard_of;
+pub(crate) use forming::Prospect;
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
 pub use wire::Wanted;
 pub(crate) use wire::{
     Assignment, Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Notice, Order,
-    SAME_LABELS,
+    SAME_LABELS, read_all,
 };
 
 /// Beyond so many messages a round, a second round costs more than it saves.
@@ -91,6 +93,7 @@ pub struct Reducer {
     slice: Slice,
     /// Those of the round in hand.
     events: Vec<GroupEvent>,
+    warnings: Vec<Warning>,
     /// One message for each shard.
     assignments: Vec<Vec<u8>>,
     /// A nomination of the blocks that wait for their quiet vehicles.
@@ -100,11 +103,18 @@ pub struct Reducer {
 impl Reducer {
     pub fn new(settings: Settings, slice: Slice, shards: usize) -> Self {
         let assignments = vec![Vec::new(); shards];
-        Self { settings, slice, events: Vec::new(), assignments, deferred: Vec::new() }
+        Self {
+            settings,
+            slice,
+            events: Vec::new(),
+            warnings: Vec::new(),
+            assignments,
+            deferred: Vec::new(),
+        }
     }
 
     /// Takes one nomination from each shard. Returns the events of the blocks that it could decide,
-    /// in ID order, and a request for [`Wanted`]. Unless that is empty, it must be called once more,
+    /// in ID order, then any warnings, and a request for [`Wanted`]. Unless that is empty, it must be called once more,
     /// with what the shards recall.
     pub fn reduce(&mut self, nominations: &[Bytes]) -> (Vec<Event>, Vec<u8>) {
         let earlier = std::mem::take(&mut self.deferred);
@@ -131,7 +141,9 @@ impl Reducer {
         block::decide_together(&mut entangled, self);
         self.deferred = deferred.finish();
         self.events.sort_unstable_by(|a, b| a.id.cmp(&b.id));
-        (self.events.drain(..).map(Event::Group).collect(), request)
+        forming::warn(nominations.iter().flat_map(|it| wire::prospects(it)).collect(), self);
+        let warnings = self.warnings.drain(..).map(Event::Warning);
+        (self.events.drain(..).map(Event::Group).chain(warnings).collect(), request)
     }
 
     fn assign(&mut self, to: &Candidate, banner: Option<Banner>) {

@@ -1,6 +1,7 @@
 //! The messages between shards and reducers. They last for one slice and are never stored.
 //!
-//! A nomination is its [`Scope`] (1 byte) and then its candidates. A candidate is a [`Head`] and its
+//! A nomination is its [`Scope`] (1 byte), its candidates, its prospects in postcard, and the length
+//! of those (4 bytes). A candidate is a [`Head`] and its
 //! vehicle's ID. A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID,
 //! unless that is the bearer. Numbers are little-endian.
 
@@ -9,7 +10,7 @@ use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
-use super::Scope;
+use super::{Prospect, Scope};
 
 /// The two labels that tell a block's vehicles apart: for the groups of slice `n`, those of `n` and
 /// the second of `n-R`; for the groups of `n-1`, those of `n-D` and the first of `n-R`.
@@ -132,7 +133,11 @@ pub fn text(vehicle: &[u8]) -> Vehicle {
 }
 
 /// One shard's messages to the reducers, while they are written.
-pub struct Nominations(Vec<Vec<u8>>);
+pub struct Nominations {
+    /// By reducer.
+    candidates: Vec<Vec<u8>>,
+    prospects: Vec<Vec<u8>>,
+}
 
 impl Nominations {
     pub fn new(scope: Scope, reducers: usize, candidates: usize) -> Self {
@@ -141,7 +146,10 @@ impl Nominations {
             bytes.push(scope as u8);
             bytes
         };
-        Self((0..reducers).map(start).collect())
+        Self {
+            candidates: (0..reducers).map(start).collect(),
+            prospects: vec![Vec::new(); reducers],
+        }
     }
 
     #[inline]
@@ -159,7 +167,7 @@ impl Nominations {
                 | (LINGERS * u8::from(candidate.lingers)),
             vehicle_bytes: candidate.vehicle.len() as u8,
         };
-        let out = &mut self.0[reducer];
+        let out = &mut self.candidates[reducer];
         out.extend_from_slice(bytemuck::bytes_of(&head));
         out.extend_from_slice(candidate.vehicle);
         out
@@ -196,14 +204,44 @@ impl Nominations {
         self.write(0, candidate, !banner.is_empty()).extend_from_slice(banner);
     }
 
-    pub fn finish(self) -> Vec<Bytes> {
-        self.0.into_iter().map(Bytes::from).collect()
+    pub fn add_prospect(&mut self, prospect: &Prospect) {
+        let reducer = ((prospect.digest >> 32) as usize * self.prospects.len()) >> 32;
+        postcard::to_io(prospect, &mut self.prospects[reducer]).expect("a message is plain data");
     }
+
+    pub fn finish(self) -> Vec<Bytes> {
+        let join = |(mut bytes, prospects): (Vec<u8>, Vec<u8>)| {
+            bytes.extend_from_slice(&prospects);
+            bytes.extend((prospects.len() as u32).to_le_bytes());
+            bytes.into()
+        };
+        self.candidates.into_iter().zip(self.prospects).map(join).collect()
+    }
+}
+
+/// A nomination up to its prospects, and those.
+fn split(nomination: &[u8]) -> (&[u8], &[u8]) {
+    let (rest, length) = nomination.split_last_chunk().expect("a nomination is whole");
+    rest.split_at(rest.len() - u32::from_le_bytes(*length) as usize)
+}
+
+pub fn prospects(nomination: &[u8]) -> impl Iterator<Item = Prospect<'_>> {
+    read_all(split(nomination).1)
+}
+
+/// Values in postcard, end to end.
+pub fn read_all<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let value;
+        (value, rest) = (!rest.is_empty())
+            .then(|| postcard::take_from_bytes(rest).expect("a message is whole"))?;
+        Some(value)
+    })
 }
 
 /// A nomination's scope, and its candidates for [`take_candidate`].
 pub fn open(nomination: &[u8]) -> (Scope, &[u8]) {
-    let (&scope, candidates) = nomination.split_first().expect("a nomination is whole");
+    let (&scope, candidates) = split(nomination).0.split_first().expect("a nomination is whole");
     (if scope == Scope::All as u8 { Scope::All } else { Scope::Restless }, candidates)
 }
 
@@ -266,6 +304,8 @@ pub enum Notice {
     Linger(Linger),
     /// Its group no longer lingers.
     Release,
+    /// It is in a forming set.
+    Forming,
 }
 
 /// One item of a reducer's answer to a shard.
@@ -284,14 +324,5 @@ impl Order {
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("a message is plain data");
-    }
-
-    pub fn read_all(mut rest: &[u8]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let value;
-            (value, rest) = (!rest.is_empty())
-                .then(|| postcard::take_from_bytes(rest).expect("a message is whole"))?;
-            Some(value)
-        })
     }
 }

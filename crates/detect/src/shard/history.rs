@@ -99,6 +99,22 @@ impl Changes {
         }
     }
 
+    /// Brings the marks of some slots, which ascend, up to this slice.
+    fn update(&self, slots: &[usize], marks: &mut [Mark]) {
+        let (words, new) = (self.slots.as_chunks().0, self.marks.as_chunks().0);
+        let (mut passed, mut before) = (0, 0);
+        for (&slot, mark) in slots.iter().zip(marks) {
+            let Some(word) = words.get(slot / 64).copied().map(u64::from_le_bytes) else { return };
+            let ones = |&word| u64::from_le_bytes(word).count_ones() as usize;
+            before += words[passed..slot / 64].iter().map(ones).sum::<usize>();
+            passed = slot / 64;
+            if word >> (slot % 64) & 1 == 1 {
+                let rank = (word & ((1 << (slot % 64)) - 1)).count_ones() as usize;
+                *mark = Mark(u32::from_le_bytes(new[before + rank]));
+            }
+        }
+    }
+
     fn fits(&self, slots: usize) -> bool {
         let mut fits = true;
         self.each(|slot, mark| fits &= slot < slots && mark.0 != 1);
@@ -164,6 +180,17 @@ impl Past {
         self.labelled = self.labelled + u8::from(new.is_some()) - u8::from(old.is_some());
         self.moving = self.moving + new.moving() - old.moving();
     }
+}
+
+/// A slot that had a label in each of the latest slices, and moved in a quarter of them.
+pub struct Runner {
+    pub slot: usize,
+    /// Of those labels.
+    pub digest: u64,
+    /// Of its labels in all `D` slices, if it has them.
+    pub whole_digest: Option<u64>,
+    /// In how many of the latest slices it moved.
+    pub moving: u8,
 }
 
 /// What one slice adds to a history.
@@ -269,6 +296,42 @@ impl History {
             }
         }
         sets
+    }
+
+    /// The runners of the `D - lead` slices up to `slice`, whose marks are given. None for no lead.
+    pub fn runners(&self, slice: Slice, marks: &[Mark], lead: usize) -> Vec<Runner> {
+        if lead == 0 {
+            return Vec::new();
+        }
+        let duration = self.settled.len() + self.fresh.len() + 1;
+        let (span, none) = ((duration - lead) as u8, (Mark::NONE, 0));
+        let may_run = |&slot: &usize| {
+            let (past, mark) = (&self.pasts[slot], marks[slot]);
+            (self.moving(past, mark) >= span.div_ceil(4))
+                & (past.labelled + lead as u8 >= self.whole())
+        };
+        let slots = Vec::from_iter((0..self.pasts.len().min(marks.len())).filter(may_run));
+        let sum_up = |&slot: &usize| {
+            let mut sums = self.pasts[slot];
+            sums.exchange((marks[slot], slice), none);
+            if self.rejudges() {
+                sums.exchange((sums.second, slice - self.fresh.len() as Slice - 1), none);
+            }
+            (sums, (usize::from(sums.labelled) == duration).then_some(sums.digest))
+        };
+        let mut sums = Vec::from_iter(slots.iter().map(sum_up));
+        let mut early = Vec::from_iter(sums.iter().map(|(sums, _)| sums.anchor));
+        for (slice, changes) in (slice + 1 - duration as Slice..).zip(&self.settled).take(lead) {
+            changes.update(&slots, &mut early);
+            sums.iter_mut()
+                .zip(&early)
+                .for_each(|((sums, _), &mark)| sums.exchange(none, (mark, slice)));
+        }
+        let runner = |(slot, (sums, whole_digest)): (usize, (Past, _))| {
+            let runs = sums.labelled == span && sums.moving >= span.div_ceil(4);
+            runs.then_some(Runner { slot, digest: sums.digest, whole_digest, moving: sums.moving })
+        };
+        slots.into_iter().zip(sums).filter_map(runner).collect()
     }
 
     /// Takes in a slice, for a fleet of `slots` slots.

@@ -18,6 +18,7 @@ mod nominate;
 mod outcome;
 mod packed;
 mod page;
+mod prospects;
 mod segments;
 mod snapshot;
 
@@ -69,6 +70,8 @@ pub struct Shard {
     banners: BTreeMap<Slot, Banner>,
     /// The members of the groups that linger.
     lingering: BTreeMap<Slot, Linger>,
+    /// The vehicles that were lately in a forming set, and when last.
+    forming: BTreeMap<Slot, Slice>,
     /// For each slice in which fixes came into view, the time of the latest.
     arrivals: BTreeMap<Slice, Millis>,
     /// The slots whose segment a fix may have changed since `next` moved, in order of arrival.
@@ -97,6 +100,7 @@ impl Shard {
             has_labels: false,
             banners: BTreeMap::new(),
             lingering: BTreeMap::new(),
+            forming: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             touched: Vec::new(),
             touched_identity: Arc::new(()),
@@ -176,7 +180,13 @@ impl Shard {
         (self.next, self.floor_ms) = (next, floor_ms);
         let history = &*self.history;
         self.has_labels = history.has_labels();
-        let is_needed = |slot| history.newest(slot).is_some() || self.lingering.contains_key(&slot);
+        let pause = self.rule.settings.warning_pause();
+        self.forming.retain(|_, slice| next - *slice <= pause);
+        let is_needed = |slot| {
+            history.newest(slot).is_some()
+                || self.lingering.contains_key(&slot)
+                || self.forming.contains_key(&slot)
+        };
         self.fleet.evict(&self.rule, floor_ms, is_needed);
         self.arrivals.retain(|_, latest_ms| *latest_ms >= floor_ms);
         self.touched = Vec::new();

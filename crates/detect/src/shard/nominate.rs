@@ -114,6 +114,7 @@ impl Shard {
             let reducer = router.reducer(candidate.digest, pasts[slot].anchor.label());
             nominations.add(reducer, &candidate, banner.map(|(_, banner)| (banner, linger)));
         });
+        self.nominate_prospects(&marks, &mut nominations);
         let judgements =
             Judgements { first: Changes::of(changed, &marks), ..Judgements::default() };
         (nominations.finish(), Draft { slice: self.next, judgements, quiet })

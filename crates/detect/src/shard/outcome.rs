@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::history::{Changes, Judgements};
-use crate::chain::{Assignment, Notice, Order};
+use crate::chain::{Assignment, Notice, Order, read_all};
 
 const OUTCOME_VERSION: u8 = 3;
 /// Releases up to 0.3.0 wrote no [`Addendum`].
@@ -47,7 +47,7 @@ impl Draft {
     /// The outcome for the shard's log, given what each reducer returned for this shard.
     pub fn finish(self, orders: &[Bytes]) -> Bytes {
         let (mut assignments, mut notices) = (Vec::new(), Vec::new());
-        for order in orders.iter().flat_map(|bytes| Order::read_all(bytes)) {
+        for order in orders.iter().flat_map(|bytes| read_all(bytes)) {
             match order {
                 Order::Assign(assignment) => assignments.push(assignment),
                 Order::Notify(vehicle, notice) => notices.push((vehicle, notice)),
@@ -90,9 +90,10 @@ impl Shard {
         }
         for (vehicle, notice) in notices {
             match notice {
-                Notice::Linger(linger) => self.lingering.insert(slot_of(vehicle), linger),
-                Notice::Release => self.lingering.remove(&slot_of(vehicle)),
-            };
+                Notice::Linger(linger) => _ = self.lingering.insert(slot_of(vehicle), linger),
+                Notice::Release => _ = self.lingering.remove(&slot_of(vehicle)),
+                Notice::Forming => _ = self.forming.insert(slot_of(vehicle), outcome.slice),
+            }
         }
         // Every replica can work out the places, so they need not go through the log.
         let window = self.window();

@@ -48,6 +48,7 @@ struct Tail {
 #[derive(Default, Serialize, Deserialize)]
 struct Addendum {
     lingering: BTreeMap<Slot, Linger>,
+    forming: BTreeMap<Slot, Slice>,
 }
 
 /// The parts of a snapshot, in their order.
@@ -88,7 +89,12 @@ impl Shard {
             banners: self.banners.iter().map(|(&slot, banner)| (slot, banner.clone())).collect(),
             arrivals: self.arrivals.clone(),
         };
-        Capture(head, self.history.clone(), tail, Addendum { lingering: self.lingering.clone() })
+        Capture(
+            head,
+            self.history.clone(),
+            tail,
+            Addendum { lingering: self.lingering.clone(), forming: self.forming.clone() },
+        )
     }
 
     /// Reads what [`Capture::save`] gave. The shard is whole once its fixes are back: see
@@ -115,11 +121,11 @@ impl Shard {
         let vehicles = read_vehicles(&saved.vehicles).filter(|_| in_range)?;
         let slots = vehicles.len();
         let history = History::load((finals, firsts), &settings, next, slots)?;
-        let Addendum { lingering } = addendum;
+        let Addendum { lingering, forming } = addendum;
         let is_member =
             |slot: &Slot| history.newest(*slot).is_some() || lingering.contains_key(slot);
         let fits = tail.banners.iter().all(|(slot, _)| is_member(slot))
-            && lingering.keys().all(|&slot| (slot as usize) < slots);
+            && lingering.keys().chain(forming.keys()).all(|&slot| (slot as usize) < slots);
         fits.then(|| Self {
             sealed,
             floor_ms: saved.floor_ms,
@@ -129,6 +135,7 @@ impl Shard {
             banners: tail.banners.into_iter().collect(),
             arrivals: tail.arrivals,
             lingering,
+            forming,
             ..Self::new(settings, shard as usize, shards as usize, next)
         })
     }

@@ -4,11 +4,13 @@
 //! test, that the reference shares. [`segment`] is the whole rule. A shard skips [`clean`] for the
 //! tracks that it knows to be smooth, and then runs the same arithmetic on its packed fixes.
 
+mod outlook;
 mod position;
 
 use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 
+pub use outlook::Outlook;
 pub(crate) use position::{Position, Spot, interpolate};
 use position::{on_line, reckon};
 

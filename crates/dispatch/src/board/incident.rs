@@ -53,6 +53,7 @@ impl IncidentId {
         use TripEventType::{RouteEnded, RouteStarted};
         match event {
             Event::Group(event) => Self::from(&event.id),
+            Event::Warning(warning) => Self::from(&warning.id),
             Event::Trip(event) => {
                 let is_route = matches!(event.event_type, RouteStarted | RouteEnded);
                 let subject = if is_route { Subject::Route } else { Subject::Pace };
@@ -110,6 +111,7 @@ impl IncidentKind {
     pub fn of(event: &Event) -> Self {
         match (event, IncidentId::of(event).subject) {
             (Event::Group(event), _) => event.kind.into(),
+            (Event::Warning(_), _) => Self::Convoy,
             (_, Subject::Route) => Self::Route,
             _ => Self::Pace,
         }
@@ -364,6 +366,7 @@ impl Incident {
     /// Takes a change or an end.
     pub fn apply(&mut self, settings: &Settings, rules: &Rules, slice: Slice, event: &Event) {
         let happening = match event {
+            Event::Warning(_) => return,
             Event::Trip(trip) => Happening::Ended { reason: trip.explanation.clone(), into: None },
             Event::Group(event) => match &event.change {
                 GroupChange::Started { .. } => return,

@@ -127,6 +127,7 @@ fn concerns(event: &Event, id: &IncidentId) -> bool {
             GroupChange::Changed { .. } => &[],
         },
         Event::Trip(_) => &[],
+        Event::Warning(_) => return false,
     };
     IncidentId::of(event) == *id || others.iter().any(|other| IncidentId::from(other) == *id)
 }

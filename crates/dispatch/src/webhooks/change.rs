@@ -86,6 +86,7 @@ struct WebhookFilterChange {
     every_change: Option<bool>,
     tags: Option<Vec<Tag>>,
     min_priority: Option<u32>,
+    warnings: Option<bool>,
 }
 
 /// Tells a field that is `null` from one that is left out.
@@ -95,7 +96,7 @@ fn present<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<String>>
 
 impl From<NewWebhook> for WebhookChange {
     fn from(new: NewWebhook) -> Self {
-        let Filter { types, kinds, zones, every_change, tags, min_priority } = new.filter;
+        let Filter { types, kinds, zones, every_change, tags, min_priority, warnings } = new.filter;
         Self {
             url: Some(new.url),
             filter: WebhookFilterChange {
@@ -105,6 +106,7 @@ impl From<NewWebhook> for WebhookChange {
                 every_change: Some(every_change),
                 tags: Some(tags),
                 min_priority: Some(min_priority),
+                warnings: Some(warnings),
             },
             secret: new.secret,
             ca: Some(new.ca),
@@ -165,6 +167,7 @@ impl WebhookChange {
                 every_change: new.every_change.unwrap_or(filter.every_change),
                 tags: new.tags.unwrap_or(filter.tags),
                 min_priority: new.min_priority.unwrap_or(filter.min_priority),
+                warnings: new.warnings.unwrap_or(filter.warnings),
             },
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use convoy_core::{
     Event, EventType, GroupChange, GroupEvent, Millis, Point, Roster, Settings, Slice, SliceEvents,
-    Vehicle,
+    Vehicle, Warning,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -41,6 +41,9 @@ pub struct Filter {
     pub tags: Vec<Tag>,
     /// An alert is sent once its priority reaches this.
     pub min_priority: u32,
+    /// Also send the early warnings, `group.forming`, which count as convoys. Listing that type does
+    /// the same.
+    pub warnings: bool,
 }
 
 /// A raising event that has been withheld.
@@ -137,7 +140,11 @@ impl Judge<'_> {
     }
 
     pub fn wants_type(&self, event: &Event) -> bool {
-        self.filter.types.is_empty() || self.filter.types.contains(&event.event_type())
+        let Filter { types, warnings, .. } = self.filter;
+        let event_type = event.event_type();
+        types.is_empty()
+            || types.contains(&event_type)
+            || (*warnings && event_type == EventType::GroupForming)
     }
 }
 
@@ -176,6 +183,14 @@ impl Memory {
         index: u32,
         event: &Event,
     ) -> Option<Vec<Vehicle>> {
+        if let Event::Warning(Warning { vehicles, place, .. }) = event {
+            // It would be stale by the end of a mute, so it is not held.
+            let is_asked = judge.filter.warnings || !judge.filter.types.is_empty();
+            let passes = is_asked
+                && judge.selects(IncidentKind::Convoy, true, *place)
+                && !judge.withholds(&IncidentId::of(event), [*place; 2], vehicles);
+            return passes.then(|| vehicles.clone());
+        }
         let (id, kind, place) = (IncidentId::of(event), IncidentKind::of(event), event.place());
         let (known, is_end) = (self.told.get(&id).copied(), is_end(event));
         let (was_told, mut raises) = (known.is_some(), false);

@@ -143,3 +143,17 @@ fn the_end_of_a_mute_fires_nothing_for_a_convoy_that_has_parked() {
     ];
     assert_eq!(play(every_kind(), vec![mute(0..3, Vec::new())], story), [(4, 4)]);
 }
+
+#[test]
+fn warnings_go_only_to_endpoints_that_ask_and_are_not_held() {
+    let warning = convoy_core::Warning { id: id("a"), vehicles: five("a"), place: at(DEPOT) };
+    let sent =
+        |filter, mutes| play(filter, mutes, vec![here(Event::Warning(warning.clone()))]).len();
+    let asks = || Filter { warnings: true, ..Filter::default() };
+    let lists = |event_type| Filter { types: vec![event_type], ..Filter::default() };
+    assert_eq!(sent(every_kind(), Vec::new()), 0);
+    assert_eq!(sent(lists(convoy_core::EventType::GroupStarted), Vec::new()), 0);
+    assert_eq!(sent(lists(convoy_core::EventType::GroupForming), Vec::new()), 1);
+    assert_eq!(sent(asks(), Vec::new()), 1);
+    assert_eq!(sent(asks(), vec![mute(0..99, Vec::new())]), 0);
+}

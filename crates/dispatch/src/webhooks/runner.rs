@@ -115,7 +115,7 @@ impl<'a> Runner<'a> {
     async fn groups_before(&self, slice: Slice, events: &[Event]) -> Result<Option<Arc<Roster>>> {
         let has_past = |event: &Event| match event {
             Event::Group(event) => !matches!(event.change, GroupChange::Started { .. }),
-            Event::Trip(_) => false,
+            Event::Trip(_) | Event::Warning(_) => false,
         };
         if !events.iter().any(has_past) {
             return Ok(None);

@@ -35,7 +35,7 @@ impl Reference {
         fs::write(&settings_path, settings_json)?;
         fs::write(&inputs_path, route_inputs)?;
         let mut command = Command::new(convoy);
-        command.args(["reference", "-", "--last-slice", &last.to_string()]);
+        command.args(["reference", "-", "--warnings", "--last-slice", &last.to_string()]);
         command.arg("--settings").arg(settings_path).arg("--route-inputs").arg(inputs_path);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(File::create(log)?);
         let mut child = command.spawn().with_context(|| format!("running {}", convoy.display()))?;

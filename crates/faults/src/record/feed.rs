@@ -139,7 +139,7 @@ impl Feed {
 
 /// Nothing is ever deleted in a run, so a node may refuse a cursor only for the moment.
 async fn fetch(recorder: &Recorder, node: usize, after: &str, style: Style) -> Result<Bytes> {
-    let path = format!("/v1/alerts?after={after}&wait=2&limit={}", style.limit);
+    let path = format!("/v1/alerts?after={after}&warnings=true&wait=2&limit={}", style.limit);
     let request = recorder.nodes.request(Method::GET, node, &path).timeout(PAGE_TIMEOUT);
     let answer = request.header(header::ACCEPT_ENCODING, style.coding).send().await?;
     let [is_packed, says_when] = [header::CONTENT_ENCODING, header::RETRY_AFTER]

@@ -132,11 +132,11 @@ pub async fn remember(node: &Node, view: &View) -> std::io::Result<()> {
 }
 
 fn check_same_rules(ours: &Founding, theirs: &Founding) -> anyhow::Result<()> {
-    // A cluster of an earlier release neither judges again nor lingers, and no flag need say so.
-    let rule = |settings: &Settings| (settings.rejudge_slices, settings.linger_slices);
+    // A cluster of an earlier release keeps its rule, and no flag need say so.
+    let rule = |it: &Settings| [it.rejudge_slices, it.linger_slices, it.warning_slices];
     let ours = &mut ours.clone();
-    if [rule(&ours.settings), rule(&theirs.settings)] == [rule(&Settings::default()), (0, 0)] {
-        (ours.settings.rejudge_slices, ours.settings.linger_slices) = (0, 0);
+    if [rule(&ours.settings), rule(&theirs.settings)] == [rule(&Settings::default()), [0; 3]] {
+        ours.settings = ours.settings.with_first_rule();
     }
     let describe = |founding: &Founding| -> Vec<String> {
         let text = format!("{:?}", founding.settings);

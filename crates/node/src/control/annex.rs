@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::{Event, Slice};
+use convoy_core::{Event, GroupEvent, Slice, Warning};
 use convoy_detect::shard_of;
 use convoy_replica::{Applied, Checkpoint, Files, GroupId, Machine, Replica};
 use futures::FutureExt;
@@ -47,8 +47,11 @@ pub enum Command {
 pub fn deal(events: &[Event], annexes: usize) -> Vec<(usize, Bytes)> {
     let mut shares = vec![Vec::new(); annexes];
     for event in events {
-        let Event::Group(group) = event else { unreachable!("owners find only group events") };
-        shares[shard_of(group.id.vehicle.as_bytes(), annexes)].push(event);
+        let (Event::Group(GroupEvent { id, .. }) | Event::Warning(Warning { id, .. })) = event
+        else {
+            unreachable!("owners find no trip events")
+        };
+        shares[shard_of(id.vehicle.as_bytes(), annexes)].push(event);
     }
     let filled = shares.iter().enumerate().filter(|(_, share)| !share.is_empty());
     filled.map(|(annex, share)| (annex, encode(share).into())).collect()
