@@ -2,12 +2,7 @@
 //!
 //! Each of `tests/releases/VERSION` holds one node's folder, and what the node must give from it.
 //! It was stopped with a group and a pace episode open, so their ends show that it kept its state.
-//! Never write one again. A release adds its own, dated in the past so that any clock is later:
-//!
-//! ```text
-//! faketime -m --exclude-monotonic 2025-01-01 \
-//!     cargo test --release -p convoy --test processes write_this_release -- --ignored
-//! ```
+//! Never write one again. A release adds its own with `scripts/write-release-folder`.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
