@@ -26,7 +26,7 @@ pub struct Limits {
     pub connections_max: usize,
     /// The bytes of all bodies between their first byte and their answer, with room for the answers.
     pub bytes_in_flight_max: usize,
-    /// The part of those bytes that is not parsed yet. The node's gate cannot see it, and it takes
+    /// The part of those bytes that is not parsed yet. It takes
     /// about twice its size in buffers. It must hold the largest body, packed and unpacked.
     pub unparsed_bytes_max: usize,
     /// The feed's answers that their clients have not taken yet.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use convoy_replica::{GroupId, Host, NodeId, Store, Timing};
@@ -22,8 +22,7 @@ use crate::cluster::peers::Peers;
 use crate::cluster::topology::View;
 use crate::cluster::{backup, founding, heartbeat, hosting, leadership, peers, steward};
 use crate::health::Meters;
-use crate::ingest::gateway::Gateway;
-use crate::ingest::precedence::Precedence;
+use crate::ingest::{self, Ingest};
 use crate::read::feed::Tail;
 use crate::read::groups::RosterCache;
 use crate::routes::memory;
@@ -50,8 +49,7 @@ pub struct Node {
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
     pub(crate) holdover: Mutex<Holdover>,
     pub(crate) callers: Mutex<founding::Callers>,
-    pub(crate) gateway: OnceLock<Gateway>,
-    pub(crate) precedence: Mutex<Precedence>,
+    pub(crate) ingest: Ingest,
     pub(crate) mailbox: Mailbox,
     pub(crate) hedge: Hedge,
     pub(crate) pace: Pace,
@@ -96,8 +94,7 @@ impl Node {
             coordinator_clock: Mutex::default(),
             holdover: Mutex::default(),
             callers: Mutex::default(),
-            gateway: OnceLock::new(),
-            precedence: Mutex::default(),
+            ingest: Ingest::default(),
             mailbox: Mailbox::default(),
             hedge: Hedge::default(),
             pace: Pace::default(),
@@ -128,6 +125,7 @@ impl Node {
 
     fn start_duties(self: &Arc<Self>) {
         self.spawn(hosting::run(self.clone()));
+        self.spawn(ingest::leader::commit_fixes(self.clone()));
         self.spawn(crate::cluster::losses::run(self.clone()));
         self.spawn(peers::run(self.clone()));
         self.spawn(heartbeat::run(self.clone()));
@@ -149,7 +147,7 @@ impl Node {
         while Instant::now() < deadline && leadership::hand_over_misplaced(self).await > 0 {
             sleep(Duration::from_millis(50)).await;
         }
-        let holds_fixes = || self.gateway.get().is_some_and(Gateway::holds_fixes);
+        let holds_fixes = || self.ingest.admission().is_some_and(|it| !it.is_idle());
         while Instant::now() < deadline && holds_fixes() {
             sleep(Duration::from_millis(10)).await;
         }

@@ -264,7 +264,7 @@ impl Node {
 
     /// Calls one holder. If that names a leader which has been `silent` to this node, only the
     /// link between the two may be down, so the holder is asked to pass the call on.
-    async fn call_holder<C: Tagged>(
+    pub(crate) async fn call_holder<C: Tagged>(
         &self,
         address: &str,
         silent: &BTreeSet<NodeId>,
@@ -341,12 +341,9 @@ impl Node {
                         if let Fault::Unreachable(_) = fault {
                             silent.insert(id);
                         }
-                        match fault {
-                            Fault::Elsewhere(Some(leader)) => {
-                                self.leaders.lock().insert(group, leader)
-                            }
-                            _ => self.leaders.lock().remove(&group),
-                        };
+                        let leader =
+                            if let Fault::Elsewhere(leader) = fault { leader } else { None };
+                        self.note_leader(group, leader);
                         last = fault;
                     }
                 }
@@ -354,6 +351,14 @@ impl Node {
             sleep(self.retry_pause(group)?).await;
         }
         Err(unavailable(format!("{}: {last}", self.view()?.topology.name(group))))
+    }
+
+    /// Sets or forgets whom to call first for a group.
+    pub(crate) fn note_leader(&self, group: GroupId, leader: Option<NodeId>) {
+        match leader {
+            Some(leader) => self.leaders.lock().insert(group, leader),
+            None => self.leaders.lock().remove(&group),
+        };
     }
 
     fn retry_pause(&self, group: GroupId) -> Result<Duration> {

@@ -10,6 +10,7 @@ use convoy_core::{
 use convoy_service::{
     Append, Area, Charter, ClusterStatus, FeedPage, Health, Ingested, LedgerPage, LedgerQuery,
     Order, Phrase, Record, RecordChange, Report, Result, RouteInputsPage, Service, Sighting,
+    Source, Ticket,
 };
 use futures::stream::BoxStream;
 
@@ -49,12 +50,12 @@ impl Service for Node {
         self.leading_control().is_ok()
     }
 
-    fn admit(&self, sender: &str) -> Result<()> {
-        ingest::gateway::admit(self, sender).map(drop)
+    async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
+        ingest::gateway::admit(self, source, fixes).await
     }
 
-    async fn ingest(&self, sender: &str, fixes: FixBatch) -> Ingested {
-        ingest::gateway::ingest(self, sender, fixes).await
+    async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested {
+        ingest::gateway::save(self, ticket, fixes).await
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {

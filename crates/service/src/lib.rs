@@ -2,10 +2,10 @@
 //!
 //! Any node answers every call, asking its peers where it must.
 
+mod admission;
 mod charter;
 mod ingest;
 mod ledger;
-mod line;
 mod phrase;
 mod records;
 mod status;
@@ -21,10 +21,10 @@ use convoy_core::{RouteInput, Vehicle, Verdict};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
+pub use admission::{Admission, Bounds, Source, Ticket};
 pub use charter::{CLUSTER_VERSIONS, Charter, ClusterVersion, FIRST_VERSION, VersionChange};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
-pub use line::Line;
 pub use phrase::Phrase;
 pub use records::{Record, RecordChange};
 pub use status::{
@@ -58,6 +58,13 @@ pub struct Ingested {
     pub verdicts: Vec<Verdict>,
     /// Why, if any verdict is [`Verdict::Retry`].
     pub retry_cause: Option<ServiceError>,
+}
+
+impl Ingested {
+    /// So many fixes, all to be sent again.
+    pub fn refused(count: usize, cause: ServiceError) -> Self {
+        Self { verdicts: vec![Verdict::Retry; count], retry_cause: Some(cause) }
+    }
 }
 
 /// A run of the alert feed.
@@ -138,13 +145,20 @@ pub trait Service: Send + Sync + 'static {
     /// failover, two nodes may briefly both think so.
     fn is_coordinator(&self) -> bool;
 
-    /// Fails if this node would refuse a batch now. Call it before reading a body. In overload,
-    /// each `sender` has an equal claim.
-    fn admit(&self, sender: &str) -> Result<()>;
+    /// Waits briefly for room for about so many fixes, or refuses them. Call it before reading a body.
+    async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket>;
 
     /// Saves fixes. [`Verdict::Saved`] and [`Verdict::Repeat`] mean that the fix is fsynced on a
     /// majority of its shard's copies. It returns within a few seconds, whatever has failed.
-    async fn ingest(&self, sender: &str, fixes: FixBatch) -> Ingested;
+    async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested;
+
+    /// Admits and saves fixes that are already in hand.
+    async fn ingest(&self, token: &str, fixes: FixBatch) -> Ingested {
+        match self.admit(Source { token, host: 0 }, fixes.len()).await {
+            Ok(ticket) => self.save(ticket, fixes).await,
+            Err(cause) => Ingested::refused(fixes.len(), cause),
+        }
+    }
 
     /// The slices after `after`, waiting up to `wait` for one to be published. `None` starts at
     /// the oldest slice retained. A slice that is no longer retained is `NotFound`.

@@ -3,7 +3,6 @@
 //! Every way in ends in [`save`], so a row has the same fate and the same reason on each. A node
 //! that cannot take a body says so before it reads any of it.
 
-mod parsers;
 pub mod positions;
 pub mod refusals;
 pub mod trackers;
@@ -19,12 +18,11 @@ use convoy_service::{IngestAnswer, Ingested, Refusal, RefusalStatus, ServiceErro
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
-use crate::{Api, ApiError, Limits, Places};
-use parsers::Parsers;
+use crate::{Api, ApiError, Lane, Limits, Places};
 use upload::Received;
 
-/// Work on a body this small costs less than handing it to another thread.
-const INLINE_BYTES_MAX: usize = 8 << 10;
+/// A body of this size is parsed in a millisecond or two, which saves two wake-ups of other threads.
+const INLINE_BYTES_MAX: usize = 512 << 10;
 const INLINE_REFUSALS_MAX: usize = 64;
 /// About what a row takes in an answer, should it be refused.
 const ANSWER_BYTES_PER_ROW: usize = 128;
@@ -33,7 +31,7 @@ pub struct Gateway {
     limits: Limits,
     pub bytes: Places,
     unparsed: Places,
-    parsers: Parsers,
+    parsers: Lane,
     refusals: refusals::Memory,
     pub unreadable_rows: Counter,
 }
@@ -44,7 +42,7 @@ impl Gateway {
         Self {
             bytes: places(limits.bytes_in_flight_max, "bytes of positions"),
             unparsed: places(limits.unparsed_bytes_max, "bytes of unparsed positions"),
-            parsers: Parsers::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            parsers: Lane::new(std::thread::available_parallelism().map_or(1, usize::from)),
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
             limits,
@@ -63,7 +61,7 @@ enum PushBack {
 /// Parses a body with `parse`, saves its fixes and answers.
 async fn save(
     api: &Arc<Api>,
-    Received { sender, body, mut charge }: Received,
+    Received { ticket, body, mut charge }: Received,
     push_back: PushBack,
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
 ) -> Result<Response, ApiError> {
@@ -71,7 +69,7 @@ async fn save(
     let (bytes, parse) = (body.len(), move || parse(&body));
     let parsed = match bytes <= INLINE_BYTES_MAX {
         true => parse()?,
-        false => gateway.parsers.run(&sender, bytes, parse).await?,
+        false => gateway.parsers.run(parse).await?,
     };
     charge.note_parsed();
     let (rows, rows_max) =
@@ -84,7 +82,7 @@ async fn save(
 
     let ingested = match parsed.fixes.is_empty() {
         true => Ingested::default(),
-        false => api.service.ingest(&sender, parsed.fixes.clone()).await,
+        false => api.service.save(ticket, parsed.fixes.clone()).await,
     };
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
@@ -106,7 +104,7 @@ async fn save(
         serde_json::to_vec(&IngestAnswer { saved, refused }).expect("it has only text and integers")
     };
     let is_short = rows - saved <= INLINE_REFUSALS_MAX;
-    let answer = if is_short { answer() } else { gateway.parsers.lane.run(answer).await };
+    let answer = if is_short { answer() } else { gateway.parsers.run(answer).await };
     Ok(([(header::CONTENT_TYPE, "application/json")], charge.attach(answer)).into_response())
 }
 

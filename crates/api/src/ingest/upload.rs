@@ -3,20 +3,34 @@
 //! Bytes are charged to the node's budget as they arrive, not as they are announced, so a few
 //! senders that promise much and send nothing cannot shut the others out.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::Read;
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::extract::{ConnectInfo, FromRequest, FromRequestParts, Request};
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
+use convoy_service::{Source, Ticket};
 use flate2::read::MultiGzDecoder;
 use futures::TryStreamExt;
+use tokio::time::timeout;
 
 use crate::extract::slow_body;
 use crate::{Allowed, Api, ApiError, Share, scope};
 
 const UNPACK_STEP_BYTES: u64 = 256 << 10;
+/// For a guess at a body's fixes, until it is parsed.
+const BYTES_A_FIX: usize = 50;
+const BYTES_A_PACKED_FIX: usize = 12;
+const UNANNOUNCED_BYTES: usize = 64 << 10;
+/// How long the admission window keeps room for a body that has not come, and for how many
+/// fixes at most.
+const RESERVED_FOR: Duration = Duration::from_millis(500);
+const RESERVED_FIXES_MAX: usize = 20_000;
 
 /// A request's share of the node's budgets. Dropping it gives the share back.
 pub struct Charge {
@@ -41,20 +55,20 @@ impl Charge {
     }
 }
 
-/// A request that the node has admitted, and whose body it has not yet read.
+/// A request whose body has not been read yet.
 pub struct Upload {
     /// In lower case and without parameters; empty if the request names none.
     pub media_type: String,
     gzipped: bool,
-    sender: String,
+    /// Its name; empty on a node that has none.
+    token: String,
+    host: u64,
     body: Body,
-    charge: Charge,
 }
 
 /// A body that has been read and unpacked.
 pub struct Received {
-    /// The name of its token; empty on a node that has none.
-    pub sender: String,
+    pub ticket: Ticket,
     pub body: Vec<u8>,
     pub charge: Charge,
 }
@@ -65,53 +79,62 @@ impl FromRequest<Arc<Api>> for Upload {
     async fn from_request(request: Request, api: &Arc<Api>) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let caller = Allowed::<scope::Ingest>::from_request_parts(&mut parts, api).await?;
-        let sender = caller.name.unwrap_or_default();
         let gzipped = match first_word(&parts.headers, header::CONTENT_ENCODING).as_str() {
             "" | "identity" => false,
             "gzip" | "x-gzip" => true,
             _ => return Err(unsupported("Content-Encoding must be gzip, or left out")),
         };
-        api.service.admit(&sender)?;
-        api.gateway.parsers.check(&sender)?;
-        let charge = Charge {
-            bytes: api.gateway.bytes.take(0)?,
-            unparsed: Some(api.gateway.unparsed.take(0)?),
-        };
+        let peer = parts.extensions.get::<ConnectInfo<SocketAddr>>().map(|peer| peer.ip());
         Ok(Self {
             media_type: first_word(&parts.headers, header::CONTENT_TYPE),
             gzipped,
-            sender,
+            token: caller.name.unwrap_or_default(),
+            host: BuildHasherDefault::<DefaultHasher>::default().hash_one(peer),
             body,
-            charge,
         })
     }
 }
 
 impl Upload {
-    /// Reads and unpacks the body, which may have up to `bytes_max` both before and after.
+    /// Waits for admission, then reads and unpacks the body, which may have up to `bytes_max` both
+    /// before and after.
     pub async fn read(self, api: &Arc<Api>, bytes_max: usize) -> Result<Received, ApiError> {
-        let Self { gzipped, sender, body, mut charge, .. } = self;
-        check_size(body.size_hint().lower().try_into().unwrap_or(usize::MAX), bytes_max)?;
-        let mut bytes = Vec::new();
-        let receive = async {
-            let mut chunks = body.into_data_stream();
-            let broken = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body broke off");
-            while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
-                check_size(bytes.len() + chunk.len(), bytes_max)?;
-                charge.add(chunk.len())?;
-                bytes.extend_from_slice(&chunk);
+        let (Self { gzipped, token, host, body, .. }, gateway) = (self, &api.gateway);
+        let announced = body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX));
+        check_size(announced.unwrap_or(0), bytes_max)?;
+        let fixes_in = |bytes| 1 + bytes / if gzipped { BYTES_A_PACKED_FIX } else { BYTES_A_FIX };
+        let guess = fixes_in(announced.unwrap_or(UNANNOUNCED_BYTES)).min(RESERVED_FIXES_MAX);
+        let ticket = api.service.admit(Source { token: &token, host }, guess).await?;
+        let mut charge =
+            Charge { bytes: gateway.bytes.take(0)?, unparsed: Some(gateway.unparsed.take(0)?) };
+        let receiving = async {
+            let mut receiving = pin!(receive(body, bytes_max, &mut charge));
+            if let Ok(bytes) = timeout(RESERVED_FOR, &mut receiving).await {
+                return bytes;
             }
-            Ok::<_, ApiError>(())
+            ticket.resize(0);
+            receiving.await
         };
-        let allowed = api.gateway.limits.body_time_max;
-        tokio::time::timeout(allowed, receive).await.map_err(|_| slow_body(allowed))??;
+        let allowed = gateway.limits.body_time_max;
+        let mut bytes = timeout(allowed, receiving).await.map_err(|_| slow_body(allowed))??;
+        ticket.resize(fixes_in(bytes.len()));
         if gzipped {
-            let packed_bytes = bytes.len();
-            let job = move || unpack(&bytes, bytes_max, charge);
-            (bytes, charge) = api.gateway.parsers.run(&sender, packed_bytes, job).await?;
+            (bytes, charge) =
+                gateway.parsers.run(move || unpack(&bytes, bytes_max, charge)).await?;
         }
-        Ok(Received { sender, body: bytes, charge })
+        Ok(Received { ticket, body: bytes, charge })
     }
+}
+
+async fn receive(body: Body, bytes_max: usize, charge: &mut Charge) -> Result<Vec<u8>, ApiError> {
+    let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
+    let broken = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body broke off");
+    while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
+        check_size(bytes.len() + chunk.len(), bytes_max)?;
+        charge.add(chunk.len())?;
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
 }
 
 fn unpack(

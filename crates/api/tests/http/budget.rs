@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Sends these bytes, and takes next to nothing of the answer.
-    async fn send(&self, request: &str) -> TcpStream {
+    pub async fn send(&self, request: &str) -> TcpStream {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(4096).unwrap();
         let address = self.url.trim_start_matches("http://").parse().unwrap();
@@ -29,7 +29,7 @@ impl Node {
         self.send(&format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n")).await
     }
 
-    async fn send_fix(&self) -> u16 {
+    pub async fn send_fix(&self) -> u16 {
         let row = format!("vehicle,time,lat,lon\na,{NOW_MS},52.5,13.4\n");
         status(self.post("/v1/positions", "text/csv", row)).await
     }

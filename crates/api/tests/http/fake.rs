@@ -40,7 +40,14 @@ pub struct Script {
 
 pub struct Fake {
     pub script: Mutex<Script>,
+    pub admission: Admission,
     published: watch::Sender<Slice>,
+}
+
+impl Fake {
+    fn check(&self) -> Result<()> {
+        self.script.lock().failure.clone().map_or(Ok(()), Err)
+    }
 }
 
 pub struct Node {
@@ -56,7 +63,8 @@ impl Node {
 
     pub async fn start(config: ApiConfig, tls: Option<Arc<rustls::ServerConfig>>) -> Self {
         let script = Mutex::new(Script { retained_from: FIRST, ..Script::default() });
-        let fake = Arc::new(Fake { script, published: watch::Sender::new(FIRST - 1) });
+        let admission = Admission::new(Bounds { fixes_per_s_min: 10_000, fixes_max: 10_000 });
+        let fake = Arc::new(Fake { script, admission, published: watch::Sender::new(FIRST - 1) });
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let scheme = if tls.is_some() { "https" } else { "http" };
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
@@ -125,7 +133,7 @@ impl Service for Fake {
     }
 
     fn health(&self) -> Health {
-        let problems = Vec::from_iter(self.admit("").err().map(|error| error.to_string()));
+        let problems = Vec::from_iter(self.check().err().map(|error| error.to_string()));
         let published = Some(*self.published.borrow());
         let fixes = [("saved".into(), self.script.lock().saved.fixes.len() as u64)].into();
         let (ready, disk_days_left) = (problems.is_empty(), Some(30.0));
@@ -144,12 +152,13 @@ impl Service for Fake {
         !self.script.lock().is_follower
     }
 
-    fn admit(&self, _: &str) -> Result<()> {
-        self.script.lock().failure.clone().map_or(Ok(()), Err)
+    async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
+        self.check()?;
+        self.script.lock().senders.push(source.token.into());
+        self.admission.admit(source, fixes).await
     }
 
-    async fn ingest(&self, sender: &str, fixes: FixBatch) -> Ingested {
-        self.script.lock().senders.push(sender.into());
+    async fn save(&self, _: Ticket, fixes: FixBatch) -> Ingested {
         let mut script = self.script.lock();
         for (vehicle, fix) in fixes.iter().filter(|(id, fix)| verdict(id, fix) == Verdict::Saved) {
             script.saved.push(vehicle, &fix, NOW_MS).unwrap();
@@ -160,7 +169,7 @@ impl Service for Fake {
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
-        self.admit("")?;
+        self.check()?;
         if self.script.lock().feed_hangs {
             std::future::pending::<()>().await;
         }

@@ -2,7 +2,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use convoy_api::{Access, ApiConfig, Limits};
-use convoy_service::ServiceError;
+use convoy_service::{ServiceError, Source};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -144,6 +144,24 @@ async fn slow_senders_hold_only_what_they_sent_and_not_for_long() {
     let node =
         limited(Limits { body_time_max: Duration::from_millis(20), ..Limits::default() }).await;
     assert_eq!(status_line(begin(&node, 100, b"v").await).await, "HTTP/1.1 408");
+}
+
+#[tokio::test]
+async fn a_body_is_asked_for_only_once_the_admission_window_has_room() {
+    let node = Node::open().await;
+    let head = format!(
+        "POST {PATH} HTTP/1.1\r\nhost: localhost\r\ncontent-type: text/csv\r\n\
+         content-length: 1000000\r\nexpect: 100-continue\r\n\r\n"
+    );
+    let full = node.fake.admission.admit(Source::default(), 10_000).await.unwrap();
+    assert_eq!(status_line(node.send(&head).await).await, "HTTP/1.1 429");
+    drop(full);
+    // This body would fill the window too, but never comes.
+    let mut stalled = node.send(&head).await;
+    let mut line = [0; "HTTP/1.1 100".len()];
+    stalled.read_exact(&mut line).await.unwrap();
+    assert_eq!(&line, b"HTTP/1.1 100");
+    assert_eq!(node.send_fix().await, 200);
 }
 
 #[tokio::test]

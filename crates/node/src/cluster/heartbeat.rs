@@ -108,7 +108,7 @@ impl Call for Heartbeat {
             promise: version::promise_due(topology, &self.versions, newest_of),
             wall_ms: node.agreed_wall_ms(&state.voters),
             published,
-            give_way: node.precedence.lock().judge(self.is_busy, overdue),
+            give_way: node.ingest.should_pause(self.is_busy, overdue),
         };
         if counted {
             node.reports.lock().insert(self.id, (Instant::now(), Arc::new(self)));
@@ -187,8 +187,8 @@ pub async fn run(node: Arc<Node>) {
                     *node.coordinator_clock.lock() = Some(reading);
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);
-                if let Some(gateway) = node.gateway.get() {
-                    gateway.gate.shut_for(age_max(&view) * u32::from(news.give_way));
+                if let Some(admission) = node.ingest.admission() {
+                    admission.pause_for(age_max(&view) * u32::from(news.give_way));
                 }
                 *node.meters.isolation.lock() = None;
                 if let Some(version) = news.promise {

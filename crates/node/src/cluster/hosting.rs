@@ -209,7 +209,7 @@ async fn start(
             Arc::new(ShardMachine::new(node, charter, shard, view.topology.shard_count()));
         replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
         let copy = Arc::new(ShardCopy::new(replica.clone(), machine, &node.env));
-        let lead = crate::ingest::leader::run(node.clone(), copy.clone());
+        let lead = crate::ingest::leader::seal_slices(node.clone(), copy.clone());
         node.spawn(stop.clone().run_until_cancelled_owned(lead).map(drop));
         node.copies.lock().shards.insert(shard, copy);
     }

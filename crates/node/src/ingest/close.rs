@@ -1,29 +1,109 @@
-//! How near a close is.
+//! How near a close is. Batching, admission and heavy reads all go by this.
+//!
+//! Each stage of a slice waits for the slowest machine. So while a close is *near*, gateways send
+//! fewer and larger batches, and exports stand still. If the alerts are *overdue* all the same, ingest
+//! pauses: it has the more urgent threads, and an overloaded cluster always has more of it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use convoy_core::{FixBatch, Millis, Settings};
+use convoy_core::{FixBatch, Millis, Settings, Slice};
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::clock::real_span;
+use crate::clock::until_close;
 
-/// A fix with less time left waits for no batch. Any other leaves its gateway and its leader's queue
-/// before half of this has passed.
-pub const URGENT: Duration = Duration::from_millis(900);
+/// A close is near from this long before it, so that work under way can end.
+const LEAD_MS: Millis = 300;
+/// It stays near for so long, or a fifth of a slice, unless its alerts are out sooner.
+const NEAR_MS_MAX: Millis = 2_000;
+const POLL: Duration = Duration::from_millis(20);
+/// Ingest goes on for this long after a close, and for as much of each [`ROUND`] after that. So
+/// neither a backlog of slices nor one that never ends can starve it.
+const GRACE: Duration = Duration::from_secs(3);
+const ROUND: Duration = Duration::from_secs(10);
+/// Spans the gaps between stages, and those between heartbeats.
+const BUSY_FOR: Duration = Duration::from_millis(1_500);
 
-/// The time until the first of these fixes becomes late, among those that are not late yet.
-fn left_ms(settings: &Settings, fixes: &FixBatch, now_ms: Millis) -> Option<Millis> {
-    let open_from_ms = settings.end_of(settings.closed_at(now_ms));
-    let times_ms = fixes.iter().map(|(_, fix)| fix.time_ms);
-    let first_ms = times_ms.filter(|time_ms| *time_ms >= open_from_ms).min()?;
-    Some(settings.close_of(settings.slice_of(first_ms)) - now_ms)
+fn is_near(settings: &Settings, now_ms: Millis, published: Slice) -> bool {
+    let near_ms = NEAR_MS_MAX.min(settings.slice_ms / 5);
+    let ahead_ms = now_ms + LEAD_MS * near_ms / NEAR_MS_MAX;
+    let slice = settings.closed_at(ahead_ms);
+    slice > published && ahead_ms - settings.close_of(slice) < near_ms
+}
+
+/// Whether ingest should pause for a slice that closed so long ago, given when some node last had
+/// work in hand. A slice that waits for a dead machine keeps no node at work, and pauses nothing.
+pub fn is_overdue(since_close: Duration, busy_at: Option<Instant>) -> bool {
+    since_close.as_millis() % ROUND.as_millis() >= GRACE.as_millis()
+        && busy_at.is_some_and(|at| at.elapsed() < BUSY_FOR)
 }
 
 impl Node {
-    pub(super) fn is_urgent(&self, fixes: &FixBatch) -> bool {
+    pub(crate) fn close_is_near(&self) -> bool {
         self.known_charter().is_ok_and(|charter| {
-            left_ms(&charter.settings, fixes, charter.clock_ms(self.guessed_wall_ms()))
-                .is_some_and(|left_ms| real_span(left_ms, charter.clock_speed) < URGENT)
+            let now_ms = charter.clock_ms(self.guessed_wall_ms());
+            is_near(&charter.settings, now_ms, self.meters.published.load(Relaxed))
         })
+    }
+
+    /// For heavy reads. A low priority is not enough, since their bytes also cost the kernel, the
+    /// network and the runtimes' threads.
+    pub(crate) async fn give_way_to_alerts(&self) {
+        // Counted, since a fast clock may be near another close at each look.
+        for _ in 0..NEAR_MS_MAX as u128 / POLL.as_millis() {
+            if !self.close_is_near() {
+                break;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// The real time until the first of these fixes becomes late, of those that are not late yet.
+    pub(super) fn time_left(&self, fixes: &FixBatch) -> Duration {
+        let Ok(charter) = self.known_charter() else { return Duration::MAX };
+        let (settings, now_ms) = (&charter.settings, charter.clock_ms(self.guessed_wall_ms()));
+        let open_from_ms = settings.end_of(settings.closed_at(now_ms));
+        let times_ms = fixes.iter().map(|(_, fix)| fix.time_ms);
+        let first_ms = times_ms.filter(|time_ms| *time_ms >= open_from_ms).min();
+        first_ms.map_or(Duration::MAX, |ms| until_close(&charter, settings.slice_of(ms), now_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_close_is_near_from_just_before_it_until_its_alerts_or_a_limit() {
+        let settings = Settings::default();
+        let at =
+            |after_ms, published| is_near(&settings, settings.close_of(9) + after_ms, published);
+        assert_eq!([-301, -300, 1_699, 1_700].map(|ms| at(ms, 8)), [false, true, true, false]);
+        assert!(!at(400, 9));
+    }
+
+    #[test]
+    fn most_of_the_time_is_far_from_a_close_even_if_no_alerts_come() {
+        let settings = Settings { slice_ms: 1_000, ..Settings::default() };
+        assert_eq!((60_000..70_000).filter(|&ms| is_near(&settings, ms, 0)).count(), 2_000);
+    }
+
+    /// The seconds, of the first 20 after a close, in which ingest pauses for that slice.
+    async fn paused(is_busy: impl Fn(u64) -> bool) -> Vec<u64> {
+        let (mut busy_at, mut seconds) = (None, Vec::new());
+        for second in 0..20 {
+            busy_at = is_busy(second).then(Instant::now).or(busy_at);
+            seconds.extend(is_overdue(Duration::from_secs(second), busy_at).then_some(second));
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        seconds
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ingest_gives_way_only_to_work_and_never_for_good() {
+        assert!(paused(|second| second < 2).await.is_empty());
+        assert_eq!(paused(|second| second < 5).await, [3, 4, 5]);
+        assert_eq!(paused(|_| true).await, Vec::from_iter((3..10).chain(13..20)));
     }
 }

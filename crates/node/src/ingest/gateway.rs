@@ -1,130 +1,165 @@
 //! Deals a client's fixes out to the shards' leaders, and gathers the verdicts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
-use convoy_core::{FixBatch, Millis, Verdict};
+use convoy_core::{FixBatch, Verdict};
 use convoy_detect::shard_of;
-use convoy_service::{Ingested, Line, ServiceError};
-use tokio::time::Instant;
+use convoy_replica::NodeId;
+use convoy_service::{Admission, Bounds, Ingested, ServiceError, Source, Ticket};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use super::Append;
-use super::beat::{self, Beat};
-use super::gate::{Gate, Pass};
-use super::queue::Queue;
+use super::interval::{Interval, URGENT};
+use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use crate::Node;
 use crate::cluster::topology::{View, group_of};
-use crate::rpc::Fault;
+use crate::rpc::{Call, Fault};
 
 /// The most fixes that a gateway holds unanswered, for each core.
 const HELD_FIXES_A_CORE: usize = 400_000;
+/// What all the gateways together take the cluster to manage, until it has shown more.
+const FIXES_PER_S_MIN: usize = 400_000;
 /// How long fixes are held while a shard has no leader.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// What all the gateways together may have in flight, however little has been answered lately.
-const FLIGHT_FIXES_MIN: usize = 200_000;
-/// Beats come this long before a round time, so that a close finds the last wave in the log.
-const BEAT_LEAD_MS: Millis = 8;
-/// A stretched one has further to go, and must catch the leader's.
-const STRETCHED_LEAD_MS: Millis = 28;
-
 pub struct Gateway {
-    pub gate: Gate,
-    /// By shard.
-    outlets: Vec<Arc<Outlet>>,
-    /// The fixes that are not answered yet.
-    held: Line,
-}
-
-/// The way to one shard.
-struct Outlet {
+    pub admission: Admission,
     queue: Queue,
-    /// The last call found no leader. That is a fault and not load, so it must not narrow the gate.
-    is_broken: AtomicBool,
+    interval: Mutex<Interval>,
+    /// By shard: its last call found no leader. That is a fault and not load, so it must not narrow
+    /// the window.
+    is_leaderless: Vec<AtomicBool>,
 }
 
 impl Gateway {
-    pub fn holds_fixes(&self) -> bool {
-        self.held.length() > 0
-    }
-
-    fn start(node: &Arc<Node>, view: &View) -> Self {
-        let outlet = |shard| {
-            let queue = Queue::new(HELD_FIXES_A_CORE, Beat::new(1.0));
-            let outlet = Arc::new(Outlet { queue, is_broken: AtomicBool::new(false) });
-            node.spawn(forward(node.clone(), shard, outlet.clone()));
-            outlet
+    fn new(node: &Node, view: &View) -> Self {
+        let bounds = Bounds {
+            fixes_per_s_min: FIXES_PER_S_MIN.div_ceil(view.size()),
+            fixes_max: HELD_FIXES_A_CORE * node.config.cores,
         };
         Self {
-            gate: Gate::new(FLIGHT_FIXES_MIN.div_ceil(view.size())),
-            outlets: (0..view.topology.shard_count()).map(outlet).collect(),
-            held: Line::default(),
+            admission: Admission::new(bounds),
+            queue: Queue::default(),
+            interval: Mutex::default(),
+            is_leaderless: (0..view.topology.shard_count()).map(|_| false.into()).collect(),
         }
+    }
+
+    fn interval(&self, node: &Node) -> Duration {
+        let (nodes, is_near) = (node.view().map_or(1, |view| view.size()), node.close_is_near());
+        self.interval.lock().length(nodes, is_near)
+    }
+
+    /// Sends batches to the node that leads their shards. Those that it cannot take go on alone.
+    async fn send(&self, node: &Node, to: Option<NodeId>, batches: Vec<Batch>, wait: Duration) {
+        let sent = Instant::now();
+        let call = async {
+            let view = node.view()?;
+            let to =
+                to.and_then(|id| view.topology.nodes.get(&id)).ok_or(Fault::Elsewhere(None))?;
+            let (call, body) = Append::of(&batches, wait);
+            let outcomes = node.call_holder(&to.address, &[].into(), &call, &body).await?;
+            self.interval.lock().note_answer(sent.elapsed());
+            Ok(outcomes)
+        };
+        let reply = timeout(PATIENCE, call).await.unwrap_or_else(|_| {
+            batches.iter().for_each(|batch| node.note_leader(group_of(batch.shard()), None));
+            Err(Fault::Slow("a shard".into()))
+        });
+        let outcomes = reply.unwrap_or_else(|fault| vec![Err(fault); batches.len()]);
+        let mut again = Vec::new();
+        for (batch, outcome) in batches.into_iter().zip(outcomes) {
+            match outcome {
+                Err(fault @ (Fault::Elsewhere(_) | Fault::Unreachable(_))) => {
+                    let patience = PATIENCE.saturating_sub(sent.elapsed());
+                    again.push(self.send_alone(node, batch, fault, patience));
+                }
+                outcome => self.answer(batch, &outcome),
+            }
+        }
+        join_all(again).await;
+    }
+
+    /// Looks for a shard's leader, after a fault. A call that got no answer may yet be served.
+    async fn send_alone(&self, node: &Node, mut batch: Batch, after: Fault, patience: Duration) {
+        let group = group_of(batch.shard());
+        node.note_leader(group, if let Fault::Elsewhere(leader) = after { leader } else { None });
+        if self.is_leaderless[batch.shard()].load(Relaxed) {
+            batch.release_tickets();
+        }
+        let (call, body) = Append::of(std::slice::from_ref(&batch), Duration::ZERO);
+        let mut reply = node.call_group(group, &call, body, patience).await;
+        if let Fault::Unreachable(_) = after {
+            reply = reply.map(Append::hedge);
+        }
+        self.answer(batch, &reply.and_then(|mut outcomes| outcomes.remove(0)));
+    }
+
+    fn answer(&self, batch: Batch, outcome: &Outcome) {
+        let is_leaderless = matches!(outcome, Err(Fault::Service(ServiceError::Unavailable(_))));
+        self.is_leaderless[batch.shard()].store(is_leaderless, Relaxed);
+        batch.answer(outcome);
     }
 }
 
-async fn forward(node: Arc<Node>, shard: usize, outlet: Arc<Outlet>) {
-    let linger = |beat| {
-        let lead_ms = if beat == beat::SHORTEST { BEAT_LEAD_MS } else { STRETCHED_LEAD_MS };
-        beat::until_next(beat, lead_ms, node.guessed_wall_ms())
-    };
-    loop {
-        outlet.queue.until_filled().await;
-        match node.hush(STRETCHED_LEAD_MS) {
-            Some(wait) => outlet.queue.linger(wait).await,
-            None => outlet.queue.ripen(linger).await,
+/// Makes one call for each wave and each node that leads.
+async fn forward(node: Arc<Node>, gateway: Arc<Gateway>) {
+    let start = |wave: Wave| {
+        let wait = if wave.is_urgent { Duration::ZERO } else { gateway.interval(&node) / 2 };
+        let (leaders, mut calls) = (node.leaders.lock(), BTreeMap::<_, Vec<_>>::new());
+        for (shard, batch) in wave.batches {
+            calls.entry(leaders.get(&group_of(shard)).copied()).or_default().push(batch);
         }
-        let (load, caller, outlet) = (outlet.queue.take(), node.clone(), outlet.clone());
-        node.spawn(async move {
-            let (body, sent) = (Bytes::copy_from_slice(load.fixes.as_bytes()), Instant::now());
-            let outcome =
-                caller.call_group(group_of(shard), &Append { shard }, body, PATIENCE).await;
-            let is_broken = matches!(outcome, Err(Fault::Service(ServiceError::Unavailable(_))));
-            outlet.is_broken.store(is_broken, Relaxed);
-            outlet.queue.answer(load, sent, outcome);
-        });
-    }
+        calls.into_iter().map(|(to, batches)| gateway.send(&node, to, batches, wait)).collect()
+    };
+    gateway.queue.run(start).await;
 }
 
 fn leaving() -> ServiceError {
     ServiceError::Unavailable("this node is shutting down".into())
 }
 
-pub fn admit<'a>(node: &'a Node, sender: &str) -> convoy_service::Result<&'a Gateway> {
-    let gateway = match node.gateway.get() {
-        Some(gateway) => gateway,
-        None => {
-            node.known_charter()?;
-            let view = node.view()?;
-            node.gateway.get_or_init(|| Gateway::start(&node.shared(), &view))
-        }
-    };
+fn gateway(node: &Node) -> convoy_service::Result<&Gateway> {
     if node.leaving.load(Relaxed) {
         return Err(leaving());
     }
-    let full = gateway.held.is_full_for(sender, HELD_FIXES_A_CORE * node.config.cores);
-    let full = full.then_some("too many fixes are waiting for their shards");
-    match full.or_else(|| node.memory_pressure()) {
+    if let Some(gateway) = node.ingest.gateway.get() {
+        return Ok(gateway);
+    }
+    node.known_charter()?;
+    let view = node.view()?;
+    Ok(node.ingest.gateway.get_or_init(|| {
+        let gateway = Arc::new(Gateway::new(node, &view));
+        node.spawn(forward(node.shared(), gateway.clone()));
+        gateway
+    }))
+}
+
+pub async fn admit(
+    node: &Node,
+    source: Source<'_>,
+    fixes: usize,
+) -> convoy_service::Result<Ticket> {
+    let gateway = gateway(node)?;
+    match node.memory_pressure() {
         Some(cause) => Err(ServiceError::Overloaded(cause.into())),
-        None => gateway.gate.check(sender).map(|()| gateway),
+        None => gateway.admission.admit(source, fixes).await,
     }
 }
 
-pub async fn ingest(node: &Node, sender: &str, fixes: FixBatch) -> Ingested {
+pub async fn save(node: &Node, ticket: Ticket, fixes: FixBatch) -> Ingested {
     let count = fixes.len();
-    let dealt = match admit(node, sender) {
-        Ok(gateway) => {
-            let dealt = node.stop.run_until_cancelled(deal(node, gateway, sender, fixes)).await;
-            dealt.unwrap_or_else(|| Err(leaving()))
-        }
-        Err(cause) => Err(cause),
+    let dealt = async {
+        let gateway = gateway(node)?;
+        gateway.admission.attend(deal(node, gateway, ticket, fixes)).await
     };
-    let ingested = dealt.unwrap_or_else(|cause| Ingested {
-        verdicts: vec![Verdict::Retry; count],
-        retry_cause: Some(cause),
-    });
+    let dealt = node.stop.run_until_cancelled(dealt).await.unwrap_or_else(|| Err(leaving()));
+    let ingested = dealt.unwrap_or_else(|cause| Ingested::refused(count, cause));
     node.meters.count(&ingested.verdicts);
     ingested
 }
@@ -132,23 +167,24 @@ pub async fn ingest(node: &Node, sender: &str, fixes: FixBatch) -> Ingested {
 async fn deal(
     node: &Node,
     gateway: &Gateway,
-    sender: &str,
+    ticket: Ticket,
     fixes: FixBatch,
 ) -> convoy_service::Result<Ingested> {
-    let _held = gateway.held.join(sender, fixes.len());
-    let pass = gateway.gate.enter(sender, fixes.len()).await?;
-    let (count, is_urgent) = (gateway.outlets.len(), node.is_urgent(&fixes));
-    let first = fixes.iter().next().map(|(vehicle, _)| shard_of(vehicle, count));
-    let (verdicts, cause) = match first.filter(|_| fixes.len() == 1) {
-        // A tracker sends one fix a request, which needs no dealing.
-        Some(shard) => {
-            match send(&gateway.outlets, vec![(shard, fixes)], pass, is_urgent).await.remove(0).1 {
-                Ok(verdicts) => (verdicts, None),
-                Err(fault) => (vec![Verdict::Retry], Some(fault.into())),
-            }
+    let (came, left) = (Instant::now(), node.time_left(&fixes));
+    ticket.take_turn(fixes.len(), left).await?;
+    let (parts, homes) = split(fixes, gateway.is_leaderless.len(), ticket);
+    let due = (left.saturating_sub(came.elapsed()) >= URGENT).then(|| {
+        let (length, now_ms) = (gateway.interval(node), node.guessed_wall_ms());
+        Instant::now() + gateway.interval.lock().wait(length, now_ms)
+    });
+    let (mut by_shard, mut cause) = (BTreeMap::new(), None);
+    for (shard, outcome) in gateway.queue.push(parts, due).await {
+        match outcome {
+            Ok(verdicts) => _ = by_shard.insert(shard, verdicts),
+            Err(fault) => cause = Some(fault.into()),
         }
-        None => deal_many(&gateway.outlets, fixes, pass, is_urgent).await,
-    };
+    }
+    let verdicts = gather(&homes, by_shard);
     let put_off = || {
         let cause = "a slice is being closed, or the cluster can take no more vehicles";
         ServiceError::Unavailable(cause.into())
@@ -159,48 +195,27 @@ async fn deal(
     })
 }
 
-async fn deal_many(
-    outlets: &[Arc<Outlet>],
-    fixes: FixBatch,
-    pass: Pass<'_>,
-    is_urgent: bool,
-) -> (Vec<Verdict>, Option<ServiceError>) {
-    let (count, mut homes) = (outlets.len(), Vec::with_capacity(fixes.len()));
-    let parts = fixes.split(count, |vehicle| {
-        let shard = shard_of(vehicle, count);
-        homes.push(shard as u16);
-        shard
-    });
-    drop(fixes);
-    let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty()).collect();
-    let (mut by_shard, mut cause) = (vec![Vec::new().into_iter(); count], None);
-    for (shard, answer) in send(outlets, parts, pass, is_urgent).await {
-        match answer {
-            Ok(verdicts) => by_shard[shard] = verdicts.into_iter(),
-            Err(fault) => cause = Some(fault.into()),
-        }
+/// A part for each shard that has fixes, and the shard of each fix.
+fn split(fixes: FixBatch, shards: usize, ticket: Ticket) -> (Vec<Part>, Vec<usize>) {
+    let homes = Vec::from_iter(fixes.iter().map(|(vehicle, _)| shard_of(vehicle, shards)));
+    let ticket = Arc::new(ticket);
+    let part = |(shard, fixes)| Part { shard, fixes, ticket: Some(ticket.clone()) };
+    // A tracker sends one fix a request, which needs no dealing.
+    if let [shard] = homes[..] {
+        return (vec![part((shard, fixes))], homes);
     }
-    let verdict = |shard: u16| by_shard[usize::from(shard)].next().unwrap_or(Verdict::Retry);
-    (homes.into_iter().map(verdict).collect(), cause)
+    let mut rows = homes.iter();
+    let parts = fixes.split(shards, |_| *rows.next().expect("each fix has a home")).into_iter();
+    (parts.enumerate().filter(|(_, fixes)| !fixes.is_empty()).map(part).collect(), homes)
 }
 
-/// Queues each part for its shard, and gives up the pass once the shards that work have answered.
-async fn send(
-    outlets: &[Arc<Outlet>],
-    parts: Vec<(usize, FixBatch)>,
-    pass: Pass<'_>,
-    is_urgent: bool,
-) -> Vec<(usize, Result<Vec<Verdict>, Fault>)> {
-    let mut answers = Vec::with_capacity(parts.len());
-    let (broken, working): (Vec<_>, Vec<_>) = (parts.into_iter())
-        .map(|(shard, part)| (shard, outlets[shard].queue.push(part, is_urgent)))
-        .partition(|(shard, _)| outlets[*shard].is_broken.load(Relaxed));
-    for (shard, answer) in working {
-        answers.push((shard, answer.await));
+/// Puts the verdicts in the order of the fixes. Those of a shard that gave none are `Retry`.
+fn gather(homes: &[usize], by_shard: BTreeMap<usize, Vec<Verdict>>) -> Vec<Verdict> {
+    let is_saved = |verdicts: &Vec<_>| verdicts.iter().all(|it| *it == Verdict::Saved);
+    if by_shard.values().filter(|it| is_saved(it)).map(Vec::len).sum::<usize>() == homes.len() {
+        return vec![Verdict::Saved; homes.len()];
     }
-    pass.answered();
-    for (shard, answer) in broken {
-        answers.push((shard, answer.await));
-    }
-    answers
+    let mut rest = BTreeMap::from_iter(by_shard.iter().map(|(shard, all)| (shard, all.iter())));
+    let verdict = |shard| rest.get_mut(shard).and_then(Iterator::next).copied();
+    homes.iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect()
 }

@@ -1,15 +1,16 @@
 //! What a shard's leader puts in the log: stamped fixes, and a seal at each close.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{FixBatch, Millis, Slice, Verdict};
 use convoy_service::ServiceError;
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::beat::{self, Beat};
-use super::queue::Queue;
+use super::newcomers;
+use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use crate::Node;
 use crate::clock::{Bounds, since_close, until_close};
 use crate::cluster::hosting::require_leading;
@@ -17,19 +18,9 @@ use crate::codec::decode;
 use crate::rpc::{Fault, Result, unavailable};
 use crate::shard::{Command, ShardCopy};
 
-/// How long after the first batch of a wave the other gateways' are waited for.
-const WAVE: Duration = Duration::from_millis(3);
-/// The least time between two entries, unless they are large.
-const ENTRY_GAP: Duration = Duration::from_millis(10);
-/// A stretched beat comes this long before a round time, so that a close finds its entry in the log.
-const BEAT_LEAD_MS: Millis = 8;
-/// A leader whose commits are slow rests for longer than they take, which leaves its machines idle time.
-const RESTRAINT: f64 = 2.5;
-/// The most fixes that wait at a shard's leader before it refuses more.
-const WAITING_FIXES_MAX: usize = 262_144;
+/// How long after the first call of a wave the other gateways' are waited for.
+const LINGER: Duration = Duration::from_millis(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A seal waits behind this many batches at most, and any urgent ones.
-const BATCHES_IN_FLIGHT_MAX: usize = 4;
 /// How long a new leader holds back a seal, so that the fixes that gateways were holding land first.
 const GRACE: Duration = Duration::from_millis(60);
 /// Fixes wait for a seal that is further overdue, as after downtime.
@@ -37,8 +28,20 @@ const OVERDUE_MAX: Duration = Duration::from_secs(3);
 /// With this many closed slices still to detect, a shard takes no more fixes.
 const LAG_SLICES_MAX: Slice = 30;
 
-pub fn queue() -> Queue {
-    Queue::new(WAITING_FIXES_MAX, Beat::new(RESTRAINT))
+/// The fixes on their way into the logs that this node leads.
+#[derive(Default)]
+pub struct Leader {
+    queue: Queue,
+    /// When the last wave was proposed, and whether it had several calls.
+    last: Mutex<Option<(Instant, bool)>>,
+}
+
+impl Leader {
+    /// Waves are at least `gap` apart. A call waits for others only if they have been coming together.
+    fn due(&self, gap: Duration) -> Instant {
+        let Some((last, was_merged)) = *self.last.lock() else { return Instant::now() };
+        (last + gap).max(Instant::now() + LINGER * u32::from(was_merged))
+    }
 }
 
 /// The cluster's time, as a majority of this shard's clocks have it.
@@ -53,7 +56,7 @@ fn agreed_ms(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
     Ok(charter.clock_ms(*wall_ms.start())..=charter.clock_ms(*wall_ms.end()))
 }
 
-pub fn admit(node: &Node, copy: &ShardCopy) -> Result<()> {
+fn admit(node: &Node, copy: &ShardCopy) -> Result<()> {
     require_leading(&copy.replica)?;
     let progress = *copy.machine.progress.borrow();
     let lagging = progress.sealed - progress.next >= LAG_SLICES_MAX;
@@ -80,49 +83,76 @@ fn pressure(node: &Node, copy: &ShardCopy) -> Option<String> {
     known.into_iter().flatten().next().filter(|_| with_room <= voters.len() / 2)
 }
 
-pub async fn run(node: Arc<Node>, copy: Arc<ShardCopy>) {
-    tokio::join!(commit_fixes(&node, &copy), seal_slices(&node, &copy));
+/// Commits each batch in its shard's log. They wait for others no longer than `wait_max`.
+pub async fn append(
+    node: &Node,
+    batches: Vec<(usize, FixBatch)>,
+    wait_max: Duration,
+) -> Vec<Outcome> {
+    let shards = Vec::from_iter(batches.iter().map(|(shard, _)| *shard));
+    let (mut parts, mut outcomes, mut held_rows) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for (shard, mut fixes) in batches {
+        match node.shard_copy(shard).and_then(|copy| admit(node, &copy).map(|()| copy)) {
+            Ok(copy) if node.is_full(&copy) => {
+                let (held, is_held) = newcomers::turn_away(&copy, &fixes).await;
+                held_rows.insert(shard, is_held);
+                fixes = held;
+            }
+            Ok(_) => {}
+            Err(fault) => {
+                outcomes.insert(shard, Err(fault));
+                continue;
+            }
+        }
+        outcomes.extend(fixes.is_empty().then_some((shard, Ok(Vec::new()))));
+        parts.extend((!fixes.is_empty()).then_some(Part { shard, fixes, ticket: None }));
+    }
+    if !parts.is_empty() {
+        let leader = &node.ingest.leader;
+        let due = (!wait_max.is_zero()).then(|| leader.due(wait_max));
+        outcomes.extend(leader.queue.push(parts, due).await);
+    }
+    let outcome = |shard| {
+        let verdicts = outcomes.remove(&shard).unwrap_or(Err(Fault::Elsewhere(None)))?;
+        Ok(match held_rows.get(&shard) {
+            Some(is_held) => newcomers::with_retries(verdicts, is_held),
+            None => verdicts,
+        })
+    };
+    shards.into_iter().map(outcome).collect()
 }
 
-async fn commit_fixes(node: &Arc<Node>, copy: &Arc<ShardCopy>) {
-    let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT_MAX));
-    loop {
-        let last = Instant::now();
-        let linger = |beat| match beat {
-            beat::SHORTEST => WAVE.max(ENTRY_GAP.saturating_sub(last.elapsed())),
-            stretched => beat::until_next(stretched, BEAT_LEAD_MS, node.guessed_wall_ms()),
-        };
-        copy.queue.ripen(linger).await;
-        let permit = tokio::select! {
-            biased;
-            permit = in_flight.clone().acquire_owned() => permit.ok(),
-            () = copy.queue.linger(Duration::MAX) => None,
-        };
-        let (load, stamp, copy) = (copy.queue.take(), stamp(node, copy), copy.clone());
-        node.spawn(async move {
-            let sent = Instant::now();
-            let commit = async {
-                let (received_ms, latest_ms) = stamp?.into_inner();
-                let reply = copy.propose(Command::Fixes { received_ms }, load.fixes.as_bytes());
-                let mut verdicts: Vec<Verdict> = decode(&reply.await?);
-                let allowed_ms = latest_ms + copy.machine.charter.settings.ahead_ms_max;
-                excuse_ahead(&load.fixes, &mut verdicts, allowed_ms);
-                Ok(verdicts)
-            };
-            let verdicts = commit.await;
-            copy.queue.answer(load, sent, verdicts);
-            drop(permit);
-        });
-    }
+/// Proposes each wave's batches together, so that they share a write and a packet to each follower.
+pub async fn commit_fixes(node: Arc<Node>) {
+    let (node, leader) = (&*node, &node.ingest.leader);
+    let commit_one = |batch: Batch| async move {
+        let outcome = commit(node, &batch).await;
+        batch.answer(&outcome);
+    };
+    let start = |wave: Wave| {
+        *leader.last.lock() = Some((Instant::now(), wave.callers > 1));
+        wave.batches.into_values().map(commit_one).collect()
+    };
+    leader.queue.run(start).await;
+}
+
+async fn commit(node: &Node, batch: &Batch) -> Outcome {
+    let copy = node.shard_copy(batch.shard())?;
+    let (received_ms, latest_ms) = stamp(node, &copy)?.into_inner();
+    let mut bytes = Vec::with_capacity(batch.bytes());
+    batch.write_to(&mut bytes);
+    let mut verdicts: Vec<_> = decode(&copy.propose(Command::Fixes { received_ms }, &bytes).await?);
+    excuse_ahead(batch, &mut verdicts, latest_ms + copy.machine.charter.settings.ahead_ms_max);
+    Ok(verdicts)
 }
 
 /// `received` may be behind the true time: by a late reading of a clock, or because it is held
 /// before an overdue close. A fix that is ahead only for that reason is not refused for good.
-fn excuse_ahead(fixes: &FixBatch, verdicts: &mut [Verdict], allowed_ms: Millis) {
+fn excuse_ahead(batch: &Batch, verdicts: &mut [Verdict], allowed_ms: Millis) {
     if !verdicts.contains(&Verdict::Ahead) {
         return;
     }
-    for ((_, fix), verdict) in fixes.iter().zip(verdicts) {
+    for ((_, fix), verdict) in batch.parts().flat_map(FixBatch::iter).zip(verdicts) {
         if *verdict == Verdict::Ahead && fix.time_ms <= allowed_ms {
             *verdict = Verdict::Retry;
         }
@@ -138,7 +168,7 @@ fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
     Ok(now_ms)
 }
 
-async fn seal_slices(node: &Node, copy: &ShardCopy) {
+pub async fn seal_slices(node: Arc<Node>, copy: Arc<ShardCopy>) {
     let charter = &copy.machine.charter;
     let mut graced_term = None;
     loop {
@@ -152,7 +182,7 @@ async fn seal_slices(node: &Node, copy: &ShardCopy) {
             sleep(GRACE).await;
         }
         let sealed = copy.machine.progress.borrow().sealed;
-        let pause = match agreed_ms(node, copy).map(|now_ms| *now_ms.start()) {
+        let pause = match agreed_ms(&node, &copy).map(|now_ms| *now_ms.start()) {
             Ok(now_ms) if charter.settings.closed_at(now_ms) > sealed => {
                 let seal = Command::Seal(charter.settings.closed_at(now_ms));
                 if copy.propose(seal, &[]).await.is_ok() { continue } else { RETRY_PAUSE }

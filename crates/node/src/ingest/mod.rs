@@ -1,56 +1,96 @@
 //! The way from a client's batch to its shards' logs.
 //!
-//! The [`gateway`] on the node that took the request deals its fixes out by shard, and sends each
-//! shard's to its [`leader`], which stamps and commits them. Both ends gather what is waiting into
-//! one batch ([`queue`]), so the cost of calls and log entries does not grow with the requests.
+//! The [`gateway`] on the node that took the request admits it, deals its fixes out by shard, and
+//! sends them to the nodes that lead those. There the [`leader`] stamps and commits them. Both ends
+//! merge what is waiting (`queue`), so the calls and log entries do not grow with the requests.
 //!
-//! Under load they gather for longer (`beat`), and past what the cluster can take, requests wait
-//! or are refused before they reach it (`gate`). Overdue alerts stop them for a while
-//! ([`precedence`]). In a large cluster they also gather for longer around each close (`hush`).
-//! The fleet has a limit too (`newcomers`).
+//! A gateway's batch `interval` grows with the cluster, under load, and near a [`close`]. No fix
+//! waits for a batch when its own close is near. The fleet has a limit (`newcomers`).
 
-mod beat;
-mod close;
-mod gate;
+pub mod close;
 pub mod gateway;
-mod hush;
+mod interval;
 pub mod leader;
 mod newcomers;
-pub mod precedence;
-pub mod queue;
+mod queue;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{FixBatch, Verdict};
+use convoy_service::Admission;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use self::queue::{Batch, Outcome};
 use crate::Node;
 use crate::rpc::{Call, Result, unavailable};
 
-/// Hands a batch, the call's body, to a shard's leader.
+/// A node's part in it.
+#[derive(Default)]
+pub struct Ingest {
+    gateway: OnceLock<Arc<gateway::Gateway>>,
+    leader: leader::Leader,
+    /// On the coordinator: when some node last had work that would go faster without ingest.
+    busy_at: Mutex<Option<Instant>>,
+}
+
+impl Ingest {
+    /// `None` until this node has been sent fixes.
+    pub fn admission(&self) -> Option<&Admission> {
+        self.gateway.get().map(|gateway| &gateway.admission)
+    }
+
+    /// Takes one node's word, and says whether ingest should pause for a slice that closed so long ago.
+    pub fn should_pause(&self, is_busy: bool, since_close: Duration) -> bool {
+        let mut busy_at = self.busy_at.lock();
+        *busy_at = is_busy.then(Instant::now).or(*busy_at);
+        close::is_overdue(since_close, *busy_at)
+    }
+}
+
+/// Hands batches to the node that leads their shards. The call's body has them one after another.
 #[derive(Serialize, Deserialize)]
 pub struct Append {
-    shard: usize,
+    /// Each batch's shard, and where in the body it ends.
+    ends: Vec<(usize, usize)>,
+    /// How long they may wait for other gateways' batches.
+    wait_max: Duration,
+}
+
+impl Append {
+    fn of(batches: &[Batch], wait_max: Duration) -> (Self, Bytes) {
+        let mut body = Vec::with_capacity(batches.iter().map(Batch::bytes).sum());
+        let write = |batch: &Batch| {
+            batch.write_to(&mut body);
+            (batch.shard(), body.len())
+        };
+        (Self { ends: batches.iter().map(write).collect(), wait_max }, body.into())
+    }
 }
 
 impl Call for Append {
-    type Reply = Vec<Verdict>;
+    /// For each batch. A lone batch's fault is the call's, so that its leader can be looked for.
+    type Reply = Vec<Outcome>;
 
     /// Only a fix that is ahead of the clock can be refused now and saved later.
-    fn hedge(verdicts: Vec<Verdict>) -> Vec<Verdict> {
-        let hedge = |verdict| if verdict == Verdict::Ahead { Verdict::Retry } else { verdict };
-        verdicts.into_iter().map(hedge).collect()
+    fn hedge(mut outcomes: Vec<Outcome>) -> Vec<Outcome> {
+        let verdicts = outcomes.iter_mut().flatten().flatten();
+        verdicts.filter(|it| **it == Verdict::Ahead).for_each(|it| *it = Verdict::Retry);
+        outcomes
     }
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Vec<Verdict>> {
-        let copy = node.shard_copy(self.shard)?;
-        leader::admit(node, &copy)?;
-        let batch = FixBatch::from_bytes(body.into()).map_err(unavailable)?;
-        let is_urgent = node.is_urgent(&batch);
-        if node.is_full(&copy) {
-            return newcomers::turn_away(&copy, batch, is_urgent).await;
+    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Vec<Outcome>> {
+        let (mut batches, mut start) = (Vec::new(), 0);
+        for (shard, end) in self.ends {
+            let bytes = body.get(start..end).ok_or_else(|| unavailable("a batch is cut short"))?;
+            batches.push((shard, FixBatch::from_bytes(bytes.into()).map_err(unavailable)?));
+            start = end;
         }
-        copy.queue.push(batch, is_urgent).await
+        drop(body);
+        let outcomes = leader::append(node, batches, self.wait_max).await;
+        if let [Err(fault)] = &outcomes[..] { Err(fault.clone()) } else { Ok(outcomes) }
     }
 }

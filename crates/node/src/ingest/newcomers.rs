@@ -7,7 +7,6 @@
 use convoy_core::{FixBatch, Verdict};
 
 use crate::Node;
-use crate::rpc::Result;
 use crate::shard::ShardCopy;
 
 impl Node {
@@ -19,17 +18,19 @@ impl Node {
     }
 }
 
-/// Saves the fixes of the shard's own vehicles, and tells the others to retry.
-pub async fn turn_away(copy: &ShardCopy, batch: FixBatch, is_urgent: bool) -> Result<Vec<Verdict>> {
+/// The fixes of the shard's own vehicles, and which rows those are.
+pub async fn turn_away(copy: &ShardCopy, batch: &FixBatch) -> (FixBatch, Vec<bool>) {
     let holds = |state: &crate::shard::State| {
         Vec::from_iter(batch.iter().map(|(vehicle, _)| state.shard.holds(vehicle)))
     };
     let is_held = copy.machine.peek(holds).await;
     let mut rows = is_held.iter();
-    let held = batch.split(2, |_| usize::from(rows.next() == Some(&true))).swap_remove(1);
-    let verdicts =
-        if held.is_empty() { Vec::new() } else { copy.queue.push(held, is_urgent).await? };
+    (batch.split(2, |_| usize::from(rows.next() == Some(&true))).swap_remove(1), is_held)
+}
+
+/// The verdicts of the whole batch, in which the newcomers are told to retry.
+pub fn with_retries(verdicts: Vec<Verdict>, is_held: &[bool]) -> Vec<Verdict> {
     let mut verdicts = verdicts.into_iter();
-    let verdict = |is_held: bool| is_held.then(|| verdicts.next()).flatten();
-    Ok(is_held.into_iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect())
+    let verdict = |is_held: &bool| is_held.then(|| verdicts.next()).flatten();
+    is_held.iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect()
 }

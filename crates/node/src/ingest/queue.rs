@@ -1,108 +1,142 @@
-//! A bounded queue that merges its callers' batches, and shares out the verdicts.
+//! Merges callers' fixes into one batch for each shard, and shares out the verdicts.
+//!
+//! One task takes all the batches at once, as a *wave*. A caller is woken once, when the last of
+//! its shards has answered. The gateways' admission windows bound what waits here.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use convoy_core::{FixBatch, Verdict};
-use convoy_service::ServiceError;
+use convoy_service::Ticket;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use super::beat::Beat;
-use crate::rpc::{Fault, Result};
+use crate::rpc::Result;
 
-/// A batch this large gains nothing by waiting for more.
-const FULL_FIXES: usize = 4096;
+/// What became of the fixes for one shard.
+pub type Outcome = Result<Vec<Verdict>>;
 
-/// Batches merged, and who waits for each.
-#[derive(Default)]
-pub struct Load {
+/// Some of a caller's fixes.
+pub struct Part {
+    pub shard: usize,
     pub fixes: FixBatch,
-    is_urgent: bool,
-    callers: Vec<(usize, oneshot::Sender<Result<Vec<Verdict>>>)>,
+    /// Kept until the shard has answered.
+    pub ticket: Option<Arc<Ticket>>,
 }
 
+/// Answers when the last batch drops it.
+struct Caller {
+    outcomes: Mutex<Vec<(usize, Outcome)>>,
+    answer: Option<oneshot::Sender<Vec<(usize, Outcome)>>>,
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        let outcomes = std::mem::take(self.outcomes.get_mut());
+        self.answer.take().map(|answer| answer.send(outcomes));
+    }
+}
+
+/// The parts for one shard. It has at least one.
+#[derive(Default)]
+pub struct Batch(Vec<(Part, Arc<Caller>)>);
+
+impl Batch {
+    pub fn shard(&self) -> usize {
+        self.0[0].0.shard
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &FixBatch> {
+        self.0.iter().map(|(part, _)| &part.fixes)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parts().map(|fixes| fixes.as_bytes().len()).sum()
+    }
+
+    pub fn write_to(&self, bytes: &mut Vec<u8>) {
+        self.parts().for_each(|fixes| bytes.extend_from_slice(fixes.as_bytes()));
+    }
+
+    /// Lets the admission window go on without the answer.
+    pub fn release_tickets(&mut self) {
+        self.0.iter_mut().for_each(|(part, _)| part.ticket = None);
+    }
+
+    pub fn answer(self, outcome: &Outcome) {
+        let mut start = 0;
+        for (part, caller) in self.0 {
+            let rows = start..start + part.fixes.len();
+            start = rows.end;
+            let share = outcome.as_ref().map(|verdicts| verdicts[rows].to_vec());
+            caller.outcomes.lock().push((part.shard, share.map_err(Clone::clone)));
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Wave {
+    pub batches: BTreeMap<usize, Batch>,
+    pub callers: usize,
+    pub is_urgent: bool,
+    due: Option<Instant>,
+}
+
+#[derive(Default)]
 pub struct Queue {
-    fixes_max: usize,
-    waiting: Mutex<Load>,
-    beat: Mutex<Beat>,
-    filled: Notify,
+    next: Mutex<Wave>,
+    due_sooner: Notify,
 }
 
 impl Queue {
-    pub fn new(fixes_max: usize, beat: Beat) -> Self {
-        Self { fixes_max, waiting: Mutex::default(), beat: Mutex::new(beat), filled: Notify::new() }
-    }
-
-    /// Queues a batch at once, and gives its verdicts later.
+    /// Queues the parts for a wave that leaves by `due`, or at once if that is `None`. Their outcomes
+    /// come in any order, and some are missing if the node stops.
     pub fn push(
         &self,
-        fixes: FixBatch,
-        is_urgent: bool,
-    ) -> impl Future<Output = Result<Vec<Verdict>>> + use<> {
-        let (caller, answer) = oneshot::channel();
-        self.beat.lock().note_batch(Instant::now());
-        let mut waiting = self.waiting.lock();
-        if waiting.fixes.len() >= self.fixes_max {
-            caller
-                .send(Err(ServiceError::Overloaded("a shard's queue is full".into()).into()))
-                .ok();
-        } else {
-            waiting.callers.push((fixes.len(), caller));
-            if is_urgent {
-                waiting.is_urgent = true;
-                self.filled.notify_one();
+        parts: Vec<Part>,
+        due: Option<Instant>,
+    ) -> impl Future<Output = Vec<(usize, Outcome)>> + use<> {
+        let (answer, outcomes) = oneshot::channel();
+        let caller = Arc::new(Caller { outcomes: Mutex::default(), answer: Some(answer) });
+        let mut wave = self.next.lock();
+        for part in parts {
+            wave.batches.entry(part.shard).or_default().0.push((part, caller.clone()));
+        }
+        wave.callers += 1;
+        wave.is_urgent |= due.is_none();
+        let due = due.unwrap_or_else(Instant::now);
+        if wave.due.is_none_or(|known| due < known) {
+            wave.due = Some(due);
+            self.due_sooner.notify_one();
+        }
+        async { outcomes.await.unwrap_or_default() }
+    }
+
+    /// Takes each wave when it is due, without the parts of callers that have gone. Runs the work
+    /// that `start` makes of it, all within this one task.
+    pub async fn run<F: Future<Output = ()>>(&self, mut start: impl FnMut(Wave) -> Vec<F>) {
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            let due = self.next.lock().due;
+            // A timer would round up to the next millisecond.
+            if due.is_some_and(|due| due <= Instant::now()) {
+                let mut wave = std::mem::take(&mut *self.next.lock());
+                wave.batches.retain(|_, Batch(parts)| {
+                    parts.retain(|(_, it)| it.answer.as_ref().is_some_and(|it| !it.is_closed()));
+                    !parts.is_empty()
+                });
+                under_way.extend(start(wave));
+                continue;
             }
-            if waiting.fixes.is_empty() {
-                waiting.fixes = fixes;
-                self.filled.notify_one();
-            } else {
-                waiting.fixes.append(&fixes);
+            tokio::select! {
+                biased;
+                Some(()) = under_way.next() => {}
+                () = self.due_sooner.notified() => {}
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
             }
-        }
-        async { answer.await.unwrap_or(Err(Fault::Elsewhere(None))) }
-    }
-
-    pub async fn until_filled(&self) {
-        while self.waiting.lock().callers.is_empty() {
-            self.filled.notified().await;
-        }
-    }
-
-    /// Waits until it is time to [`Self::take`] a load: at once if batches are sparse or there is
-    /// plenty, else for as long after its first batch as `linger` says, given the beat.
-    pub async fn ripen(&self, linger: impl FnOnce(Duration) -> Duration) {
-        self.until_filled().await;
-        if !self.beat.lock().is_sparse() && self.waiting.lock().fixes.len() < FULL_FIXES {
-            let beat = self.beat.lock().length();
-            self.linger(linger(beat)).await;
-        }
-    }
-
-    /// Waits for so long, or until an urgent batch is queued.
-    pub async fn linger(&self, span: Duration) {
-        let until_urgent = async {
-            while !self.waiting.lock().is_urgent {
-                self.filled.notified().await;
-            }
-        };
-        timeout(span, until_urgent).await.ok();
-    }
-
-    pub fn take(&self) -> Load {
-        std::mem::take(&mut self.waiting.lock())
-    }
-
-    /// Shares out the outcome of a load that set out at `sent`.
-    pub fn answer(&self, load: Load, sent: Instant, outcome: Result<Vec<Verdict>>) {
-        if outcome.is_ok() {
-            self.beat.lock().note_answer(sent.elapsed());
-        }
-        let mut start = 0;
-        for (count, caller) in load.callers {
-            let share = outcome.as_ref().map(|verdicts| verdicts[start..start + count].to_vec());
-            caller.send(share.map_err(Fault::clone)).ok();
-            start += count;
         }
     }
 }

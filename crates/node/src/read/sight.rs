@@ -36,7 +36,7 @@ impl Snapshot {
     pub async fn of(node: &Node, copy: &ShardCopy) -> Arc<Self> {
         let age_max = real_span(SNAPSHOT_AGE_MS, copy.machine.charter.clock_speed)
             .max(Duration::from_secs(1));
-        let age_max = if node.alerts_are_due() { age_max * 3 / 2 } else { age_max };
+        let age_max = if node.close_is_near() { age_max * 3 / 2 } else { age_max };
         let mut kept = copy.snapshot.lock().await;
         if let Some(snapshot) = kept.as_ref().filter(|snapshot| snapshot.taken.elapsed() < age_max)
         {

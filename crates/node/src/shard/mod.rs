@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 pub use self::machine::{ShardMachine, State};
 use crate::chunks::Proposer;
 use crate::codec::{decode, encode, entry};
-use crate::ingest::queue::Queue;
 use crate::read::sight::Snapshot;
 use crate::rpc::{Call, Result};
 use crate::{Env, Node};
@@ -42,8 +41,6 @@ pub struct ShardCopy {
     pub replica: Arc<Replica>,
     pub machine: Arc<ShardMachine>,
     proposer: Proposer,
-    /// Fixes on their way into the log, while this copy leads.
-    pub queue: Queue,
     pub snapshot: tokio::sync::Mutex<Option<Arc<Snapshot>>>,
 }
 
@@ -53,7 +50,6 @@ impl ShardCopy {
             proposer: Proposer::new(replica.clone(), env),
             replica,
             machine,
-            queue: crate::ingest::leader::queue(),
             snapshot: Default::default(),
         }
     }

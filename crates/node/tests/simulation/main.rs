@@ -13,6 +13,7 @@ mod growth;
 mod history;
 mod large;
 mod late;
+mod leaderless;
 mod losses;
 mod moves;
 mod pair;
