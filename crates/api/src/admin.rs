@@ -3,12 +3,13 @@
 use axum::Json;
 use convoy_service::Order;
 
-use crate::{Allowed, ApiError, ApiState, ErrorBody, JsonBody, scope};
+use crate::extract::vehicle_id;
+use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, scope};
 
 /// A century. Beyond it, arithmetic on the period could wrap around and delete what is recent.
 const RETENTION_S_MAX: u64 = 36_525 * 86_400;
 
-/// Drain, remove or recover a node, set retention, or back up
+/// Drain, remove or recover a node, set retention, erase a vehicle, or back up
 #[utoipa::path(post, path = "/v1/admin", operation_id = "order", tag = "cluster",
     request_body = Order,
     responses(
@@ -21,7 +22,18 @@ pub async fn post(
     api: ApiState,
     JsonBody(order): JsonBody<Order>,
 ) -> Result<Json<Order>, ApiError> {
-    if matches!(order, Order::Retain { seconds } if seconds > RETENTION_S_MAX) {
+    if let Order::Erase { vehicle } = &order {
+        vehicle_id(vehicle)?;
+        // First, so that nothing is ever erased without a record.
+        let change =
+            Change::new(admin.name.clone(), api.service.now_ms(), "erasure.ordered", vehicle);
+        api.service.append(Vec::new(), change.append()).await?;
+    }
+    if let Order::Retain { seconds }
+    | Order::RetainFixes { seconds }
+    | Order::RetainAlerts { seconds } = order
+        && seconds > RETENTION_S_MAX
+    {
         let why = format!("seconds may be at most {RETENTION_S_MAX}; 0 keeps everything");
         return Err(ApiError::bad_request(why));
     }

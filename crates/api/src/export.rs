@@ -16,6 +16,7 @@ use convoy_service::wire::export as binary;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
+use crate::extract::vehicle_id;
 use crate::limits::Lane;
 use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, Params, Time, scope};
 
@@ -85,15 +86,18 @@ pub struct ExportQuery {
     /// Only fixes received before this instant.
     #[param(value_type = Option<String>, example = "2026-06-01T09:00:00Z")]
     until: Option<Time>,
+    /// Only this vehicle's fixes.
+    #[param(min_length = 1)]
+    vehicle: Option<String>,
     #[serde(default)]
     #[param(inline)]
     format: ExportFormat,
 }
 
 /// Enters an export in the cluster's log, or failing that in the node's.
-async fn log(api: &ApiState, by: Option<String>, window: [Option<Time>; 2]) {
+async fn log(api: &ApiState, by: Option<String>, vehicle: &str, window: [Option<Time>; 2]) {
     let [from, until] = window.map(|end| end.map_or("any time".into(), |it| rfc3339(it.0)));
-    let change = Change::new(by, api.service.now_ms(), "positions.exported", "")
+    let change = Change::new(by, api.service.now_ms(), "positions.exported", vehicle)
         .with(format!("received from {from} until {until}"));
     let appended = api.service.append(Vec::new(), change.append());
     if tokio::time::timeout(LOG_TIME_MAX, appended).await != Ok(Ok(())) {
@@ -118,7 +122,7 @@ pub async fn get(
     caller: Allowed<scope::Read>,
     api: ApiState,
     version: Version,
-    Params(ExportQuery { from, until, format }): Params<ExportQuery>,
+    Params(ExportQuery { from, until, vehicle, format }): Params<ExportQuery>,
 ) -> Result<Response, ApiError> {
     if version < Version::HTTP_11 && format != ExportFormat::Binary {
         let why = "an export needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole";
@@ -129,8 +133,11 @@ pub async fn get(
         return Err(ApiError::bad_request("`from` is later than `until`"));
     }
     let place = api.exports.take(1)?;
-    let batches = api.service.export(from_ms, until_ms).await?;
-    log(&api, caller.name, [from, until]).await;
+    let batches = match &vehicle {
+        Some(id) => api.service.export_vehicle(vehicle_id(id)?, from_ms, until_ms).await?,
+        None => api.service.export(from_ms, until_ms).await?,
+    };
+    log(&api, caller.name, &vehicle.unwrap_or_default(), [from, until]).await;
     let start = Some((batches, 0, Lane::new(1), place));
     let rest = stream::try_unfold(start, move |state| async move {
         let Some((mut batches, rows, lane, place)) = state else { return Ok(None) };

@@ -85,3 +85,10 @@ pub fn page_limit(asked: Option<usize>, default: usize, most: usize) -> Result<u
         limit => Err(ApiError::bad_request(format!("limit is {limit}; allowed: 1 to {most}"))),
     }
 }
+
+/// A vehicle that a request names.
+pub(crate) fn vehicle_id(text: &str) -> Result<convoy_core::Vehicle, ApiError> {
+    convoy_core::check_vehicle(text.as_bytes())
+        .map_err(|why| ApiError::bad_request(why.to_string()))?;
+    Ok(text.into())
+}

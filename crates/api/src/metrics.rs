@@ -123,6 +123,8 @@ impl Scrape {
         let up = status.nodes.iter().filter(|node| node.up).count();
         let sets = || status.replicas.iter();
         let short = sets().filter(|set| set.current.len() < set.wanted.len()).count();
+        let unfilled = sets().filter(|set| set.history.complete.len() < set.wanted.len()).count();
+        let history_bytes: u64 = sets().map(|set| set.history.local_bytes).sum();
         let leaderless = sets().filter(|set| set.leader.is_none()).count();
         let vehicles: u64 = sets().map(|set| set.vehicles).sum();
         for (name, help, value) in [
@@ -133,6 +135,8 @@ impl Scrape {
             ("nodes_up", "Nodes that answer", up as f64),
             ("nodes_down", "Nodes that do not answer", (status.nodes.len() - up) as f64),
             ("logs_short_of_copies", "Logs with a copy down or behind", short as f64),
+            ("logs_short_of_history", "Logs with a copy that lacks history", unfilled as f64),
+            ("history_bytes", "The size of one copy of all history on disk", history_bytes as f64),
             ("logs_without_leader", "Logs that take no writes", leaderless as f64),
             ("vehicles", "Vehicles heard from lately", vehicles as f64),
             ("problems", "Problems that the coordinator reports", status.problems.len() as f64),

@@ -75,6 +75,12 @@ pub struct Common {
     /// or 1 for each founding node if that is more]
     #[arg(long, env = "CONVOY_SILENCE_MS", value_name = "MS")]
     pub silence_ms: Option<u64>,
+    /// Move older history to an S3-compatible store. The AWS_ variables give its key and address
+    #[arg(long, env = "CONVOY_HISTORY_STORE", value_name = "s3://BUCKET/PREFIX")]
+    pub history_store: Option<String>,
+    /// How long history stays on the disks before it moves there [default: 7d]
+    #[arg(long, env = "CONVOY_HISTORY_LOCAL", value_name = "PERIOD")]
+    pub history_local: Option<String>,
     /// Which lines to log, such as warn or info,convoy_net=debug [default: info]
     #[arg(long, env = "CONVOY_LOG", value_name = "FILTER")]
     pub log: Option<String>,

@@ -5,9 +5,11 @@ mod certificate;
 mod commands;
 mod config;
 mod detection;
+mod history_store;
 mod key_folder;
 mod local_cluster;
 mod process;
+mod starting_points;
 mod whole_file;
 
 use std::io;

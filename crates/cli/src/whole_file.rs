@@ -8,12 +8,12 @@ use std::path::Path;
 use anyhow::{Context, Result};
 
 /// Makes the folder if need be. Nobody else can read the file before it has its `mode`.
-pub fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
+pub fn write(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> Result<()> {
     let folder = path.parent().expect("a file is in a folder");
     let written = || -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(content.as_ref())?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         put_in_place(file.path(), path)?;
         file.disable_cleanup(true);

@@ -46,6 +46,8 @@ pub struct AlertQuery {
     pub kinds: Vec<String>,
     /// Also the early warnings, `group.forming`.
     pub warnings: bool,
+    /// Only events that list this vehicle.
+    pub vehicle: Option<String>,
 }
 
 #[derive(Debug)]
@@ -135,6 +137,7 @@ impl AlertQuery {
         ];
         pairs.extend(self.warnings.then(|| ("warnings", "true".into())));
         pairs.retain(|(_, value)| !value.is_empty());
+        pairs.extend(self.vehicle.clone().map(|id| ("vehicle", id)));
         request.query(&pairs).header(ACCEPT_ENCODING, "zstd")
     }
 }

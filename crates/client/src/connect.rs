@@ -124,6 +124,10 @@ impl ConnectArgs {
         let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let url = url.ok_or(format!("--url {text}: expected http://HOST:PORT or https://…"))?;
         let mut builder = reqwest::Client::builder()
+            // Another crate turns on HTTP/2 and the system's roots, which must not change this client.
+            .http1_only()
+            .tls_built_in_root_certs(false)
+            .tls_built_in_webpki_certs(true)
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(SILENCE_TIMEOUT)
             .redirect(redirect::Policy::none());

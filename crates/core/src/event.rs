@@ -197,6 +197,20 @@ impl Event {
         }
     }
 
+    /// The vehicles that it lists. A group's end lists none, and a change only those that join or leave.
+    pub fn vehicles(&self) -> impl Iterator<Item = &Vehicle> {
+        let lists: [&[Vehicle]; 2] = match self {
+            Self::Warning(warning) => [&warning.vehicles, &[]],
+            Self::Trip(event) => [std::slice::from_ref(&event.vehicle), &[]],
+            Self::Group(event) => match &event.change {
+                GroupChange::Started { vehicles, .. } => [vehicles, &[]],
+                GroupChange::Changed { joined, left, .. } => [joined, left],
+                GroupChange::Ended { .. } => [&[], &[]],
+            },
+        };
+        lists.into_iter().flatten()
+    }
+
     pub fn place(&self) -> Point {
         match self {
             Self::Group(event) => event.place,

@@ -102,6 +102,9 @@ pub struct Env {
     pub background: Compute,
     /// A number that no earlier start has had. It is the ID to take if the disk has none.
     pub fresh_id: NodeId,
+    pub history_limits: crate::HistoryLimits,
+    /// Where older history goes, if not all is to stay on the disk.
+    pub remote: Option<crate::RemoteStore>,
     /// A longer command goes into a log in chunks of this size. Nodes need not agree on it.
     pub chunk_bytes: usize,
 }
@@ -118,6 +121,8 @@ impl Env {
             compute: Compute::threads("compute", cores, 5),
             background: Compute::threads("background", cores.min(4), 15),
             fresh_id: rand::random(),
+            history_limits: Default::default(),
+            remote: None,
             chunk_bytes: crate::chunks::CHUNK_BYTES,
         }
     }

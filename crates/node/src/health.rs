@@ -25,6 +25,8 @@ const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
 const DISK_DELAY_PROMPT: Duration = Duration::from_millis(250);
 /// A handover leaves all copies of a group without a leader at once, but for less than this.
 const LEADERLESS_MAX: Duration = Duration::from_millis(400);
+/// When all disks slow down at once, a node must notice before its peers have judged themselves slow.
+const DISK_INTERVAL: Duration = Duration::from_millis(100);
 const INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -107,7 +109,8 @@ pub async fn watch(node: Arc<Node>) {
         let readings = Readings {
             gauges: (node.env.gauges)(),
             saved_per_s: saved.per_s(meters.fixes[0].load(Relaxed) as i64),
-            archived_per_s: archived.per_s(node.host.store().growth_bytes()),
+            archived_per_s: archived
+                .per_s(node.host.store().growth_bytes() + node.histories.growth_bytes()),
         };
         *meters.readings.lock() = readings;
         node.note_leaders();
@@ -121,7 +124,7 @@ pub async fn time_disk(node: Arc<Node>) {
         node.meters.disk_waits.lock().1 = Some(began);
         node.host.store().synced().await.ok();
         *node.meters.disk_waits.lock() = (began.elapsed(), None);
-        node.next_tick(INTERVAL).await;
+        node.next_tick(DISK_INTERVAL).await;
     }
 }
 
@@ -221,6 +224,7 @@ impl Node {
             problems.push(format!("the disk is {} s behind", self.disk_delay().as_secs()));
         }
         problems.extend(self.peers.slowness_problem());
+        problems.extend(self.histories.problem());
         problems.extend(self.holdover.lock().doubt.clone());
         let clock_offset_ms = self.clock_offset_ms();
         if self.clock_is_wrong() {

@@ -18,6 +18,7 @@ mod compute;
 mod config;
 mod control;
 mod health;
+mod history;
 mod ingest;
 mod node;
 mod read;
@@ -29,4 +30,6 @@ mod slice;
 
 pub use compute::Compute;
 pub use config::{Env, Founding, Gauges, NodeConfig};
+pub use convoy_history::Limits as HistoryLimits;
+pub use history::remote::RemoteStore;
 pub use node::Node;

@@ -63,6 +63,7 @@ pub struct Node {
     /// What the nodes last told this one, while it is the coordinator.
     pub(crate) reports: Mutex<Reports>,
     pub(crate) history: Mutex<History>,
+    pub(crate) histories: crate::history::Histories,
     pub(crate) backup: backup::Held,
     pub(crate) leaving: AtomicBool,
     pub(crate) stop: CancellationToken,
@@ -106,6 +107,7 @@ impl Node {
             started: Instant::now(),
             reports: Mutex::default(),
             history: Mutex::default(),
+            histories: Default::default(),
             backup: Mutex::default(),
             leaving: AtomicBool::new(false),
             stop: CancellationToken::new(),
@@ -159,6 +161,7 @@ impl Node {
         self.stop.cancel();
         self.host.shutdown().await;
         *self.copies.lock() = Copies::default();
+        self.histories.forget_all();
     }
 
     /// Waits for a fault that the node cannot go on from, and names it.

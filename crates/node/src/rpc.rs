@@ -154,6 +154,11 @@ calls! {
     52 => routes::inputs::ReadInputs,
     53 => routes::ReadPaths,
     54 => routes::pupil::TeachPart,
+    70 => crate::history::read::ReadPiece,
+    71 => crate::history::read::Suspect,
+    72 => crate::history::read::Hold,
+    73 => crate::history::upkeep::Prepare,
+    74 => crate::history::compaction::Erase,
 }
 
 fn refuse(cause: &str) -> Bytes {

@@ -76,7 +76,16 @@ impl Service for Node {
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
         losses::require_none_in(self, &(from_ms..until_ms)).await?;
-        Ok(read::export::stream(self.shared(), from_ms..until_ms)?)
+        Ok(read::export::stream(self.shared(), from_ms..until_ms, None)?)
+    }
+
+    async fn export_vehicle(
+        &self,
+        vehicle: Vehicle,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        Ok(read::export::stream(self.shared(), from_ms..until_ms, Some(vehicle))?)
     }
 
     async fn tracks(
@@ -145,6 +154,9 @@ impl Service for Node {
                 tracing::warn!("trusting this disk on the operator's order");
                 self.host.trust_disk();
                 Ok(())
+            }
+            Order::Erase { vehicle } => {
+                Ok(crate::history::compaction::erase(self, vehicle.into()).await?)
             }
             Order::Backup { name } => Ok(backup::take(self, name).await?),
             order => Ok(steward::give_order(self, order).await?),

@@ -19,6 +19,7 @@ mod dbscan;
 mod events;
 mod fleet;
 mod groups;
+mod starting_point;
 mod trips;
 mod warnings;
 

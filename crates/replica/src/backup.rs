@@ -24,6 +24,8 @@ pub struct Cut {
     identity: Identity,
     log: Vec<Written>,
     checkpoints: Vec<Checkpoint>,
+    /// Further folders, parents first.
+    included: Vec<String>,
 }
 
 /// A group's folder, and its manifest.
@@ -51,7 +53,7 @@ impl Host {
             // A newer checkpoint may have let the log drop entries that these still need.
             if checkpoints == self.hold_checkpoints() {
                 let (disk, identity) = (self.store.disk.clone(), self.store.identity());
-                return Ok(Cut { disk, folder, identity, log, checkpoints });
+                return Ok(Cut { disk, folder, identity, log, checkpoints, included: Vec::new() });
             }
         }
     }
@@ -74,6 +76,12 @@ impl Cut {
         self.identity.notes.insert(name.to_owned(), value);
     }
 
+    /// Has the copy take in a folder, after its parent. Only names with a dot are taken, and those must
+    /// be files that never change. They are taken as they are when the cut is saved.
+    pub fn include(&mut self, folder: String) {
+        self.included.push(folder);
+    }
+
     /// Writes `backups/NAME`, which is a node's folder in its own right and appears only once it is
     /// whole. `draft` is a number that no other cut has.
     pub async fn save(self, draft: u64) -> io::Result<()> {
@@ -89,6 +97,9 @@ impl Cut {
     fn write(&self, disk: &dyn Disk, root: &str) -> io::Result<()> {
         let (data, log) = (format!("{root}/{DATA}"), format!("{root}/{}", wal::FOLDER));
         [BACKUPS, root, &data, &log].into_iter().try_for_each(|path| disk.create_folder(path))?;
+        for folder in &self.included {
+            link_files(disk, folder, &format!("{root}/{folder}"))?;
+        }
         for Checkpoint(folder, manifest) in &self.checkpoints {
             let copy = format!("{root}/{folder}");
             disk.create_folder(&copy)?;
@@ -113,4 +124,15 @@ impl Cut {
         disk.sync_folder(&log)?;
         sealed::save(disk, &data, IDENTITY, &self.identity)
     }
+}
+
+fn link_files(disk: &dyn Disk, folder: &str, copy: &str) -> io::Result<()> {
+    disk.create_folder(copy)?;
+    for name in disk.list(folder)?.iter().filter(|name| name.contains('.')) {
+        match disk.link(&format!("{folder}/{name}"), &format!("{copy}/{name}")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            other => other?,
+        }
+    }
+    disk.sync_folder(copy)
 }

@@ -50,6 +50,16 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 }
 
+impl dyn Disk {
+    /// Runs `work` where it cannot hold up the runtime.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        offload(self, work).await
+    }
+}
+
 /// Runs `work` where it cannot hold up the runtime.
 pub(crate) async fn offload<T: Send + 'static>(
     disk: &Arc<dyn Disk>,

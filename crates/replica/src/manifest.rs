@@ -22,7 +22,7 @@ const NAME_BYTES_MAX: usize = 200;
 pub(crate) struct Blob {
     pub name: String,
     pub length: u64,
-    checksum: u64,
+    pub checksum: u64,
 }
 
 impl Blob {

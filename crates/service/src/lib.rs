@@ -28,8 +28,8 @@ pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQ
 pub use phrase::Phrase;
 pub use records::{Record, RecordChange};
 pub use status::{
-    CellStatus, ClusterStatus, Health, LostFile, NodeStatus, ReplicaSetStatus, RouteStatus,
-    SliceStatus,
+    CellStatus, ClusterStatus, Health, HistoryStatus, LostFile, NodeStatus, ReplicaSetStatus,
+    RouteStatus, SliceStatus,
 };
 pub use warnings::{Report, WebhookStatus};
 
@@ -125,6 +125,12 @@ pub enum Order {
     Backup { name: String },
     /// Follow the clocks after a jump or a long stop, and count that time towards retention.
     TrustClock,
+    /// Like `retain`, for the fixes alone.
+    RetainFixes { seconds: u64 },
+    /// Like `retain`, for the alerts and their actions alone.
+    RetainAlerts { seconds: u64 },
+    /// Delete the fixes that have been saved of a vehicle.
+    Erase { vehicle: String },
 }
 
 #[async_trait]
@@ -175,6 +181,14 @@ pub trait Service: Send + Sync + 'static {
     /// at least what was saved before the call.
     async fn export(
         &self,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>>;
+
+    /// [`Self::export`] for one vehicle, which reads little besides its fixes.
+    async fn export_vehicle(
+        &self,
+        vehicle: Vehicle,
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>>;

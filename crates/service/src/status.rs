@@ -94,6 +94,26 @@ pub struct ReplicaSetStatus {
     pub current: Vec<String>,
     pub sealed: Option<i64>,
     pub vehicles: u64,
+    #[serde(default)]
+    pub history: HistoryStatus,
+}
+
+/// What a log has handed over to history, which is all but its last few minutes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct HistoryStatus {
+    /// The wanted nodes that are up and have all of it.
+    pub complete: Vec<String>,
+    /// What the others have yet to fetch, as far as they have said.
+    pub missing_bytes: u64,
+    pub files: u64,
+    /// The size of one copy.
+    pub local_bytes: u64,
+    /// What is in the object store instead.
+    pub remote_bytes: u64,
+    /// Orders to erase a vehicle whose fixes are hidden, but not yet gone from the files.
+    pub erasures_pending: u64,
+    /// Some vehicle's fixes that were received before this have been erased.
+    pub erased_before_ms: Option<i64>,
 }
 
 /// A rectangle of the map, in degrees, and the node that clustered it in the latest slice.
@@ -133,10 +153,16 @@ pub struct ClusterStatus {
     pub published: i64,
     /// Closed slices that are not yet published.
     pub lag_slices: i64,
-    /// The oldest slice whose alerts, and whose fixes by `received`, are all retained.
+    /// The oldest slice whose alerts are all retained.
     pub retained_from: i64,
-    /// 0 if everything is kept.
+    /// For alerts and their actions; 0 if all are kept.
     pub retention_s: u64,
+    /// The oldest slice whose fixes, by `received`, are all retained.
+    #[serde(default)]
+    pub fixes_retained_from: i64,
+    /// 0 if all fixes are kept.
+    #[serde(default)]
+    pub fixes_retention_s: u64,
     pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub replicas: Vec<ReplicaSetStatus>,
@@ -151,8 +177,13 @@ pub struct ClusterStatus {
 impl ClusterStatus {
     /// Whether retention has spared every fix received from an instant on.
     pub fn retains(&self, from_ms: Millis) -> bool {
-        self.retained_from <= self.charter.first_slice
-            || self.charter.settings.start_of(self.retained_from) <= from_ms
+        self.fixes_retained_from <= self.charter.first_slice
+            || self.charter.settings.start_of(self.fixes_retained_from) <= from_ms
+    }
+
+    /// The instant from which on no saved fix has been erased, if any has.
+    pub fn erased_before_ms(&self) -> Option<Millis> {
+        self.replicas.iter().filter_map(|set| set.history.erased_before_ms).max()
     }
 
     /// Every file that some node has found lost, once.

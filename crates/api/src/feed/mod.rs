@@ -24,13 +24,13 @@ use convoy_service::wire::{Cursor, Progress};
 use futures::StreamExt;
 use serde::Deserialize;
 
-use crate::extract::{List, page_limit};
+use crate::extract::{List, page_limit, vehicle_id};
 use crate::limits::{Lane, Places};
 use crate::pieces::Pieces;
 use crate::{Allowed, ApiError, ApiState, ErrorBody, Limits, Params, Stopping, scope};
 use body::Run;
 use reader::{Filter, Reader};
-use rendered::Framing;
+use rendered::{Framing, Name};
 use schema::AlertsPage;
 use source::Source;
 
@@ -75,6 +75,9 @@ pub struct AlertsQuery {
     /// Also the early warnings, `group.forming`. Naming that type does the same.
     #[param(default = false)]
     warnings: Option<bool>,
+    /// Only events that list this vehicle: in `vehicle`, `vehicles`, `joined` or `left`.
+    #[param(min_length = 1)]
+    vehicle: Option<String>,
 }
 
 /// Read the alert feed
@@ -105,8 +108,9 @@ pub async fn get(
         return Err(ApiError::bad_request(format!("wait is {wait_s}; allowed: 0 to {WAIT_S_MAX}")));
     }
     let start = text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref());
+    let vehicle = query.vehicle.as_deref().map(vehicle_id).transpose()?.map(|id| Name::of(&id));
     let (types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
-    let filter = Filter { warnings: query.warnings == Some(true) || types.is_some(), types, kinds };
+    let filter = Filter { warnings: query.warnings == Some(true) || types.is_some(), types, kinds, vehicle };
     let first_step = async {
         let cursor = match start {
             None => None,

@@ -11,7 +11,7 @@ use convoy_service::wire::{Cursor, Progress};
 use convoy_service::{Result, ServiceError};
 
 use super::body::Run;
-use super::rendered::{Class, Framing, Rendered};
+use super::rendered::{Class, Framing, Name, Rendered};
 use super::source::{Fetch, Page, Source};
 use crate::Stopping;
 
@@ -21,16 +21,18 @@ pub struct Filter {
     pub kinds: Option<Vec<Kind>>,
     /// Without this, a slice ends before its warnings.
     pub warnings: bool,
+    pub vehicle: Option<Name>,
 }
 
 impl Filter {
     pub fn is_none(&self) -> bool {
-        self.types.is_none() && self.kinds.is_none()
+        self.types.is_none() && self.kinds.is_none() && self.vehicle.is_none()
     }
 
-    fn passes(&self, class: Class) -> bool {
+    fn passes(&self, class: &Class) -> bool {
         self.types.as_ref().is_none_or(|types| types.contains(&class.event_type))
             && self.kinds.as_ref().zip(class.kind).is_none_or(|(kinds, kind)| kinds.contains(&kind))
+            && self.vehicle.is_none_or(|vehicle| class.vehicles.contains(&vehicle))
     }
 }
 
@@ -103,7 +105,7 @@ impl Reader {
         let read = self.cursor.filter(|cursor| cursor.slice == slice.slice).and_then(|it| it.index);
         let count = if self.filter.warnings { slice.classes.len() } else { slice.warnings_from };
         let unread = read.map_or(0, |index| index as usize + 1)..count;
-        let passing = unread.filter(|&index| self.filter.passes(slice.classes[index]));
+        let passing = unread.filter(|&index| self.filter.passes(&slice.classes[index]));
         let (mut events, mut length) = (None, 0);
         for index in passing.take(*room) {
             events.get_or_insert(index..index).end = index + 1;

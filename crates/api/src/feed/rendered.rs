@@ -1,7 +1,9 @@
 //! A slice's events as the bytes that go on the wire, shared by every reader.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use convoy_core::{Event, EventType, EventWriter, Kind, Settings, Slice, SliceEvents};
@@ -24,9 +26,20 @@ pub enum Framing {
     Stream,
 }
 
+/// Stands for a vehicle's ID. The hash has a secret key, so nobody can make two IDs look alike.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Name(u64);
+
+impl Name {
+    pub fn of(vehicle: &str) -> Self {
+        static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(KEY.hash_one(vehicle))
+    }
+}
+
 /// All that a filter looks at.
-#[derive(Clone, Copy)]
 pub struct Class {
+    pub vehicles: Box<[Name]>,
     pub event_type: EventType,
     pub kind: Option<Kind>,
 }
@@ -37,7 +50,8 @@ impl Class {
             Event::Group(group) => Some(group.kind),
             Event::Trip(_) | Event::Warning(_) => None,
         };
-        Self { event_type: event.event_type(), kind }
+        let vehicles = event.vehicles().map(|vehicle| Name::of(vehicle)).collect();
+        Self { vehicles, event_type: event.event_type(), kind }
     }
 }
 
@@ -84,7 +98,11 @@ impl Rendered {
             );
             bytes.drain(..ready);
         }
-        let size_bytes = size_of::<Self>() + offsets[count] + size_of_val(&offsets[..]);
+        let class_bytes = |class: &Class| size_of::<Class>() + size_of_val(&*class.vehicles);
+        let size_bytes = classes.iter().map(class_bytes).sum::<usize>()
+            + size_of::<Self>()
+            + offsets[count]
+            + size_of_val(&offsets[..]);
         let warnings_from = events.without_warnings().len();
         Self { slice, classes, offsets, warnings_from, size_bytes, blocks }
     }
@@ -103,12 +121,12 @@ impl Rendered {
 
     /// Like [`Self::take`], but copies together the events that pass, since a write for each would
     /// cost more.
-    pub fn take_passing(&self, bytes: &mut Range<usize>, passes: impl Fn(Class) -> bool) -> Run {
+    pub fn take_passing(&self, bytes: &mut Range<usize>, passes: impl Fn(&Class) -> bool) -> Run {
         let mut index = self.offsets.partition_point(|&offset| offset <= bytes.start) - 1;
         let mut copy = Vec::new();
         while bytes.start < bytes.end && copy.len() < COPY_BYTES {
             let event_end = self.offsets[index + 1];
-            if passes(self.classes[index]) {
+            if passes(&self.classes[index]) {
                 let end = event_end.min(bytes.start + COPY_BYTES - copy.len());
                 let run = self.take(&mut (bytes.start..end));
                 copy.extend_from_slice(&run.bytes);

@@ -217,6 +217,15 @@ impl Service for Fake {
         Ok(futures::stream::iter(saved.into_iter().chain(lost)).boxed())
     }
 
+    async fn export_vehicle(
+        &self,
+        _: Vehicle,
+        _: Millis,
+        _: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        Ok(futures::stream::empty().boxed())
+    }
+
     async fn tracks(
         &self,
         _: Vec<Vehicle>,
@@ -303,6 +312,8 @@ impl Service for Fake {
     async fn status(&self) -> Result<ClusterStatus> {
         let retained_from = self.script.lock().retained_from;
         Ok(ClusterStatus {
+            fixes_retained_from: 0,
+            fixes_retention_s: 0,
             charter: Charter::clone(&*self.charter()?),
             now_ms: NOW_MS,
             coordinator: "node-0".into(),

@@ -43,6 +43,14 @@ enum Action {
         /// Such as 30d or 12h, or `forever`
         #[arg(value_parser = parse_period_s)]
         period: u64,
+        /// Leave the period for the other kind as it is
+        #[arg(long)]
+        only: Option<Retained>,
+    },
+    /// Delete the fixes that have been saved of a vehicle, for good
+    Erase {
+        /// Its ID
+        vehicle: String,
     },
     /// Have every running node save its data, all as of one slice, in backups/NAME in its folder
     Backup {
@@ -51,8 +59,25 @@ enum Action {
     },
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Retained {
+    Fixes,
+    /// With their actions
+    Alerts,
+}
+
+fn retain(seconds: u64, only: Option<Retained>) -> (String, Order) {
+    let (what, order) = match only {
+        None => ("fixes and alerts", Order::Retain { seconds }),
+        Some(Retained::Fixes) => ("fixes", Order::RetainFixes { seconds }),
+        Some(Retained::Alerts) => ("alerts", Order::RetainAlerts { seconds }),
+    };
+    let period = if seconds == 0 { "ever".into() } else { format!("{seconds} s") };
+    (format!("{what} are kept for {period}"), order)
+}
+
 /// Gives 0 for `forever`, and for nothing else.
-fn parse_period_s(text: &str) -> Result<u64, &'static str> {
+pub fn parse_period_s(text: &str) -> Result<u64, &'static str> {
     if text == "forever" {
         return Ok(0);
     }
@@ -75,9 +100,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Remove { node } => (format!("{node} is removed"), Order::Remove { node }),
         Action::TrustDisk { .. } => ("the node now votes".into(), Order::TrustDisk),
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
-        Action::Retain { period: 0 } => ("everything is kept".into(), Order::Retain { seconds: 0 }),
-        Action::Retain { period: seconds } => {
-            (format!("fixes and alerts are kept for {seconds} s"), Order::Retain { seconds })
+        Action::Retain { period, only } => retain(period, only),
+        Action::Erase { vehicle } => {
+            let progress = "`convoy status` says while they are still in files";
+            (
+                format!("the fixes of {vehicle} can no longer be read; {progress}"),
+                Order::Erase { vehicle },
+            )
         }
         Action::Backup { name } => {
             (format!("each node has saved backups/{name} in its folder"), Order::Backup { name })

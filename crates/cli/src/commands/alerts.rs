@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, short)]
     follow: bool,
     /// Print each group in each slice, not events
-    #[arg(long, conflicts_with_all = ["types", "kinds", "warnings"])]
+    #[arg(long, conflicts_with_all = ["types", "kinds", "warnings", "vehicle"])]
     groups: bool,
     /// Start after this: `now`, a SLICE, or an event's SLICE.INDEX [default: the oldest retained]
     #[arg(long, value_name = "CURSOR", value_parser = parse_start)]
@@ -33,6 +33,9 @@ pub struct Args {
     /// Also print the early warnings, group.forming
     #[arg(long)]
     warnings: bool,
+    /// Only events that list this vehicle
+    #[arg(long, value_name = "ID")]
+    vehicle: Option<String>,
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {
@@ -44,7 +47,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connect.connect()?;
     let start = args.after.unwrap_or_default();
     let mut query =
-        AlertQuery { start, types: args.types, kinds: args.kinds, warnings: args.warnings };
+        AlertQuery { start, types: args.types, kinds: args.kinds, warnings: args.warnings, vehicle: args.vehicle };
     let mut printer = match args.groups {
         true => Printer::of_groups(&client, &mut query).await?,
         false => Printer::Events,

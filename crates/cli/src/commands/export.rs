@@ -24,6 +24,9 @@ pub struct Args {
     /// Only fixes received before this time
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Millis>,
+    /// Only this vehicle's fixes
+    #[arg(long, value_name = "ID")]
+    vehicle: Option<String>,
     /// The file to write, which appears only once it is whole. A name in .gz is gzipped
     #[arg(long, short, value_name = "FILE", default_value = "-")]
     output: PathBuf,
@@ -31,7 +34,7 @@ pub struct Args {
     #[arg(long)]
     format: Option<Format>,
     /// Print the declared destinations and past trips instead, as JSON Lines
-    #[arg(long, conflicts_with_all = ["from", "until", "output", "format"])]
+    #[arg(long, conflicts_with_all = ["from", "until", "vehicle", "output", "format"])]
     route_inputs: bool,
     #[command(flatten)]
     connect: ConnectArgs,
@@ -48,7 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
     let is_stream = args.output == Path::new("-")
         || args.output.symlink_metadata().is_ok_and(|about| !about.is_file());
     if is_stream {
-        return export(&client, window, &args.output, args.format).await;
+        return export(&client, window, &args.output, &args).await;
     }
     let mut signals = StopSignals::catch()?;
     // A folder, so that the unfinished file has the final one's name and permissions.
@@ -58,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     let folder = folder.with_context(|| format!("cannot write {}", args.output.display()))?;
     let unfinished = folder.path().join(name);
     tokio::select! {
-        exported = export(&client, window, &unfinished, args.format) => exported?,
+        exported = export(&client, window, &unfinished, &args) => exported?,
         () = signals.next() => anyhow::bail!("interrupted"),
     }
     Ok(crate::whole_file::put_in_place(&unfinished, &args.output)?)
@@ -80,10 +83,10 @@ async fn export(
     client: &Client,
     window: std::ops::Range<Millis>,
     path: &Path,
-    format: Option<Format>,
+    args: &Args,
 ) -> Result<()> {
-    let mut batches = client.export(window.start, window.end).await?;
-    let mut writer = Writer::create(path, format, Columns::ALL)?;
+    let mut batches = client.export_of(args.vehicle.as_deref(), window.start, window.end).await?;
+    let mut writer = Writer::create(path, args.format, Columns::ALL)?;
     let (mut count, mut reported) = (0, Instant::now());
     while let Some(batch) =
         batches.try_next().await.context("the export is not whole; run it again")?
@@ -100,7 +103,7 @@ async fn export(
     // The export is done, and must not fail or wait for want of a coordinator.
     let status = client.clone().with_patience(Duration::ZERO).status().await;
     if let Some(status) = status.ok().filter(|status| !status.retains(window.start)) {
-        let kept = rfc3339(status.charter.settings.start_of(status.retained_from));
+        let kept = rfc3339(status.charter.settings.start_of(status.fixes_retained_from));
         eprintln!("retention has deleted fixes that were received before {kept}");
     }
     Ok(())

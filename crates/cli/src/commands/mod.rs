@@ -1,6 +1,6 @@
 //! One file for each command.
 
-mod admin;
+pub mod admin;
 mod alerts;
 mod bench;
 mod bridge;

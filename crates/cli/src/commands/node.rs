@@ -175,7 +175,8 @@ async fn serve(
 
     let mut folder = DirBuilder::new();
     folder.recursive(true).mode(0o700).create(&data).context(data.display().to_string())?;
-    let env = Env::real(&data, network.clone(), cores);
+    let remote = crate::history_store::open(&options.common)?;
+    let env = Env { remote, ..Env::real(&data, network.clone(), cores) };
     let node = Node::start(config, env).await.context(data.display().to_string())?;
     if let Some(expiry_ms) = security.expiry_ms {
         node.report(Report::CertificateExpiry(expiry_ms));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use comfy_table::{Table, presets};
 use convoy_client::{Client, ClientError, ConnectArgs};
 use convoy_core::time::rfc3339;
-use convoy_service::{ClusterStatus, NodeStatus};
+use convoy_service::{ClusterStatus, HistoryStatus, NodeStatus};
 
 const WAIT_GAP: Duration = Duration::from_millis(500);
 
@@ -134,10 +134,6 @@ fn summary(status: &ClusterStatus) -> String {
     let vehicles: u64 = status.replicas.iter().map(|set| set.vehicles).sum();
     let up = status.nodes.iter().filter(|node| node.up);
     let saved_per_s: u64 = up.map(|node| node.health.saved_per_s.round() as u64).sum();
-    let retention = match status.retention_s {
-        0 => "for ever".into(),
-        seconds => format!("for {:#}", jiff::SignedDuration::from_secs(seconds as i64)),
-    };
     let mut lines = vec![
         format!("cluster    {}, coordinated by {}", status.charter.cluster, status.coordinator),
         format!("version    {}", version(status)),
@@ -152,11 +148,8 @@ fn summary(status: &ClusterStatus) -> String {
             status.routes.places,
             status.routes.model_bytes as f64 / 1e6
         ),
-        format!(
-            "kept       {retention}, from {}",
-            rfc3339(settings.start_of(status.retained_from))
-        ),
     ];
+    lines.extend(history(status));
     let waits_ms = status.slices.iter().map(|slice| slice.close_to_alert_ms);
     if let (Some(latest_ms), Some(worst_ms)) = (waits_ms.clone().next_back(), waits_ms.max()) {
         let count = status.slices.len();
@@ -183,6 +176,40 @@ fn version(status: &ClusterStatus) -> String {
     }
     let others: Vec<_> = others.iter().map(|node| node.address.as_str()).collect();
     format!("{version}; it rises once these run a newer release too: {}", others.join(" "))
+}
+
+fn history(status: &ClusterStatus) -> Vec<String> {
+    let kept = |seconds, from| {
+        let from = rfc3339(status.charter.settings.start_of(from));
+        match seconds {
+            0 => format!("for ever, from {from}"),
+            _ => format!("for {:#}, from {from}", jiff::SignedDuration::from_secs(seconds as i64)),
+        }
+    };
+    let fixes = kept(status.fixes_retention_s, status.fixes_retained_from);
+    let alerts = kept(status.retention_s, status.retained_from);
+    let mut lines = vec![if fixes == alerts {
+        format!("kept       {fixes}")
+    } else {
+        format!("kept       fixes {fixes}; alerts {alerts}")
+    }];
+    let histories = || status.replicas.iter().map(|set| &set.history);
+    let sum = |figure: fn(&HistoryStatus) -> u64| histories().map(figure).sum::<u64>();
+    let megabytes = |figure| sum(figure) as f64 / 1e6;
+    let copies = histories().map(|history| history.complete.len()).min().unwrap_or(0);
+    let (files, local) = (sum(|it| it.files), megabytes(|it| it.local_bytes));
+    let mut line =
+        format!("history    {files} files, {local:.1} MB on disk; whole copies: {copies}");
+    for (megabytes, what) in [
+        (megabytes(|it| it.remote_bytes), "in the object store"),
+        (megabytes(|it| it.missing_bytes), "still to copy"),
+    ] {
+        line.extend((megabytes > 0.0).then(|| format!("; {megabytes:.1} MB {what}")));
+    }
+    lines.push(line);
+    let erasures = sum(|it| it.erasures_pending);
+    lines.extend((erasures > 0).then(|| format!("erasing    {erasures} vehicles from the files")));
+    lines
 }
 
 fn nodes(status: &ClusterStatus) -> String {

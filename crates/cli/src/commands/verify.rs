@@ -21,6 +21,7 @@ use futures::TryStreamExt;
 use tokio::runtime::Runtime;
 
 use crate::detection::{self, parse_time};
+use crate::starting_points::StartingPoints;
 
 /// One export is sized to hold about this many fixes.
 const STRETCH_FIXES: u64 = 20_000_000;
@@ -44,6 +45,10 @@ pub struct Args {
     /// Leave out route and pace events, whose check reads every fix since the cluster's first slice
     #[arg(long)]
     no_routes: bool,
+    /// Keep what has been learned of routes in this folder, and go on from there. Without --from,
+    /// check what has been published since the last such run
+    #[arg(long, value_name = "DIR", conflicts_with = "no_routes")]
+    starting_points: Option<std::path::PathBuf>,
 }
 
 /// Retention deleted fixes before they were read.
@@ -63,19 +68,25 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// The first and the last slice to check.
-fn window(args: &Args, status: &ClusterStatus) -> Result<(Slice, Slice)> {
+fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<(Slice, Slice)> {
     let (settings, oldest) = (status.charter.settings, status.charter.first_slice);
     let end = |slice| rfc3339(settings.end_of(slice));
+    let erased_ms = status.erased_before_ms();
+    let is_whole = |from_ms| status.retains(from_ms) && erased_ms <= Some(from_ms);
+    let cause = match erased_ms.filter(|&erased_ms| status.retains(erased_ms)) {
+        Some(ms) => format!("a vehicle's fixes from before {} have been erased", rfc3339(ms)),
+        None => "those fixes are no longer retained".into(),
+    };
+    if erased_ms.is_some() && args.from.is_none() && resume.is_none() {
+        eprintln!("earlier slices cannot be checked: {cause}");
+    }
     let earliest = (status.retained_from..)
-        .find(|&slice| status.retains(Reference::warm_up_from_ms(&settings, slice)))
+        .find(|&slice| is_whole(Reference::warm_up_from_ms(&settings, slice)))
         .map_or(oldest, |slice| slice.max(oldest));
-    let first = args.from.map_or(earliest, |ms| settings.slice_of(ms - 1).max(oldest));
+    let first =
+        args.from.map_or(resume.unwrap_or(earliest), |ms| settings.slice_of(ms - 1).max(oldest));
     let last = args.until.map_or(Slice::MAX, |ms| settings.slice_of(ms) - 1).min(status.published);
-    ensure!(
-        first >= earliest,
-        "those fixes are no longer retained; the earliest --from is {}",
-        end(earliest)
-    );
+    ensure!(first >= earliest, "{cause}; the earliest --from is {}", end(earliest));
     ensure!(
         first <= last,
         "nothing to verify: the first slice to check ends at {}, and the last at {}",
@@ -92,41 +103,60 @@ fn reason_to_skip_trips(args: &Args, status: &ClusterStatus) -> Option<String> {
         None
     } else if args.no_routes {
         Some("--no-routes was given".into())
+    } else if status.erased_before_ms().is_some() {
+        Some("they depend on every fix, and some have been erased".into())
     } else {
-        (status.retained_from > oldest).then(|| {
+        let retained_from = status.fixes_retained_from;
+        (retained_from > oldest).then(|| {
             format!(
                 "they depend on every fix since {}, and those before {} are no longer retained",
                 rfc3339(settings.start_of(oldest)),
-                rfc3339(settings.start_of(status.retained_from))
+                rfc3339(settings.start_of(retained_from))
             )
         })
     }
 }
 
+/// A reference that reports from `first`, and follows trips from `start` if it is given one.
+fn reference(
+    cluster: &Cluster,
+    status: &ClusterStatus,
+    first: Slice,
+    start: Option<Slice>,
+) -> Result<Reference> {
+    let settings = Settings { routes: start.is_some(), ..status.charter.settings };
+    let roster = match first > status.charter.first_slice {
+        true => cluster.runtime.block_on(cluster.client.groups(&settings, Some(first - 1)))?.1,
+        false => Roster::default(),
+    };
+    if let Some(earlier @ 1..) = start.map(|start| first - start) {
+        eprintln!("following trips through {earlier} earlier slices; --no-routes skips that");
+    }
+    Ok(Reference::new(settings, first, roster).with_trips_from(start.unwrap_or(first)))
+}
+
 fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
-    let status = cluster.runtime.block_on(cluster.client.status())?;
-    let (settings, (first, last)) = (status.charter.settings, window(args, &status)?);
+    let mut status = cluster.runtime.block_on(cluster.client.status())?;
+    // A window needs both.
+    status.fixes_retained_from = status.fixes_retained_from.max(status.retained_from);
+    let points =
+        args.starting_points.as_ref().map(|at| StartingPoints::open(at, &status)).transpose()?;
+    let latest_point = |slice| points.as_ref().and_then(|points| points.latest(slice));
+    let (settings, (first, last)) =
+        (status.charter.settings, window(args, &status, latest_point(Slice::MAX))?);
     let version = status.charter.version_at(last);
     ensure!(
         version <= *CLUSTER_VERSIONS.end(),
         "this build does not know the rules of cluster version {version}: use the cluster's release"
     );
-    let end = |slice| rfc3339(settings.end_of(slice));
-    let roster = match first > status.charter.first_slice {
-        true => cluster.runtime.block_on(cluster.client.groups(&settings, Some(first - 1)))?.1,
-        false => Roster::default(),
-    };
-    let skip_reason = reason_to_skip_trips(args, &status);
+    let (end, point) = (|slice| rfc3339(settings.end_of(slice)), latest_point(first));
+    let skip_reason = reason_to_skip_trips(args, &status).filter(|_| point.is_none());
     let routes = settings.routes && skip_reason.is_none();
-    let start = if routes { status.charter.first_slice } else { first };
-    if start < first {
-        eprintln!(
-            "following trips through {} earlier slices; --no-routes skips that",
-            first - start
-        );
+    let start = if routes { point.unwrap_or(status.charter.first_slice) } else { first };
+    let mut reference = reference(cluster, &status, first, routes.then_some(start))?;
+    if let Some((points, point)) = points.as_ref().zip(point) {
+        reference = points.load(point, reference)?;
     }
-    let mut reference =
-        Reference::new(Settings { routes, ..settings }, first, roster).with_trips_from(start);
     let mut inputs_from = routes.then_some(start);
     let mut feed = Feed::new(cluster, settings, first, skip_reason.is_none());
     let mut from_ms = Reference::warm_up_from_ms(&settings, start);
@@ -150,6 +180,9 @@ fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
     reference.close(last, &mut |report| feed.expect(report))?;
     reference.flush(&mut |report| feed.expect(report))?;
     feed.compare(last, None)?;
+    if let Some(points) = points.filter(|_| routes) {
+        points.save(last + 1, &reference)?;
+    }
     println!(
         "verified {} slices, ending {} to {}: {fixes} fixes give the cluster's {} events",
         last - first + 1,

@@ -5,6 +5,7 @@ mod bridge;
 mod demo;
 mod export;
 mod feeds;
+mod history;
 mod keys;
 mod node;
 mod open_files;

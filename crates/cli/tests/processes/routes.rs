@@ -101,6 +101,25 @@ fn route_alerts_survive_a_failover_and_verify() {
         assert!(summary.contains(&format!("\n{count} {words}")), "{summary}");
     }
 
+    // The second run starts in mid-trip, with nothing but what the first has saved.
+    let [before_halt, until] = [halted - 3, last].map(|slice| rfc3339(settings.end_of(slice)));
+    site.run(&format!("verify {url} --starting-points points --until {before_halt}"));
+    let resumed = site
+        .command(&format!("verify {url} --starting-points points --until {until}"))
+        .output()
+        .unwrap();
+    let [summary, notes] =
+        [resumed.stdout, resumed.stderr].map(|it| String::from_utf8(it).unwrap());
+    let count = alerts.lines().filter(|line| (halted - 2..=last).contains(&slice_of(line))).count();
+    assert!(
+        summary.starts_with(&format!("verified {} slices", last - halted + 3)),
+        "{summary}{notes}"
+    );
+    assert!(
+        summary.contains(&format!("\n{count} of them are route")) && notes.is_empty(),
+        "{summary}{notes}"
+    );
+
     let inputs = site.run(&format!("export --route-inputs {url}"));
     assert_eq!(inputs.lines().count(), 31, "seeding twice must teach once");
     std::fs::write(site.path("inputs.jsonl"), inputs).unwrap();

@@ -41,6 +41,10 @@ impl Sender {
         let key = key.filter(|key| (24..=64).contains(&key.len()));
         let key = key.ok_or("a secret is whsec_ and then 24 to 64 bytes in base64")?;
         let mut builder = Client::builder()
+            // Another crate turns on HTTP/2 and the system's roots, which must not change this client.
+            .http1_only()
+            .tls_built_in_root_certs(false)
+            .tls_built_in_webpki_certs(true)
             .user_agent(concat!("convoy/", env!("CARGO_PKG_VERSION")))
             // Only an admin chooses where alerts go, not a receiver.
             .redirect(redirect::Policy::none())

@@ -4,6 +4,7 @@
 mod burst;
 mod disks;
 mod full_load;
+mod history;
 mod many_nodes;
 mod members;
 mod routes;
@@ -94,6 +95,7 @@ pub fn all() -> Vec<Scenario> {
     ];
     all.extend(slow::all());
     all.extend([
+        scenario("history", history::SHAPE, |lab| history::cuts(lab).boxed()),
         scenario("dead-for-good", Shape { nodes: 4, ..PLAIN }, |lab| members::dead(lab).boxed()),
         scenario("routes-long-slices", routes::LONG_SLICES, |lab| routes::seeded(lab, 1).boxed()),
         scenario("medley", EVERY_FAULT, |lab| strikes::medley(lab).boxed()),

@@ -12,12 +12,12 @@ use super::track::{Predictor, QUANTITIES, Row, STAGES, Units, Values, WITHOUT_MO
 use super::{MAGIC, Tracks, VERSION};
 
 /// A block ends with the vehicle that brings it to this many rows. Its work then fits the cache.
-const ROWS: usize = 8192;
+pub const ROWS: usize = 8192;
 
 /// Writes a file, block by block.
 #[derive(Default)]
 pub(super) struct BlockEncoder {
-    file: Vec<u8>,
+    pub file: Vec<u8>,
     last_id: Vec<u8>,
     last_shared: usize,
     /// Each as a difference from the vehicle before.
@@ -60,11 +60,15 @@ impl BlockEncoder {
 
     /// An empty ID, which no vehicle has, marks a file's end.
     pub fn into_file(mut self) -> Vec<u8> {
+        self.flush();
+        self.file.push(0);
+        self.file
+    }
+
+    pub fn flush(&mut self) {
         if !self.rows.is_empty() {
             self.end_block();
         }
-        self.file.push(0);
-        self.file
     }
 
     fn add_id(&mut self, id: &[u8]) {

@@ -15,7 +15,10 @@ mod names;
 mod part;
 mod track;
 
-use block::BlockDecoder;
+use std::ops::Range;
+
+pub use block::ROWS as BLOCK_ROWS;
+use block::{BlockDecoder, BlockEncoder};
 pub use buffer::Buffer;
 use convoy_core::{Fix, Millis, ReceivedBatch, Vehicle};
 
@@ -23,6 +26,9 @@ use crate::{Error, Result};
 
 const MAGIC: &[u8; 4] = b"CVAR";
 const VERSION: u8 = 1;
+
+/// A vehicle, and its fixes with their `received` times.
+pub type Track<'a> = (&'a [u8], &'a [(Fix, Millis)]);
 
 /// The contents of one block.
 #[derive(Default)]
@@ -35,10 +41,15 @@ pub struct Tracks {
 
 impl Tracks {
     /// Each vehicle, with its fixes in time order and their `received` times.
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[(Fix, Millis)])> {
-        let starts = std::iter::once(&(0, 0)).chain(&self.ends);
-        let spans = starts.zip(&self.ends);
-        spans.map(|(from, to)| (&self.ids[from.0..to.0], &self.rows[from.1..to.1]))
+    pub fn iter(&self) -> impl Iterator<Item = Track<'_>> {
+        (0..).map_while(|place| self.get(place))
+    }
+
+    /// The vehicle and the fixes of the track at a place.
+    pub fn get(&self, place: usize) -> Option<Track<'_>> {
+        let to = self.ends.get(place)?;
+        let from = place.checked_sub(1).map_or((0, 0), |before| self.ends[before]);
+        Some((&self.ids[from.0..to.0], &self.rows[from.1..to.1]))
     }
 
     fn add_to(&self, batch: &mut ReceivedBatch) {
@@ -95,9 +106,62 @@ pub fn decode_vehicles(file: &[u8], vehicles: &[Vehicle]) -> Result<ReceivedBatc
     Ok(batch)
 }
 
+/// The last vehicle of each block of a file, and where the block lies.
+pub fn split(file: &[u8]) -> Result<Vec<(&[u8], Range<usize>)>> {
+    let mut end = MAGIC.len() + 1;
+    let mut place = |length| {
+        end += length;
+        end - length..end
+    };
+    Ok(blocks(file)?.iter().map(|block| (block.last, place(block.length()))).collect())
+}
+
+/// The contents of a block from [`split`] or from an [`Encoder`].
+pub fn decode_block(mut block: &[u8]) -> Result<Tracks> {
+    let block = Block::take(&mut block).ok_or_else(damaged)?;
+    BlockDecoder::new(block.body).and_then(|decoder| decoder.decode(|_| true)).ok_or_else(damaged)
+}
+
+/// Makes blocks of tracks that come in the order of their vehicles.
+#[derive(Default)]
+pub struct Encoder(BlockEncoder);
+
+impl Encoder {
+    /// Returns a block and its last vehicle, if this track has filled one. A track may come in
+    /// several parts, if each but the last has [`BLOCK_ROWS`] rows or more.
+    pub fn push(&mut self, id: &[u8], rows: &[(Fix, Millis)]) -> Option<(Vec<u8>, Vec<u8>)> {
+        self.0.add_track(id, rows.iter().map(|(fix, at_ms)| track::Row::new(fix, *at_ms)));
+        self.take()
+    }
+
+    /// Ends the block, if it has anything.
+    pub fn flush(&mut self) -> Option<(Vec<u8>, Vec<u8>)> {
+        self.0.flush();
+        self.take()
+    }
+
+    fn take(&mut self) -> Option<(Vec<u8>, Vec<u8>)> {
+        let block = std::mem::take(&mut self.0.file);
+        Some((Block::take(&mut &block[..])?.last.to_vec(), block))
+    }
+}
+
 struct Block<'a> {
     last: &'a [u8],
     body: &'a [u8],
+}
+
+impl<'a> Block<'a> {
+    fn take(rest: &mut &'a [u8]) -> Option<Self> {
+        let length = *rest.split_off_first()?;
+        let last = rest.split_off(..usize::from(length))?;
+        let length = u64::from_le_bytes(*rest.split_off(..8)?.first_chunk()?);
+        Some(Self { last, body: rest.split_off(..usize::try_from(length).ok()?)? })
+    }
+
+    fn length(&self) -> usize {
+        1 + self.last.len() + 8 + self.body.len()
+    }
 }
 
 fn blocks(file: &[u8]) -> Result<Vec<Block<'_>>> {
@@ -112,13 +176,7 @@ fn blocks(file: &[u8]) -> Result<Vec<Block<'_>>> {
     };
     let mut blocks = Vec::new();
     while rest != [0] {
-        let mut next = || {
-            let length = *rest.split_off_first()?;
-            let last = rest.split_off(..usize::from(length))?;
-            let length = u64::from_le_bytes(*rest.split_off(..8)?.first_chunk()?);
-            Some(Block { last, body: rest.split_off(..usize::try_from(length).ok()?)? })
-        };
-        blocks.push(next().ok_or_else(damaged)?);
+        blocks.push(Block::take(&mut rest).ok_or_else(damaged)?);
     }
     Ok(blocks)
 }

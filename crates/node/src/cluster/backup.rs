@@ -137,6 +137,11 @@ impl Call for TakeCut {
         }
         let cut = node.host.cut(&backup.name).await;
         let mut cut = cut.map_err(|error| rejected(format!("{address}: {error}")))?;
+        crate::history::folder::paths(node)
+            .await
+            .map_err(rejected)?
+            .into_iter()
+            .for_each(|path| cut.include(path));
         let id = backup.id;
         restore::mark(&mut cut, backup, &*node.view()?);
         *node.backup.lock() = Some((id, cut));

@@ -46,6 +46,7 @@ pub struct CopyReport {
     pub settled_epoch: Option<u64>,
     pub sealed: Option<Slice>,
     pub vehicles: u64,
+    pub history: crate::history::Report,
 }
 
 /// When a coordinator answered, by its own steady clock.
@@ -153,6 +154,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
             current: state.current && !state.joint && state.voters.contains_key(&node.id),
             voters: state.leading.then(|| state.voters.keys().copied().collect()),
             settled_epoch: (state.leading && in_place).then_some(placement.epoch),
+            history: node.histories.of(group).map(|it| it.report()).unwrap_or_default(),
             sealed: progress.map(|progress| progress.sealed),
             vehicles: progress.map_or(0, |progress| progress.vehicles as u64),
         };

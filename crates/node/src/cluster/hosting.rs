@@ -10,7 +10,7 @@ use convoy_replica::{GroupId, Members, Replica};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::founding::remember;
 use super::topology::{CONTROL, View};
@@ -19,6 +19,9 @@ use crate::chunks::{Proposer, Reassembled};
 use crate::control::alerts::Keeper;
 use crate::control::annex::{AnnexCopy, AnnexMachine};
 use crate::control::{ControlCopy, ControlMachine};
+use crate::history::logs::Archivist;
+use crate::history::machine::WithHistory;
+use crate::history::{self, History};
 use crate::rpc::{Call, Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
 
@@ -149,6 +152,7 @@ async fn conform(node: &Arc<Node>, view: &View) -> io::Result<()> {
             discard(node, group).await;
         }
     }
+    history::discard_moved(node, topology).await?;
     node.copies.lock().epochs = topology.groups.iter().map(|placement| placement.epoch).collect();
     let missing = held.into_iter().filter(|(group, _)| node.replica(*group).is_none());
     let starts = missing.map(|(group, placement)| {
@@ -172,6 +176,7 @@ async fn restart_if_given_up(node: Arc<Node>, group: GroupId, replica: Arc<Repli
 }
 
 fn forget(node: &Node, group: GroupId) {
+    node.histories.forget(group);
     let mut copies = node.copies.lock();
     copies.replicas.remove(&group);
     copies.annexes.remove(&group);
@@ -179,6 +184,23 @@ fn forget(node: &Node, group: GroupId) {
         CONTROL => copies.control = None,
         _ => drop(copies.shards.remove(&(group as usize - 1))),
     }
+}
+
+/// Starts a machine's log and its history.
+async fn replicate(
+    node: &Arc<Node>,
+    group: GroupId,
+    machine: Arc<dyn Archivist>,
+    founders: Option<Members>,
+    stop: &CancellationToken,
+) -> io::Result<Arc<Replica>> {
+    let history = History::new(node, group, machine);
+    let machine = Reassembled::new(WithHistory::new(node, history.clone()));
+    let replica = node.host.start(group, machine, founders).await?;
+    node.histories.add(history.clone());
+    let serve = history.run(node.clone(), replica.clone());
+    node.spawn(stop.clone().run_until_cancelled_owned(serve).map(drop));
+    Ok(replica)
 }
 
 async fn start(
@@ -191,14 +213,14 @@ async fn start(
     let replica;
     if group == CONTROL {
         let machine = Arc::new(ControlMachine::new(node));
-        replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
+        replica = replicate(node, group, machine.clone(), founders, &stop).await?;
         let proposer = Proposer::new(replica.clone(), &node.env);
         node.copies.lock().control =
             Some(Arc::new(ControlCopy { replica: replica.clone(), machine, proposer }));
     } else if view.topology.annex_groups().contains(&group) {
         let charter = view.topology.charter.as_ref().expect("annexes come with a charter");
         let machine = Arc::new(AnnexMachine::new(node, charter.first_slice));
-        replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
+        replica = replicate(node, group, machine.clone(), founders, &stop).await?;
         let proposer = Proposer::new(replica.clone(), &node.env);
         let copy = Arc::new(AnnexCopy { replica: replica.clone(), machine, proposer });
         node.copies.lock().annexes.insert(group, copy);
@@ -207,7 +229,7 @@ async fn start(
         let charter = view.topology.charter.clone().expect("shards come with a charter");
         let machine =
             Arc::new(ShardMachine::new(node, charter, shard, view.topology.shard_count()));
-        replica = node.host.start(group, Reassembled::new(machine.clone()), founders).await?;
+        replica = replicate(node, group, machine.clone(), founders, &stop).await?;
         let copy = Arc::new(ShardCopy::new(replica.clone(), machine, &node.env));
         let lead = crate::ingest::leader::seal_slices(node.clone(), copy.clone());
         node.spawn(stop.clone().run_until_cancelled_owned(lead).map(drop));

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
+use convoy_history::overlaps;
 use convoy_replica::Loss;
 use convoy_service::{LostFile, ServiceError};
 use tokio::time::{sleep, timeout};
 
 use super::topology::group_of;
 use crate::Node;
+use crate::history::read::read_file;
 use crate::read::status;
 use crate::rpc::{Fault, Result};
-use crate::shard::archive::{file_name, overlaps};
+use crate::shard::archive::file_name;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Every heartbeat carries the list.
@@ -28,6 +30,9 @@ pub async fn run(node: Arc<Node>) {
         let mut files = Vec::new();
         for loss in node.host.store().losses().iter().take(LISTED_MAX) {
             files.extend(describe(&node, loss).await);
+        }
+        if let Ok(view) = node.view() {
+            files.extend(node.histories.lost_files(&view.topology).into_iter().take(LISTED_MAX));
         }
         *node.meters.lost_files.lock() = files;
         sleep(INTERVAL).await;
@@ -72,7 +77,7 @@ pub async fn require_none_in(node: &Node, window: &Range<Millis>) -> Result<()> 
 /// Reads a file of fixes from this node's copy. Unless it is lost, another copy may do better.
 pub async fn read(node: &Node, shard: usize, number: u64) -> Result<Bytes> {
     let name = file_name(number);
-    if let Ok(file) = node.shard_copy(shard)?.replica.files().read(&name).await {
+    if let Ok(file) = read_file(node, group_of(shard), &name).await {
         return Ok(file);
     }
     let is_it = |loss: &Loss| loss.group == group_of(shard) && loss.name == name;

@@ -17,12 +17,11 @@ use super::topology::{CONTROL, Standing, Topology, View};
 use super::{placement, version};
 use crate::Node;
 use crate::control::ControlCopy;
+use crate::control::retention::Periods;
 use crate::rpc::{Call, Fault, Result, unavailable};
 
 /// How long a node may be silent before its copies are made again elsewhere.
 const REPLACE_AFTER: Duration = Duration::from_secs(60);
-/// A shorter retention would cut into what a restart or a late reader needs.
-const RETENTION_S_MIN: u64 = 600;
 const ORDER_TRIES_MAX: usize = 8;
 
 pub async fn run(node: Arc<Node>) {
@@ -118,7 +117,19 @@ fn settle_groups(topology: &mut Topology, reports: &BTreeMap<NodeId, Arc<Heartbe
         if let Some(placement) = topology.groups.get_mut(*group as usize)
             && copy.settled_epoch == Some(placement.epoch)
         {
-            placement.settle();
+            // A node that leaves deletes its history, so first the others must have it.
+            let leaves = |id: &&NodeId| !placement.wanted.contains(id);
+            let is_present = |id| topology.nodes[id].standing != Standing::Replaced;
+            let has_history = |id| {
+                let theirs = reports.get(id).and_then(|report| report.copies.get(group));
+                theirs.is_some_and(|theirs| theirs.history.has_all_of(copy.history.version))
+            };
+            if copy.history.version == 0
+                || !placement.holders.iter().filter(leaves).any(is_present)
+                || placement.wanted.iter().all(has_history)
+            {
+                placement.settle();
+            }
         }
     }
 }
@@ -156,9 +167,14 @@ impl Call for Command {
             node.trust_clocks(&control.replica.state().voters)?;
             return control.tally(node, Duration::ZERO, true).await.map(|()| None);
         }
-        let up = node.fresh_reports().into_keys().collect();
-        obey(&mut next, self.order, &up)?;
-        match control.change_topology(next).await {
+        let outcome = if let Some(periods) = Periods::of(&self.order, self.version)? {
+            control.propose(&crate::control::Command::Retain(periods), &[]).await
+        } else {
+            let up = node.fresh_reports().into_keys().collect();
+            obey(&mut next, self.order, &up)?;
+            control.change_topology(next).await
+        };
+        match outcome {
             Err(Fault::Service(ServiceError::Unavailable(_))) => {
                 Ok(Some(node.view()?.topology.version))
             }
@@ -192,16 +208,7 @@ fn obey(
             topology.nodes.remove(&id);
             return Ok(());
         }
-        Order::Retain { seconds } if (1..RETENTION_S_MIN).contains(&seconds) => {
-            return reject(format!(
-                "retention is {seconds} s; allowed: 0, or {RETENTION_S_MIN} s or more"
-            ));
-        }
-        Order::Retain { seconds } => {
-            topology.retention_s = seconds;
-            return Ok(());
-        }
-        Order::TrustDisk | Order::TrustClock | Order::Backup { .. } => {
+        _ => {
             return reject("that order does not concern the topology".into());
         }
     };

@@ -50,7 +50,7 @@ pub struct Topology {
     pub groups: Vec<Placement>,
     /// How many of them are annexes. With none, the control log has all the events.
     pub annexes: usize,
-    /// How long fixes and alerts are kept; 0 for ever.
+    /// How long alerts are kept, and fixes unless they have a period of their own; 0 for ever.
     pub retention_s: u64,
 }
 

@@ -71,6 +71,8 @@ pub trait Keeper: Send + Sync {
     /// The latest slice that it holds.
     fn published(&self) -> watch::Receiver<Slice>;
 
+    fn retained_from(&self) -> Slice;
+
     /// As [`AlertLog::shelf`].
     fn shelf(&self, after: Slice) -> Result<Shelf>;
 }

@@ -134,6 +134,10 @@ impl Keeper for AnnexMachine {
         self.published.subscribe()
     }
 
+    fn retained_from(&self) -> Slice {
+        self.state.lock().alerts.retained_from()
+    }
+
     fn shelf(&self, after: Slice) -> Result<Shelf> {
         self.state.lock().alerts.shelf(after)
     }

@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 use super::Command;
 use super::records::{CHANGE_BYTES_MAX, ChangeRecords, Records};
 use crate::Node;
+use crate::cluster::topology::CONTROL;
 use crate::codec::{decode_stored, encode};
-use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::history::read::read_file;
+use crate::rpc::{Call, Result, unavailable};
 
 /// The first byte of a file.
 const FILE_VERSION: u8 = 1;
@@ -46,13 +48,14 @@ struct Book {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledgers(BTreeMap<Ledger, Book>);
 
-fn file_name(ledger: Ledger, last: u64) -> String {
+/// It ends in the slice at which it was filed, by which history finds it and lets it expire.
+fn file_name(ledger: Ledger, (last, filed): (u64, Slice)) -> String {
     let name = match ledger {
         Ledger::Actions => "actions",
         Ledger::Assessments => "assessments",
         Ledger::Meetings => "meetings",
     };
-    format!("{name}-{last}")
+    format!("ledger-{name}-{last}-{filed}")
 }
 
 fn bytes_of(entries: &[LedgerEntry]) -> usize {
@@ -67,11 +70,12 @@ impl Book {
     }
 
     /// The files that may hold what is asked for, each by its last number.
-    fn files_for(&self, query: &LedgerQuery) -> impl Iterator<Item = u64> {
+    fn files_for(&self, query: &LedgerQuery) -> impl Iterator<Item = (u64, Slice)> {
         let later = self.hours.range(self.hours.partition_point(|it| it.0 <= query.after)..);
         let mut previous = 0;
         (later.filter(|(_, hour)| query.wants_hour(*hour)).map(|(last, _)| *last))
             .filter(move |&last| std::mem::replace(&mut previous, last) != last)
+            .map(|last| self.files[self.files.partition_point(|file| file.0 < last)])
     }
 }
 
@@ -118,9 +122,9 @@ impl Ledgers {
     ) -> (Vec<(String, Vec<u8>)>, Vec<String>) {
         let (mut added, mut removed) = (Vec::new(), Vec::new());
         for (&ledger, book) in &mut self.0 {
-            while let Some((last, _)) = book.files.pop_front_if(|(_, at)| *at < retained_from) {
+            while let Some((last, filed)) = book.files.pop_front_if(|(_, at)| *at < retained_from) {
                 book.expired = last;
-                removed.push(file_name(ledger, last));
+                removed.push(file_name(ledger, (last, filed)));
             }
             book.hours.drain(..book.hours.partition_point(|it| it.0 <= book.expired));
             let open = std::mem::take(&mut book.open);
@@ -130,7 +134,10 @@ impl Ledgers {
                 book.hours.extend(hours.into_iter().map(|hour| (book.last, hour)));
                 book.files.push_back((book.last, published));
                 book.open_bytes = 0;
-                added.push((file_name(ledger, book.last), encode(&(FILE_VERSION, entries))));
+                added.push((
+                    file_name(ledger, (book.last, published)),
+                    encode(&(FILE_VERSION, entries)),
+                ));
             }
         }
         (added, removed)
@@ -193,9 +200,9 @@ impl Call for ReadLedger {
             let page = LedgerPage { expired: book.expired, last: book.last, ..Default::default() };
             (page, Vec::from_iter(book.files_for(&query).take(PAGE_FILES)), book.open.clone())
         };
-        for &last in &files {
-            let file = control.replica.files().read(&file_name(query.ledger, last)).await;
-            let (file, query) = (file.map_err(|_| Fault::Elsewhere(None))?, query.clone());
+        for &(last, filed) in &files {
+            let file = read_file(node, CONTROL, &file_name(query.ledger, (last, filed))).await?;
+            let query = query.clone();
             let read = move || {
                 let entries: Vec<LedgerEntry> = decode_stored(FILE_VERSION, &file)?;
                 let is_full = fill(&mut page, &query, last, &Vec::from_iter(&entries));
@@ -256,8 +263,8 @@ mod tests {
         assert_eq!(ledgers.0[&Ledger::Actions].files_for(&hour).count(), 40);
 
         let (_, removed) = ledgers.file_away(0, 180_000_000 + 18 + 1);
-        assert_eq!(removed, ["actions-450", "actions-900"]);
-        assert_eq!(ledgers.0[&Ledger::Actions].files_for(&all).next(), Some(1350));
+        assert_eq!(removed, ["ledger-actions-450-180000000", "ledger-actions-900-180000018"]);
+        assert_eq!(ledgers.0[&Ledger::Actions].files_for(&all).next().unwrap().0, 1350);
     }
 
     #[test]

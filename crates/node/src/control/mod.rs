@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::{Millis, Slice};
+use convoy_core::Slice;
 use convoy_replica::{Applied, Checkpoint, Files, Machine, Replica};
 use convoy_routes::{Format2Knowledge, Knowledge};
 use convoy_service::ServiceError;
@@ -26,7 +26,7 @@ use tokio::sync::watch;
 use self::alerts::{AlertLog, Keeper, Shelf};
 use self::ledgers::{AppendEntries, Ledgers};
 use self::records::{ChangeRecords, Records};
-use self::retention::{Tally, Uptime};
+use self::retention::{FixRetention, Periods, Tally, Uptime};
 use crate::chunks::Proposer;
 use crate::cluster::topology::Topology;
 use crate::codec::{decode, decode_stored, encode, split_entry};
@@ -63,6 +63,7 @@ pub enum Command {
     Barrier,
     Append(AppendEntries),
     Tally(Tally),
+    Retain(Periods),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -73,6 +74,7 @@ pub struct State {
     pub school: School,
     ledgers: Ledgers,
     uptime: Uptime,
+    fixes: FixRetention,
 }
 
 pub struct ControlMachine {
@@ -152,21 +154,6 @@ impl State {
             self.school.pending = lesson;
         }
     }
-
-    /// The latest slice that need not be retained, if there is one.
-    fn horizon(&self) -> Option<Slice> {
-        let slice_ms = self.topology.charter.as_ref()?.settings.slice_ms;
-        let retention_ms = i64::try_from(self.topology.retention_s).ok()?.checked_mul(1000)?;
-        let aged_until_ms = self.uptime.aged_until_ms(retention_ms).unwrap_or(Millis::MAX);
-        let by_clock = self.alerts.published - (retention_ms / slice_ms + 1);
-        (retention_ms > 0).then(|| by_clock.min(aged_until_ms.div_euclid(slice_ms) - 1))
-    }
-
-    fn tally(&mut self, tally: Tally) {
-        if let Some(charter) = &self.topology.charter {
-            self.uptime.add(tally, charter.settings.start_of(self.alerts.published));
-        }
-    }
 }
 
 impl ControlMachine {
@@ -209,8 +196,10 @@ impl ControlMachine {
     /// Moves the recent alerts, inputs and entries of ledgers to files.
     async fn checkpoint(&self) -> BoxFuture<'static, Checkpoint> {
         let file_away = |state: &mut State| {
-            let (mut add_files, mut remove_files) =
-                state.alerts.file_away(state.horizon().unwrap_or(Slice::MIN));
+            let (mut add_files, mut remove_files) = state
+                .alerts
+                .file_away(state.horizon(state.topology.retention_s).unwrap_or(Slice::MIN));
+            state.expire_fixes();
             let (file, expired) = state.school.inputs.file_away(state.alerts.retained_from());
             add_files.extend(file);
             remove_files.extend(expired);
@@ -269,6 +258,10 @@ impl Keeper for ControlMachine {
         self.published.subscribe()
     }
 
+    fn retained_from(&self) -> Slice {
+        self.state.lock().alerts.retained_from()
+    }
+
     fn shelf(&self, after: Slice) -> Result<Shelf> {
         self.state.lock().alerts.shelf(after)
     }
@@ -294,6 +287,7 @@ impl Machine for ControlMachine {
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),
                 Command::Records(changes) => reply = state.change_records(changes),
+                Command::Retain(periods) => reply = state.set_periods(periods),
                 Command::Tally(tally) => state.tally(tally),
                 Command::Append(entries) => reply = state.append(entries),
                 Command::RouteInputs => reply = state.school.inputs.push(&payload, room),

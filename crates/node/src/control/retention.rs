@@ -7,15 +7,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::Millis;
+use convoy_core::{Millis, Slice};
+use convoy_service::{Order, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{Command, ControlCopy};
+use super::{Command, ControlCopy, State};
 use crate::Node;
 use crate::clock::real_span;
 use crate::rpc::{Result, unavailable};
 
+/// A shorter retention would cut into what a restart or a late reader needs.
+const PERIOD_S_MIN: u64 = 600;
 /// A smaller change of the offset is noise, or a failover.
 const CHANGE_MS_MIN: Millis = 30_000;
 const STRETCHES_MAX: usize = 256;
@@ -74,6 +77,85 @@ impl Uptime {
         let (then, since) = self.stretches[begun.saturating_sub(1)..].split_first()?;
         let starts = since.iter().map(|stretch| stretch.from_ms + stretch.offset_ms);
         starts.chain([then_ms.saturating_add(then.offset_ms)]).min()
+    }
+}
+
+/// An entry of the control log. A period of 0 is for ever, and `None` leaves one as it is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Periods {
+    /// Of the topology that it changes.
+    version: u64,
+    fixes_s: Option<u64>,
+    alerts_s: Option<u64>,
+}
+
+impl Periods {
+    /// `None` for an order about something else.
+    pub fn of(order: &Order, version: u64) -> convoy_service::Result<Option<Self>> {
+        let (seconds, fixes, alerts) = match *order {
+            Order::Retain { seconds } => (seconds, true, true),
+            Order::RetainFixes { seconds } => (seconds, true, false),
+            Order::RetainAlerts { seconds } => (seconds, false, true),
+            _ => return Ok(None),
+        };
+        if (1..PERIOD_S_MIN).contains(&seconds) {
+            let why = format!("retention is {seconds} s; allowed: 0, or {PERIOD_S_MIN} s or more");
+            return Err(ServiceError::Rejected(why));
+        }
+        let [fixes_s, alerts_s] = [fixes, alerts].map(|is_meant| is_meant.then_some(seconds));
+        Ok(Some(Self { version, fixes_s, alerts_s }))
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FixRetention {
+    /// `None` while fixes go with the alerts of their slices.
+    period_s: Option<u64>,
+    /// Fixes of earlier slices may have been deleted under a period of their own.
+    from: Option<Slice>,
+}
+
+impl State {
+    pub(super) fn tally(&mut self, tally: Tally) {
+        if let Some(charter) = &self.topology.charter {
+            self.uptime.add(tally, charter.settings.start_of(self.alerts.published));
+        }
+    }
+
+    pub(super) fn set_periods(&mut self, periods: Periods) -> convoy_service::Result<()> {
+        let fixes_s = periods.fixes_s.unwrap_or(self.fixes_retention_s());
+        let (mut next, from) = (self.topology.clone(), self.fixes_retained_from());
+        next.version = periods.version + 1;
+        next.retention_s = periods.alerts_s.unwrap_or(next.retention_s);
+        self.set_topology(next)?;
+        let period_s = Some(fixes_s).filter(|&seconds| seconds != self.topology.retention_s);
+        self.fixes = FixRetention { period_s, from: Some(from) };
+        Ok(())
+    }
+
+    pub fn fixes_retention_s(&self) -> u64 {
+        self.fixes.period_s.unwrap_or(self.topology.retention_s)
+    }
+
+    pub fn fixes_retained_from(&self) -> Slice {
+        self.fixes.from.unwrap_or(self.alerts.retained_from())
+    }
+
+    /// Moves the start of the retained fixes on, once the alerts have been filed.
+    pub(super) fn expire_fixes(&mut self) {
+        let Some(horizon) = self.horizon(self.fixes_retention_s()) else { return };
+        // Under one period, the fixes of every retained alert are kept.
+        let with_alerts = self.fixes.period_s.map_or(self.alerts.retained_from(), |_| Slice::MAX);
+        self.fixes.from = self.fixes.from.map(|from| from.max(with_alerts.min(horizon + 1)));
+    }
+
+    /// The latest slice that need not be retained under a period, if there is one.
+    pub(super) fn horizon(&self, period_s: u64) -> Option<Slice> {
+        let slice_ms = self.topology.charter.as_ref()?.settings.slice_ms;
+        let period_ms = i64::try_from(period_s).ok()?.checked_mul(1000)?;
+        let aged_until_ms = self.uptime.aged_until_ms(period_ms).unwrap_or(Millis::MAX);
+        let by_clock = self.alerts.published - (period_ms / slice_ms + 1);
+        (period_ms > 0).then(|| by_clock.min(aged_until_ms.div_euclid(slice_ms) - 1))
     }
 }
 

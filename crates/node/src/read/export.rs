@@ -1,17 +1,22 @@
 //! The saved fixes, shard after shard and file after file.
 //!
-//! A file goes on in its blocks, so what is made of it on the way to the client stays small.
+//! Fixes travel in the blocks that they are stored in, so what is made of them on the way to the client
+//! stays small. One vehicle's blocks are picked out by a node that has the files.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Millis, ReceivedBatch};
+use convoy_core::{Millis, ReceivedBatch, Vehicle};
+use convoy_detect::shard_of;
+use convoy_formats::archive::{self, decode_block};
+use convoy_history::{Erasure, Filter, Segment, overlaps};
 use convoy_net::Lane;
 use convoy_service::ServiceError;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,24 +24,119 @@ use crate::Node;
 use crate::cluster::hosting::require_current;
 use crate::cluster::losses;
 use crate::cluster::topology::group_of;
+use crate::history::History;
+use crate::history::read::{Reader, hold, runs};
 use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::shard::State;
+use crate::shard::archive::file_name;
 
 /// An export would rather wait out a failover or a busy node than break off.
 const PATIENCE: Duration = Duration::from_secs(60);
-const FILES_IN_FLIGHT: usize = 2;
+const READS_IN_FLIGHT: usize = 2;
+/// One vehicle's are small, and mostly wait.
+const VEHICLE_READS_IN_FLIGHT: usize = 8;
 
-/// Asks a shard's leader where the fixes received in a window are, as of now.
-#[derive(Serialize, Deserialize)]
-pub struct ListArchive {
-    shard: usize,
-    window: Range<Millis>,
+/// The fixes of a shard that were received in a window.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Query {
+    pub shard: usize,
+    pub window: Range<Millis>,
+    /// `None` for all.
+    pub vehicles: Option<Vec<Vehicle>>,
 }
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Source {
+    History(Segment),
+    /// The number of a file that the log still has.
+    Recent(u64),
+}
+
+impl Query {
+    /// Where to look, oldest first, and what to leave out. Each fix is in one of them, or in none yet.
+    pub fn sources(&self, state: &State, history: &History) -> (Vec<Source>, Vec<Erasure>) {
+        let (catalog, window) = (history.catalog(), &self.window);
+        let segments = catalog.segments.iter().filter(|it| overlaps(it.span_ms, window));
+        // The latest files that were adopted may not have left the log's list yet.
+        let is_adopted = |number: &u64| {
+            let name = file_name(*number);
+            catalog
+                .segments
+                .iter()
+                .rev()
+                .take_while(|it| it.index.is_none())
+                .any(|it| it.name == name)
+        };
+        let recent = state.archive.files_in(window).into_iter().skip_while(is_adopted);
+        let sources = segments.cloned().map(Source::History).chain(recent.map(Source::Recent));
+        (sources.collect(), catalog.erasures.clone())
+    }
+
+    /// The blocks of a source that may have what is asked for. This node must have a copy of the shard.
+    pub async fn blocks(&self, node: &Node, source: Source) -> Result<Vec<Bytes>> {
+        let segment = match source {
+            Source::History(segment) => segment,
+            Source::Recent(number) => {
+                require_current(&node.shard_copy(self.shard)?.replica)?;
+                return self.pick(losses::read(node, self.shard, number).await?);
+            }
+        };
+        let reader = Reader::open(node, group_of(self.shard), segment, PATIENCE).await?;
+        let mut blocks = Vec::new();
+        for run in runs(&reader.index.blocks(&self.window, self.vehicles.as_deref())) {
+            blocks.extend(reader.read(run).await?);
+        }
+        Ok(blocks)
+    }
+
+    fn pick(&self, file: Bytes) -> Result<Vec<Bytes>> {
+        let (mut blocks, mut after) = (Vec::new(), &[][..]);
+        for (last, place) in archive::split(&file).map_err(unavailable)? {
+            let is_here = |id: &Vehicle| after < id.as_bytes() && id.as_bytes() <= last;
+            match &self.vehicles {
+                None => blocks.push(file.slice(place)),
+                // A copy lets the rest of the file go.
+                Some(vehicles) if vehicles.iter().any(is_here) => {
+                    blocks.push(file[place].to_vec().into())
+                }
+                Some(_) => {}
+            }
+            after = last;
+        }
+        Ok(blocks)
+    }
+
+    /// What a block has of the answer.
+    pub fn decode(&self, block: &[u8], erasures: &[Erasure]) -> Result<ReceivedBatch> {
+        let filter = Filter { keep_from_ms: self.window.start, erasures: erasures.to_vec() };
+        let mut batch = ReceivedBatch::default();
+        for (vehicle, rows) in decode_block(block).map_err(unavailable)?.iter() {
+            if self
+                .vehicles
+                .as_ref()
+                .is_some_and(|ids| !ids.iter().any(|id| id.as_bytes() == vehicle))
+            {
+                continue;
+            }
+            let window = filter.floor_ms(vehicle)..self.window.end;
+            for (fix, received_ms) in rows.iter().filter(|row| window.contains(&row.1)) {
+                batch.push(vehicle, fix, *received_ms).map_err(unavailable)?;
+            }
+        }
+        Ok(batch)
+    }
+}
+
+/// Asks a shard's leader where the fixes are, as of now.
+#[derive(Serialize, Deserialize)]
+pub struct ListArchive(Query);
 
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
-    files: Vec<u64>,
-    /// The fixes that are in no file yet, encoded like one.
-    unfiled: Option<Bytes>,
+    sources: Vec<Source>,
+    erasures: Vec<Erasure>,
+    /// The blocks of the fixes that are in no file yet.
+    unfiled: Vec<Bytes>,
 }
 
 impl Call for ListArchive {
@@ -44,63 +144,63 @@ impl Call for ListArchive {
     type Reply = Listing;
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Listing> {
-        let copy = node.shard_copy(self.shard)?;
+        let Self(query) = self;
+        let copy = node.shard_copy(query.shard)?;
+        let history = node.histories.of(group_of(query.shard))?;
         copy.replica.read_barrier().await?;
         let look = copy.machine.peek(|state| {
-            (state.archive.files_in(&self.window), state.archive.unfiled_in(&self.window).cloned())
+            (query.sources(state, &history), state.archive.unfiled_in(&query.window).cloned())
         });
-        let (files, unfiled) = look.await;
-        let unfiled = node.env.background.run(|| unfiled.map(|fixes| fixes.encode().into())).await;
-        Ok(Listing { files, unfiled })
+        let ((sources, erasures), unfiled) = look.await;
+        let encode = move || unfiled.map_or(Ok(Vec::new()), |it| query.pick(it.encode().into()));
+        Ok(Listing { sources, erasures, unfiled: node.env.background.run(encode).await? })
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ReadArchive {
-    shard: usize,
-    number: u64,
-}
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadArchive(Query, Source);
 
 impl Call for ReadArchive {
     const LANE: Lane = Lane::Bulk;
-    type Reply = Bytes;
+    type Reply = Vec<Bytes>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bytes> {
-        let copy = node.shard_copy(self.shard)?;
-        require_current(&copy.replica)?;
-        losses::read(node, self.shard, self.number).await
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vec<Bytes>> {
+        node.shard_copy(self.0.shard)?;
+        self.0.blocks(node, self.1).await
     }
 }
+
+/// A read that has not begun.
+type Read<T> = BoxFuture<'static, Result<Vec<T>>>;
+type Reads<T> = BoxStream<'static, Result<Read<T>>>;
 
 pub fn stream(
     node: Arc<Node>,
     window: Range<Millis>,
+    vehicle: Option<Vehicle>,
 ) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
     node.known_charter()?;
-    let shards = node.view()?.topology.shard_count();
-    let list = {
-        let (node, window) = (node.clone(), window.clone());
-        move |shard| ahead(list_files(node.clone(), shard, window.clone()))
+    let count = node.view()?.topology.shard_count();
+    let (shards, in_flight) = match vehicle.as_ref().map(|id| shard_of(id.as_bytes(), count)) {
+        Some(shard) => (shard..shard + 1, VEHICLE_READS_IN_FLIGHT),
+        None => (0..count, READS_IN_FLIGHT),
     };
-    let files = stream::iter(0..shards)
-        .then(list)
-        .map_ok(|files| stream::iter(files).map(Ok::<_, Fault>))
-        .try_flatten();
-    let courteous = node.clone();
-    let batches = files.map_ok(move |file| {
-        let (node, window) = (node.clone(), window.clone());
-        ahead(async move {
-            node.give_way_to_alerts().await;
-            let file = file.await?;
-            node.env.background.run(move || decode_within(&file, &window)).await
-        })
-    });
-    let blocks = batches
-        .try_buffered(FILES_IN_FLIGHT)
-        .map_ok(|blocks| stream::iter(blocks).map(Ok::<_, Fault>));
-    let paced = blocks.try_flatten().then(move |block| {
+    let (is_heavy, courteous) = (vehicle.is_none(), node.clone());
+    let list = move |shard| {
+        let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
+        ahead(read_shard(node.clone(), Query { shard, window, vehicles }))
+    };
+    let reads = stream::iter(shards).then(list).try_flatten();
+    let batches = reads.map_ok(ahead).try_buffered(in_flight);
+    let batches = batches.map_ok(|batches| stream::iter(batches).map(Ok::<_, Fault>)).try_flatten();
+    let paced = batches.then(move |batch| {
         let node = courteous.clone();
-        async move { node.give_way_to_alerts().map(|()| block).await }
+        async move {
+            if is_heavy {
+                node.give_way_to_alerts().await;
+            }
+            batch
+        }
     });
     Ok(paced.map_err(ServiceError::from).boxed())
 }
@@ -113,44 +213,59 @@ fn ahead<T: Send + 'static>(
     AbortOnDropHandle::new(tokio::spawn(step)).map(|ended| ended.map_err(unavailable)?)
 }
 
-type PendingFile = futures::future::BoxFuture<'static, Result<Bytes>>;
-
-async fn list_files(
-    node: Arc<Node>,
-    shard: usize,
-    window: Range<Millis>,
-) -> Result<Vec<PendingFile>> {
-    let group = group_of(shard);
-    let listing =
-        node.call_group(group, &ListArchive { shard, window }, Bytes::new(), PATIENCE).await?;
-    let read = |number| {
-        let node = node.clone();
+async fn read_shard(node: Arc<Node>, query: Query) -> Result<Reads<ReceivedBatch>> {
+    let (group, list) = (group_of(query.shard), ListArchive(query.clone()));
+    let Listing { sources, erasures, unfiled } =
+        node.call_group(group, &list, Bytes::new(), PATIENCE).await?;
+    let name = |source: &Source| match source {
+        Source::History(segment) => segment.name.clone(),
+        Source::Recent(number) => file_name(*number),
+    };
+    let holding = tokio::spawn(hold(node.clone(), group, sources.iter().map(name).collect()));
+    let shared = Arc::new((node, query, erasures, AbortOnDropHandle::new(holding)));
+    let open = {
+        let shared = shared.clone();
+        move |source| ahead(read_source(shared.0.clone(), shared.1.clone(), source))
+    };
+    let unfiled = stream::iter([Ok(std::future::ready(Ok(unfiled)).boxed())]);
+    let reads = stream::iter(sources).then(open).try_flatten().chain(unfiled);
+    let decode = move |read: Read<Bytes>| {
+        let shared = shared.clone();
         async move {
-            // Every copy has the same files, and the one here costs the network nothing.
-            let call = ReadArchive { shard, number };
-            match call.serve(&node, Bytes::new()).await {
-                Ok(file) => Ok(file),
-                Err(_) => node.call_group(group, &call, Bytes::new(), PATIENCE).await,
+            let (node, query, ..) = &*shared;
+            if query.vehicles.is_none() {
+                node.give_way_to_alerts().await;
             }
+            let (blocks, background) = (read.await?, node.env.background.clone());
+            let decode = move || {
+                let (_, query, erasures, _) = &*shared;
+                let batches = blocks.iter().map(|block| query.decode(block, erasures));
+                batches.filter(|it| !it.as_ref().is_ok_and(|it| it.fixes.is_empty())).collect()
+            };
+            background.run(decode).await
         }
         .boxed()
     };
-    let unfiled = listing.unfiled.map(|fixes| std::future::ready(Ok(fixes)).boxed());
-    Ok(listing.files.into_iter().map(read).chain(unfiled).collect())
+    Ok(reads.map_ok(decode).boxed())
 }
 
-fn decode_within(file: &[u8], window: &Range<Millis>) -> Result<Vec<ReceivedBatch>> {
-    let blocks = convoy_formats::archive::decode_blocks(file).map_err(unavailable)?;
-    blocks.map(|block| keep_within(block.map_err(unavailable)?, window)).collect()
-}
-
-fn keep_within(all: ReceivedBatch, window: &Range<Millis>) -> Result<ReceivedBatch> {
-    if all.received_ms.iter().all(|received_ms| window.contains(received_ms)) {
-        return Ok(all);
+async fn read_source(node: Arc<Node>, query: Query, source: Source) -> Result<Reads<Bytes>> {
+    let group = group_of(query.shard);
+    if let (Source::History(segment), None) = (&source, &query.vehicles) {
+        let reader = Arc::new(Reader::open(&node, group, segment.clone(), PATIENCE).await?);
+        let runs =
+            Vec::from_iter(runs(&reader.index.blocks(&query.window, None)).map(<[_]>::to_vec));
+        let read = move |run: Vec<_>| {
+            let reader = reader.clone();
+            Ok(async move { reader.read(&run).await }.boxed())
+        };
+        return Ok(stream::iter(runs).map(read).boxed());
     }
-    let mut within = ReceivedBatch::default();
-    for (vehicle, fix, received_ms) in all.iter().filter(|row| window.contains(&row.2)) {
-        within.push(vehicle, &fix, received_ms).map_err(unavailable)?;
-    }
-    Ok(within)
+    let read = async move {
+        // Every copy has the same files, and the one here costs the network nothing.
+        let call = ReadArchive(query, source);
+        let here = call.clone().serve(&node, Bytes::new());
+        here.or_else(|_| node.call_group(group, &call, Bytes::new(), PATIENCE)).await
+    };
+    Ok(stream::iter([Ok(read.boxed())]).boxed())
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::feed;
-use super::pages::{ReadShare, read_long_file};
+use super::pages::{ReadShare, read_file};
 use super::published::ReadPublished;
 use crate::Node;
 use crate::cluster::hosting::require_current;
@@ -50,7 +50,7 @@ impl Call for ReadRoster {
         match keeper.shelf(self.slice)? {
             Shelf::Memory(volume) => Ok((volume.after, volume.roster)),
             Shelf::Filed { after, .. } => {
-                Ok((after, read_long_file(node, &replica, &roster_file(after)).await?))
+                Ok((after, read_file(node, self.group, &roster_file(after)).await?))
             }
         }
     }

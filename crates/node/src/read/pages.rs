@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Slice, SliceEvents};
-use convoy_replica::{GroupId, Replica};
+use convoy_replica::GroupId;
 use convoy_service::FeedPage;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -31,21 +31,13 @@ const POLL: Duration = Duration::from_millis(250);
 /// How long a copy may take to apply what is known to be committed.
 const LAG_MAX: Duration = Duration::from_millis(50);
 
-async fn file_bytes(replica: &Replica, name: &str) -> Result<Bytes> {
-    replica.files().read(name).await.map_err(|_| Fault::Elsewhere(None))
-}
-
-pub async fn read_file<T: DeserializeOwned>(replica: &Replica, name: &str) -> Result<T> {
-    decode_stored(FILE_VERSION, &file_bytes(replica, name).await?).map_err(unavailable)
-}
-
-/// For a file that grows with the fleet.
-pub async fn read_long_file<T: DeserializeOwned + Send + 'static>(
+/// Reads and decodes a file of the control log or of an annex.
+pub async fn read_file<T: DeserializeOwned + Send + 'static>(
     node: &Node,
-    replica: &Replica,
+    group: GroupId,
     name: &str,
 ) -> Result<T> {
-    let file = file_bytes(replica, name).await?;
+    let file = crate::history::read::read_file(node, group, name).await?;
     node.copy(file.len(), move || decode_stored(FILE_VERSION, &file)).await.map_err(unavailable)
 }
 
@@ -65,13 +57,12 @@ pub struct Share {
 }
 
 impl ReadShare {
-    async fn read(self, node: &Node, replica: &Replica, keeper: &dyn Keeper) -> Result<Share> {
+    async fn read(self, node: &Node, keeper: &dyn Keeper) -> Result<Share> {
         let (stored, mut through) = match keeper.shelf(self.after)? {
             Shelf::Memory(volume) => (volume.slices, self.through),
-            Shelf::Filed { after, through } => (
-                read_long_file(node, replica, &events_file(after)).await?,
-                through.min(self.through),
-            ),
+            Shelf::Filed { after, through } => {
+                (read_file(node, self.group, &events_file(after)).await?, through.min(self.through))
+            }
         };
         let bytes_max = PAGE_BYTES / node.view()?.topology.annexes.max(1);
         let (wanted, mut slices, mut bytes) = (self.after + 1..=through, Vec::new(), 0);
@@ -98,7 +89,7 @@ impl Call for ReadShare {
         if !timeout(LAG_MAX, has_them).await.is_ok_and(|found| found.is_ok()) {
             return Err(Fault::Elsewhere(replica.state().leader));
         }
-        self.read(node, &replica, &*keeper).await
+        self.read(node, &*keeper).await
     }
 }
 
@@ -144,7 +135,7 @@ impl Call for ReadFeed {
         };
         let share = if after < published {
             let wanted = ReadShare { group: CONTROL, after, through: published };
-            wanted.read(node, &control.replica, &*control.machine).await?
+            wanted.read(node, &*control.machine).await?
         } else {
             Share { slices: Vec::new(), through: after }
         };

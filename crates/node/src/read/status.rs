@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_replica::{GroupId, NodeId};
-use convoy_service::{CellStatus, ClusterStatus, NodeStatus, ReplicaSetStatus, Service};
+use convoy_service::{
+    CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus, Service,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -31,6 +33,10 @@ impl Call for ReadStatus {
         let (published, retained_from) = {
             let alerts = &control.machine.state.lock().alerts;
             (alerts.published, alerts.retained_from())
+        };
+        let (fixes_retained_from, fixes_retention_s) = {
+            let state = control.machine.state.lock();
+            (state.fixes_retained_from(), state.fixes_retention_s())
         };
         let routes = control.machine.state.lock().school.status();
         let nodes = nodes(topology, &reports);
@@ -60,6 +66,8 @@ impl Call for ReadStatus {
             published,
             lag_slices,
             retained_from,
+            fixes_retained_from,
+            fixes_retention_s,
             retention_s: topology.retention_s,
             problems,
             nodes,
@@ -122,8 +130,22 @@ fn replica_set(topology: &Topology, reports: &Fresh, group: GroupId) -> ReplicaS
             .map(|(_, address, _)| address.clone())
             .collect(),
         sealed: copies.clone().filter_map(|(.., copy)| copy.sealed).max(),
+        history: history(topology, reports, group),
         vehicles: copies.map(|(.., copy)| copy.vehicles).max().unwrap_or(0),
     }
+}
+
+fn history(topology: &Topology, reports: &Fresh, group: GroupId) -> HistoryStatus {
+    let wanted = topology.groups[group as usize].wanted.iter();
+    let copies = wanted.filter_map(|id| Some((id, &reports.get(id)?.copies.get(&group)?.history)));
+    let latest = copies.clone().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
+    let mut status = latest.map(|copy| copy.status.clone()).unwrap_or_default();
+    for (id, copy) in copies {
+        let missing_bytes = copy.missing_bytes().unwrap_or(status.local_bytes);
+        status.missing_bytes += missing_bytes;
+        status.complete.extend((missing_bytes == 0).then(|| topology.nodes[id].address.clone()));
+    }
+    status
 }
 
 fn problems(nodes: &[NodeStatus], replicas: &[ReplicaSetStatus]) -> Vec<String> {
@@ -145,6 +167,7 @@ fn problems(nodes: &[NodeStatus], replicas: &[ReplicaSetStatus]) -> Vec<String> 
         );
     };
     count("have no leader", |set| set.leader.is_none());
+    count("are still copying history", |set| set.history.missing_bytes > 0);
     count("lack a current copy", |set| set.wanted.iter().any(|node| !set.current.contains(node)));
     problems
 }

@@ -8,16 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Fix, Millis, Vehicle};
 use convoy_detect::shard_of;
-use convoy_formats::archive::decode_vehicles;
 use convoy_service::ServiceError;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::export::Query;
 use crate::Node;
 use crate::cluster::hosting::require_current;
-use crate::cluster::losses;
 use crate::cluster::topology::group_of;
-use crate::rpc::{Call, Result, unavailable};
+use crate::rpc::{Call, Result};
 
 const VEHICLES_MAX: usize = 1_000;
 const WINDOW_MS_MAX: Millis = 6 * 3_600_000;
@@ -40,23 +39,32 @@ impl Call for ReadTracks {
         let (settings, window) = (copy.machine.charter.settings, &self.window);
         let received = window.start.saturating_sub(settings.ahead_ms_max)
             ..window.end.saturating_add(settings.lateness_ms + settings.slice_ms);
+        let query =
+            Query { shard: self.shard, window: received, vehicles: Some(self.vehicles.clone()) };
+        let history = node.histories.of(group_of(self.shard))?;
         let look = copy.machine.peek(|state| {
-            let recent = self
-                .vehicles
-                .iter()
-                .map(|vehicle| (vehicle.clone(), state.shard.track(vehicle.as_bytes())));
+            let (mut sources, erasures) = query.sources(state, &history);
+            let is_erased = |vehicle| erasures.iter().any(|erasure| erasure.vehicle == vehicle);
+            let recent = self.vehicles.iter().map(|vehicle| {
+                let track = (!is_erased(vehicle)).then(|| state.shard.track(vehicle.as_bytes()));
+                (vehicle.clone(), track.unwrap_or_default())
+            });
             // Consoles ask for the last minute after every slice, and memory has all of that.
-            let in_memory_ms = settings.start_of(state.shard.next()) - settings.look_back_ms;
-            let files = (window.start < in_memory_ms).then(|| state.archive.files_in(&received));
-            (BTreeMap::from_iter(recent), files.unwrap_or_default())
+            if window.start >= settings.start_of(state.shard.next()) - settings.look_back_ms {
+                sources.clear();
+            }
+            (BTreeMap::from_iter(recent), sources, erasures)
         });
-        let (mut tracks, files) = look.await;
-        for number in files {
-            let file = losses::read(node, self.shard, number).await?;
-            let vehicles = self.vehicles.clone();
-            let found = node.env.background.run(move || decode_vehicles(&file, &vehicles)).await;
-            for (vehicle, fix) in found.map_err(unavailable)?.fixes.iter() {
-                tracks.entry(Vehicle::from_utf8_lossy(vehicle)).or_default().push(fix);
+        let (mut tracks, sources, erasures) = look.await;
+        let query = Arc::new((query, erasures));
+        for source in sources {
+            for block in query.0.blocks(node, source).await? {
+                let query = query.clone();
+                let found =
+                    node.env.background.run(move || query.0.decode(&block, &query.1)).await?;
+                for (vehicle, fix) in found.fixes.iter() {
+                    tracks.entry(Vehicle::from_utf8_lossy(vehicle)).or_default().push(fix);
+                }
             }
         }
         for track in tracks.values_mut() {

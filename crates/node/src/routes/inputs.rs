@@ -162,7 +162,9 @@ impl Call for ReadInputs {
             (inputs.filed.iter().copied().find(|&last| last >= self.0), inputs.open.clone())
         };
         let record = match file {
-            Some(last) => read_file(&control.replica, &file_name(last)).await?,
+            Some(last) => {
+                read_file(node, crate::cluster::topology::CONTROL, &file_name(last)).await?
+            }
             None => open,
         };
         let mut page = RouteInputsPage { inputs: Vec::new(), next: file.map(|last| last + 1) };

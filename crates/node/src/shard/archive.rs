@@ -1,4 +1,4 @@
-//! A shard's list of archive files, and the fixes that are not in one yet.
+//! A shard's list of the archive files that history has not taken over, and the fixes that are not in one yet.
 //!
 //! Every copy cuts its files at the same log entries, so they are the same files, and a damaged
 //! one can be fetched from a peer.
@@ -9,10 +9,8 @@ use std::ops::Range;
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis};
 use convoy_formats::archive::Buffer;
+use convoy_history::{Span, overlaps};
 use serde::{Deserialize, Serialize};
-
-/// The first and last `received` of some fixes.
-type Span = (Millis, Millis);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Archive {
@@ -23,14 +21,13 @@ pub struct Archive {
     open: Buffer,
     #[serde(skip)]
     open_span: Option<Span>,
+    /// What the last checkpoint since the start was told to keep.
+    #[serde(skip)]
+    keep_from_ms: Option<Millis>,
 }
 
 pub fn file_name(number: u64) -> String {
     format!("fixes-{number:08}")
-}
-
-pub fn overlaps((first_ms, last_ms): Span, window: &Range<Millis>) -> bool {
-    first_ms < window.end && last_ms >= window.start
 }
 
 impl Archive {
@@ -50,6 +47,31 @@ impl Archive {
     pub fn files_in(&self, window: &Range<Millis>) -> Vec<u64> {
         let numbered = (self.first..).zip(&self.files);
         numbered.filter(|(_, span)| overlaps(**span, window)).map(|(number, _)| number).collect()
+    }
+
+    /// The oldest files, as far as their fixes were all received before an instant.
+    pub fn files_before(&self, before_ms: Millis) -> impl Iterator<Item = (String, Span)> {
+        let numbered = (self.first..).zip(&self.files);
+        let old = numbered.take_while(move |(_, (_, last_ms))| *last_ms < before_ms);
+        old.map(|(number, span)| (file_name(number), *span))
+    }
+
+    /// Strikes off those of these files that have not expired meanwhile. They are the oldest, in order.
+    pub fn release(&mut self, names: &[String]) {
+        for name in names {
+            if *name == file_name(self.first) && self.files.pop_front().is_some() {
+                self.first += 1;
+            }
+        }
+    }
+
+    /// The first and the last `received` of all its fixes.
+    pub fn span(&self) -> Option<Span> {
+        convoy_history::cover(self.files.iter().copied().chain(self.open_span))
+    }
+
+    pub fn keep_from_ms(&self) -> Millis {
+        self.keep_from_ms.unwrap_or(Millis::MIN)
     }
 
     pub fn span_of(&self, name: &str) -> Option<Span> {
@@ -80,6 +102,7 @@ impl Archive {
 
     /// Strikes off the files whose fixes were all received before an instant, and names them.
     pub fn expire(&mut self, before_ms: Millis) -> Vec<String> {
+        self.keep_from_ms = Some(before_ms);
         let count = self.files.iter().take_while(|(_, last_ms)| *last_ms < before_ms).count();
         self.files.drain(..count);
         let expired = self.first..self.first + count as u64;

@@ -224,7 +224,7 @@ impl ShardMachine {
 
     /// Changes the state, on an urgent thread if the work is as long as that of many fixes. It takes
     /// the lock before the thread, or shards that are being studied would keep every thread from the others.
-    async fn change<T: Send + 'static>(
+    pub async fn change<T: Send + 'static>(
         &self,
         fixes: usize,
         work: impl FnOnce(&mut State) -> T + Send + 'static,

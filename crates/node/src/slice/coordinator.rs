@@ -256,7 +256,7 @@ impl Coordinator<'_> {
         }
         let (node, spread) = (self.node, self.until_close(next) / 3);
         let shards = node.view()?.topology.shard_count();
-        let retained_from = self.control.machine.state.lock().alerts.retained_from();
+        let retained_from = self.control.machine.state.lock().fixes_retained_from();
         let keep_from_ms = self.charter.settings.start_of(retained_from);
         let advance = async |shard: usize| {
             sleep(spread.mul_f64(shard as f64 / shards as f64)).await;

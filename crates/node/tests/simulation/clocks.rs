@@ -109,8 +109,10 @@ fn a_weekend_resumes_by_itself_and_ages_nothing() {
         cluster.heal().await;
         keep_reporting(&cluster, 3 * DAY_MS, 120).await;
         assert_eq!(exported(&cluster).await, 160);
-        keep_reporting(&cluster, 3 * DAY_MS, 700).await;
-        assert!((700..820).contains(&exported(&cluster).await), "retention has stopped");
+        keep_reporting(&cluster, 3 * DAY_MS, 800).await;
+        // Up to a sixteenth and a few minutes more than the period.
+        let kept = exported(&cluster).await;
+        assert!((700..830).contains(&kept), "{kept} fixes are kept");
     });
 }
 

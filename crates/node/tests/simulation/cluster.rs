@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use convoy_core::{Millis, Settings};
-use convoy_node::{Compute, Env, Founding, Gauges, Node, NodeConfig};
+use convoy_node::{Compute, Env, Founding, Gauges, HistoryLimits, Node, NodeConfig, RemoteStore};
 use convoy_replica::sim::{SimDisk, SimNet};
 use convoy_service::{Charter, ClusterStatus, Service, ServiceError};
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub struct Cluster {
     pub servers: Vec<Server>,
     pub machines: usize,
     seeds: usize,
+    history_limits: HistoryLimits,
+    remote: Option<RemoteStore>,
     annexes: usize,
     chunk_bytes: usize,
     began: Instant,
@@ -73,6 +75,17 @@ impl Cluster {
         Self { seeds: 1, ..Self::new(seed, machines, 1, usize::MAX) }.found_on(1).await
     }
 
+    pub async fn found_with_history(
+        seed: u64,
+        machines: usize,
+        history_limits: HistoryLimits,
+        remote: Option<RemoteStore>,
+    ) -> Arc<Self> {
+        Self { history_limits, remote, ..Self::new(seed, machines, 1, usize::MAX) }
+            .found_on(machines)
+            .await
+    }
+
     fn new(seed: u64, machines: usize, nodes_each: usize, chunk_bytes: usize) -> Self {
         let server = |index| Server {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),
@@ -86,6 +99,8 @@ impl Cluster {
         };
         Self {
             seeds: 3,
+            history_limits: HistoryLimits::default(),
+            remote: None,
             net: SimNet::new(seed),
             servers: (0..machines * nodes_each).map(server).collect(),
             machines,
@@ -156,6 +171,8 @@ impl Cluster {
             background: compute.clone(),
             fresh_id: xxhash_rust::xxh3::xxh3_64(&self.ids.fetch_add(1, Relaxed).to_le_bytes()),
             chunk_bytes: self.chunk_bytes,
+            history_limits: self.history_limits,
+            remote: self.remote.clone(),
         };
         let node = Node::start(config, env).await.unwrap();
         self.net.serve(&server.address, node.clone());

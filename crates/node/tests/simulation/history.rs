@@ -12,7 +12,9 @@ use crate::seconds;
 use crate::traffic::Clients;
 
 fn is_history(path: &str) -> bool {
-    ["/fixes-", "/alerts-", "/groups-", "/route-inputs-"].iter().any(|kind| path.contains(kind))
+    ["/fixes-", "/alerts-", "/groups-", "/route-inputs-", "/merged-"]
+        .iter()
+        .any(|kind| path.contains(kind))
 }
 
 /// How many files of history a server has, and their bytes.
@@ -26,7 +28,7 @@ fn history(cluster: &Cluster, server: usize) -> (usize, usize) {
 struct Reading {
     history_files: usize,
     log_bytes: usize,
-    /// The checkpoints, which list every file of history, and the identity.
+    /// The checkpoints, with the catalogs of history, and the identity.
     other_bytes: usize,
 }
 
@@ -69,14 +71,17 @@ fn a_restart_reads_no_more_of_a_long_history_than_its_list_of_files() {
         tokio::spawn(report_for_ever(cluster.clone()));
         // The control log is cut every 36 s, so both restarts find it about as long.
         sleep(seconds(3.0 * 36.0)).await;
-        let (young, (few, _)) = (restart(&cluster).await, history(&cluster, 0));
+        let (young, (few, little)) = (restart(&cluster).await, history(&cluster, 0));
         sleep(seconds(21.0 * 36.0)).await;
-        let (old, (many, _)) = (restart(&cluster).await, history(&cluster, 0));
+        let (old, (many, much)) = (restart(&cluster).await, history(&cluster, 0));
         println!("with {few} files: {young:?}; with {many}: {old:?}");
-        assert!(many > 7 * few);
+        assert!(much > 3 * little && many < 3 * few, "{little} bytes, then {much}");
         assert!((SHARDS..=4 * SHARDS).contains(&old.history_files), "{old:?}");
         assert!(old.log_bytes < young.log_bytes * 3 / 2, "{young:?} {old:?}");
-        assert!(old.other_bytes - young.other_bytes < 64 * (many - few), "{young:?} {old:?}");
+        assert!(
+            old.other_bytes - young.other_bytes < 64 * (many - few).min(few),
+            "{young:?} {old:?}"
+        );
     });
 }
 

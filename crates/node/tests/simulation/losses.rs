@@ -30,7 +30,7 @@ async fn export(cluster: &Cluster, from_ms: i64) -> convoy_service::Result<usize
 }
 
 /// Each server's disk as it is once its part of a new backup has been put in place.
-async fn back_up(cluster: &Cluster, name: &str) -> Vec<DiskImage> {
+pub async fn back_up(cluster: &Cluster, name: &str) -> Vec<DiskImage> {
     cluster.heal().await;
     cluster.node(0).unwrap().order(Order::Backup { name: name.into() }).await.unwrap();
     let restore = |server: &crate::cluster::Server| {
@@ -43,7 +43,7 @@ async fn back_up(cluster: &Cluster, name: &str) -> Vec<DiskImage> {
     cluster.servers.iter().map(restore).collect()
 }
 
-async fn restart_from<'a>(cluster: &Cluster, images: impl IntoIterator<Item = &'a DiskImage>) {
+pub async fn restart_from<'a>(cluster: &Cluster, images: impl IntoIterator<Item = &'a DiskImage>) {
     (0..cluster.servers.len()).for_each(|server| cluster.crash(server));
     for (server, image) in images.into_iter().enumerate() {
         cluster.servers[server].disk.roll_back(image);

@@ -6,6 +6,7 @@
 mod ahead;
 mod clocks;
 mod cluster;
+mod compaction;
 mod crowded;
 mod faults;
 mod full;

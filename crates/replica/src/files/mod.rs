@@ -7,7 +7,7 @@
 mod loss;
 mod repair;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -78,6 +78,17 @@ impl Files {
             }
             sleep(POLL).await;
         }
+    }
+
+    /// By name, the length and the XXH3 checksum of each file that the checkpoint on disk lists.
+    pub fn list(&self) -> BTreeMap<String, (u64, u64)> {
+        let describe = |blob: &Blob| (blob.name.clone(), (blob.length, blob.checksum));
+        self.manifest().iter().flat_map(|manifest| manifest.archive()).map(describe).collect()
+    }
+
+    /// Where such a file is on the disk, until a checkpoint removes it.
+    pub fn path(&self, name: &str) -> Option<String> {
+        self.manifest()?.files.get(name)?.path(&self.0.folder).ok()
     }
 
     /// Reads one of [`Checkpoint::parts`], while the machine is being restored.

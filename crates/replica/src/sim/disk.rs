@@ -65,6 +65,7 @@ struct State {
     lock: Weak<()>,
     delay: std::ops::RangeInclusive<Duration>,
     full: bool,
+    refused: Option<String>,
     changes_left: Option<u32>,
     opened: BTreeMap<String, usize>,
 }
@@ -113,6 +114,7 @@ impl SimDisk {
             lock: Weak::new(),
             delay: Duration::from_millis(1)..=Duration::from_millis(3),
             full: false,
+            refused: None,
             changes_left: None,
             opened: BTreeMap::new(),
         })))
@@ -149,6 +151,11 @@ impl SimDisk {
 
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// Fails the creation of files whose paths begin like this.
+    pub fn refuse_files_in(&self, prefix: Option<&str>) {
+        self.0.lock().refused = prefix.map(String::from);
     }
 
     /// How long each piece of work, such as a write with its sync, takes.
@@ -244,6 +251,9 @@ impl Disk for Mount {
     fn create(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.change()?;
         state.require_folder(split(path).0)?;
+        if state.refused.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let content = Arc::<Mutex<Content>>::default();
         state.names.insert(path.to_owned(), content.clone());
         Ok(Arc::new(File { mount: self.clone(), content }))

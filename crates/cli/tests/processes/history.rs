@@ -1,0 +1,45 @@
+//! One vehicle's past, and its erasure, through the commands.
+
+use convoy_client::ConnectArgs;
+use serde_json::Value;
+
+use crate::support::{Site, eventually, status};
+
+fn sorted_rows(csv: &str) -> Vec<String> {
+    let mut rows: Vec<_> = csv.lines().skip(1).map(String::from).collect();
+    rows.sort();
+    rows
+}
+
+#[test]
+fn one_vehicle_is_exported_found_in_the_alerts_and_erased() {
+    let site = Site::new();
+    let url = site.up("--nodes 1 --shards 2 --clock-speed 25 --duration-ms 30000").remove(0).url;
+    let connect = ConnectArgs::of_urls([&url]);
+    let run = |words: &str| site.run(&format!("{words} --url {url}"));
+    run("sim --vehicles 300 --duration-s 150");
+    let ended = status(&connect);
+    let quiet = ended.charter.settings.slice_of(ended.now_ms) + 10;
+    eventually("every group has ended", || status(&connect).published >= quiet);
+
+    let alerts = run("alerts --type group.started,group.changed,group.ended");
+    let first: Value = alerts.lines().next().unwrap().parse().unwrap();
+    let vehicle = first["vehicles"][1].as_str().unwrap();
+    let naming = alerts.lines().filter(|line| line.contains(&format!("\"{vehicle}\"")));
+    let found = run(&format!("alerts --vehicle {vehicle}"));
+    assert!(found.lines().eq(naming) && found.len() < alerts.len(), "{found}");
+
+    let is_its = |row: &String| row.starts_with(&format!("{vehicle},"));
+    let (its, others): (Vec<_>, Vec<_>) = sorted_rows(&run("export")).into_iter().partition(is_its);
+    assert!(!its.is_empty());
+    assert_eq!(sorted_rows(&run(&format!("export --vehicle {vehicle}"))), its);
+    site.refuse(&format!("export --url {url} --vehicle {}", "x".repeat(300)), "vehicle");
+
+    run(&format!("admin erase {vehicle}"));
+    assert_eq!(sorted_rows(&run("export")), others);
+    assert_eq!(sorted_rows(&run(&format!("export --vehicle {vehicle}"))), [""; 0]);
+    site.refuse(&format!("verify --url {url} --from 0"), "have been erased");
+
+    run("admin retain 30d --only fixes");
+    assert!(run("status").contains("fixes for 720h"));
+}

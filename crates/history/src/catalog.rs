@@ -1,0 +1,136 @@
+//! The list of a log's segments. Field order is the stored format.
+
+use std::ops::Range;
+
+use convoy_core::{Millis, Vehicle};
+use serde::{Deserialize, Serialize};
+
+/// The first and the last instant of some data. For fixes, it goes by `received`.
+pub type Span = (Millis, Millis);
+
+pub fn overlaps((first_ms, last_ms): Span, window: &Range<Millis>) -> bool {
+    first_ms < window.end && last_ms >= window.start
+}
+
+pub fn cover(spans: impl IntoIterator<Item = Span>) -> Option<Span> {
+    spans.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Blocks of tracks, in the order of the vehicles' IDs.
+    Fixes,
+    /// Small files of any content, each under its name.
+    Pack,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub kind: Kind,
+    /// For a file that the log wrote, the name that it gave it.
+    pub name: String,
+    pub length: u64,
+    pub checksum: u64,
+    /// The only version of the catalog that can be the first to list it.
+    pub born: u64,
+    pub span_ms: Span,
+    /// How often its contents have been merged.
+    pub level: u8,
+    /// The length and the checksum of the index at its end. A file that the log wrote has none.
+    pub index: Option<(u64, u64)>,
+    /// The cluster that moved it to the object store. It is then no longer on the nodes' disks.
+    pub remote: Option<u64>,
+}
+
+impl Segment {
+    /// A file as the log wrote it.
+    pub fn of_log(
+        kind: Kind,
+        name: &str,
+        (length, checksum): (u64, u64),
+        span_ms: Span,
+        born: u64,
+    ) -> Self {
+        let name = name.into();
+        Self { kind, name, length, checksum, born, span_ms, level: 0, index: None, remote: None }
+    }
+
+    /// What the log called a file with these very bytes, if it wrote it.
+    pub fn stem(&self) -> String {
+        format!("{}.{:016x}", self.name, self.checksum)
+    }
+
+    pub fn file_name(&self) -> String {
+        format!("{}.{}", self.stem(), self.born)
+    }
+}
+
+/// An order to forget the fixes of a vehicle that were received before an instant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasure {
+    pub vehicle: Vehicle,
+    pub before_ms: Millis,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// One more with each edit.
+    pub version: u64,
+    /// Oldest first.
+    pub segments: Vec<Segment>,
+    /// Those that are still being carried out. Readers apply them meanwhile.
+    pub erasures: Vec<Erasure>,
+    /// Fixes that were received before this may have been erased.
+    pub erased_before_ms: Option<Millis>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    /// Takes over files from the log.
+    Adopt(Vec<Segment>),
+    Replace(Range<usize>, Option<Segment>),
+    Erase(Erasure),
+    /// Every erasure has been carried out.
+    Erased,
+}
+
+impl Catalog {
+    /// Makes an edit that was meant for this version. Returns the segments that it has struck off.
+    pub fn apply(&mut self, edit: Edit) -> Vec<Segment> {
+        self.version += 1;
+        match edit {
+            Edit::Adopt(segments) => self.segments.extend(segments),
+            Edit::Replace(places, new) => return self.segments.splice(places, new).collect(),
+            Edit::Erase(erasure) => {
+                self.erased_before_ms = self.erased_before_ms.max(Some(erasure.before_ms));
+                self.erasures.push(erasure);
+            }
+            Edit::Erased => self.erasures.clear(),
+        }
+        Vec::new()
+    }
+
+    /// Whether a file that is not listed now will never be listed by a later version. This holds
+    /// however far the catalog is behind, so no copy has to know that it is current in order to delete.
+    pub fn has_passed(&self, file_name: &str) -> bool {
+        let born = file_name.rsplit_once('.').and_then(|(_, born)| born.parse::<u64>().ok());
+        // What follows a stem is a checksum, which may be all digits.
+        file_name.matches('.').count() == 2 && born.is_some_and(|born| born <= self.version)
+    }
+
+    pub fn bytes(&self, is_remote: bool) -> u64 {
+        self.segments.iter().filter(|it| it.remote.is_some() == is_remote).map(|it| it.length).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_may_yet_be_listed_has_not_passed_and_nor_has_a_strangers() {
+        let catalog = Catalog { version: 7, ..Catalog::default() };
+        let names = ["fixes-1.00ab.7", "fixes-1.00ab.8", "fixes-1.0000000000000005", "notes"];
+        assert_eq!(names.map(|name| catalog.has_passed(name)), [true, false, false, false]);
+    }
+}

@@ -1,0 +1,17 @@
+//! A log's history: what it has saved and no longer needs in order to run. No I/O, and no clocks.
+//!
+//! History is a list of immutable files, called segments. The list is the [`Catalog`], which the log
+//! replicates, and which changes only by an [`Edit`]. A segment begins as one of the log's own small
+//! files. Neighbours are then merged in tiers, as in a log-structured merge tree (O'Neil and others,
+//! 1996): [`plan`] picks them, and a [`Rewriter`] makes the new file. That has an [`Index`], through
+//! which one vehicle or one small file is read without the rest.
+
+mod catalog;
+mod index;
+mod plan;
+mod rewrite;
+
+pub use catalog::{Catalog, Edit, Erasure, Kind, Segment, Span, cover, overlaps};
+pub use index::{Damage, Entry, Index};
+pub use plan::{Limits, Policy, Task, plan};
+pub use rewrite::{Filter, Rewriter};

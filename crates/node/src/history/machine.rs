@@ -1,0 +1,113 @@
+//! Adds the catalog to a log's state machine.
+//!
+//! An edit is an entry with a first byte that no command has. A checkpoint is a zero byte, the
+//! catalog, and then the machine's own, which never begins with zero. So the checkpoint of an earlier
+//! release reads as an empty catalog, and its files are then taken over like any others.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use convoy_history::{Catalog, Edit};
+use convoy_replica::{Applied, Checkpoint, Files, Machine, Replica};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+
+use super::{GRACE, History};
+use crate::codec::{decode, decode_stored, encode, split_entry};
+use crate::rpc::Result;
+use crate::{Compute, Node};
+
+const EDIT_TAG: u8 = 126;
+const CATALOG_TAG: u8 = 0;
+const CATALOG_VERSION: u8 = 1;
+
+pub struct WithHistory {
+    history: Arc<History>,
+    compute: Compute,
+}
+
+/// Commits an edit, unless the catalog has left that version. Returns whether it was made.
+pub(super) async fn commit(replica: &Replica, version: u64, edit: Edit) -> Result<bool> {
+    Ok(decode(&replica.propose(encode(&(EDIT_TAG, version, edit)).into()).await?))
+}
+
+impl WithHistory {
+    pub fn new(node: &Node, history: Arc<History>) -> Arc<Self> {
+        Arc::new(Self { history, compute: node.env.compute.clone() })
+    }
+
+    /// The catalog changes before the machine does, so that a reader finds a file in both, not neither.
+    async fn edit(&self, version: u64, edit: Edit) -> bool {
+        let history = &self.history;
+        let adopted: Vec<_> = match &edit {
+            Edit::Adopt(segments) => segments.iter().map(|it| it.name.clone()).collect(),
+            _ => Vec::new(),
+        };
+        {
+            let state = &mut *history.state.lock();
+            if state.catalog.version != version {
+                return false;
+            }
+            let (before, is_replaced) =
+                (state.catalog.bytes(false), matches!(edit, Edit::Replace(_, Some(_))));
+            let retired = Arc::make_mut(&mut state.catalog).apply(edit).into_iter();
+            if retired.as_slice().iter().any(|segment| segment.remote.is_some()) {
+                state.remote_struck = state.catalog.version;
+            }
+            let until = Instant::now() + GRACE;
+            state.retired.extend(retired.filter(|_| is_replaced).map(|segment| (segment, until)));
+            state.adopted[0].extend(adopted.iter().cloned());
+            let growth = state.catalog.bytes(false) as i64 - before as i64;
+            history.growth_bytes.fetch_add(growth, Relaxed);
+        }
+        history.log.release(&adopted).await;
+        history.changed.notify_one();
+        true
+    }
+
+    fn extend(&self, checkpoint: BoxFuture<'static, Checkpoint>) -> BoxFuture<'static, Checkpoint> {
+        let state = &mut *self.history.state.lock();
+        state.adopted = [Default::default(), std::mem::take(&mut state.adopted[0])];
+        let (catalog, adopted) = (state.catalog.clone(), state.adopted[1].clone());
+        let compute = self.compute.clone();
+        let extend = move |mut checkpoint: Checkpoint| {
+            let catalog = Bytes::from(encode(&(CATALOG_VERSION, catalog)));
+            checkpoint.state.splice(..0, encode(&(CATALOG_TAG, catalog)));
+            checkpoint.remove_files.extend(adopted);
+            checkpoint.remove_files.sort();
+            checkpoint.remove_files.dedup();
+            checkpoint
+        };
+        checkpoint.then(async move |made| compute.run(move || extend(made)).await).boxed()
+    }
+}
+
+#[async_trait]
+impl Machine for WithHistory {
+    async fn apply(&self, entry: Bytes) -> Applied {
+        if let Some(edit) = entry.strip_prefix(&[EDIT_TAG]) {
+            let (version, edit) = decode(edit);
+            let reply = encode(&self.edit(version, edit).await).into();
+            return Applied { reply, checkpoint: None };
+        }
+        let Applied { reply, checkpoint } = self.history.log.apply(entry).await;
+        Applied { reply, checkpoint: checkpoint.map(|checkpoint| self.extend(checkpoint)) }
+    }
+
+    async fn restore(&self, mut saved: Bytes, files: Files) -> io::Result<()> {
+        let mut catalog = Catalog::default();
+        if saved.first() == Some(&CATALOG_TAG) {
+            let ((_, stored), rest): ((u8, Bytes), _) = split_entry(&saved);
+            (catalog, saved) = (decode_stored(CATALOG_VERSION, &stored)?, rest);
+        }
+        self.history.log.restore(saved, files).await?;
+        let state = &mut *self.history.state.lock();
+        (state.catalog, state.adopted, state.checked) = (catalog.into(), Default::default(), None);
+        self.history.changed.notify_one();
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! Each log's history, kept apart from its checkpoints, so that a log costs the same at any age.
+//!
+//! A log replicates only the catalog of its history ([`machine`]). The files lie in a [`folder`] of
+//! their own on each holder. The log's leader takes files over from the log and merges them, and
+//! edits the catalog only once a majority has the new file ([`compaction`]). Every holder fetches
+//! what it lacks and deletes what has been struck off, in the background ([`upkeep`]). Whoever wants
+//! to [`read`] takes checked pieces from any holder. Older files may move to an object store
+//! ([`remote`]). `journal/history.md` gives the reasons.
+
+pub mod compaction;
+pub mod folder;
+pub mod logs;
+pub mod machine;
+pub mod read;
+pub mod remote;
+pub mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use convoy_history::{Catalog, Kind, Segment};
+use convoy_replica::{GroupId, Replica};
+use convoy_service::{HistoryStatus, LostFile};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use self::folder::Folder;
+use self::logs::Archivist;
+use crate::Node;
+use crate::cluster::topology::Topology;
+use crate::rpc::{Fault, Result};
+
+/// How long a file outlasts its merge, for the exports and backups that are under way.
+const GRACE: Duration = Duration::from_secs(60);
+/// What all of a node's copying and merging may write. It is half of what a small cloud disk takes.
+const BYTES_PER_S: f64 = (64 << 20) as f64;
+
+/// All the history on a node.
+#[derive(Default)]
+pub struct Histories {
+    copies: Mutex<BTreeMap<GroupId, Arc<History>>>,
+    /// When the bytes that have been let through so far are paid for.
+    paced_until: Mutex<Option<Instant>>,
+    merging: tokio::sync::Mutex<()>,
+    /// What edits have added to the disk since the start, less what they have removed.
+    growth_bytes: Arc<AtomicI64>,
+}
+
+/// One node's copy of one log's history.
+pub struct History {
+    group: GroupId,
+    log: Arc<dyn Archivist>,
+    folder: Folder,
+    state: Mutex<State>,
+    changed: Notify,
+    /// Wakes compaction, to list an upload.
+    uploaded: Notify,
+    /// Held while a file is being put in the folder.
+    obtaining: tokio::sync::Mutex<()>,
+    growth_bytes: Arc<AtomicI64>,
+}
+
+#[derive(Default)]
+struct State {
+    catalog: Arc<Catalog>,
+    /// Segments that were struck off, and until when their files stay.
+    retired: Vec<(Segment, Instant)>,
+    /// The log's files that were adopted since its last checkpoint, and before that one.
+    adopted: [BTreeSet<String>; 2],
+    /// The names of the files here that have failed a check.
+    damaged: BTreeSet<String>,
+    /// By file name, the segments that no holder had, and when they were last sought.
+    lost: BTreeMap<String, (Segment, Instant)>,
+    /// The version of the catalog that the folder was last held against, and the bytes that it lacked.
+    checked: Option<(u64, u64)>,
+    /// A segment whose upload has been checked, and that the catalog does not have as remote yet.
+    uploaded: Option<Segment>,
+    /// The version of the catalog for which the object store is known to hold nothing else.
+    swept: Option<u64>,
+    /// The latest version that struck off a remote segment.
+    remote_struck: u64,
+    /// What is going wrong.
+    trouble: BTreeMap<Job, String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Upkeep,
+    Compaction,
+    Remote,
+}
+
+impl State {
+    /// The file names of the segments that are listed, here or remote, or not yet to be deleted.
+    fn names_in_use(&self) -> BTreeSet<String> {
+        let retired = self.retired.iter().map(|(segment, _)| segment);
+        self.catalog.segments.iter().chain(retired).map(Segment::file_name).collect()
+    }
+
+    /// Whether objects may be waiting to be deleted.
+    fn needs_sweep(&self) -> bool {
+        let is_erasing = !self.catalog.erasures.is_empty();
+        let wanted = if is_erasing { self.catalog.version } else { self.remote_struck };
+        self.swept.unwrap_or(0) < wanted && self.is_sweepable()
+    }
+
+    /// Whether a sweep would leave nothing for later. A retired local file may have been uploaded as
+    /// well, which matters only to an erasure.
+    fn is_sweepable(&self) -> bool {
+        self.retired.iter().all(|it| it.0.remote.is_none() && self.catalog.erasures.is_empty())
+    }
+}
+
+/// What a heartbeat says of a copy's history.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub version: u64,
+    checked: Option<(u64, u64)>,
+    /// As this copy's catalog has it. The coordinator fills in the copies.
+    pub status: HistoryStatus,
+}
+
+impl Report {
+    /// What the copy lacks, if it knows.
+    pub fn missing_bytes(&self) -> Option<u64> {
+        self.checked.map(|(_, missing_bytes)| missing_bytes)
+    }
+
+    /// Whether the copy has every file of that version of the catalog, or of a later one.
+    pub fn has_all_of(&self, version: u64) -> bool {
+        self.checked
+            .is_some_and(|(checked, missing_bytes)| checked >= version && missing_bytes == 0)
+    }
+}
+
+impl History {
+    pub fn new(node: &Node, group: GroupId, log: Arc<dyn Archivist>) -> Arc<Self> {
+        Arc::new(Self {
+            group,
+            log,
+            folder: Folder::new(node, group),
+            state: Mutex::default(),
+            changed: Notify::new(),
+            uploaded: Notify::new(),
+            obtaining: tokio::sync::Mutex::default(),
+            growth_bytes: node.histories.growth_bytes.clone(),
+        })
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.state.lock().catalog.clone()
+    }
+
+    pub fn report(&self) -> Report {
+        let state = self.state.lock();
+        let catalog = &state.catalog;
+        let status = HistoryStatus {
+            files: catalog.segments.len() as u64,
+            local_bytes: catalog.bytes(false),
+            remote_bytes: catalog.bytes(true),
+            erasures_pending: catalog.erasures.len() as u64,
+            erased_before_ms: catalog.erased_before_ms,
+            ..HistoryStatus::default()
+        };
+        Report { version: catalog.version, checked: state.checked, status }
+    }
+
+    fn note_trouble(&self, job: Job, what: Option<String>) {
+        let trouble = &mut self.state.lock().trouble;
+        match what {
+            Some(what) => trouble.insert(job, what),
+            None => trouble.remove(&job),
+        };
+    }
+
+    /// Serves this copy for as long as it is polled.
+    pub async fn run(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+        tokio::join!(
+            upkeep::run(&node, &self, &replica),
+            upkeep::scrub(&self),
+            compaction::run(&node, &self, &replica),
+            remote::run(&node, &self, &replica),
+        );
+    }
+}
+
+fn lost_file(topology: &Topology, group: GroupId, segment: &Segment) -> LostFile {
+    let received_ms = (segment.kind == Kind::Fixes).then_some(segment.span_ms);
+    LostFile { log: topology.name(group), name: segment.file_name(), received_ms }
+}
+
+impl Histories {
+    pub fn of(&self, group: GroupId) -> Result<Arc<History>> {
+        self.copies.lock().get(&group).cloned().ok_or(Fault::Elsewhere(None))
+    }
+
+    pub fn add(&self, history: Arc<History>) {
+        self.copies.lock().insert(history.group, history);
+    }
+
+    pub fn forget(&self, group: GroupId) {
+        self.copies.lock().remove(&group);
+    }
+
+    pub fn forget_all(&self) {
+        self.copies.lock().clear();
+    }
+
+    pub fn growth_bytes(&self) -> i64 {
+        self.growth_bytes.load(Relaxed)
+    }
+
+    pub fn lost_files(&self, topology: &Topology) -> Vec<LostFile> {
+        let mut files = Vec::new();
+        for (&group, history) in self.copies.lock().iter() {
+            let lost = &history.state.lock().lost;
+            files.extend(lost.values().map(|(segment, _)| lost_file(topology, group, segment)));
+        }
+        files
+    }
+
+    /// The first thing that is wrong, since a failing disk makes every log say the same.
+    pub fn problem(&self) -> Option<String> {
+        let trouble = |it: &Arc<History>| it.state.lock().trouble.values().next().cloned();
+        self.copies.lock().values().find_map(trouble)
+    }
+}
+
+/// Deletes the history of the groups that have left this node.
+pub async fn discard_moved(node: &Node, topology: &Topology) -> io::Result<()> {
+    for group in folder::groups(node).await? {
+        if topology.groups.get(group as usize).is_some_and(|it| !it.holders.contains(&node.id)) {
+            Folder::new(node, group).discard().await?;
+        }
+    }
+    Ok(())
+}
+
+/// Waits until the node can afford to write so much history.
+async fn pace(node: &Node, bytes: usize) {
+    let start = {
+        let mut until = node.histories.paced_until.lock();
+        let start = until.map_or(Instant::now(), |until| until.max(Instant::now()));
+        *until = Some(start + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S));
+        start
+    };
+    sleep_until(start).await;
+    node.give_way_to_alerts().await;
+}

@@ -1,0 +1,257 @@
+//! Reading history from whichever holder has a good copy of each piece.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_history::{Damage, Entry, Index, Kind, Segment, overlaps};
+use convoy_net::{Address, Lane};
+use convoy_replica::GroupId;
+use convoy_service::ServiceError;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::folder::{Folder, PIECE_BYTES};
+use super::logs::date_of;
+use super::{GRACE, lost_file, remote};
+use crate::Node;
+use crate::rpc::{Call, Fault, Result};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// Asks for bytes of a file, unchecked. Any node that has the file answers, current or not.
+#[derive(Serialize, Deserialize)]
+pub struct ReadPiece {
+    group: GroupId,
+    file_name: String,
+    bytes: Range<u64>,
+}
+
+impl Call for ReadPiece {
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Option<Bytes>;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<Bytes>> {
+        Ok(Folder::new(node, self.group).read(&self.file_name, self.bytes).await.ok())
+    }
+}
+
+/// Tells a holder that a read of one of its files has failed, so that it checks and repairs it.
+#[derive(Serialize, Deserialize)]
+pub struct Suspect {
+    group: GroupId,
+    file_name: String,
+}
+
+impl Call for Suspect {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        node.histories.of(self.group)?.suspect(self.file_name);
+        Ok(())
+    }
+}
+
+/// Asks a holder to keep the files of these names a while longer, if they have been merged.
+#[derive(Serialize, Deserialize)]
+pub struct Hold {
+    group: GroupId,
+    /// Sorted.
+    names: Vec<String>,
+}
+
+impl Call for Hold {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        for (segment, until) in &mut node.histories.of(self.group)?.state.lock().retired {
+            if self.names.binary_search(&segment.name).is_ok() {
+                *until = Instant::now() + GRACE;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Keeps files readable for as long as it is polled.
+pub async fn hold(node: Arc<Node>, group: GroupId, mut names: Vec<String>) {
+    names.sort();
+    let call = Hold { group, names };
+    loop {
+        sleep(GRACE / 3).await;
+        let holders = holders(&node, group).unwrap_or_default();
+        join_all(holders.iter().map(|holder| node.call(holder, &call, Bytes::new()))).await;
+    }
+}
+
+/// This node first, if it is one of them.
+pub(super) fn holders(node: &Node, group: GroupId) -> Result<Vec<Address>> {
+    let mut holders = node.view()?.topology.holders(group);
+    holders.sort_by_key(|(id, address)| (*id != node.id, node.is_silent(address)));
+    Ok(holders.into_iter().map(|(_, address)| address).collect())
+}
+
+pub(super) async fn read_from(
+    node: &Node,
+    holder: &str,
+    group: GroupId,
+    segment: &Segment,
+    bytes: Range<u64>,
+) -> Result<Option<Bytes>> {
+    let call = ReadPiece { group, file_name: segment.file_name(), bytes };
+    if holder == node.config.address {
+        call.serve(&node.shared(), Bytes::new()).await
+    } else {
+        node.call(holder, &call, Bytes::new()).await
+    }
+}
+
+/// A segment whose index has been read.
+pub struct Reader {
+    node: Arc<Node>,
+    group: GroupId,
+    segment: Arc<Segment>,
+    /// How long to wait for a holder that does not answer, if no other has the piece.
+    patience: Duration,
+    pub index: Index,
+    /// The whole file, if it had to be read for the index.
+    whole: Option<Bytes>,
+}
+
+impl Reader {
+    pub async fn open(
+        node: &Node,
+        group: GroupId,
+        segment: Segment,
+        patience: Duration,
+    ) -> Result<Self> {
+        let (place, segment) = (Index::place_in(&segment), Arc::new(segment));
+        let (node, index) = (node.shared(), Index::default());
+        let mut reader =
+            Self { node, group, segment: segment.clone(), patience, index, whole: None };
+        let is_whole = place == (0..segment.length);
+        let parse =
+            move |bytes: Bytes| Ok((Index::read(&segment, &bytes)?, is_whole.then_some(bytes)));
+        (reader.index, reader.whole) = reader.fetch(place, parse).await?;
+        Ok(reader)
+    }
+
+    /// Every piece in order, read up to so many at a time. It holds no more of the file than that.
+    pub fn into_stream(mut self, at_a_time: usize) -> BoxStream<'static, Result<Bytes>> {
+        self.whole = None;
+        let entries = std::mem::take(&mut self.index.entries);
+        let runs =
+            Vec::from_iter(runs(&entries).flat_map(|run| run.chunks(at_a_time)).map(<[_]>::to_vec));
+        let reader = Arc::new(self);
+        let read = move |run: Vec<Entry>| {
+            let reader = reader.clone();
+            async move { reader.read(&run).await }
+        };
+        stream::iter(runs)
+            .then(read)
+            .map_ok(|pieces| stream::iter(pieces).map(Ok))
+            .try_flatten()
+            .boxed()
+    }
+
+    /// The pieces of a run of entries that lie side by side.
+    pub async fn read(&self, run: &[Entry]) -> Result<Vec<Bytes>> {
+        let (run, bytes) = (run.to_vec(), run[0].bytes.start..run[run.len() - 1].bytes.end);
+        if let Some(whole) = &self.whole {
+            return Ok(run.iter().map(|entry| cut(whole, 0, entry)).collect());
+        }
+        let split = move |all: Bytes| {
+            let pieces = run.iter().map(|entry| (entry, cut(&all, bytes.start, entry)));
+            pieces.map(|(entry, piece)| entry.check(&piece).map(|()| piece)).collect()
+        };
+        self.fetch(bytes, split).await
+    }
+
+    async fn fetch<T: Send + 'static>(
+        &self,
+        bytes: Range<u64>,
+        check: impl Fn(Bytes) -> std::result::Result<T, Damage> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let (node, group, deadline) = (&self.node, self.group, Instant::now() + self.patience);
+        loop {
+            // `None` is the object store.
+            let sources = match self.segment.remote {
+                Some(_) => vec![None],
+                None => holders(node, group)?.into_iter().map(Some).collect(),
+            };
+            let mut unanswered = None;
+            for source in sources {
+                let found = match &source {
+                    Some(holder) => {
+                        read_from(node, holder, group, &self.segment, bytes.clone()).await
+                    }
+                    None => remote::read(node, group, &self.segment, bytes.clone()).await,
+                };
+                let Ok(found) = found.map_err(|fault| unanswered = Some(fault)) else { continue };
+                let check = check.clone();
+                if let Some(Ok(good)) = node.env.background.run(move || found.map(check)).await {
+                    return Ok(good);
+                }
+                if let Some(holder) = source {
+                    let suspect = Suspect { group, file_name: self.segment.file_name() };
+                    node.call(&holder, &suspect, Bytes::new()).await.ok();
+                }
+            }
+            let Some(fault) = unanswered else {
+                let file = lost_file(&node.view()?.topology, group, &self.segment);
+                return Err(ServiceError::Rejected(file.to_string()).into());
+            };
+            if Instant::now() >= deadline {
+                return Err(fault);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+fn cut(bytes: &Bytes, start: u64, entry: &Entry) -> Bytes {
+    bytes.slice((entry.bytes.start - start) as usize..(entry.bytes.end - start) as usize)
+}
+
+/// Groups entries into runs that are worth one read each.
+pub fn runs(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    entries.chunk_by(|a, b| {
+        a.bytes.end == b.bytes.start && a.bytes.start / PIECE_BYTES == b.bytes.start / PIECE_BYTES
+    })
+}
+
+/// Reads a file that a log has written, through this node's copy, wherever it is by now. A file of
+/// fixes is found only until it has been merged, and while it is held.
+pub async fn read_file(node: &Node, group: GroupId, name: &str) -> Result<Bytes> {
+    let replica = node.replica(group).ok_or(Fault::Elsewhere(None))?;
+    let (history, settings) = (node.histories.of(group)?, node.known_charter()?.settings);
+    let date_ms = date_of(name, &settings);
+    let may_hold = |segment: &&Segment| match segment.index {
+        None => segment.name == name,
+        Some(_) => date_ms.is_some_and(|at_ms| overlaps(segment.span_ms, &(at_ms..at_ms + 1))),
+    };
+    let candidates = || -> Vec<Segment> {
+        let state = history.state.lock();
+        let retired = state.retired.iter().map(|(segment, _)| segment);
+        state.catalog.segments.iter().chain(retired).filter(may_hold).cloned().collect()
+    };
+    if let Ok(file) = replica.files().read(name).await {
+        return Ok(file);
+    }
+    for segment in candidates() {
+        let kind = segment.kind;
+        let reader = Reader::open(node, group, segment, Duration::ZERO).await?;
+        match (kind, &reader.whole, reader.index.file(name)) {
+            (Kind::Fixes, Some(whole), _) => return Ok(whole.clone()),
+            (Kind::Pack, _, Some(entry)) => {
+                return Ok(reader.read(std::slice::from_ref(entry)).await?.remove(0));
+            }
+            _ => {}
+        }
+    }
+    Err(Fault::Elsewhere(None))
+}

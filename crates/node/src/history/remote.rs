@@ -1,0 +1,193 @@
+//! Older history in an object store.
+//!
+//! A log's leader uploads a segment, reads it back, and only then has the catalog say that it is
+//! remote. This runs beside compaction, so a slow or dead store holds up nothing but itself.
+//!
+//! Objects lie under the ID of the cluster that uploaded them, and no other deletes them. A restored
+//! cluster has a new ID, so trying out a backup cannot harm the cluster that made it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_core::Millis;
+use convoy_history::Segment;
+use convoy_replica::{GroupId, Replica};
+use convoy_service::Service;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{MultipartUpload, ObjectStore};
+use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::folder::pieces;
+use super::{History, Job, pace};
+use crate::Node;
+use crate::rpc::{Result, unavailable};
+
+/// S3 wants at least 5 MiB in each part but the last.
+const PART_BYTES: u64 = 8 << 20;
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
+const INTERVAL: Duration = Duration::from_secs(2);
+/// Listing the objects also shows whether the store still answers.
+const SWEEP_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct RemoteStore {
+    pub objects: Arc<dyn ObjectStore>,
+    /// How long history stays on the nodes' disks first, on the cluster's clock.
+    pub after_ms: Millis,
+}
+
+fn folder(cluster: u64, group: GroupId) -> Path {
+    Path::from(format!("{cluster:016x}/{group}"))
+}
+
+/// `None` if there is no such object.
+async fn ask<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<Option<T>> {
+    match timeout(REQUEST_TIME_MAX, request).await {
+        Ok(Ok(answer)) => Ok(Some(answer)),
+        Ok(Err(object_store::Error::NotFound { .. })) => Ok(None),
+        Ok(Err(error)) => Err(unavailable(format!("the object store has failed: {error}"))),
+        Err(_) => Err(unavailable("the object store does not answer")),
+    }
+}
+
+async fn require<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    ask(request).await?.ok_or_else(|| unavailable("the object store has no such bucket or object"))
+}
+
+/// The store of this node, and where a remote segment is in it.
+fn locate<'a>(
+    node: &'a Node,
+    group: GroupId,
+    segment: &Segment,
+) -> Result<(&'a dyn ObjectStore, Path)> {
+    let missing = || unavailable(format!("{} has no history_store set", node.config.address));
+    let store = node.env.remote.as_ref().ok_or_else(missing)?;
+    let cluster = segment.remote.expect("it is remote");
+    Ok((&*store.objects, folder(cluster, group).child(segment.file_name())))
+}
+
+/// Unchecked bytes of a remote segment. `None` if the store does not have it.
+pub(super) async fn read(
+    node: &Node,
+    group: GroupId,
+    segment: &Segment,
+    bytes: Range<u64>,
+) -> Result<Option<Bytes>> {
+    if bytes.is_empty() {
+        return Ok(Some(Bytes::new()));
+    }
+    let (objects, path) = locate(node, group, segment)?;
+    ask(objects.get_range(&path, bytes)).await
+}
+
+/// Whether this node, with its own settings, finds a remote segment.
+pub(super) async fn has(node: &Node, group: GroupId, segment: &Segment) -> Result<bool> {
+    let (objects, path) = locate(node, group, segment)?;
+    Ok(ask(objects.head(&path)).await?.is_some_and(|object| object.size == segment.length))
+}
+
+pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
+    let Some(store) = &node.env.remote else { return };
+    let mut swept: Option<Instant> = None;
+    loop {
+        if !replica.state().leading {
+            history.note_trouble(Job::Remote, None);
+            (swept, history.state.lock().uploaded) = (None, None);
+            sleep(INTERVAL).await;
+            continue;
+        }
+        let step = async {
+            let is_due = swept.is_none_or(|at| at.elapsed() > SWEEP_EVERY);
+            if is_due || history.state.lock().needs_sweep() {
+                swept = None;
+                sweep(node, history, store).await?;
+                swept = Some(Instant::now());
+            }
+            upload_next(node, history, store).await
+        };
+        let outcome = step.await;
+        history.note_trouble(Job::Remote, outcome.as_ref().err().map(ToString::to_string));
+        sleep(if outcome.is_ok_and(|was_busy| was_busy) { INTERVAL / 20 } else { INTERVAL }).await;
+    }
+}
+
+/// Deletes the objects that no catalog will list again, by the same rule as files on disk.
+async fn sweep(node: &Node, history: &History, store: &RemoteStore) -> Result<()> {
+    let (catalog, kept, is_final) = {
+        let state = history.state.lock();
+        (state.catalog.clone(), state.names_in_use(), state.is_sweepable())
+    };
+    let folder = folder(node.view()?.cluster, history.group);
+    for object in require(store.objects.list(Some(&folder)).try_collect::<Vec<_>>()).await? {
+        let name = object.location.filename().unwrap_or_default();
+        if catalog.has_passed(name) && !kept.contains(name) {
+            ask(store.objects.delete(&object.location)).await?;
+        }
+    }
+    history.state.lock().swept = is_final.then_some(catalog.version);
+    Ok(())
+}
+
+/// Uploads the oldest segment that is due, and leaves it for compaction to list. Says if one was due.
+async fn upload_next(node: &Node, history: &History, store: &RemoteStore) -> Result<bool> {
+    let before_ms = node.now_ms() - store.after_ms;
+    let due = {
+        let state = history.state.lock();
+        if state.uploaded.is_some() {
+            return Ok(true);
+        }
+        let local = state.catalog.segments.iter().filter(|it| it.remote.is_none());
+        let mut old = local.take_while(|it| it.span_ms.1 < before_ms);
+        old.find(|it| !state.lost.contains_key(&it.file_name()))
+            .filter(|_| state.catalog.erasures.is_empty())
+            .cloned()
+    };
+    let Some(local) = due else { return Ok(false) };
+    let segment = Segment { remote: Some(node.view()?.cluster), ..local };
+    let (objects, path) = locate(node, history.group, &segment)?;
+    let name = segment.file_name();
+    if segment.length <= PART_BYTES {
+        // This copy may still be fetching the file.
+        let Ok(whole) = history.folder.read(&name, 0..segment.length).await else {
+            return Ok(false);
+        };
+        require(objects.put(&path, whole.into())).await?;
+    } else {
+        let mut upload = require(objects.put_multipart(&path)).await?;
+        if let Err(fault) = put_parts(node, history, &segment, &mut *upload).await {
+            ask(upload.abort()).await.ok();
+            return Err(fault);
+        }
+    }
+    let mut checksum = Xxh3::new();
+    for bytes in pieces(segment.length) {
+        checksum.update(&require(objects.get_range(&path, bytes)).await?);
+        node.give_way_to_alerts().await;
+    }
+    if checksum.digest() != segment.checksum {
+        history.suspect(name.clone());
+        return Err(unavailable(format!("the object store gave back other bytes for {name}")));
+    }
+    history.state.lock().uploaded = Some(segment);
+    history.uploaded.notify_one();
+    Ok(true)
+}
+
+async fn put_parts(
+    node: &Node,
+    history: &History,
+    segment: &Segment,
+    upload: &mut dyn MultipartUpload,
+) -> Result<()> {
+    for start in (0..segment.length).step_by(PART_BYTES as usize) {
+        let bytes = start..segment.length.min(start + PART_BYTES);
+        let part = history.folder.read(&segment.file_name(), bytes).await.map_err(unavailable)?;
+        pace(node, part.len()).await;
+        require(upload.put_part(part.into())).await?;
+    }
+    require(upload.complete()).await.map(drop)
+}
