@@ -110,7 +110,8 @@ pub async fn get(
     let start = text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref());
     let vehicle = query.vehicle.as_deref().map(vehicle_id).transpose()?.map(|id| Name::of(&id));
     let (types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
-    let filter = Filter { warnings: query.warnings == Some(true) || types.is_some(), types, kinds, vehicle };
+    let filter =
+        Filter { warnings: query.warnings == Some(true) || types.is_some(), types, kinds, vehicle };
     let first_step = async {
         let cursor = match start {
             None => None,

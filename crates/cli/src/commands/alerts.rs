@@ -46,8 +46,13 @@ fn parse_start(text: &str) -> Result<Start, &'static str> {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connect.connect()?;
     let start = args.after.unwrap_or_default();
-    let mut query =
-        AlertQuery { start, types: args.types, kinds: args.kinds, warnings: args.warnings, vehicle: args.vehicle };
+    let mut query = AlertQuery {
+        start,
+        types: args.types,
+        kinds: args.kinds,
+        warnings: args.warnings,
+        vehicle: args.vehicle,
+    };
     let mut printer = match args.groups {
         true => Printer::of_groups(&client, &mut query).await?,
         false => Printer::Events,
