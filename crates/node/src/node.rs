@@ -138,6 +138,7 @@ impl Node {
         self.spawn(steward::run(self.clone()));
         self.spawn(coordinator::run(self.clone()));
         self.spawn(hedge::run(self.clone()));
+        self.spawn(crate::slice::vigil::run(self.clone()));
         self.spawn(pupil::run(self.clone()));
         self.spawn(read::feed::follow(self.clone()));
     }

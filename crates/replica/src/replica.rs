@@ -286,6 +286,14 @@ impl Replica {
         Ok(())
     }
 
+    /// For a follower that cannot wait: gives up on a leader that has been quiet for a third of the
+    /// silence. The leader's next message undoes that, unless a majority has done the same.
+    pub fn desert_quiet_leader(&self) {
+        if self.group.lock().desert_quiet_leader(Instant::now()) {
+            self.context.wake.notify_one();
+        }
+    }
+
     /// Whether this replica leads, and that follower is current and keeps up.
     pub fn keeps_up(&self, follower: NodeId) -> bool {
         self.group.lock().keeps_up(follower, Instant::now())

@@ -9,7 +9,7 @@
 //!
 //! Every stage is a pure function of sealed input, so a failure costs only another attempt, on the
 //! nodes that are not under [`suspicion`]. In a small cluster, that attempt starts as a [`hedge`],
-//! before the failure is certain.
+//! before the failure is certain. Followers keep a [`vigil`] for the seal.
 
 pub mod attempt;
 pub mod coordinator;
@@ -25,3 +25,4 @@ pub mod stages;
 pub mod survey;
 pub mod suspicion;
 pub mod task;
+pub mod vigil;

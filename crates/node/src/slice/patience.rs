@@ -21,7 +21,7 @@ use crate::rpc::{Fault, Result, Tagged};
 pub const FIRST: Duration = Duration::from_millis(600);
 const MOST: Duration = Duration::from_secs(10);
 /// Until a slice is this late, a call that gets no answer ends the attempt.
-const STRICT_FOR: Duration = Duration::from_secs(1);
+pub const STRICT_FOR: Duration = Duration::from_secs(1);
 /// The longest that a dead node can hold up a late slice.
 const GRACE_MAX: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

@@ -39,7 +39,8 @@ pub struct Survey {
 pub struct Outlook {
     life: u64,
     copies: Vec<Standpoint>,
-    caught_up: bool,
+    /// It has caught up, and is not slow. A new coordinator has no heartbeat yet to tell it so.
+    is_fit: bool,
     segments_per_s: Option<f64>,
     /// Whether it has a hedge of the slice on offer.
     hedging: bool,
@@ -92,7 +93,7 @@ impl Call for Survey {
         Ok(Outlook {
             life: node.env.fresh_id,
             copies: join_all(looks).await,
-            caught_up: node.has_caught_up(),
+            is_fit: node.has_caught_up() && !node.peers.is_slow(),
             segments_per_s: node.pace.segments_per_s(),
             hedging: node.hedge.is_on_offer(self.slice),
         })
@@ -106,7 +107,7 @@ pub struct Findings {
     pub copies: Vec<Vec<(NodeId, Standpoint)>>,
     /// The nodes with such a copy, leaving out those that were to be avoided.
     pub answered: BTreeSet<NodeId>,
-    /// The nodes that are still loading some copy, or are slices behind with one.
+    /// The nodes that are slow, are still loading some copy, or are slices behind with one.
     pub loading: BTreeSet<NodeId>,
     /// How fast a core clusters, on the nodes that know.
     pub segments_per_s: BTreeMap<NodeId, f64>,
@@ -170,7 +171,7 @@ impl Findings {
         // A follower may be about to hear of the advance, and its source then waits for it.
         let (ready, behind): (Vec<_>, Vec<_>) =
             outlook.copies.into_iter().partition(|copy| (slice - 1..=slice).contains(&copy.next));
-        if !outlook.caught_up || !behind.is_empty() {
+        if !outlook.is_fit || !behind.is_empty() {
             self.loading.insert(id);
         }
         self.lives.insert(id, outlook.life);

@@ -72,7 +72,7 @@ fn holds_copies(status: &ClusterStatus, address: &String) -> bool {
 }
 
 #[test]
-fn a_machine_that_falls_silent_at_a_close_delays_alerts_by_under_a_second() {
+fn a_machine_that_falls_silent_at_a_close_delays_alerts_by_under_half_a_second() {
     let summaries = tell(3, async |cluster, seed| {
         for victim in 0..3 {
             until_close(cluster, [-200, -5, 2, 8, 14, 22][seed as usize]).await;
@@ -82,7 +82,7 @@ fn a_machine_that_falls_silent_at_a_close_delays_alerts_by_under_a_second() {
             sleep(seconds(30.0)).await;
         }
     });
-    assert_alerts_within(&summaries, 1_000);
+    assert_alerts_within(&summaries, 500);
 }
 
 /// Whichever machine it is, the coordinator's or not. On this network an attempt takes a quarter of

@@ -91,6 +91,16 @@ impl Group {
         self.membership.is_quorum(|node| node == self.node || self.has_answered(node, now))
     }
 
+    /// Gives up on a leader that has been quiet for a third of the silence, and says if it has.
+    pub fn desert_quiet_leader(&mut self, now: Instant) -> bool {
+        let left = self.election.loyal_until.saturating_duration_since(now);
+        let is_quiet = !left.is_zero() && left <= self.timing.silence * 2 / 3;
+        if is_quiet {
+            self.election.desert(now);
+        }
+        is_quiet
+    }
+
     /// How many voters stand before this one.
     fn rank(&self, node: NodeId) -> u32 {
         let candidates = || self.voters.keys().filter(|id| Some(**id) != self.election.followed);
