@@ -13,13 +13,16 @@ use crate::check::{Checks, Verdict};
 use crate::clock::real_now_ms;
 use crate::http::{Nodes, Target};
 use crate::promise::Promise;
-use crate::record::Recorder;
+use crate::record::carrier::Carrier;
 use crate::record::load::Load;
+use crate::record::{Recorder, convoys};
 
 const PROGRESS_EVERY_S: usize = 10;
 const SMALL_FLEET_MAX: u32 = 20_000;
 /// Long enough for the scripted trips to raise alerts, in the cluster's time.
 const EPISODES_AFTER_S: u64 = 240;
+/// Likewise, for a scripted convoy to end.
+const CONVOYS_AFTER_S: u64 = 360;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,6 +38,9 @@ pub struct Args {
     /// Send every body format in turn, and not only the binary one
     #[arg(long)]
     all_formats: bool,
+    /// So many seconds into the run, 91% of the fleet falls silent for 35 s, and then sends its backlog in 4 s
+    #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
+    outage_at_s: Vec<u32>,
     /// How far the nodes' right clocks may be from this machine's
     #[arg(long, default_value_t = 100)]
     clock_tolerance_ms: i64,
@@ -64,7 +70,10 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
         Some(path) => std::fs::write(path, serde_json::to_vec(verdict)?),
         None => Ok(()),
     };
-    let (load, started) = (Load::start(&recorder, &args.traffic, formats)?, Instant::now());
+    let after = |&s: &u32| recorder.clock.now_ms() + i64::from(s) * 1_000 * recorder.clock.speed();
+    let carrier = Carrier::failing_at(args.outage_at_s.iter().map(after));
+    let (load, started) =
+        (Load::start(&recorder, &args.traffic, formats, carrier)?, Instant::now());
     recorder.figures.lock().windows =
         windows(real_now_ms() / 1_000, args.duration_s, args.window_s)?;
     for second in (0..args.duration_s).step_by(PROGRESS_EVERY_S).chain([args.duration_s]) {
@@ -87,6 +96,10 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
     let driven_s = args.duration_s * recorder.clock.speed() as u64;
     if verdict.figures.episodes == 0 && driven_s >= EPISODES_AFTER_S {
         recorder.findings.add(Promise::Exercised, || "no route or pace event came".into());
+        verdict = Verdict::of(&recorder);
+    }
+    if verdict.figures.convoys == 0 && driven_s >= CONVOYS_AFTER_S && convoys::apply(&recorder) {
+        recorder.findings.add(Promise::Exercised, || "no scripted convoy was judged".into());
         verdict = Verdict::of(&recorder);
     }
     println!("{verdict}");

@@ -27,6 +27,8 @@ pub enum Promise {
     Once,
     /// The events are those of the reference, run on the export.
     Reference,
+    /// Scripted convoys are warned of, start, linger and end just as the definition says.
+    Defined,
     /// An action, zone, mute or route input that was answered is stored once, and a deleted one is gone.
     /// No node refuses one for good because it has yet to learn what another node has shown.
     Kept,

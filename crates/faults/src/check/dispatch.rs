@@ -23,6 +23,10 @@ pub async fn check(recorder: &Recorder, serving: &[usize], last: Slice) -> Resul
     let judge = |promise, who: &str, outcome: Result<()>| {
         outcome.unwrap_or_else(|error| findings.add(promise, || format!("{who}: {error:#}")));
     };
+    let convoys: Vec<_> = recorder.convoys.lock().expected(last).collect();
+    for (vehicle, events) in &convoys {
+        judge(Promise::Defined, vehicle, incidents.check_convoy(vehicle, events));
+    }
     for &node in serving {
         let kept = eventually(LIST_PATIENCE, || writes::check(nodes, node, &desk.writes)).await;
         judge(Promise::Kept, nodes.url(node), kept);
@@ -50,6 +54,8 @@ pub async fn check(recorder: &Recorder, serving: &[usize], last: Slice) -> Resul
     let (inboxes, mut figures) = (recorder.inboxes.lock(), recorder.figures.lock());
     let messages = || inboxes.iter().flat_map(|inbox| inbox.messages.values());
     figures.episodes = incidents.episodes();
+    figures.convoys = convoys.len();
+    figures.messages_aside = inboxes.iter().map(|inbox| inbox.asides.len()).sum();
     figures.messages = messages().count();
     figures.messages_released = messages().filter(|data| data.get("released").is_some()).count();
     figures.messages_repeated = inboxes.iter().map(|inbox| inbox.repeats).sum();

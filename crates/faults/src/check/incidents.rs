@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, ensure};
 use convoy_core::Slice;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::writes::is_within;
 use crate::promise::Promise;
-use crate::record::Recorder;
 use crate::record::feed::Place;
 use crate::record::hooks::Inbox;
+use crate::record::{Recorder, trips};
 
 /// An event without its lists of vehicles, which are most of a large feed.
 struct Event {
@@ -33,6 +33,9 @@ pub struct Incidents {
     by_id: HashMap<String, Vec<Event>>,
     /// The open episode of each kind and vehicle.
     episodes: HashMap<(String, String), String>,
+    warnings: BTreeMap<Place, Value>,
+    /// All the events of each scripted convoy, by the vehicle that their IDs end in.
+    scripted: HashMap<String, Vec<Value>>,
     last: Slice,
 }
 
@@ -51,7 +54,8 @@ impl Incidents {
         let mut all = Self { last, ..Self::default() };
         let mut after = (recorder.first_slice - 1).to_string();
         loop {
-            let mut page = recorder.nodes.json(node, &format!("/v1/alerts?after={after}")).await?;
+            let path = format!("/v1/alerts?after={after}&warnings=true");
+            let mut page = recorder.nodes.json(node, &path).await?;
             for event in serde_json::from_value::<Vec<Value>>(page["events"].take())? {
                 if event["slice"].as_i64() > Some(last) {
                     return Ok(all);
@@ -71,6 +75,13 @@ impl Incidents {
         let place = (Slice::deserialize(&rest["slice"])?, u32::deserialize(&rest["index"])?);
         let (id, r#type) = (text(&rest, "id"), text(&rest, "type"));
         let (family, step) = r#type.split_once('.').context("an event has no type")?;
+        if let Some(at) = id.find(trips::PREFIX).filter(|_| family == "group") {
+            self.scripted.entry(id[at..].into()).or_default().push(rest.clone());
+        }
+        if step == "forming" {
+            self.warnings.insert(place, rest);
+            return Ok(());
+        }
         let events = self.by_id.entry(id.clone()).or_default();
         let mut hash = events.last().map_or(0, |event| event.members);
         for list in ["vehicles", "joined", "left"] {
@@ -95,6 +106,34 @@ impl Incidents {
 
     pub fn episodes(&self) -> usize {
         self.by_id.values().filter(|events| events[0].rest.get("vehicle").is_some()).count()
+    }
+
+    /// Checks that a scripted convoy had these events and no others.
+    pub fn check_convoy(&self, vehicle: &str, expected: &[Value]) -> Result<()> {
+        let found = self.scripted.get(vehicle).map_or(&[][..], Vec::as_slice);
+        let same =
+            expected.iter().zip(found).take_while(|(it, found)| is_within(it, found)).count();
+        let (expected, found) = (expected.get(same), found.get(same));
+        ensure!(expected.or(found).is_none(), "{} should be {}", json!(found), json!(expected));
+        Ok(())
+    }
+
+    /// Checks the alerts that have no event, and returns the slice from which each such group is one.
+    fn concerns<'a>(&self, inbox: &'a Inbox) -> Result<HashMap<&'a str, Slice>> {
+        let mut concerns = HashMap::new();
+        for ((slice, _), data) in inbox.asides.iter().filter(|((slice, _), _)| *slice <= self.last)
+        {
+            let Some(id) = data["id"].as_str().filter(|_| data["type"] == "group.changed") else {
+                continue;
+            };
+            let events = self.by_id.get(id).map_or(&[][..], Vec::as_slice);
+            let then = events.iter().rfind(|event| event.place.0 <= *slice);
+            let is_true =
+                |it: &Event| it.step != "ended" && it.members == members(&data["vehicles"]);
+            ensure!(then.is_some_and(is_true), "the feed has no such group as {data:.600}");
+            concerns.entry(id).or_insert(*slice);
+        }
+        Ok(concerns)
     }
 
     /// Checks that a node lists the groups that the feed leaves open.
@@ -123,7 +162,17 @@ impl Incidents {
     /// Checks that an endpoint got what it is owed, and nothing else.
     pub fn check_inbox(&self, inbox: &Inbox, mutes: &Mutes) -> Result<()> {
         let (endpoint, mut explained, mut missing) = (inbox.endpoint, 0, Vec::new());
-        for events in self.by_id.values() {
+        for (place, warning) in self.warnings.iter().filter(|_| endpoint.warnings) {
+            if let Some(data) = inbox.messages.get(place) {
+                explained += 1;
+                ensure!(is_within(warning, data), "{warning} came as {data:.600}");
+            } else if place.0 > inbox.after && !(mutes.covers)(warning) {
+                missing.push((place, warning));
+            }
+        }
+        let concerns = self.concerns(inbox)?;
+        for (id, events) in &self.by_id {
+            let concern_from = concerns.get(id.as_str()).copied().unwrap_or(Slice::MAX);
             let is_mutable = events.iter().any(|event| (mutes.covers)(&event.rest));
             let end = events.last().filter(|event| event.step == "ended");
             let may_be_silent = (mutes.spans)(end.map_or(self.last, |end| end.place.0));
@@ -131,16 +180,17 @@ impl Incidents {
             for Event { place, step, kind, members: hash, rest } in events {
                 let is_alert = ["convoy", "route", "pace"].contains(&kind.as_str());
                 let is_wanted = endpoint.kinds.contains(&kind.as_str());
+                let is_concern = concern_from < place.0;
                 let is_owed = match step.as_str() {
                     "started" => is_wanted && !(is_mutable && (may_be_silent || !is_alert)),
                     _ if is_mutable => false,
                     "changed" => is_wanted && (endpoint.every_change || is_alert && !was_alert),
-                    _ => is_wanted || was_alert,
+                    _ => is_wanted || was_alert || is_concern,
                 };
                 (was_alert, was_wanted) = (was_alert | is_alert, was_wanted | is_wanted);
                 if let Some(data) = inbox.messages.get(place) {
                     explained += 1;
-                    ensure!(was_wanted, "{rest} passed the filter");
+                    ensure!(was_wanted || is_concern, "{rest} passed the filter");
                     let has_members = *hash == 0 || *hash == members(&data["vehicles"]);
                     ensure!(is_within(rest, data) && has_members, "{rest} came as {data:.600}");
                 } else if is_owed && events[0].place.0 > inbox.after {
@@ -166,8 +216,6 @@ pub struct Mutes<'a> {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
     use crate::record::hooks::STEADY;
 

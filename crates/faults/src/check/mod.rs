@@ -9,8 +9,9 @@ mod writes;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use convoy_core::Slice;
@@ -25,11 +26,12 @@ use crate::http::eventually;
 use crate::promise::{ALERT_MS_MAX, Evidence, Promise, STALL_MS_MAX};
 use crate::record::Recorder;
 use crate::record::answer::Said;
-use crate::record::feed::{Feed, Style};
+use crate::record::feed::{Feed, Place, Style};
 use crate::record::figures::Figures;
 use crate::record::ledger::Ledger;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const EXPORT_CHUNKS_AHEAD: usize = 2_000;
 const EXPORT_BLOCK_BYTES: usize = 8 << 20;
 
 pub struct Checks {
@@ -82,13 +84,14 @@ impl fmt::Display for Verdict {
             exported,
             events,
             episodes,
+            convoys,
             messages,
             messages_released,
             messages_repeated,
             ..
         } = self.figures;
         write!(out, "{}: {exported} fixes, {events} events ", self.word())?;
-        write!(out, "({episodes} episodes), {}", self.figures)?;
+        write!(out, "({episodes} episodes, {convoys} scripted convoys), {}", self.figures)?;
         write!(out, "\n  {messages} webhook messages ({messages_released} released), ")?;
         write!(out, "{messages_repeated} repeats; writes {:?}, ", self.figures.writes_kept)?;
         write!(out, "answered {:?}", self.figures.write_answers)?;
@@ -106,7 +109,7 @@ impl fmt::Display for Verdict {
 
 impl Checks {
     /// Waits for the load's last slice, ends the recording, and checks every promise.
-    pub async fn run(&self, recorder: &Recorder) -> Verdict {
+    pub async fn run(&self, recorder: &Arc<Recorder>) -> Verdict {
         if let Err(error) = self.compare(recorder).await {
             recorder.findings.add(Promise::Recovers, || format!("{error:#}"));
         }
@@ -115,7 +118,7 @@ impl Checks {
         Verdict::of(recorder)
     }
 
-    async fn compare(&self, recorder: &Recorder) -> Result<()> {
+    async fn compare(&self, recorder: &Arc<Recorder>) -> Result<()> {
         recorder.faults_are_over.store(true, Relaxed);
         let wanted = recorder.clock.now_ms().div_euclid(recorder.settings.slice_ms);
         recorder.clock.sleep_until(recorder.close_ms(wanted)).await;
@@ -131,8 +134,23 @@ impl Checks {
         let (feed, serving) = self.compare_feeds(recorder, &followed, last).await?;
         let events = feed.events_through(last);
         recorder.figures.lock().events = events.len();
-        dispatch::check(recorder, &serving, last).await?;
+        let (shared, nodes) = (recorder.clone(), serving.clone());
+        let dispatch = tokio::spawn(async move { dispatch::check(&shared, &nodes, last).await });
+        let exports = self.compare_exports(recorder, ledger, &serving, last, events).await;
+        dispatch.await?.and(exports)
+    }
 
+    async fn compare_exports(
+        &self,
+        recorder: &Recorder,
+        ledger: Ledger,
+        serving: &[usize],
+        last: Slice,
+        events: &[(Place, u64)],
+    ) -> Result<()> {
+        let started = Instant::now();
+        // The whole status, since it also has the changes of the settings.
+        let status = eventually(PATIENCE, || recorder.nodes.status::<serde_json::Value>()).await?;
         let mut export = recorder.nodes.command(&self.convoy, "export", serving[0]);
         let inputs = export.arg("--route-inputs").output().await?;
         ensure!(
@@ -142,20 +160,24 @@ impl Checks {
         );
         let mut reference = Reference::start(
             &self.convoy,
-            &recorder.settings_json,
+            &status.to_string(),
             &inputs.stdout,
             last,
             events.into(),
         )?;
-        for (turn, node) in serving.into_iter().take(self.exports).enumerate() {
+        for (turn, node) in serving.iter().copied().take(self.exports).enumerate() {
             let reference = (turn == 0).then_some(&mut reference);
             let audited = audit_export(recorder, &ledger, node, reference).await;
             audited.with_context(|| format!("exporting from {}", recorder.nodes.url(node)))?;
         }
         drop(ledger);
+        let exported = started.elapsed();
         if let Some(difference) = block_in_place(|| reference.finish())? {
             recorder.findings.add(Promise::Reference, || difference);
         }
+        let more = started.elapsed() - exported;
+        let remark = format!("exports took {exported:.0?}, and the reference {more:.0?} more");
+        recorder.figures.lock().remarks.push(remark);
         Ok(())
     }
 
@@ -262,18 +284,29 @@ async fn audit_export(
         Ok(timeout(PATIENCE, request.send()).await??.error_for_status()?)
     })
     .await?;
+    // It is read ahead, so that the node, the audit and the reference all work at once.
+    let (arrived, mut chunks) = tokio::sync::mpsc::channel(EXPORT_CHUNKS_AHEAD);
+    tokio::spawn(async move {
+        while let Some(chunk) = answer.chunk().await.transpose() {
+            let has_failed = chunk.is_err();
+            if arrived.send(chunk).await.is_err() || has_failed {
+                break;
+            }
+        }
+    });
     let (mut block, mut rows, mut ended) = (Vec::new(), 0, false);
     while !ended {
-        match timeout(PATIENCE, answer.chunk()).await?? {
-            Some(chunk) => block.extend_from_slice(&chunk),
+        match timeout(PATIENCE, chunks.recv()).await? {
+            Some(chunk) => block.extend_from_slice(&chunk?),
             None => ended = true,
         }
         if ended || block.len() >= EXPORT_BLOCK_BYTES {
             let whole = block.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1);
             let lines = str::from_utf8(&block[..whole])?;
             ensure!(rows > 0 || lines.starts_with(HEADER), "the export's header is not {HEADER}");
-            let mut pass_on = || reference.as_mut().map_or(Ok(()), |to| to.take(lines.as_bytes()));
-            rows += block_in_place(|| pass_on().map(|()| audit.take(lines)))?;
+            let pass_on = || reference.as_mut().map_or(Ok(()), |to| to.take(lines.as_bytes()));
+            let (passed, taken) = block_in_place(|| rayon::join(pass_on, || audit.take(lines)));
+            rows += passed.map(|()| taken)?;
             block.drain(..whole);
         }
     }

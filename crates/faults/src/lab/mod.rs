@@ -33,6 +33,7 @@ use crate::check::{Checks, Verdict};
 use crate::http::{Nodes, ReplicaSet, Status, Target, eventually};
 use crate::promise::Promise;
 use crate::record::Recorder;
+use crate::record::carrier::Carrier;
 use crate::record::load::Load;
 
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -156,7 +157,8 @@ impl Lab {
             late_s_max: Some(self.recorder.settings.lateness_ms as f64 / 1e3 + 10.0),
             ..(self.shape.traffic)()
         };
-        self.load = Some(Load::start(&self.recorder, &traffic, &BodyFormat::ALL)?);
+        self.load =
+            Some(Load::start(&self.recorder, &traffic, &BodyFormat::ALL, Carrier::default())?);
         Ok(())
     }
 

@@ -43,11 +43,15 @@ pub struct Figures {
     pub trip_events: usize,
     /// Route and pace episodes, the scripted ones included.
     pub episodes: usize,
+    /// The scripted convoys that were judged.
+    pub convoys: usize,
     /// The dispatcher's requests, by HTTP status.
     pub write_answers: BTreeMap<u16, u64>,
     pub writes_kept: BTreeMap<Kind, u64>,
     /// Distinct webhook messages, over all endpoints.
     pub messages: usize,
+    /// How many more were about alerts that have no event.
+    pub messages_aside: usize,
     pub messages_released: usize,
     pub messages_repeated: u64,
 }

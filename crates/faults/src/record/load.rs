@@ -1,5 +1,5 @@
 //! Open-loop load: each batch leaves at its time, however the earlier ones fared. The scripted trips
-//! and the dispatcher start and stop with it.
+//! and convoys and the dispatcher start and stop with it.
 
 use std::sync::Arc;
 
@@ -12,9 +12,10 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::carrier::Carrier;
 use super::probes::Probes;
 use super::row::Row;
-use super::{Recorder, desk, trips};
+use super::{Recorder, convoys, desk, trips};
 
 /// Reports that arrive within this much real time share a request.
 const TICK_MS: Millis = 20;
@@ -36,6 +37,7 @@ impl Load {
         recorder: &Arc<Recorder>,
         traffic: &TrafficOptions,
         formats: &[BodyFormat],
+        carrier: Carrier,
     ) -> Result<Self> {
         let world = World::new(traffic)?;
         let lead_ms = Millis::from(world.vehicles() / VEHICLES_READY_A_MS) * recorder.clock.speed();
@@ -52,8 +54,9 @@ impl Load {
         let driver = async move {
             let under_way = TaskTracker::new();
             tokio::join!(
-                drive(&recorder, seconds, probes, formats, &stopped, &under_way),
+                drive(&recorder, seconds, probes, carrier, formats, &stopped, &under_way),
                 trips::drive(&recorder, &stopped, &under_way),
+                convoys::drive(&recorder, &stopped, &under_way),
                 desk::work(&recorder, &stopped, &under_way),
             );
             under_way.close();
@@ -79,6 +82,7 @@ async fn drive(
     recorder: &Arc<Recorder>,
     mut seconds: mpsc::Receiver<Vec<Report>>,
     mut probes: Probes,
+    mut carrier: Carrier,
     formats: Vec<BodyFormat>,
     stop: &CancellationToken,
     under_way: &TaskTracker,
@@ -100,6 +104,7 @@ async fn drive(
             let due_ms = batch[batch.len() - 1].received_ms;
             clock.sleep_until(due_ms).await;
             recorder.figures.lock().sent_behind(clock.real_ms_since(due_ms));
+            let rows = carrier.pass(rows, due_ms, recorder, under_way);
             if number % PROBE_EVERY == 0 {
                 send(probes.beside(&rows, clock.now_ms()), format);
             }

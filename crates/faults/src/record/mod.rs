@@ -4,6 +4,8 @@
 //! machine. What an answer shows by itself is judged at once; the rest waits for [`crate::check`].
 
 pub mod answer;
+pub mod carrier;
+pub mod convoys;
 pub mod desk;
 pub mod feed;
 pub mod figures;
@@ -27,6 +29,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::convoys::Driven;
 use self::desk::Desk;
 use self::feed::{Feed, Style};
 use self::figures::Figures;
@@ -46,7 +49,7 @@ pub struct Recorder {
     pub clock: Clock,
     pub settings: Settings,
     /// The settings as the cluster gave them, since another release may have other fields.
-    pub settings_json: String,
+    pub settings_json: serde_json::Value,
     pub first_slice: Slice,
     /// When the recording began. Fixes received earlier are somebody else's.
     pub started_ms: Millis,
@@ -56,6 +59,7 @@ pub struct Recorder {
     pub figures: Mutex<Figures>,
     pub ledger: Mutex<Ledger>,
     pub desk: Mutex<Desk>,
+    pub convoys: Mutex<Driven>,
     pub inboxes: Mutex<Vec<Inbox>>,
     pub faults_are_over: AtomicBool,
     /// Cancel it to end every client.
@@ -74,7 +78,7 @@ impl Recorder {
         let clock = Clock::of(&charter);
         let recorder = Arc::new(Self {
             settings: charter.settings,
-            settings_json: status["charter"]["settings"].to_string(),
+            settings_json: status["charter"]["settings"].clone(),
             first_slice: charter.first_slice,
             started_ms: clock.now_ms(),
             tolerance_ms: tolerance_real_ms * clock.speed(),
@@ -83,6 +87,7 @@ impl Recorder {
             ledger: Mutex::default(),
             cluster: charter.cluster,
             desk: Mutex::default(),
+            convoys: Mutex::default(),
             inboxes: Mutex::default(),
             faults_are_over: false.into(),
             ended: CancellationToken::new(),

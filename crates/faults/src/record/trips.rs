@@ -24,8 +24,8 @@ const DRIVE_MS: Millis = 260_000;
 const HALT_AT_MS: Millis = 60_000;
 const HALT_MS: Millis = 300_000;
 const FORK_M: f64 = 1_200.0;
-const SPEED_MPS: f64 = 15.0;
-const DEGREE_M: f64 = 111e3;
+pub const SPEED_MPS: f64 = 15.0;
+pub const DEGREE_M: f64 = 111e3;
 
 #[derive(Clone, Copy)]
 enum Script {

@@ -73,14 +73,16 @@ async fn sweep(lab: &mut Lab, steps: &[Slowness], in_spells: bool) -> Result<()>
 }
 
 /// The sites are apart from the founding on. They run undisturbed, until their first groups are
-/// reported, and then each role is lost.
+/// reported, and then each role is lost in each way.
 async fn sites(lab: &mut Lab) -> Result<()> {
     let (from_ms, recorder) = (real_now_ms(), lab.recorder.clone());
     let first_groups =
         (recorder.started_ms + recorder.settings.duration_ms) / recorder.settings.slice_ms;
     recorder.clock.sleep_until(recorder.close_ms(first_groups)).await;
     report(lab, "no fault".into(), from_ms);
-    for (fault, role) in [Fault::Kill, Fault::Cut, Fault::Pause].into_iter().zip(Role::ALL) {
+    let of_each_role = |fault| Role::ALL.map(|role| (fault, role));
+    for (fault, role) in [Fault::Kill, Fault::Cut, Fault::Pause].into_iter().flat_map(of_each_role)
+    {
         let (node, from_ms) = (lab.holder(role).await?, real_now_ms());
         recorder.clock.sleep_until(recorder.close_ms(recorder.closing())).await;
         lab.suffer(fault, node, HOLD).await?;
