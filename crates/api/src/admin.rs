@@ -9,7 +9,7 @@ use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, scope};
 /// A century. Beyond it, arithmetic on the period could wrap around and delete what is recent.
 const RETENTION_S_MAX: u64 = 36_525 * 86_400;
 
-/// Drain, remove or recover a node, set retention, erase a vehicle, or back up
+/// Drain, remove or recover a node, change settings or retention, erase a vehicle, or back up
 #[utoipa::path(post, path = "/v1/admin", operation_id = "order", tag = "cluster",
     request_body = Order,
     responses(

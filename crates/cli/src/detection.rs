@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_core::{
-    Group, Kind, Point, Roster, RouteInput, RouteInputLine, Settings, Slice, SliceEvents, Vehicle,
+    Group, Kind, Point, Roster, RouteInput, RouteInputLine, Settings, SettingsChange, Slice,
+    SliceEvents, Vehicle,
 };
 use convoy_formats::ReadOptions;
 
@@ -45,6 +46,17 @@ impl FileArgs {
             warning_slices: settings.warning_slices * u32::from(self.warnings),
             ..settings
         })
+    }
+
+    /// The changes of the settings that a `--settings` file lists.
+    pub fn changes(&self, first: &Settings) -> Result<Vec<SettingsChange>> {
+        let Some(path) = &self.settings.settings_file else { return Ok(Vec::new()) };
+        let json: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
+        let Some(listed) = json.pointer("/charter/changes") else { return Ok(Vec::new()) };
+        let mut changes: Vec<SettingsChange> = serde_json::from_value(listed.clone())?;
+        first.check_changes(&changes)?;
+        changes.iter_mut().for_each(|it| it.settings.warning_slices *= u32::from(self.warnings));
+        Ok(changes)
     }
 
     /// The lines of `--route-inputs`, each with the first slice that it applies to.

@@ -27,7 +27,10 @@ impl StartingPoints {
         let mut usable: Vec<Slice> =
             entries.iter().filter_map(|entry| slice_of(entry.file_name().to_str()?)).collect();
         usable.retain(|&slice| {
-            let from_ms = Reference::warm_up_from_ms(&status.charter.settings, slice);
+            let from_ms = Reference::warm_up_from_ms(
+                &status.charter.settings.longest(&status.charter.changes),
+                slice,
+            );
             status.retains(from_ms) && status.erased_before_ms() <= Some(from_ms)
         });
         usable.sort_unstable();

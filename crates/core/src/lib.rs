@@ -25,6 +25,8 @@ pub use json::EventWriter;
 pub use roster::{Group, Roster};
 pub use route_input::{PAST_TRIP_POINTS_MAX, RouteInput, RouteInputLine};
 pub use segment::Segment;
-pub use settings::{ROUTE_MEMORY_MIB_USUAL, SettingError, Settings, WARNING_SLICES_MAX};
+pub use settings::{
+    ROUTE_MEMORY_MIB_USUAL, SettingError, Settings, SettingsChange, WARNING_SLICES_MAX,
+};
 pub use time::{Millis, Slice};
 pub use trip_event::{TripEvent, TripEventType};

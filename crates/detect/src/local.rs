@@ -55,7 +55,6 @@ struct Lane {
 
 /// A whole fleet's shards.
 pub struct Local {
-    settings: Settings,
     lanes: Vec<Lane>,
     /// The rows being ingested, by thread and shard. It is kept for its memory.
     dealt: Vec<Vec<ReceivedBatch>>,
@@ -69,7 +68,7 @@ impl Local {
             verdicts: Verdicts::default(),
             latest_saved_ms: None,
         };
-        Self { settings, lanes: (0..shards).map(lane).collect(), dealt: Vec::new() }
+        Self { lanes: (0..shards).map(lane).collect(), dealt: Vec::new() }
     }
 
     /// The count of shards that is quickest for that many fixes a slice: one at which a shard fits
@@ -84,6 +83,11 @@ impl Local {
 
     pub fn shards_mut(&mut self) -> impl ExactSizeIterator<Item = &mut Shard> {
         self.lanes.iter_mut().map(|lane| &mut lane.shard)
+    }
+
+    /// Those of slice [`Self::next`].
+    pub fn settings(&self) -> &Settings {
+        self.lanes[0].shard.settings()
     }
 
     /// The next slice to detect.
@@ -171,7 +175,7 @@ impl Local {
     pub fn plan(&self, parts: usize) -> Plan {
         let count = SAMPLE_POINTS.div_ceil(self.lanes.len());
         let sample: Vec<_> = self.shards().flat_map(|shard| shard.sample(count)).collect();
-        Plan::balance(&self.settings, &sample, parts)
+        Plan::balance(self.settings(), &sample, parts)
     }
 
     /// Detects slice [`Self::next`], which must be sealed. `done` is told as each stage ends.
@@ -197,11 +201,11 @@ impl Local {
         reducers: usize,
         mut done: impl FnMut(Stage),
     ) -> SliceEvents {
-        let labels = label(&self.settings, plan, &segments);
+        let labels = label(self.settings(), plan, &segments);
         done(Stage::Clusters);
         let again: Option<Vec<_>> =
             self.lanes.par_iter().map(|it| it.shard.second_segments()).collect();
-        let again = again.map(|segments| (label(&self.settings, plan, &segments), segments));
+        let again = again.map(|segments| (label(self.settings(), plan, &segments), segments));
         done(Stage::Rejudge);
         self.chain(&segments, labels, again, reducers, Scope::Restless, done)
     }
@@ -217,7 +221,7 @@ impl Local {
         scope: Scope,
         mut done: impl FnMut(Stage),
     ) -> SliceEvents {
-        let (settings, slice) = (self.settings, self.next());
+        let (settings, slice) = (*self.settings(), self.next());
         let (nominations, mut drafts): (Vec<_>, Vec<_>) = (&self.lanes, segments, labels)
             .into_par_iter()
             .map(|(lane, segments, labels)| lane.shard.nominate(segments, labels, parts, scope))

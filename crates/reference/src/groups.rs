@@ -9,6 +9,7 @@ use crate::dbscan;
 use crate::fleet::Fleet;
 
 /// One slice's vehicles that have a segment, by number.
+#[derive(Clone)]
 pub struct Snapshot(Vec<Option<Member>>);
 
 #[derive(Clone, Copy)]
@@ -28,7 +29,11 @@ pub struct Found {
 impl Snapshot {
     pub fn new(settings: &Settings, segments: &[Option<Segment>]) -> Self {
         let present: Vec<Segment> = segments.iter().flatten().copied().collect();
-        let mut clusters = dbscan(settings, &present).into_iter();
+        let (clusters, mut sizes) = (dbscan(settings, &present), vec![0; present.len()]);
+        clusters.iter().flatten().for_each(|&cluster| sizes[cluster] += 1);
+        // A cluster that is too small for a group now counts for none after a change either.
+        let counts = |&cluster: &usize| sizes[cluster] >= settings.group_size;
+        let mut clusters = clusters.into_iter().map(|cluster| cluster.filter(counts));
         let member = |segment: &Option<Segment>| {
             let segment = segment.as_ref()?;
             let cluster = clusters.next().flatten().map(|cluster| cluster as u32);

@@ -26,7 +26,8 @@ mod warnings;
 use std::collections::VecDeque;
 
 use convoy_core::{
-    Event, Fix, Millis, Roster, RouteInput, Settings, Slice, SliceEvents, TripEvent, Verdict,
+    Event, Fix, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
+    TripEvent, Verdict,
 };
 use convoy_routes::local::Scorer;
 use rayon::prelude::*;
@@ -57,7 +58,9 @@ fn warm_up_from(settings: &Settings, first: Slice) -> Slice {
 
 /// Takes fixes in the order in which they were received, and gives each slice's events and groups.
 pub struct Reference {
+    /// The first settings, which statuses and trips always go by.
     settings: Settings,
+    changes: Vec<SettingsChange>,
     fleet: Fleet,
     /// The first slice to report. Those before it only fill `history`.
     first: Slice,
@@ -94,6 +97,7 @@ impl Reference {
     pub fn new(settings: Settings, first: Slice, roster: Roster) -> Self {
         Self {
             settings,
+            changes: Vec::new(),
             fleet: Fleet::default(),
             first,
             trips_from: first,
@@ -108,6 +112,12 @@ impl Reference {
             scorer: Scorer::new(settings, 1),
             trip_events: VecDeque::new(),
         }
+    }
+
+    /// Follows changes of the settings. It then needs the warm-up of [`Settings::longest`].
+    pub fn with_changes(self, changes: Vec<SettingsChange>) -> Self {
+        let next = self.next.min(warm_up_from(&self.settings.longest(&changes), self.first));
+        Self { changes, next, ..self }
     }
 
     /// Follows trips from an earlier slice than the first to report, so that the model has learned
@@ -141,13 +151,14 @@ impl Reference {
         through: Slice,
         each: &mut impl FnMut(Report<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let lag = self.settings.rejudge_lag() as Slice;
+        let warm_up = warm_up_from(&self.settings.longest(&self.changes), self.first);
         if through + 1 < self.next {
             // However long the run before the warm-up is, its fixes are not kept.
             self.fleet.forget_before(&self.settings, through + 1);
         }
         while self.next <= through {
-            let (settings, next) = (&self.settings, self.next);
+            let (next, rule) = (self.next, self.settings.at(&self.changes, self.next));
+            let (settings, lag) = (&rule.settings, rule.settings.rejudge_lag() as Slice);
             self.empty_slices = if self.fleet.is_empty() { self.empty_slices + 1 } else { 0 };
             // Warnings read the views of the slices that are waiting.
             let earliest = self.waiting.first().map_or(next, |(slice, ..)| *slice);
@@ -159,11 +170,12 @@ impl Reference {
                 let events = self.scorer.score(self.next, &[present]);
                 self.trip_events.extend((self.next >= self.first).then_some(events));
             }
-            let is_empty = self.empty_slices > self.settings.linger_slices && self.scorer.idle();
+            let is_empty = self.empty_slices > settings.linger_slices && self.scorer.idle();
             let judgements = segments.len() * (1 + usize::from(lag > 0));
             let at_once = slices_at_once(rayon::current_num_threads(), judgements);
-            if next >= warm_up_from(settings, self.first) {
-                let again = (lag > 0).then(|| self.fleet.segments(settings, next - lag, next));
+            if next >= warm_up {
+                let again =
+                    rule.rejudged_at(next).map(|slice| self.fleet.segments(settings, slice, next));
                 self.waiting.push((next, segments, again));
             }
             // By now every group has ended, and further empty slices change nothing.
@@ -181,18 +193,24 @@ impl Reference {
         &mut self,
         each: &mut impl FnMut(Report<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let settings = &self.settings;
         let waiting = std::mem::take(&mut self.waiting).into_par_iter();
-        let cluster = |segments: Segments| Snapshot::new(settings, &segments);
         let snapshots: Vec<_> = waiting
             .map(|(slice, first, again)| {
+                let settings = &self.settings.at(&self.changes, slice).settings;
+                let cluster = |segments: Segments| Snapshot::new(settings, &segments);
                 (slice, rayon::join(|| cluster(first), || again.map(cluster)))
             })
             .collect();
         for (slice, (snapshot, again)) in snapshots {
-            if self.history.len() == settings.duration_slices() {
-                self.history.pop_front();
+            let settings = &self.settings.at(&self.changes, slice).settings;
+            // Slices that a shorter duration has forgotten count as the oldest that it has not.
+            while let Some(oldest) = self.history.front()
+                && self.history.len() < settings.duration_slices()
+            {
+                self.history.push_front(oldest.clone());
             }
+            self.history
+                .drain(..(self.history.len() + 1).saturating_sub(settings.duration_slices()));
             self.history.push_back(snapshot);
             if let Some(known) = self.known.take_if(|_| slice >= self.first) {
                 self.roster = known;

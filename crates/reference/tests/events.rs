@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use convoy_core::{
-    Event, Fix, Millis, Point, ReceivedBatch, Roster, Settings, Slice, SliceEvents, Verdict,
+    Event, Fix, Millis, Point, ReceivedBatch, Roster, Settings, SettingsChange, Slice, SliceEvents,
+    Verdict,
 };
 use convoy_detect::cells::Plan;
 use convoy_detect::local::Local;
@@ -49,6 +50,7 @@ impl Column {
 struct Case {
     seed: u64,
     settings: Settings,
+    changes: Vec<SettingsChange>,
     /// By `received`. The order of rows received together is part of the case.
     rows: Vec<(Millis, String, Fix)>,
     first: Slice,
@@ -79,6 +81,23 @@ fn random_settings(rng: &mut StdRng) -> Settings {
         warning_slices: pick(&[0, 1, 4, 4]) as u32,
         ..Settings::default()
     }
+}
+
+/// Other values for about half of the settings that can change.
+fn changed(rng: &mut StdRng, settings: Settings) -> Settings {
+    let other = random_settings(rng);
+    let values = [
+        ("radius_m", settings.radius_m * rng.random_range(0.5..2.0)),
+        ("group_size", other.group_size.into()),
+        ("duration_ms", other.duration_slices() as f64 * settings.slice_ms as f64),
+        ("density", other.density.into()),
+        ("crowd_above", other.crowd_above.into()),
+        ("rejudge_slices", other.rejudge_slices.into()),
+        ("linger_slices", other.linger_slices.into()),
+        ("warning_slices", other.warning_slices.into()),
+    ];
+    let values = values.into_iter().filter(|_| rng.random_bool(0.5));
+    settings.with_values(&values.map(|(name, value)| (name.into(), value)).collect()).unwrap()
 }
 
 impl Case {
@@ -126,20 +145,27 @@ impl Case {
         rows.sort_by_key(|(received_ms, ..)| *received_ms);
         let (first, last) =
             (settings.closed_at(rows[0].0) + 1, settings.slice_of(end_ms + pause_ms) + 20);
-        Self { seed, settings, rows, first, last }
+        let mut from_slice = first;
+        let change = |_| {
+            from_slice += [1, 2, 5, 15, 25].choose(rng).unwrap();
+            SettingsChange { from_slice, settings: changed(rng, settings) }
+        };
+        let changes = (0..seed % 3 * 3).map(change).collect();
+        Self { seed, settings, changes, rows, first, last }
     }
 
     /// The reference's events from slice `first`, and how many fixes it saved.
     fn reference(&self, first: Slice, roster: Roster) -> (Vec<SliceEvents>, u64) {
         let (mut followed, mut slices, mut saved) = (roster.clone(), Vec::new(), 0);
-        let mut reference = Reference::new(self.settings, first, roster);
+        let mut reference =
+            Reference::new(self.settings, first, roster).with_changes(self.changes.clone());
         let each = &mut |report: Report| {
             followed.apply(&report.events.events);
             assert_eq!(&followed, report.roster, "seed {}", self.seed);
             slices.extend(Some(report.events).filter(|slice| !slice.events.is_empty()));
             Ok::<_, Infallible>(())
         };
-        let from_ms = Reference::warm_up_from_ms(&self.settings, first);
+        let from_ms = Reference::warm_up_from_ms(&self.settings.longest(&self.changes), first);
         let rows = self.rows.iter().filter(|row| row.0 >= from_ms);
         let rows: Vec<_> = rows.map(|(ms, vehicle, fix)| (vehicle.as_bytes(), *fix, *ms)).collect();
         let epoch = |row: &(_, _, Millis)| self.settings.closed_at(row.2);
@@ -156,6 +182,7 @@ impl Case {
     fn partitioned(&self, halo_factor: f64) -> (Vec<SliceEvents>, u64) {
         let (settings, rng) = (&self.settings, &mut StdRng::seed_from_u64(!self.seed));
         let mut local = Local::new(*settings, *[1, 2, 5, 12].choose(rng).unwrap(), self.first);
+        local.shards_mut().for_each(|shard| shard.schedule(&self.changes));
         let mut scorer = Scorer::new(*settings, local.shards().len());
         let mut epochs = BTreeMap::<Slice, ReceivedBatch>::new();
         for (received_ms, vehicle, fix) in &self.rows {
@@ -171,7 +198,7 @@ impl Case {
                 let count = rng.random_range(0..40);
                 let sample: Vec<Point> =
                     self.rows.choose_multiple(rng, count).map(|row| row.2.point).collect();
-                let plan = Plan::balance(settings, &sample, rng.random_range(1..20))
+                let plan = Plan::balance(local.settings(), &sample, rng.random_range(1..20))
                     .with_halo_scaled(halo_factor);
                 let segments = local.segments();
                 let trips = scorer.score(local.next(), &fleets(local.shards(), &segments));

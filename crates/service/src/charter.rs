@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Settings, Slice};
+use convoy_core::{Millis, Settings, SettingsChange, Slice};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
@@ -21,6 +21,7 @@ pub const FIRST_VERSION: ClusterVersion = 1;
 #[serde(remote = "Self")]
 pub struct Charter {
     pub cluster: String,
+    /// The settings at the founding.
     pub settings: Settings,
     /// The first slice that the cluster could take fixes for.
     pub first_slice: i64,
@@ -31,6 +32,9 @@ pub struct Charter {
     /// The cluster versions that have been in force, oldest first.
     #[serde(default)]
     pub versions: Vec<VersionChange>,
+    /// The changes of the settings, past and to come, oldest first.
+    #[serde(default)]
+    pub changes: Vec<SettingsChange>,
 }
 
 /// A cluster version, with the slice from which its rules hold.
@@ -43,6 +47,11 @@ pub struct VersionChange {
 }
 
 impl Charter {
+    /// The settings that hold in a slice, and since when.
+    pub fn at(&self, slice: Slice) -> SettingsChange {
+        self.settings.at(&self.changes, slice)
+    }
+
     /// The cluster's time at an instant of real time.
     pub fn clock_ms(&self, real_ms: Millis) -> Millis {
         self.clock_origin_ms + (real_ms - self.clock_origin_ms) * i64::from(self.clock_speed)
@@ -102,7 +111,15 @@ impl<'de> Visitor<'de> for EitherForm {
         }
         let (settings, first_slice, clock_speed, clock_origin_ms) =
             parts.next_element()?.ok_or_else(cut_short)?;
-        let versions = Vec::new();
-        Ok(Charter { cluster, settings, first_slice, clock_speed, clock_origin_ms, versions })
+        let (versions, changes) = Default::default();
+        Ok(Charter {
+            cluster,
+            settings,
+            first_slice,
+            clock_speed,
+            clock_origin_ms,
+            versions,
+            changes,
+        })
     }
 }

@@ -12,6 +12,7 @@ mod status;
 mod warnings;
 pub mod wire;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -131,6 +132,9 @@ pub enum Order {
     RetainAlerts { seconds: u64 },
     /// Delete the fixes that have been saved of a vehicle.
     Erase { vehicle: String },
+    /// Change detection settings, from a slice on: by default the third after the latest close. It
+    /// replaces any changes that were to come from then on.
+    Set { values: BTreeMap<String, f64>, from_slice: Option<i64> },
 }
 
 #[async_trait]

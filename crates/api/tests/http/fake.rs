@@ -124,6 +124,7 @@ impl Service for Fake {
             first_slice: FIRST,
             clock_speed: 1,
             clock_origin_ms: 0,
+            changes: Vec::new(),
             versions: Vec::new(),
         }))
     }

@@ -1,6 +1,10 @@
 //! `convoy admin`: operators' orders.
 
-use convoy_client::ConnectArgs;
+use std::collections::BTreeMap;
+
+use convoy_client::{Client, ConnectArgs};
+use convoy_core::SettingsChange;
+use convoy_core::time::rfc3339;
 use convoy_service::Order;
 use jiff::{Span, SpanRelativeTo, Unit};
 
@@ -38,6 +42,15 @@ enum Action {
     },
     /// Follow the clocks after a jump or a long stop, and count that time towards retention
     TrustClock,
+    /// Change radius_m, group_size, duration_ms, density, crowd_above, rejudge_slices, linger_slices
+    /// or warning_slices
+    Set {
+        #[arg(required = true, value_name = "NAME=VALUE", value_parser = parse_setting)]
+        values: Vec<(String, f64)>,
+        /// The first slice to go by them [default: the third after the latest close]
+        #[arg(long, value_name = "SLICE")]
+        from_slice: Option<i64>,
+    },
     /// Delete saved fixes and alerts once they are older than a period
     Retain {
         /// Such as 30d or 12h, or `forever`
@@ -76,6 +89,35 @@ fn retain(seconds: u64, only: Option<Retained>) -> (String, Order) {
     (format!("{what} are kept for {period}"), order)
 }
 
+/// A name may be written as its flag is.
+fn parse_setting(text: &str) -> Result<(String, f64), &'static str> {
+    let parts =
+        text.split_once('=').and_then(|(name, value)| Some((name, value.parse::<f64>().ok()?)));
+    let (name, value) = parts
+        .filter(|(_, value)| value.is_finite())
+        .ok_or("expected a name and a number, such as radius_m=80")?;
+    Ok((name.replace('-', "_"), value))
+}
+
+/// Gives the order, and says from when on the values hold.
+async fn set(
+    client: &Client,
+    values: BTreeMap<String, f64>,
+    from_slice: Option<i64>,
+) -> anyhow::Result<()> {
+    client.order(&Order::Set { values, from_slice }).await?;
+    let charter = client.status().await?.charter;
+    match charter.changes.last() {
+        Some(&SettingsChange { from_slice, settings }) => {
+            let end = rfc3339(settings.end_of(from_slice));
+            eprintln!("these settings hold from slice {from_slice} on, which ends at {end}");
+        }
+        None => eprintln!("the cluster keeps the settings that it was founded with"),
+    }
+    println!("{}", serde_json::to_string(&charter.at(i64::MAX).settings)?);
+    Ok(())
+}
+
 /// Gives 0 for `forever`, and for nothing else.
 pub fn parse_period_s(text: &str) -> Result<u64, &'static str> {
     if text == "forever" {
@@ -93,6 +135,9 @@ pub fn parse_period_s(text: &str) -> Result<u64, &'static str> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (done, order) = match args.action {
+        Action::Set { values, from_slice } => {
+            return set(&args.connect.connect()?, values.into_iter().collect(), from_slice).await;
+        }
         Action::Drain { node } => {
             (format!("{node} is draining; `convoy status` shows its copies"), Order::Drain { node })
         }

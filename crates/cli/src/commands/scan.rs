@@ -34,6 +34,7 @@ pub struct Args {
 
 pub fn run(Args { timings, common: args }: Args) -> Result<()> {
     let settings = args.settings()?;
+    let changes = args.changes(&settings)?;
     let start = args.span.start(&settings)?;
     args.start_threads()?;
     allocator::keep_freed_memory(config::machine_memory_bytes() / 5 * 4);
@@ -44,9 +45,11 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
     let shards = Local::best_shards(tally.accepted as usize / epochs.len().max(1));
     let mut scorer = Scorer::new(settings, shards);
     args.route_inputs()?.into_iter().for_each(|(from, input)| scorer.add_input(from, input));
+    let mut local = Local::new(settings, shards, settings.closed_at(0) + 1);
+    local.shards_mut().for_each(|shard| shard.schedule(&changes));
     let mut scan = Scan {
-        settings,
-        local: Local::new(settings, shards, settings.closed_at(0) + 1),
+        settings: settings.longest(&changes),
+        local,
         scorer: (settings.routes && !args.groups).then_some(scorer),
         last: args.span.last_slice,
         groups: args.groups,
@@ -92,6 +95,7 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
 }
 
 struct Scan {
+    /// Of those that change, the ones that need the longest warm-up.
     settings: Settings,
     local: Local,
     scorer: Option<Scorer>,
@@ -229,7 +233,7 @@ impl Scan {
         if self.has_found {
             return;
         }
-        let Settings { group_size, duration_ms, radius_m, .. } = self.settings;
+        let Settings { group_size, duration_ms, radius_m, .. } = *self.local.settings();
         let (needed_s, span_s) = (duration_ms / 1000, census.span_ms() / 1000);
         let why = if census.vehicles() < group_size.into() {
             format!("a group needs {group_size} vehicles (--group-size)")

@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<()> {
 fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<(Slice, Slice)> {
     let (settings, oldest) = (status.charter.settings, status.charter.first_slice);
     let end = |slice| rfc3339(settings.end_of(slice));
+    let longest = settings.longest(&status.charter.changes);
     let erased_ms = status.erased_before_ms();
     let is_whole = |from_ms| status.retains(from_ms) && erased_ms <= Some(from_ms);
     let cause = match erased_ms.filter(|&erased_ms| status.retains(erased_ms)) {
@@ -81,7 +82,7 @@ fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<
         eprintln!("earlier slices cannot be checked: {cause}");
     }
     let earliest = (status.retained_from..)
-        .find(|&slice| is_whole(Reference::warm_up_from_ms(&settings, slice)))
+        .find(|&slice| is_whole(Reference::warm_up_from_ms(&longest, slice)))
         .map_or(oldest, |slice| slice.max(oldest));
     let first =
         args.from.map_or(resume.unwrap_or(earliest), |ms| settings.slice_of(ms - 1).max(oldest));
@@ -132,7 +133,9 @@ fn reference(
     if let Some(earlier @ 1..) = start.map(|start| first - start) {
         eprintln!("following trips through {earlier} earlier slices; --no-routes skips that");
     }
-    Ok(Reference::new(settings, first, roster).with_trips_from(start.unwrap_or(first)))
+    let reference =
+        Reference::new(settings, first, roster).with_changes(status.charter.changes.clone());
+    Ok(reference.with_trips_from(start.unwrap_or(first)))
 }
 
 fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
@@ -159,7 +162,7 @@ fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
     }
     let mut inputs_from = routes.then_some(start);
     let mut feed = Feed::new(cluster, settings, first, skip_reason.is_none());
-    let mut from_ms = Reference::warm_up_from_ms(&settings, start);
+    let mut from_ms = Reference::warm_up_from_ms(&settings.longest(&status.charter.changes), start);
     let (mut stretch_slices, mut fixes) = (6, 0);
     while from_ms < settings.close_of(last) {
         let through = last.min(settings.closed_at(from_ms) + stretch_slices);
@@ -290,13 +293,8 @@ struct Key {
 
 impl<'a> Feed<'a> {
     fn new(cluster: &'a Cluster, settings: Settings, first: Slice, with_trips: bool) -> Self {
-        let (query, lines) = (
-            AlertQuery {
-                warnings: settings.warning_slices > 0,
-                ..AlertQuery::after_slice(first - 1)
-            },
-            VecDeque::new(),
-        );
+        let (query, lines) =
+            (AlertQuery { warnings: true, ..AlertQuery::after_slice(first - 1) }, VecDeque::new());
         Self {
             cluster,
             settings,

@@ -67,3 +67,44 @@ fn verify_passes_the_truth_and_names_a_lie() {
     let from = format!("--from {}", rfc3339(settings.end_of(warmed_up - 1)));
     site.refuse(&verify(&pruned, &from), "no longer retained");
 }
+
+#[test]
+fn settings_change_in_a_running_cluster_and_every_check_follows() {
+    let site = Site::new();
+    let url = site.up("--nodes 1 --clock-speed 25 --duration-ms 80000").remove(0).url;
+    let connect = ConnectArgs::of_urls([&url]);
+    site.refuse(&format!("admin set slice_ms=5000 --url {url}"), "slice_ms cannot be set");
+    site.refuse(&format!("admin set density=4 --from-slice 7 --url {url}"), "from_slice is 7");
+    let began = status(&connect);
+    let settings = began.charter.settings;
+    let from = settings.slice_of(began.now_ms) + 25;
+    site.run(&format!("admin set radius-m=45 duration_ms=100000 --from-slice {from} --url {url}"));
+    site.run(&format!("sim --url {url} --vehicles 500 --duration-s 400"));
+    let last = from + 10;
+    eventually("the traffic is published", || status(&connect).published >= last);
+
+    let until = rfc3339(settings.end_of(last));
+    for first in [from - 20, from, from + 2] {
+        site.run(&format!(
+            "verify --url {url} --from {} --until {until}",
+            rfc3339(settings.end_of(first))
+        ));
+    }
+    std::fs::write(site.path("status.json"), site.run(&format!("status --json --url {url}")))
+        .unwrap();
+    std::fs::write(site.path("fixes.csv"), site.run(&format!("export --url {url}"))).unwrap();
+    let file = format!("fixes.csv --warnings --last-slice {last}");
+    let scanned = site.run(&format!("scan {file} --settings status.json"));
+    assert!(site.run(&format!("alerts --warnings --url {url}")).starts_with(&scanned));
+    assert_eq!(site.run(&format!("reference {file} --settings status.json")), scanned);
+    assert_ne!(site.run(&format!("scan {file} --duration-ms 80000")), scanned);
+
+    let groups = site.run(&format!("alerts --groups --url {url}"));
+    let ids = |slice| {
+        let end = rfc3339(settings.end_of(slice));
+        let lines = groups.lines().filter(move |line| line.contains(&end));
+        lines.map(|line| line.parse::<serde_json::Value>().unwrap()["id"].clone())
+    };
+    let kept = ids(from + 5).filter(|id| ids(from - 1).any(|old| old == *id)).count();
+    assert!(2 * kept > ids(from - 1).count(), "only {kept} groups have kept their IDs");
+}

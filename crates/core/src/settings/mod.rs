@@ -1,11 +1,13 @@
-//! The numbers that define a group. They are fixed when a cluster is created.
+//! The numbers that define a group. Some can [change] while a cluster runs.
 
+mod change;
 mod stored;
 
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::change::SettingsChange;
 use crate::{Millis, Slice};
 
 /// The most that a cluster gives to route alerts by itself, and what a file gets.

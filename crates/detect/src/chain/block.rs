@@ -48,7 +48,7 @@ impl<'a> Old<'a> {
         if out.slice - linger.since >= out.settings.linger_slices.into() {
             return Some(if linger.is_silent { Ending::Silent } else { Ending::Dispersed });
         }
-        if self.linger.is_none() {
+        if linger.since == out.slice {
             self.members().for_each(|member| out.notify(member, Notice::Linger(linger)));
         } else if self.linger != Some(linger) {
             out.notify(smallest(&self.overlaps), Notice::Linger(linger));
@@ -115,7 +115,9 @@ pub fn decide(members: &mut [Candidate], out: &mut Reducer) {
             Some(heir) => (!is_parent(heir)).then(|| Ending::Merged(ids[heir].clone())),
             None => old.fade(out),
         };
-        if old.linger.is_some() && (heir.is_some() || ending.is_some()) {
+        if old.linger.is_some_and(|linger| linger.since < out.slice)
+            && (heir.is_some() || ending.is_some())
+        {
             old.members().for_each(|member| out.notify(member, Notice::Release));
         }
         let Some(change) = ending.map(GroupChange::Ended) else { continue };

@@ -59,13 +59,16 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    /// The members of a group that lingers, and of its heirs, still share their cluster of slice
-    /// `n-D+1`. Under a duration too short for that, one reducer takes all.
-    pub fn new(settings: &Settings, reducers: usize) -> Self {
-        let linger = settings.linger_slices as usize;
-        let unshared = linger + settings.rejudge_lag() + 3;
-        let can_share = linger == 0 || unshared <= settings.duration_slices();
-        Self { reducers: if can_share { reducers } else { 1 }, by_digest: linger == 0 }
+    /// The tagged members of a group and those of its heirs still share their cluster of slice
+    /// `n-D+1`, unless the duration is too short for the `reach`: the slices of lingering and lag. Then
+    /// one reducer takes all. Without tags there is no reach.
+    pub fn new(settings: &Settings, reach: Option<usize>, reducers: usize) -> Self {
+        let can_share = reach.is_none_or(|reach| Self::can_share(settings, reach));
+        Self { reducers: if can_share { reducers } else { 1 }, by_digest: reach.is_none() }
+    }
+
+    pub fn can_share(settings: &Settings, reach: usize) -> bool {
+        reach + 3 <= settings.duration_slices()
     }
 
     /// `anchor` is the block's label in slice `n-D+1`.

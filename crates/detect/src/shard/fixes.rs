@@ -23,13 +23,15 @@ pub const INSERT_LINES: usize = 6;
 #[derive(Clone, Copy)]
 pub struct Rule {
     pub settings: Settings,
+    /// What tracks are tested for smoothness by. Its radius may be smaller.
+    pub strictest: Settings,
     lead_bits: u32,
 }
 
 impl Rule {
     pub fn new(settings: Settings) -> Self {
         let open_ms = settings.slice_ms + settings.lateness_ms + settings.ahead_ms_max;
-        Self { settings, lead_bits: (open_ms / settings.slice_ms).ilog2() + 1 }
+        Self { settings, strictest: settings, lead_bits: (open_ms / settings.slice_ms).ilog2() + 1 }
     }
 
     /// The time that one vehicle's fixes can span: 3 days by default, and never below 34 minutes.
@@ -159,6 +161,13 @@ impl Shelf {
         at
     }
 
+    /// Tests every fix again, after the rule has become stricter.
+    pub fn test_smoothness(&mut self, words: &[u32], rule: &Rule) {
+        let fixes = self.read(words, rule);
+        let rough_ms = (1..self.len()).filter_map(|last| fixes.rough_from_ms(last)).max();
+        self.smooth_from = rough_ms.map_or(0, |rough_ms| (rough_ms - self.base_ms) as u32 + 1);
+    }
+
     /// A word that is in the same cache line as the rest of the shelf's record.
     #[inline]
     pub fn word(&self) -> &u32 {
@@ -246,7 +255,7 @@ impl<'a> Fixes<'a> {
     /// smooth starts.
     #[inline(always)]
     fn rough_from_ms(&self, last: usize) -> Option<Millis> {
-        let (settings, b, c) = (&self.rule.settings, self.fix(last - 1), self.fix(last));
+        let (settings, b, c) = (&self.rule.strictest, self.fix(last - 1), self.fix(last));
         let a = last.checked_sub(2).map(|at| self.fix(at));
         if a.is_some_and(|a| track::is_plainly_smooth(settings, &a, &b, &c)) {
             return None;

@@ -253,6 +253,12 @@ impl Fleet {
         }
     }
 
+    pub fn test_smoothness(&mut self, rule: &Rule) {
+        for (slot, Record { shelf, .. }) in self.records.iter_mut().enumerate() {
+            shelf.test_smoothness(self.pages[slot / PAGE_SLOTS].words(shelf), rule);
+        }
+    }
+
     pub fn lay_out(&mut self, rule: &Rule, floor_ms: Millis) {
         (0..self.pages.len()).for_each(|number| self.lay_out_page(number, rule, floor_ms));
     }

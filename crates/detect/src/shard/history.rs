@@ -382,6 +382,50 @@ impl History {
         self.settled[0].each(|slot, mark| self.pasts[slot].anchor = mark);
     }
 
+    /// The second judgement that leaves the next slice's first marks as they are, if the one before did.
+    pub fn unrevised(&self) -> Changes {
+        self.fresh.front().cloned().unwrap_or_default()
+    }
+
+    /// The slots that had all the labels that the groups of slice `n-1` went by, with a digest of those.
+    pub fn old_digests(&self) -> impl Iterator<Item = (u32, u64)> {
+        let is_whole = |past: &Past| {
+            past.labelled == self.whole() && past.oldest.is_some() && past.first.is_some()
+        };
+        let digest = |past: &Past| past.digest ^ past.oldest.share(0) ^ past.first.share(1);
+        (0..)
+            .zip(&self.pasts)
+            .filter(move |(_, past)| is_whole(past))
+            .map(move |(slot, past)| (slot, digest(past)))
+    }
+
+    /// The same marks, all final, under other settings. A longer duration repeats the oldest.
+    pub fn reshaped(&self, settings: &Settings, next: Slice) -> Self {
+        let mut marks = Vec::from_iter(self.pasts.iter().map(|past| past.oldest));
+        let mut columns = VecDeque::from([marks.clone()]);
+        for (index, changes) in self.settled.iter().chain(&self.fresh).enumerate() {
+            if index == self.settled.len() {
+                marks = self.pasts.iter().map(|past| past.first).collect();
+            }
+            changes.each(|slot, mark| marks[slot] = mark);
+            columns.push_back(marks.clone());
+        }
+        let (duration, slots) = (settings.duration_slices(), marks.len());
+        let column = |step: usize| &columns[(step + columns.len()).saturating_sub(duration)];
+        let changes_of = |step: usize| match step {
+            0 => Changes::between(|_| Mark::NONE, column(0)),
+            _ => Changes::between(|slot| column(step - 1)[slot], column(step)),
+        };
+        let chain = Vec::from_iter((0..duration).map(changes_of));
+        let (mut history, lag) = (Self::new(settings), settings.rejudge_lag());
+        for (step, first) in chain.iter().cloned().enumerate() {
+            let second = step.checked_sub(lag).filter(|_| lag > 0).map(|step| chain[step].clone());
+            let judgements = Judgements { first, second: second.unwrap_or_default() };
+            history.push(next - (duration - step) as Slice, judgements, slots);
+        }
+        history
+    }
+
     /// The changes from nothing to a column.
     fn column(&self, mark: impl Fn(&Past) -> Mark) -> Changes {
         Changes::between(|_| Mark::NONE, &Vec::from_iter(self.pasts.iter().map(mark)))

@@ -7,6 +7,7 @@
 //! only read and so can run on any replica any number of times, and then [`Shard::advance`].
 
 mod backlog;
+mod change;
 mod fixes;
 mod fleet;
 mod form;
@@ -22,11 +23,11 @@ mod prospects;
 mod segments;
 mod snapshot;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use convoy_core::{Fix, Millis, Point, Settings, Slice};
+use convoy_core::{Fix, Millis, Point, Settings, SettingsChange, Slice};
 
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
@@ -56,6 +57,8 @@ fn allocated<T>(items: &Vec<T>) -> usize {
 #[derive(Clone)]
 pub struct Shard {
     rule: Rule,
+    legacy: Option<change::Legacy>,
+    coming: VecDeque<SettingsChange>,
     shard: u32,
     shards: u32,
     sealed: Slice,
@@ -68,7 +71,7 @@ pub struct Shard {
     has_labels: bool,
     /// The groups of slice `next - 1` whose smallest member is here, by that member's slot.
     banners: BTreeMap<Slot, Banner>,
-    /// The members of the groups that linger.
+    /// The members of the groups that linger; and after a change of settings, of any group.
     lingering: BTreeMap<Slot, Linger>,
     /// The vehicles that were lately in a forming set, and when last.
     forming: BTreeMap<Slot, Slice>,
@@ -90,6 +93,8 @@ impl Shard {
         assert!(shard < shards && shards <= SHARDS_MAX, "no shard {shard} of {shards}");
         let mut new = Self {
             rule: Rule::new(settings),
+            legacy: None,
+            coming: VecDeque::new(),
             shard: shard as u32,
             shards: shards as u32,
             sealed: first - 1,
@@ -167,11 +172,15 @@ impl Shard {
             return;
         }
         assert!(next <= self.idle_until(), "slice {} is not idle", self.idle_until());
-        // After one duration, nothing is left in the history to roll out.
-        for slice in (self.next..next).take(self.settings().duration_slices()) {
-            self.history.get_mut().push(slice, Judgements::default(), self.fleet.records.len());
+        while self.next < next {
+            let stop = self.coming.front().map_or(next, |change| change.from_slice.min(next));
+            // After one duration, nothing is left in the history to roll out.
+            for slice in (self.next..stop).take(self.settings().duration_slices()) {
+                self.history.get_mut().push(slice, Judgements::default(), self.fleet.records.len());
+            }
+            self.change_at(stop);
+            self.move_to(stop);
         }
-        self.move_to(next);
     }
 
     /// Makes a slice the next, and forgets what neither it nor a repeat can need.
@@ -195,11 +204,6 @@ impl Shard {
 
     fn view_from_ms(&self, slice: Slice) -> Millis {
         self.settings().start_of(slice) - self.settings().look_back_ms
-    }
-
-    /// Where the earlier of the views that are taken at a slice's close starts.
-    fn views_from_ms(&self, slice: Slice) -> Millis {
-        self.view_from_ms(slice - self.settings().rejudge_lag() as Slice)
     }
 
     /// The earliest time for which a fix is still told from a repeat or a conflict.

@@ -9,7 +9,7 @@ use super::history::{Changes, Judgements, Mark, Past, set_bits};
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{
-    Candidate, Labels, NO_LABELS, Nominations, Router, SAME_LABELS, Scope, Wanted, quiet_moving_max,
+    Candidate, Labels, NO_LABELS, Nominations, SAME_LABELS, Scope, Wanted, quiet_moving_max,
 };
 use convoy_core::prefetch::prefetch;
 
@@ -90,6 +90,8 @@ impl Shard {
     ) -> (Vec<Bytes>, Draft) {
         assert_eq!(segments.slice(), self.next, "the segments are of another slice");
         let marks = self.marks(segments, &labels);
+        // Under new settings, the quiet vehicles may be a group that nobody has heard of.
+        let scope = if self.is_changing() { Scope::All } else { scope };
         let [mut sent, mut quiet, changed] =
             self.history.classify(&marks, quiet_moving_max(self.settings()));
         if scope == Scope::All {
@@ -101,7 +103,7 @@ impl Shard {
         }
         let (slots, pasts) = (Vec::from_iter(slots_of(&sent)), &self.history.pasts);
         let mut nominations = Nominations::new(scope, reducers, slots.len());
-        let router = Router::new(self.settings(), reducers);
+        let router = self.router(reducers);
         let (mut banners, mut lingering) =
             (self.banners.iter().peekable(), self.lingering.iter().peekable());
         self.visit(segments, &slots, |slot, segment, vehicle| {
@@ -116,7 +118,7 @@ impl Shard {
         });
         self.nominate_prospects(&marks, &mut nominations);
         let judgements =
-            Judgements { first: Changes::of(changed, &marks), ..Judgements::default() };
+            Judgements { first: Changes::of(changed, &marks), second: self.history.unrevised() };
         (nominations.finish(), Draft { slice: self.next, judgements, quiet })
     }
 
@@ -134,7 +136,7 @@ impl Shard {
             .filter(|&at| wanted.has(pasts[at].digest))
             .for_each(|at| slots.push(at));
         let mut nominations = Nominations::new(Scope::All, reducers, slots.len());
-        let router = Router::new(self.settings(), reducers);
+        let router = self.router(reducers);
         self.visit(segments, &slots, |slot, segment, vehicle| {
             let past = &pasts[slot];
             let mark = Mark::new(past.newest.label(), segment.is_some_and(Segment::is_moving));

@@ -10,7 +10,7 @@ use convoy_core::{GroupId, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::history::{Changes, Judgements};
+use super::history::{Changes, History, Judgements};
 use crate::chain::{Assignment, Notice, Order, read_all};
 
 const OUTCOME_VERSION: u8 = 3;
@@ -88,6 +88,7 @@ impl Shard {
                 None => self.banners.remove(&slot_of(vehicle)),
             };
         }
+        self.lingering.retain(|_, linger| linger.since < outcome.slice);
         for (vehicle, notice) in notices {
             match notice {
                 Notice::Linger(linger) => _ = self.lingering.insert(slot_of(vehicle), linger),
@@ -105,8 +106,15 @@ impl Shard {
         }
         let judgements = Judgements { first: outcome.changes, second };
         self.history.get_mut().mark(&judgements, self.fleet.records.len());
-        self.move_to(self.next + 1);
-        self.history.defer(move |history| history.roll(outcome.slice, judgements));
+        let roll = move |history: &mut History| history.roll(outcome.slice, judgements);
+        if self.coming.front().is_some_and(|change| change.from_slice == self.next + 1) {
+            roll(self.history.get_mut());
+            self.change_at(self.next + 1);
+            self.move_to(self.next + 1);
+        } else {
+            self.move_to(self.next + 1);
+            self.history.defer(roll);
+        }
     }
 
     /// The work that [`Self::advance`] has left for the first reader of the labels. It needs no

@@ -24,7 +24,10 @@ impl Shard {
                     digest: runner.digest,
                     whole_digest: runner.whole_digest,
                     moving: runner.moving,
-                    is_known: self.lingering.contains_key(&slot)
+                    is_known: self
+                        .lingering
+                        .get(&slot)
+                        .is_some_and(|linger| linger.since < self.next)
                         || self.forming.contains_key(&slot),
                     vehicle: self.fleet.records[runner.slot].vehicle.as_bytes(),
                     outlook: Outlook::new(settings, self.next, &view),

@@ -91,8 +91,7 @@ impl Shard {
 
     /// The segments of the earlier slice that is judged again once [`Self::next`] is sealed, if any is.
     pub fn second_segments(&self) -> Option<Segments> {
-        let lag = self.settings().rejudge_lag() as Slice;
-        (lag > 0).then(|| self.segments_of(self.next - lag))
+        self.latest_change().rejudged_at(self.next).map(|slice| self.segments_of(slice))
     }
 
     fn segments_of(&self, slice: Slice) -> Segments {

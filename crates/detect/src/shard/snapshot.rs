@@ -7,6 +7,7 @@ use convoy_core::time::TIME_END_MS;
 use convoy_core::{Millis, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::change::{Legacy, rule};
 use super::fleet::{Fleet, Slot};
 use super::history::{History, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
@@ -49,6 +50,7 @@ struct Tail {
 struct Addendum {
     lingering: BTreeMap<Slot, Linger>,
     forming: BTreeMap<Slot, Slice>,
+    legacy: Option<Legacy>,
 }
 
 /// The parts of a snapshot, in their order.
@@ -93,7 +95,11 @@ impl Shard {
             head,
             self.history.clone(),
             tail,
-            Addendum { lingering: self.lingering.clone(), forming: self.forming.clone() },
+            Addendum {
+                lingering: self.lingering.clone(),
+                forming: self.forming.clone(),
+                legacy: self.legacy,
+            },
         )
     }
 
@@ -121,7 +127,7 @@ impl Shard {
         let vehicles = read_vehicles(&saved.vehicles).filter(|_| in_range)?;
         let slots = vehicles.len();
         let history = History::load((finals, firsts), &settings, next, slots)?;
-        let Addendum { lingering, forming } = addendum;
+        let Addendum { lingering, forming, legacy } = addendum;
         let is_member =
             |slot: &Slot| history.newest(*slot).is_some() || lingering.contains_key(slot);
         let fits = tail.banners.iter().all(|(slot, _)| is_member(slot))
@@ -136,6 +142,8 @@ impl Shard {
             arrivals: tail.arrivals,
             lingering,
             forming,
+            legacy,
+            rule: rule(settings, legacy),
             ..Self::new(settings, shard as usize, shards as usize, next)
         })
     }

@@ -20,6 +20,7 @@ pub mod leadership;
 pub mod losses;
 pub mod peers;
 pub mod placement;
+pub mod reconfigure;
 pub mod restore;
 pub mod steward;
 pub mod topology;

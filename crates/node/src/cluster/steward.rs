@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::heartbeat::{self, Heartbeat};
 use super::topology::{CONTROL, Standing, Topology, View};
-use super::{placement, version};
+use super::{placement, reconfigure, version};
 use crate::Node;
 use crate::control::ControlCopy;
 use crate::control::retention::Periods;
@@ -95,6 +95,7 @@ fn charter(view: &View, wall_ms: Millis, version: ClusterVersion) -> Charter {
         first_slice,
         clock_speed: view.founding.clock_speed,
         clock_origin_ms: wall_ms,
+        changes: Vec::new(),
         versions: vec![VersionChange { from_slice: first_slice, version }],
     }
 }
@@ -169,6 +170,9 @@ impl Call for Command {
         }
         let outcome = if let Some(periods) = Periods::of(&self.order, self.version)? {
             control.propose(&crate::control::Command::Retain(periods), &[]).await
+        } else if let Order::Set { values, from_slice } = &self.order {
+            reconfigure::set((node, &control), &mut next, values, *from_slice)?;
+            control.change_topology(next).await
         } else {
             let up = node.fresh_reports().into_keys().collect();
             obey(&mut next, self.order, &up)?;

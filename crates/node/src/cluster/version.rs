@@ -144,6 +144,7 @@ mod tests {
             first_slice: 0,
             clock_speed: 1,
             clock_origin_ms: 0,
+            changes: Vec::new(),
             versions: Vec::new(),
         };
         let nodes = (0..4).map(|id| (id, member(id))).collect();

@@ -28,6 +28,7 @@ use self::ledgers::{AppendEntries, Ledgers};
 use self::records::{ChangeRecords, Records};
 use self::retention::{FixRetention, Periods, Tally, Uptime};
 use crate::chunks::Proposer;
+use crate::cluster::reconfigure;
 use crate::cluster::topology::Topology;
 use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::routes::school::{self, Learning, School};
@@ -138,6 +139,11 @@ impl State {
             && change.from_slice < self.first_free_slice()
         {
             return Err(ServiceError::Unavailable("the change's first slice has begun".into()));
+        }
+        if let (Some(old), Some(new)) = (&self.topology.charter, &topology.charter)
+            && !reconfigure::agree(old, new, self.first_free_slice())
+        {
+            return Err(ServiceError::Unavailable("that slice has just been begun".into()));
         }
         if let (None, Some(charter)) = (&self.topology.charter, &topology.charter) {
             self.alerts = AlertLog::starting_at(charter.first_slice);

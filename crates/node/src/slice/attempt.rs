@@ -86,7 +86,7 @@ impl<'a> Attempt<'a> {
 
     /// Joins the clusters that cross cells, and starts the stage that takes their labels.
     async fn stitch(&mut self, cells: Vec<Done>, label: Stage) -> Result<()> {
-        let (settings, compute) = (self.node.known_charter()?.settings, &self.node.env.compute);
+        let (settings, compute) = (self.layout.rule.settings, &self.node.env.compute);
         let stitched = compute.run(move || cells::stitch(&settings, &contents(cells))).await;
         self.progress.note("stitch");
         self.progress.start(&[label], |_, parts| encode(&pick(&stitched, parts)).into());
@@ -118,7 +118,7 @@ impl<'a> Attempt<'a> {
     /// slice's lesson.
     pub async fn commit(&mut self, spread: Duration) -> Result<Bytes> {
         // No alert waits for the second judgement, which first counts in the next slice.
-        if self.node.known_charter()?.settings.rejudge_lag() > 0 {
+        if self.layout.rule.rejudged_at(self.run.slice).is_some() {
             self.progress.start(&[Stage::Rescatter, Stage::Recluster], |_, _| Bytes::new());
             self.progress.allow(spread);
             let cells = self.progress.finish(Stage::Recluster).await?;

@@ -26,6 +26,7 @@ use super::{rehearsal, survey};
 use crate::Node;
 use crate::clock::{since_close, until_close};
 use crate::cluster::topology::{Topology, group_of};
+use crate::codec::encode;
 use crate::control::{Command, ControlCopy, annex};
 use crate::rpc::{Fault, PATIENCE, Result, unavailable};
 use crate::shard::{self, Propose};
@@ -258,10 +259,11 @@ impl Coordinator<'_> {
         let shards = node.view()?.topology.shard_count();
         let retained_from = self.control.machine.state.lock().fixes_retained_from();
         let keep_from_ms = self.charter.settings.start_of(retained_from);
+        let changes = Bytes::from(encode(&node.known_charter()?.changes));
         let advance = async |shard: usize| {
             sleep(spread.mul_f64(shard as f64 / shards as f64)).await;
             let call = Propose { shard, command: shard::Command::Advance { next, keep_from_ms } };
-            node.call_group(group_of(shard), &call, Bytes::new(), PATIENCE).await
+            node.call_group(group_of(shard), &call, changes.clone(), PATIENCE).await
         };
         try_join(try_join_all((0..shards).map(advance)), self.advance_annexes(next))
             .await

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use convoy_core::Slice;
+use convoy_core::{SettingsChange, Slice};
 use convoy_detect::cells::Plan;
 use convoy_detect::chain::Scope;
 use convoy_net::Address;
@@ -30,6 +30,8 @@ const SPEEDS: [f64; 2] = [0.4, 2.0];
 
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
+    /// The slice's settings.
+    pub rule: SettingsChange,
     pub plan: Plan,
     /// Whose rules the slice is judged by. A worker's own charter may not have the latest change.
     pub version: ClusterVersion,
@@ -60,7 +62,9 @@ impl Layout {
         let sample: Vec<_> =
             findings.copies.iter().flat_map(|copies| &copies[0].1.sample).copied().collect();
         let weights: Vec<_> = owners.iter().map(|id| casting.speed(id)).collect();
-        let plan = Plan::weighted(&charter.settings, &sample, &weights);
+        let charter = topology.charter.as_deref().unwrap_or(charter);
+        let rule = charter.at(slice);
+        let plan = Plan::weighted(&rule.settings, &sample, &weights);
         let address = |id: &NodeId| topology.nodes[id].address.clone();
         let understudy = |(shard, source)| Some((shard, address(&casting.spare(shard, source)?)));
         Self {
@@ -69,7 +73,8 @@ impl Layout {
             lives: sources.iter().map(|id| findings.lives[id]).collect(),
             owners: owners.iter().map(address).collect(),
             early_work: EARLY_WORK_A_VEHICLE * (findings.vehicles() / owners.len()) as u32,
-            version: topology.charter.as_deref().unwrap_or(charter).version_at(slice),
+            version: charter.version_at(slice),
+            rule,
             plan,
         }
     }

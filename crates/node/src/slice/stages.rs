@@ -129,7 +129,7 @@ impl Step<'_> {
         }
         let (run, layout, copy) = (self.run, self.layout.clone(), self.node.shard_copy(shard)?);
         rehearsal::until_begun(&copy, run).await?;
-        let settings = copy.machine.charter.settings;
+        let settings = self.layout.rule.settings;
         let scatter = move |state: &State| {
             let sent = segments(state, run.slice)?;
             let scattered = cells::scatter(&settings, &layout.plan, sent.segments(), sent.keys());
@@ -156,8 +156,7 @@ impl Step<'_> {
         sent: Arc<Segments>,
         routing: Routing,
     ) -> Result<(Vec<Bytes>, Routing)> {
-        let (run, layout, settings) =
-            (self.run, self.layout.clone(), copy.machine.charter.settings);
+        let (run, layout, settings) = (self.run, self.layout.clone(), self.layout.rule.settings);
         rehearsal::until_sealed(self.node, shard, copy, run).await?;
         tracing::debug!(run.slice, run.number, "sealed");
         let amend = move |state: &State| {
@@ -211,7 +210,7 @@ impl Step<'_> {
         amendments: Vec<Bytes>,
     ) -> Result<Done> {
         let (node, layout) = (self.node, self.layout.clone());
-        let settings = node.known_charter()?.settings;
+        let settings = self.layout.rule.settings;
         let cluster = move || cells::cluster(&settings, &layout.plan, part, &inputs, &amendments);
         let began = Instant::now();
         let (clustered, bytes) = node.env.compute.run(cluster).await;
@@ -240,7 +239,7 @@ impl Step<'_> {
 
     /// Also returns the blocks whose quiet vehicles the part wants.
     async fn reduce(&self, part: usize) -> Result<(Done, Bytes)> {
-        let (settings, shards) = (self.node.known_charter()?.settings, self.layout.sources.len());
+        let (settings, shards) = (self.layout.rule.settings, self.layout.sources.len());
         let reducer = Reducer::new(settings, self.run.slice, shards);
         self.decide(part, Post::Candidates, reducer).await
     }

@@ -29,7 +29,7 @@ struct Nemesis<'a> {
 
 pub async fn inflict(cluster: &Cluster, seed: u64, duration: Duration) {
     let mut seeds = StdRng::seed_from_u64(seed);
-    let [network, processes, disks, clocks, operator] = std::array::from_fn(|_| Nemesis {
+    let [network, processes, disks, clocks, operator, tuner] = std::array::from_fn(|_| Nemesis {
         cluster,
         random: StdRng::from_rng(&mut seeds),
         until: Instant::now() + duration,
@@ -42,6 +42,7 @@ pub async fn inflict(cluster: &Cluster, seed: u64, duration: Duration) {
         disks.repeat(Nemesis::hamper_disk),
         clocks.repeat(Nemesis::bend_clock),
         operator.repeat(Nemesis::drain),
+        tuner.repeat(Nemesis::change_settings),
     );
 }
 
@@ -79,6 +80,27 @@ impl Nemesis<'_> {
             }
             tokio::time::sleep_until(next).await;
             fault(&mut self).await;
+        }
+    }
+
+    /// The order may be lost with its node, or be taken although its answer is lost.
+    async fn change_settings(&mut self) {
+        let choices: [(&str, &[f64]); 7] = [
+            ("radius_m", &[40.0, 60.0, 130.0]),
+            ("group_size", &[3.0, 5.0]),
+            ("duration_ms", &[3e4, 5e4, 8e4, 1e5]),
+            ("crowd_above", &[6.0, 50.0]),
+            ("rejudge_slices", &[0.0, 1.0, 2.0]),
+            ("linger_slices", &[0.0, 1.0, 3.0]),
+            ("warning_slices", &[0.0, 4.0]),
+        ];
+        let chosen = Vec::from_iter(choices.choose_multiple(&mut self.random, 2));
+        let values = chosen
+            .iter()
+            .map(|(name, of)| (name.to_string(), *of.choose(&mut self.random).unwrap()));
+        let order = Order::Set { values: values.collect(), from_slice: None };
+        if let Some(node) = self.cluster.nodes().choose(&mut self.random) {
+            tokio::time::timeout(seconds(2.0), node.order(order)).await.ok();
         }
     }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use convoy_core::time::TIME_END_MS;
-use convoy_core::{Event, Fix, Millis, Roster, RouteInput, Slice, SliceEvents, Verdict};
+use convoy_core::{
+    Event, Fix, Millis, Roster, RouteInput, SettingsChange, Slice, SliceEvents, Verdict,
+};
 use convoy_detect::shard_of;
 use convoy_reference::{Reference, Report};
 use convoy_service::{Service, ServiceError};
@@ -22,6 +24,9 @@ pub struct Summary {
     pub saved: usize,
     pub events: usize,
     pub trip_events: usize,
+    pub warnings: usize,
+    /// How many changes of the settings took effect.
+    pub changes: usize,
     /// The longest wait for a slice's alerts, in real time.
     pub slowest_alert_ms: Millis,
     /// The longest that any shard gave no verdicts, in real time.
@@ -48,7 +53,8 @@ pub async fn check(cluster: &Cluster, clients: Clients) -> Summary {
             assert_eq!(twice, None, "a fix is saved twice");
         }
     }
-    let (expected, expected_roster) = reference(cluster, &export, read_inputs(&*node).await, last);
+    let (inputs, changes) = (read_inputs(&*node).await, node.charter().unwrap().changes.clone());
+    let (expected, expected_roster) = reference(cluster, &export, inputs, changes.clone(), last);
     assert_eq!(*roster, expected_roster, "the groups differ from the reference");
     for node in cluster.nodes() {
         assert_eq!(
@@ -77,6 +83,8 @@ pub async fn check(cluster: &Cluster, clients: Clients) -> Summary {
             .flat_map(|slice| &slice.events)
             .filter(|event| matches!(event, Event::Trip(_)))
             .count(),
+        warnings: expected.iter().map(|it| it.events.len() - it.without_warnings().len()).sum(),
+        changes: changes.iter().filter(|change| change.from_slice <= last).count(),
         slowest_alert_ms: waits().max().unwrap() / Millis::from(cluster.charter().clock_speed),
         longest_stall_ms: longest_stall_ms(&record) / Millis::from(cluster.charter().clock_speed),
         retries: record.answers.iter().filter(|answer| answer.verdict == Verdict::Retry).count(),
@@ -167,6 +175,7 @@ fn reference(
     cluster: &Cluster,
     export: &Export,
     inputs: Vec<(Slice, RouteInput)>,
+    changes: Vec<SettingsChange>,
     last: Slice,
 ) -> (Vec<SliceEvents>, Roster) {
     let (settings, first) = (cluster.charter().settings, cluster.charter().first_slice);
@@ -174,7 +183,7 @@ fn reference(
     let mut rows: Vec<_> = rows.collect();
     rows.sort_by_key(|(.., received_ms)| *received_ms);
     let (mut reference, mut slices) =
-        (Reference::new(settings, first, Roster::default()), Vec::new());
+        (Reference::new(settings, first, Roster::default()).with_changes(changes), Vec::new());
     inputs.into_iter().for_each(|(from, input)| reference.add_route_input(from, input));
     let mut keep = |Report { events, .. }: Report<'_>| {
         slices.extend((!events.events.is_empty()).then(|| events.clone()));

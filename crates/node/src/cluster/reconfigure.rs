@@ -1,0 +1,69 @@
+//! Changes of the detection settings in a running cluster.
+//!
+//! The charter lists them, each with its first slice. A shard hears of one in the entry that moves it
+//! on to that slice, which is proposed only once the slice before is settled. So the control log takes
+//! a change only while that slice is not, and all shards and attempts then agree.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use convoy_core::time::TIME_END_MS;
+use convoy_core::{SettingsChange, Slice};
+use convoy_service::{Charter, Service, ServiceError};
+
+use super::topology::Topology;
+use crate::Node;
+use crate::control::ControlCopy;
+use crate::rpc::Result;
+
+/// The charter travels with every topology, and a change takes about 60 bytes.
+const CHANGES_MAX: usize = 1_000;
+
+/// Whether two charters agree on the settings of every slice before the first that is free.
+pub fn agree(a: &Charter, b: &Charter, first_free: Slice) -> bool {
+    let begun =
+        |changes: &[SettingsChange]| changes.partition_point(|it| it.from_slice < first_free);
+    a.changes[..begun(&a.changes)] == b.changes[..begun(&b.changes)]
+}
+
+/// Carries out an order to set some values.
+pub fn set(
+    (node, control): (&Node, &ControlCopy),
+    topology: &mut Topology,
+    values: &BTreeMap<String, f64>,
+    from_slice: Option<Slice>,
+) -> Result<()> {
+    let (charter, free) = (node.known_charter()?, control.machine.state.lock().first_free_slice());
+    let free = free.max(charter.settings.closed_at(node.now_ms()) + 2);
+    // One more leaves time for the order to be committed.
+    let from_slice = from_slice.unwrap_or(free + 1);
+    let allowed = free..TIME_END_MS / charter.settings.slice_ms;
+    if !allowed.contains(&from_slice) {
+        let why = format!(
+            "from_slice is {from_slice}; allowed: {} to {}",
+            allowed.start,
+            allowed.end - 1
+        );
+        return Err(ServiceError::Rejected(why).into());
+    }
+    let settings = charter.at(from_slice).settings.with_values(values);
+    let settings = settings.map_err(|error| ServiceError::Rejected(error.to_string()))?;
+    let charter = topology.charter.insert(charter);
+    Ok(schedule(Arc::make_mut(charter), SettingsChange { from_slice, settings })?)
+}
+
+/// Puts a change in place of any from its slice on. One that alters nothing is left out, so that an
+/// order is safe to repeat.
+pub fn schedule(charter: &mut Charter, change: SettingsChange) -> convoy_service::Result<()> {
+    charter.changes.retain(|earlier| earlier.from_slice < change.from_slice);
+    if charter.at(change.from_slice).settings == change.settings {
+        return Ok(());
+    }
+    if charter.changes.len() == CHANGES_MAX {
+        return Err(ServiceError::Rejected(format!(
+            "a cluster takes at most {CHANGES_MAX} changes of its settings"
+        )));
+    }
+    charter.changes.push(change);
+    Ok(())
+}
