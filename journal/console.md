@@ -16,7 +16,7 @@ All work on the board takes turns on one thread of low priority.
 
 Acknowledgements are one numbered log rather than a record for each incident. The store cannot say
 what has changed, so a record each would mean reading them all every second; with a log, a node asks
-for what follows its last. Deleting the entry 50,000 back in the same write bounds it with no clock.
+for what follows its last. [Ledgers](ledgers.md) has how it is kept.
 
 ## Measurements
 
@@ -52,8 +52,20 @@ stays and calls another node, and nodes accept cross-origin requests from the UR
 status, and no others. In the browser test, it takes 2 to 3 s from killing the coordinator that served
 the page until the acknowledgement shows.
 
+## A map library, or our own canvas
+
+| | size, gzipped | against it |
+|---|---|---|
+| our canvas and tiles | 320 lines | It had no pinch and no dragging of corners. |
+| Leaflet 1.9.4 | 43 kB | It assigns `innerHTML` in ten places, which the page's Trusted Types policy forbids. Our 12,000 dots and our labels would still need a layer of our own. |
+| MapLibre GL 6.24 | 423 kB | It needs WebGL and a worker, and so a wider policy. Its strength is vector tiles, and the console must work with no tiles at all. |
+
+These are from reading the packages; neither was tried in the page. Pinching and dragging took about 25
+lines, so the canvas stays.
+
 ## What the screenshots changed
 
+- On a phone the last tabs were off the screen, and the legend hid a third of the map.
 - A stopped convoy was "Stopped convoy" in the list and "Convoy" on the map.
 - The rows' buttons crowded the members' line, which was cut off in the middle of an ID.
 - A live replay let its vehicles reach the very edge before it zoomed out.

@@ -86,6 +86,13 @@ test("tags are imported from a spreadsheet's file", async () => {
   assert(saved.includes("\nGold-2,Acme,bullion,true\n"), saved);
 });
 
+test("convoys that are forming are shown before their alerts, the watched one first", async () => {
+  await go("Alerts");
+  await page.locator(".forming").getByRole("link", { name: "Gold-0" }).waitFor();
+  await row("Gold-0").waitFor();
+  await page.locator(".forming").getByText("Gold-0").waitFor({ state: "hidden" });
+});
+
 test("a gathering, a creeping group and a moving crowd are alerts; depots and jams are not", async () => {
   await go("Alerts");
   await row("Gathering of 5").getByText("layby-0").waitFor();

@@ -126,3 +126,26 @@ where
         tokio::time::sleep(Duration::from_millis(pause_ms)).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::input::stamp;
+    use crate::rules::mutes::Mute;
+    use crate::webhooks::endpoints::Endpoint;
+
+    #[test]
+    fn mutes_and_webhooks_in_the_form_of_release_0_3_0_are_read() {
+        let old = ("id", None::<&str>, vec!["a"], stamp(1), stamp(2), "ana", "why");
+        let mute: Mute = from_bytes(&to_bytes(&old)).unwrap();
+        assert_eq!((mute.until, mute.note.as_str(), mute.tag), (stamp(2), "why", None));
+
+        let old = ("url", "secret", None::<&str>, (vec![2_u8], vec![3_u8], vec!["depot"], true));
+        let Endpoint { filter, .. } = from_bytes(&to_bytes(&old)).unwrap();
+        let expected = serde_json::json!({
+            "types": ["group.ended"], "kinds": ["route"], "zones": ["depot"], "every_change": true,
+            "tags": [], "min_priority": 0, "warnings": false,
+        });
+        assert_eq!(serde_json::json!(filter), expected);
+    }
+}

@@ -62,6 +62,11 @@ interface VehicleDetail {
   zones: string[];
 }
 
+interface Forming {
+  count: number;
+  convoys: { size: number; vehicles: string[]; watched: boolean; lat: number; lon: number }[];
+}
+
 interface Refused {
   at: string;
   status: string;
@@ -193,6 +198,7 @@ interface Webhook {
     every_change: boolean;
     tags: string[];
     min_priority: number;
+    warnings: boolean;
   };
   has_ca: boolean;
   parallel: number;

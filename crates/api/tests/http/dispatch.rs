@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
-use convoy_core::Kind;
+use convoy_core::{Ending, Event, GroupChange, GroupEvent, Kind};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -71,4 +71,59 @@ async fn a_webhook_counts_the_slices_that_expired_undelivered_and_goes_on() {
     assert_eq!(after_delivering(&node, 2).await["lost_slices"], 3);
     let ids: Vec<_> = calls.lock().iter().map(|(_, id)| id.clone()).collect();
     assert_eq!(ids, [3, 3, 4].map(|later| format!("fake_{}_0", FIRST + later)));
+}
+
+const HOUR_SLICES: i64 = 360;
+
+/// Publishes a change to the group that `started` gives for `name`, and then some empty hours.
+fn change(node: &Node, name: &str, kind: Kind, change: GroupChange, hours: i64) {
+    let Event::Group(start) = started(FIRST, name, kind) else { unreachable!() };
+    node.fake.publish(vec![Event::Group(GroupEvent { change, ..start })]);
+    (1..hours * HOUR_SLICES).for_each(|_| node.fake.publish(Vec::new()));
+}
+
+#[tokio::test]
+async fn an_old_convoy_is_found_although_its_group_had_stood_for_a_day() {
+    let node = Node::open().await;
+    node.fake.publish(vec![started(FIRST, "a", Kind::Stationary)]);
+    let grown = |joined: &str| GroupChange::Changed {
+        joined: vec![joined.into()],
+        left: Vec::new(),
+        was: Kind::Stationary,
+    };
+    change(&node, "a", Kind::Stationary, grown("x"), 24);
+    change(&node, "a", Kind::Convoy, grown("y"), 0);
+    change(&node, "a", Kind::Convoy, GroupChange::Ended(Ending::Dispersed), 10);
+
+    let found = &json(node.get(&format!("/v1/incidents/{FIRST}-a0")), 200).await["summary"];
+    assert_eq!((&found["alert"], &found["size"]), (&json!(true), &json!(7)));
+    assert_eq!(
+        [&found["raised"], &found["ended"]],
+        ["2026-06-02T08:00:20Z", "2026-06-02T08:00:30Z"]
+    );
+}
+
+#[tokio::test]
+async fn only_the_actions_on_open_groups_stay_in_memory() {
+    let node = Node::open().await;
+    node.fake.publish(["a", "b"].map(|name| started(FIRST, name, Kind::Stationary)).into());
+    let incidents = ["a", "b"].map(|name| format!("{FIRST}-{name}0"));
+    let both = json!({ "incidents": incidents, "action": { "state": "acknowledged" } });
+    json(node.request(Method::POST, "/v1/actions").json(&both), 200).await;
+    change(&node, "b", Kind::Stationary, GroupChange::Ended(Ending::Dispersed), 3);
+
+    // A node sweeps when it becomes the coordinator.
+    let pins =
+        || node.fake.script.lock().records.keys().filter(|it| it.starts_with("action/")).count();
+    let began = Instant::now();
+    while pins() != 1 {
+        assert!(began.elapsed() < Duration::from_secs(60), "{} pins", pins());
+        let is_follower = node.fake.script.lock().is_follower;
+        node.fake.script.lock().is_follower = !is_follower;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    for id in incidents {
+        let found = json(node.get(&format!("/v1/incidents/{id}")), 200).await;
+        assert_eq!(found["summary"]["state"], "acknowledged");
+    }
 }

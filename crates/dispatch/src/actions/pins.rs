@@ -33,10 +33,10 @@ pub async fn all(service: &dyn Service) -> Result<Vec<Action>> {
 /// Run by the coordinator.
 pub async fn sweep_for_ever(service: &dyn Service) {
     loop {
-        sleep(SWEEP_GAP).await;
         if let Err(error) = sweep(service).await {
             tracing::debug!(%error, "cannot sweep the pinned actions");
         }
+        sleep(SWEEP_GAP).await;
     }
 }
 

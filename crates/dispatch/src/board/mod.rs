@@ -6,6 +6,7 @@
 pub mod alarm;
 pub mod backlog;
 mod follow;
+mod forming;
 pub mod incident;
 pub mod query;
 #[cfg(test)]
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use convoy_core::{
-    Event, GroupChange, Millis, Point, Roster, Settings, Slice, SliceEvents, Vehicle,
+    Event, GroupChange, Kind, Millis, Point, Roster, Settings, Slice, SliceEvents, Vehicle,
 };
 
 use self::backlog::Backlog;
@@ -56,6 +57,7 @@ pub struct Board {
     /// Those of slices that the board has yet to read.
     assessments_ahead: BTreeMap<Slice, Vec<Assessment>>,
     pub backlog: Backlog,
+    warnings: forming::Warnings,
     /// No alert that closed after this slice has been missed, or has left for want of room.
     whole_after: Slice,
     /// The pages made since consoles were last told of a change.
@@ -77,6 +79,7 @@ impl Board {
             last_action: 0,
             expired_action: 0,
             last_assessment: 0,
+            warnings: Default::default(),
             whole_after: published,
             assessments_ahead: BTreeMap::new(),
             backlog: Backlog::after(hour_of(&settings, published)),
@@ -133,6 +136,9 @@ impl Board {
     }
 
     pub fn apply(&mut self, slice: Slice, event: &Event) {
+        if let Event::Warning(warning) = event {
+            return self.warnings.add(slice, warning);
+        }
         let id = IncidentId::of(event);
         if let Some(started) = Incident::started_by(slice, event) {
             self.incidents.insert(id, started);
@@ -143,6 +149,11 @@ impl Board {
             self.incidents.insert(id, incident);
         }
         let Event::Group(event) = event else { return };
+        if event.kind == Kind::Convoy
+            && let Some(convoy) = self.incidents.get(&IncidentId::from(&event.id))
+        {
+            self.warnings.fulfil(&convoy.vehicles);
+        }
         let mut tell = |other, happening: &dyn Fn(String) -> Happening| {
             if let Some(other) = self.incidents.get_mut(&IncidentId::from(other)) {
                 other.note(slice, happening(event.id.to_string()));

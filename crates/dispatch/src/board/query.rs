@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::forming::Forming;
 use super::incident::{Happening, Incident, IncidentId, IncidentKind};
 use super::{ACTIONS_MAX, Board, decision};
 use crate::actions::{Action, State};
@@ -165,6 +166,8 @@ pub struct Page {
     pub counts: Counts,
     /// False while some old alerts that nobody has handled are found only by `/v1/search`.
     pub complete: bool,
+    /// Vehicles that are likely to be a convoy within a minute.
+    pub forming: Forming,
     /// The highest priority first. Among equals, open ones first, and then the newest.
     pub incidents: Vec<Summary>,
 }
@@ -242,7 +245,12 @@ impl Board {
         }
         let shown = first(found, offset.saturating_add(limit)).into_iter().skip(offset);
         let incidents = shown.map(|(id, it)| self.summary(id, it, self.actions_on(id))).collect();
-        Ok(Page { counts, complete: self.backlog.is_complete(), incidents })
+        Ok(Page {
+            counts,
+            complete: self.backlog.is_complete(),
+            forming: self.forming(filter)?,
+            incidents,
+        })
     }
 
     /// The open incidents in view: the first `limit` that somebody has to deal with, and the rest

@@ -1,11 +1,12 @@
 // The alert list beside the live map. The node filters and pages, so the page stays small.
 
-import { Refusal, get } from "../api.js";
-import { button, fill, h, options, remembered, symbol } from "../dom.js";
+import { Refusal, get, vehicleLink } from "../api.js";
+import { button, chip, fill, h, options, remembered, symbol } from "../dom.js";
 import { live, on, watch } from "../live.js";
+import { project } from "../map/canvas.js";
 import { ringsOf } from "../map/layers.js";
 import { TrafficMap } from "../map/traffic.js";
-import { KINDS, number } from "../words.js";
+import { KINDS, number, plural } from "../words.js";
 import { afterTyping, readOnlyHint, tagField, vehicleLinks } from "./fields.js";
 import { IncidentList } from "./rows.js";
 
@@ -80,6 +81,16 @@ function filters(signal, map, changed) {
   return h("div", "filters", vehicle, kind, zone, tag.element, vehicleLinks(vehicle));
 }
 
+/** The early warnings, in one line under the list, so that its rows keep still. @param {Forming} forming @param {TrafficMap} map */
+function warnings({ count, convoys: [first] }, map) {
+  if (!first) return [];
+  const locate = button("Map", () => map.fit([project([first.lon, first.lat])], 2500), "small");
+  locate.dataset.key = first.vehicles[0];
+  const lead = h("a", { href: vehicleLink(first.vehicles[0]) }, first.vehicles[0]);
+  const told = [`${plural(count, "convoy")} forming: `, lead, ` and ${first.size - 1} more`];
+  return [h("span", "line grow", told), first.watched && chip("Watched", "warn"), locate];
+}
+
 /** @param {TrafficMap} map */
 function legend(map) {
   const kinds = /** @type {[Kind, string][]} */ (Object.entries(KINDS));
@@ -106,6 +117,7 @@ export function alertsPage(main, signal) {
     { href: "#/search/new", className: "pager", hidden: true },
     "Older unhandled ones may be missing here. Search for them",
   );
+  const warned = h("div", "pager forming");
   rows.show([], "Reading the latest alerts…");
   let movedAt = -Infinity;
   list.onpointermove = () => (movedAt = performance.now());
@@ -121,8 +133,8 @@ export function alertsPage(main, signal) {
     refresh();
   };
 
-  /** @param {{counts: Record<Section, number>, complete: boolean, incidents: Summary[]}} page */
-  const show = ({ counts, complete, incidents }) => {
+  /** @param {{counts: Record<Section, number>, complete: boolean, forming: Forming, incidents: Summary[]}} page */
+  const show = ({ counts, complete, forming, incidents }) => {
     const { section, offset } = place;
     fill(tabs, tabsOf(counts, go));
     const isFiltered = Object.values(filter).some(Boolean);
@@ -130,6 +142,7 @@ export function alertsPage(main, signal) {
       ? "Nothing here matches the filters."
       : SECTIONS.find(([name]) => name === section)?.[2];
     rows.show(incidents, whenEmpty ?? "");
+    fill(warned, warnings(forming, map));
     older.hidden = complete || section !== "attention";
     const end = offset + incidents.length;
     pager.hidden = counts[section] <= PAGE_ROWS && !offset;
@@ -171,6 +184,7 @@ export function alertsPage(main, signal) {
       readOnlyHint(),
       rows.bar,
       list,
+      warned,
       pager,
       older,
     ),

@@ -52,6 +52,7 @@ function webhookRow(webhook, refresh, edit) {
     ...(filter.kinds.length ? filter.kinds : ["all alerts"]),
     ...filter.types,
     ...filter.tags,
+    ...(filter.warnings ? ["early warnings"] : []),
     ...(filter.min_priority ? [`priority ${filter.min_priority} or more`] : []),
     ...filter.zones.map((zone) => `in ${zone}`),
   ].join(", ");
@@ -74,8 +75,12 @@ function webhookRow(webhook, refresh, edit) {
 }
 
 /** The inputs for a filter. @param {AbortSignal} signal @param {Partial<Webhook["filter"]>} old */
-function filterFields(signal, { kinds = [], zones = [], tags = [], min_priority = 0 }) {
+function filterFields(
+  signal,
+  { kinds = [], zones = [], tags = [], min_priority = 0, warnings = false },
+) {
   const [zone, tag] = [h("select"), tagField(tags[0] ?? "")];
+  const warns = h("input", { checked: warnings });
   const least = h("input", { type: "number", min: "0", required: true, value: `${min_priority}` });
   const boxes = Object.keys(KINDS).map((value) =>
     h("input", { value, checked: (kinds.length ? kinds : ALERT_KINDS).some((it) => it === value) }),
@@ -96,11 +101,15 @@ function filterFields(signal, { kinds = [], zones = [], tags = [], min_priority 
       zones: JSON.parse(zone.value),
       tags: tag.read() === (tags[0] ?? "") ? tags : [tag.read()].filter(Boolean),
       min_priority: least.valueAsNumber,
+      warnings: warns.checked,
     };
   };
   const ticks = Object.values(KINDS).map((text, index) => tick(text, boxes[index]));
   const inputs = [field("Zone", zone), field("With", tag.element), field("Least priority", least)];
-  return { read, fields: [h("div", "row", inputs), h("div", "row wrap", ticks)] };
+  return {
+    read,
+    fields: [h("div", "row", inputs), h("div", "row wrap", ticks, tick("Early warnings", warns))],
+  };
 }
 
 /**
