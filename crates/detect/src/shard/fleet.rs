@@ -92,7 +92,7 @@ impl Fleet {
         }
         let slot = self.free.pop().map(|Reverse(slot)| slot).unwrap_or_else(|| {
             if self.records.len() == self.records.capacity() {
-                self.records.reserve_exact(self.records.len() / 8 + 16);
+                self.records.reserve_exact(self.records.len() / 32 + 16);
             }
             self.records.push(Record::default());
             self.pages.resize_with(self.records.len().div_ceil(PAGE_SLOTS), Page::default);
@@ -159,12 +159,14 @@ impl Fleet {
     #[inline]
     pub fn load_shelves(&self, run: impl Iterator<Item = (Slot, Millis)>) {
         // This loop does nothing but load, so its misses in the lists of blocks overlap too.
-        let mut shelves = [None; RUN];
-        for (shelf, (slot, time_ms)) in shelves.iter_mut().zip(run) {
-            *shelf = Some((self.shelf(slot), time_ms));
+        let (empty, mut len) = (Shelf::default(), 0);
+        let mut shelves = [((&empty, &[][..]), 0); RUN];
+        for (slot, time_ms) in run {
+            shelves[len] = (self.shelf(slot), time_ms);
+            len += 1;
         }
         let (mut lines, mut count) = ([&0; RUN * INSERT_LINES], 0);
-        for ((shelf, words), time_ms) in shelves.into_iter().flatten() {
+        for &((shelf, words), time_ms) in &shelves[..len] {
             let (all, wanted) = shelf.lines_for_insert(words, time_ms);
             lines[count..][..INSERT_LINES].copy_from_slice(&all);
             count += wanted;
@@ -195,7 +197,7 @@ impl Fleet {
 
     /// Stores a fix at a time that the vehicle has none for, and returns its index. It must be
     /// within [`Rule::span_ms`] from `floor_ms`, before which fixes may be dropped.
-    #[inline]
+    #[inline(always)]
     pub fn store(
         &mut self,
         slot: Slot,
