@@ -170,3 +170,20 @@ at a load of 140. Ingest has since gone back to runs: see [vehicle-state.md](veh
 
 The archive's buffer looked each ID up again in a table of its own, at two more cache misses a fix. The
 vehicle's record had 8 spare bytes, which now hold its number in the open file, and the table is gone.
+
+## jemalloc against our allocator
+
+`experiments/allocator-switch.patch`, on `3cb8cce`, chooses the allocator at the start. Three clusters ran side by side on a quiet machine,
+three times, under `convoy bench --preset peak --cores 2 --clock-speed 3`. Each kept the same ten cores in every run.
+
+| allocator | cores | MiB a node | median close to alert, ms |
+|---|---|---|---|
+| **mimalloc, with the pool above 80 KiB** | 2.51; 2.29; 2.13 | 1,340 to 1,408 | 127; 124; 115 |
+| the same, with the pool from 14 KiB | 2.74; 2.57; 2.32 | 1,258 to 1,277 | 144; 141; 125 |
+| jemalloc 5.3, preloaded, with one arena, huge pages and a slow decay | 2.74; 2.47; 2.33 | 1,233 to 1,261 | 136; 127; 126 |
+
+On a busy machine at the real clock, where ours held 1,313 MiB, mimalloc alone held 1,811. jemalloc with its usual arenas, and its profiler on, held 1,304.
+With one arena it held 1,150 against 1,323, and took 3% more CPU time. `scan` took about as much CPU time with either.
+
+So ours saves 8% of the CPU time, and jemalloc 10 to 13% of the memory and 400 lines. Neither wins clearly. We kept ours, because jemalloc
+also needs `make` to build. `experiments/jemalloc.patch` makes the change: it compiles, but its tests have not been run.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! data/identity       the node's ID and notes
-//! data/wal/           the log
+//! data/wal/           the log, and up to two spare files for it
 //! data/group-G-L/     group G's checkpoint and archive files, in its life L
 //! damaged-ID/         what `data` held when it was found damaged, and the node became ID
 //! backups/NAME/data/  what `data` held at a backup
