@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::time::ClockId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// One job counts for no more, since it may have met a pause of the process.
@@ -82,6 +83,14 @@ impl Compute {
         *self.starved.lock()
     }
 
+    /// The whole process's processor time so far, for each of these threads.
+    pub(crate) fn cpu_a_thread(&self) -> Duration {
+        match &self.pool {
+            Pool::Threads(pool) => cpu(ClockId::ProcessCPUTime) / pool.current_num_threads() as u32,
+            Pool::Inline(_) => Duration::ZERO,
+        }
+    }
+
     /// Whether any of its threads is at work.
     pub(crate) fn is_busy(&self) -> bool {
         let idle = self.turns.available_permits();
@@ -110,16 +119,16 @@ impl Turn {
         };
         let ((sender, receiver), began) = (oneshot::channel(), Instant::now());
         pool.spawn(move || {
-            let cpu_before = thread_cpu();
+            let cpu_before = cpu(ClockId::ThreadCPUTime);
             sender.send(work()).ok();
-            note(began.elapsed().saturating_sub(thread_cpu() - cpu_before));
+            note(began.elapsed().saturating_sub(cpu(ClockId::ThreadCPUTime) - cpu_before));
             drop(permit);
         });
         receiver.await.expect("work ends or aborts")
     }
 }
 
-fn thread_cpu() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+fn cpu(clock: ClockId) -> Duration {
+    let time = rustix::time::clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -17,8 +17,14 @@ const FACTOR: u32 = 2;
 const SLACK: Duration = Duration::from_millis(50);
 /// It is slow once it has lagged for this long, less a quarter of the time that it has not.
 const PROOF: Duration = Duration::from_millis(400);
+/// A node that uses this share of its cores lags in bursts of its own making, and each peer's
+/// bursts come at other times. Its proof takes [`BUSY_PROOFS`] times as long.
+const BUSY_SHARE: f64 = 0.4;
+const BUSY_PROOFS: u32 = 8;
+/// The share is a mean over about this long.
+const SHARE_MEMORY: Duration = Duration::from_secs(10);
 /// The work around a close keeps a sound node from its logs for less than this.
-const BACKLOG_EXCUSED: Duration = Duration::from_secs(2);
+const BACKLOG_EXCUSED: Duration = Duration::from_secs(4);
 /// Without its leads a slow node may keep up, so each relapse doubles its rest.
 const REST_MIN: Duration = Duration::from_secs(10);
 const REST_MAX: Duration = Duration::from_secs(160);
@@ -30,7 +36,7 @@ pub fn stands_out(lag: Duration, mut others: Vec<Duration>) -> bool {
 }
 
 /// What a node measures of itself.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
     /// To its nearest peer.
     pub round_trip: Duration,
@@ -38,6 +44,8 @@ pub struct Sample {
     pub processor_delay: Duration,
     /// Whether some copy has many committed entries still to apply.
     pub has_backlog: bool,
+    /// The processor time that it has used since its start, for each core.
+    pub cpu: Duration,
 }
 
 #[derive(Default)]
@@ -45,6 +53,9 @@ pub struct Lag {
     noted: Option<Instant>,
     /// How much longer it has lately had a backlog than not.
     backlog: Duration,
+    cpu: Duration,
+    /// The share of its cores that it has lately used.
+    share: f64,
     latest: Duration,
     evidence: Duration,
     slow_since: Option<Instant>,
@@ -58,13 +69,17 @@ impl Lag {
         // A pause of the process is one sample, however long it was.
         let span = self.noted.replace(now).map_or(Duration::ZERO, |at| (now - at).min(PROOF / 2));
         self.backlog = match sample.has_backlog {
-            true => (self.backlog + span).min(4 * BACKLOG_EXCUSED),
+            true => (self.backlog + span).min(2 * BACKLOG_EXCUSED),
             false => self.backlog.saturating_sub(span),
         };
         let behind = self.backlog.saturating_sub(BACKLOG_EXCUSED) * u32::from(sample.has_backlog);
         self.latest = sample.round_trip + sample.disk_delay + sample.processor_delay + behind;
+        let used = sample.cpu.saturating_sub(std::mem::replace(&mut self.cpu, sample.cpu));
+        self.share += (used.min(span).as_secs_f64() - self.share * span.as_secs_f64())
+            / SHARE_MEMORY.as_secs_f64();
+        let proofs = if self.share > BUSY_SHARE { BUSY_PROOFS } else { 1 };
         self.evidence = match stands_out(self.latest, peers) {
-            true => (self.evidence + span).min(PROOF),
+            true => (self.evidence + span / proofs).min(PROOF),
             false => self.evidence.saturating_sub(span / 4),
         };
         if self.evidence == PROOF {
@@ -139,11 +154,24 @@ mod tests {
     }
 
     #[test]
+    fn a_busy_node_is_slow_only_if_its_lag_lasts() {
+        let bursts = |percent: u64, of_ms| {
+            move |at_ms: u64| Sample {
+                cpu: ms(at_ms * percent / 100),
+                ..link(if at_ms >= 30_000 && at_ms % 10_000 < of_ms { 700 } else { 1 })
+            }
+        };
+        assert_eq!(slow_from_ms(&[1, 1], bursts(25, 2_000)), Some(30_300));
+        assert_eq!(slow_from_ms(&[1, 1], bursts(65, 2_000)), None);
+        assert_eq!(slow_from_ms(&[1, 1], bursts(65, 10_000)), Some(33_100));
+    }
+
+    #[test]
     fn a_backlog_counts_only_if_it_stands_for_most_of_the_time() {
         let for_ms = |span_ms| {
             move |at_ms| Sample { has_backlog: at_ms % 10_000 < span_ms, ..Sample::default() }
         };
-        assert_eq!(slow_from_ms(&[1, 1], for_ms(2_000)), None);
+        assert_eq!(slow_from_ms(&[1, 1], for_ms(4_000)), None);
         assert!(slow_from_ms(&[1, 1], for_ms(6_000)).is_some());
     }
 

@@ -62,13 +62,14 @@ impl Node {
         // A copy that is still loading is out of the way already.
         let has_backlog = self.has_backlog() && self.has_caught_up();
         let (disk_delay, processor_delay) = (self.disk_delay(), self.env.compute.starved());
-        let sample = Sample { round_trip, disk_delay, processor_delay, has_backlog };
+        let cpu = self.env.compute.cpu_a_thread();
+        let sample = Sample { round_trip, disk_delay, processor_delay, has_backlog, cpu };
         let mut lag = self.peers.own_lag.lock();
         let was_slow = lag.is_slow();
         lag.note(sample, lags, Instant::now());
         if lag.is_slow() != was_slow {
-            let (is_slow, lag_ms) = (lag.is_slow(), lag.latest().as_millis());
-            tracing::warn!(is_slow, lag_ms, "this node's pace against its peers has changed");
+            let is_slow = lag.is_slow();
+            tracing::warn!(is_slow, ?sample, "this node's pace against its peers has changed");
             self.host.set_reluctant(is_slow);
             self.peers.pace_changed.notify_one();
         }
