@@ -75,6 +75,22 @@ We could not make those slices as slow on three pinned local nodes. Before the c
 node's restart, and was hedged. At 4 s it cost 1.1 and 1.2 s with no hedge, and ingest stalled for up to 6.9 s, until the killed node was back: the restarted one had not yet
 asked its peers what it might have forgotten. That is two faults at once. So we do not know why those two slices had no hedge, and have not measured the change on separate machines.
 
+## Two attempts at half a second
+
+With groups under way, a healthy slice of the full load took 0.24 to 0.43 s on three small machines. One that lost a machine took 0.6 to 0.9 s: the time until the
+fault, 90 ms to notice it, and 0.4 to 0.6 s to do the slice again on four cores that also carry the ingest.
+
+**Replace a leader whose seal is overdue** (kept). A pause just before the close used to hold the seal for the whole silence of 300 ms. Followers now give up on
+a quiet leader after 100 ms, but only while a seal is due. With such pauses, the simulation's slowest alert is under 0.5 s. On real machines, a pause 30 ms before the
+close cost 0.50 and 0.61 s when it struck a worker, and 0.71 s for the coordinator.
+
+**Publish a hedge as soon as it has finished** (`experiments/adopt-a-finished-hedge.patch`, dropped). In the simulation, whose slices are light, it took 490 ms to 390. At the full load
+it gains nothing, since a hedge takes longer than the verdict that it would have saved. It also turns every silence of 120 ms into a second attempt.
+
+What is left is the repeat itself. One of them, in ms: survey 19, scatter 195, cluster 122, label 38, nominate 88, reduce to publish 50. A hedge draws new cells, so it
+sends and clusters everything again. It could keep the cells, and redo only those of the lost node: by estimate 150 ms less. For that, labels must go back by vehicle key and not by position,
+because the lost source took its order with it. We have not built that.
+
 ## Wrong guesses
 
 - **That a new coordinator would find the hedge at once.** In simulation it took 200 ms longer, because
