@@ -118,7 +118,7 @@ fn archives(minute: &[ReceivedBatch], buffers: &mut [archive::Buffer]) -> Result
     report("archive encode", start, rows, &size(files.iter().map(Vec::len).sum(), rows));
     let start = Instant::now();
     for file in &files {
-        archive::decode_blocks(file)?.try_for_each(|batch| batch.map(drop))?;
+        archive::decode_tracks(file, i64::MIN)?.try_for_each(|batch| batch.map(drop))?;
     }
     report("archive decode", start, rows, "");
     let back = files.iter().map(|file| Ok(archive::decode(file)?)).collect::<Result<Vec<_>>>()?;

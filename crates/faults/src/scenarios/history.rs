@@ -13,8 +13,8 @@ use crate::lab::{Lab, Shape, disk};
 pub const SHAPE: Shape = Shape { flags: routes::LONG_SLICES.flags, ..LOSSY };
 const WATCH: Duration = Duration::from_secs(120);
 
-/// A node that has just begun a file of history for this purpose.
-async fn caught_writing(lab: &Lab, purpose: &str) -> Result<usize> {
+/// One of these nodes that has just begun a file of history for this purpose.
+async fn caught_writing(lab: &Lab, nodes: &[usize], purpose: &str) -> Result<usize> {
     let (began, draft) = (Instant::now(), format!("draft-{purpose}"));
     let is_new = |age: Duration| age <= began.elapsed();
     let is_writing = |node: &usize| {
@@ -23,7 +23,7 @@ async fn caught_writing(lab: &Lab, purpose: &str) -> Result<usize> {
         drafts.filter_map(|draft| draft.modified().ok()?.elapsed().ok()).any(is_new)
     };
     loop {
-        if let Some(node) = lab.running().into_iter().find(is_writing) {
+        if let Some(node) = nodes.iter().copied().find(is_writing) {
             return Ok(node);
         }
         ensure!(began.elapsed() < WATCH, "no node has written a {draft}");
@@ -34,16 +34,14 @@ async fn caught_writing(lab: &Lab, purpose: &str) -> Result<usize> {
 /// A node loses power in a merge. Then each disk is replaced, and loses power while it is refilled, so
 /// that every fix in the end comes from history that was merged and copied through a fault.
 pub async fn cuts(lab: &mut Lab) -> Result<()> {
-    let node = caught_writing(lab, "merge").await?;
+    let node = caught_writing(lab, &[0, 1, 2], "merge").await?;
     lab.suffer(Fault::PowerLoss, node, Duration::from_secs(1)).await?;
     for node in 0..3 {
         lab.healthy().await?;
         lab.strike(Fault::Kill, node).await?;
         lab.machines[node].wipe()?;
         lab.mend(Fault::Kill, node).await?;
-        let writer = caught_writing(lab, "copy").await?;
-        // Any other would be a second machine down.
-        lab.note(format_args!("node {writer} is copying history"));
+        caught_writing(lab, &[node], "copy").await?;
         lab.suffer(Fault::PowerLoss, node, Duration::from_secs(1)).await?;
     }
     lab.healthy().await?;

@@ -200,8 +200,7 @@ impl<'a> BlockDecoder<'a> {
         Some(false)
     }
 
-    /// The tracks of the vehicles that `keep` chooses.
-    pub fn decode(mut self, keep: impl Fn(&[u8]) -> bool) -> Option<Tracks> {
+    pub fn decode(mut self) -> Option<Tracks> {
         let mut tracks =
             Tracks { rows: Vec::with_capacity(self.rows.min(2 * ROWS)), ..Tracks::default() };
         let mut motion = self.streams.chunks(QUANTITIES).flat_map(|stage| &stage[WITHOUT_MOTION..]);
@@ -214,19 +213,15 @@ impl<'a> BlockDecoder<'a> {
             for byte in id.get_mut(shared..)? {
                 *byte = byte.wrapping_add(self.id_bytes.next()? as u8);
             }
-            let start = tracks.rows.len();
             if has_motion {
                 self.read_track::<QUANTITIES>(count, &mut tracks)?;
             } else {
                 self.read_track::<WITHOUT_MOTION>(count, &mut tracks)?;
             }
-            if keep(&id) {
-                check_vehicle(&id).ok()?;
-                tracks.ids.extend_from_slice(&id);
-                tracks.ends.push((tracks.ids.len(), tracks.rows.len()));
-            } else {
-                tracks.rows.truncate(start);
-            }
+
+            check_vehicle(&id).ok()?;
+            tracks.ids.extend_from_slice(&id);
+            tracks.ends.push((tracks.ids.len(), tracks.rows.len()));
         }
         let vehicles = [&self.shared, &self.lengths, &self.counts, &self.id_bytes];
         let is_whole = vehicles.into_iter().chain(&self.streams).all(Reader::is_spent);

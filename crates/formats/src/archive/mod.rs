@@ -20,7 +20,7 @@ use std::ops::Range;
 pub use block::ROWS as BLOCK_ROWS;
 use block::{BlockDecoder, BlockEncoder};
 pub use buffer::Buffer;
-use convoy_core::{Fix, Millis, ReceivedBatch, Vehicle};
+use convoy_core::{Fix, Millis, ReceivedBatch};
 
 use crate::{Error, Result};
 
@@ -70,40 +70,14 @@ pub fn decode(file: &[u8]) -> Result<ReceivedBatch> {
     Ok(batch)
 }
 
-/// The fixes of a file a block at a time, which takes far less memory than [`decode`].
-pub fn decode_blocks(file: &[u8]) -> Result<impl Iterator<Item = Result<ReceivedBatch>>> {
-    Ok(decode_tracks(file, Millis::MIN)?.map(|tracks| {
-        let mut batch = ReceivedBatch::default();
-        tracks?.add_to(&mut batch);
-        Ok(batch)
-    }))
-}
-
-/// [`decode_blocks`], for a reader that takes a vehicle at a time. A block whose fixes are all
+/// The fixes of a file a block at a time, which takes far less memory. A block whose fixes are all
 /// earlier than `from_ms` comes back empty, for a fraction of the work.
 pub fn decode_tracks(file: &[u8], from_ms: Millis) -> Result<impl Iterator<Item = Result<Tracks>>> {
     let tracks = move |block: Block| {
         let decoder = BlockDecoder::new(block.body)?;
-        if decoder.reaches(from_ms)? { decoder.decode(|_| true) } else { Some(Tracks::default()) }
+        if decoder.reaches(from_ms)? { decoder.decode() } else { Some(Tracks::default()) }
     };
     Ok(blocks(file)?.into_iter().map(move |block| tracks(block).ok_or_else(damaged)))
-}
-
-/// The fixes of some vehicles, by vehicle and then time.
-pub fn decode_vehicles(file: &[u8], vehicles: &[Vehicle]) -> Result<ReceivedBatch> {
-    let mut wanted: Vec<&[u8]> = vehicles.iter().map(|vehicle| vehicle.as_bytes()).collect();
-    wanted.sort_unstable();
-    let (mut batch, mut rest) = (ReceivedBatch::default(), &wanted[..]);
-    for block in blocks(file)? {
-        let here;
-        (here, rest) = rest.split_at(rest.partition_point(|&vehicle| vehicle <= block.last));
-        if !here.is_empty() {
-            let keep = |vehicle: &[u8]| here.binary_search(&vehicle).is_ok();
-            let tracks = BlockDecoder::new(block.body).and_then(|decoder| decoder.decode(keep));
-            tracks.ok_or_else(damaged)?.add_to(&mut batch);
-        }
-    }
-    Ok(batch)
 }
 
 /// The last vehicle of each block of a file, and where the block lies.
@@ -119,7 +93,7 @@ pub fn split(file: &[u8]) -> Result<Vec<(&[u8], Range<usize>)>> {
 /// The contents of a block from [`split`] or from an [`Encoder`].
 pub fn decode_block(mut block: &[u8]) -> Result<Tracks> {
     let block = Block::take(&mut block).ok_or_else(damaged)?;
-    BlockDecoder::new(block.body).and_then(|decoder| decoder.decode(|_| true)).ok_or_else(damaged)
+    BlockDecoder::new(block.body).and_then(|decoder| decoder.decode()).ok_or_else(damaged)
 }
 
 /// Makes blocks of tracks that come in the order of their vehicles.

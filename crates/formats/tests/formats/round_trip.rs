@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use convoy_core::Vehicle;
 use convoy_formats::body::{self, BodyFormat};
 use convoy_formats::write::{Columns, Writer};
 use convoy_formats::{ReadOptions, archive};
@@ -94,19 +93,21 @@ fn files_of_many_blocks() {
 }
 
 #[test]
-fn an_archive_of_many_blocks_is_small_and_gives_single_vehicles() {
+fn an_archive_of_many_blocks_is_small_and_can_be_split() {
     let rows = traffic(10_000, 8);
     let buffer = buffer_of(&rows);
     assert_eq!(buffer.len(), rows.len());
     assert!(buffer.memory_bytes() < 21 * rows.len());
     let file = buffer.encode();
     assert!(file.len() < 8 * rows.len(), "{} bytes", file.len());
-    let mut rows = sorted(rows);
+    let rows = sorted(rows);
     assert!(rows_of(&archive::decode(&file).unwrap()) == rows);
 
-    let wanted = ["truck9999", "truck0", "truck4321", "absent", "zzz"].map(Vehicle::from);
-    rows.retain(|row| wanted.contains(&row.0.as_str().into()));
-    assert_eq!(rows_of(&archive::decode_vehicles(&file, &wanted).unwrap()), rows);
+    let blocks = archive::split(&file).unwrap();
+    let tracks =
+        blocks.iter().map(|(_, place)| archive::decode_block(&file[place.clone()]).unwrap());
+    let ends = tracks.map(|tracks| tracks.iter().last().unwrap().0.to_vec());
+    assert!(blocks.len() > 1 && ends.eq(blocks.iter().map(|(last, _)| last.to_vec())));
 }
 
 #[test]
