@@ -62,7 +62,7 @@ Three nodes with 2 shards took 60,000 vehicles for 40 minutes of a clock ten tim
 A day of 2M and a year of a running cluster were not measured.
 
 A one-node folder of 0.3.0, with 1.1 million fixes in 151 files, gave the same export after each of these: the upgrade, growth to three nodes, the loss of
-its first disk, and the upload to SeaweedFS 4.18. With the store paused for 90 s, no slice was late at the end, and status named the store. An erasure
+its first disk, and the upload to SeaweedFS 4.18. A file of 10.6 MB also went up in parts. With the store paused for 90 s, no slice was late at the end, and status named the store. An erasure
 there took 65 s, of which 60 are the time for which a replaced file is kept for exports under way.
 
 ## What still grows with age
