@@ -91,6 +91,11 @@ fn the_folder_of_every_release_opens_whole() {
         let site = Site::new();
         copy(&release.join("node"), &site.path("node0"));
         let node = Lone::start(&site);
+        // Later releases note when they last ran, and doubt so long a stop.
+        if !release.ends_with("0.2.0") && !release.ends_with("0.3.0") {
+            let mut trust = site.command(&format!("admin trust-clock --url {}", node.url));
+            eventually("the clock is trusted", || trust.output().unwrap().status.success());
+        }
         node.settle();
         for (name, found) in node.contents() {
             let path = release.join(name);
