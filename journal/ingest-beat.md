@@ -1,5 +1,7 @@
 # Batching ingest: one beat for the whole cluster
 
+[One admission window and one batch interval](admission.md) have since replaced the queues and beats below.
+
 ## The problem
 
 In the first full-load profile, 78% of a node's CPU was on the threads that run replication and

@@ -1,5 +1,7 @@
 # Overload in a large cluster
 
+[One admission window and one batch interval](admission.md) have since replaced the queues and beats below.
+
 ## The problem
 
 At 64M vehicles on 30 small machines, [alerts fell a minute behind](scaling-again.md). Shards kept losing

@@ -1,5 +1,7 @@
 # Requests that waited for a parser
 
+[One admission window and one batch interval](admission.md) have since replaced the queues and beats below.
+
 ## The problem
 
 The `overload` scenario broke `Answered` twice: 308 requests, and then 69, had no answer within the client's 40 s. Both times, the last of them
