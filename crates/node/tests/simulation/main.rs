@@ -68,6 +68,14 @@ fn promises_hold_under_random_faults() {
     let events: usize = summaries.iter().map(|summary| summary.events).sum();
     let trip_events: usize = summaries.iter().map(|summary| summary.trip_events).sum();
     println!("{} seeds: {saved} fixes, {events} events, {trip_events} of trips", summaries.len());
+    assert!(
+        summaries.iter().map(|it| it.changes).sum::<usize>() >= summaries.len(),
+        "too few changes"
+    );
+    assert!(
+        summaries.iter().map(|it| it.warnings).sum::<usize>() >= summaries.len(),
+        "too few warnings"
+    );
     assert!(trip_events >= summaries.len() / 2, "the runs had too few route alerts");
     assert!(events > 5 * summaries.len(), "the runs had too few events to prove anything");
 }
