@@ -1,16 +1,12 @@
 //! The bytes of everything that this crate saves or sends: a version, then postcard.
-//!
-//! Trips and routes are hundreds of megabytes of short numbers, which postcard writes a byte at a
-//! time. So their types also have a `write`, which gives the same bytes with the helpers here.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// A shard's trips and their outcomes.
-pub(crate) const TRIPS: u8 = 2;
-pub(crate) const KNOWLEDGE: u8 = 3;
-/// So many short numbers are written together.
-const AT_ONCE: usize = 24;
+/// A slice's change to a shard's trips.
+pub(crate) const OUTCOME: u8 = 2;
+pub(crate) const TRIPS: u8 = 3;
+pub(crate) const KNOWLEDGE: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -21,89 +17,34 @@ pub enum FormatError {
 }
 
 pub(crate) fn encode(version: u8, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![version]).expect("a vector takes any length")
+    postcard::to_stdvec(&(version, value)).expect("a vector takes any length")
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, FormatError> {
-    decode_start(version, bytes).map(|(value, _)| value)
-}
-
-/// Also returns the bytes that follow the value.
-pub(crate) fn decode_start<T: DeserializeOwned>(
-    version: u8,
-    bytes: &[u8],
-) -> Result<(T, &[u8]), FormatError> {
     match bytes {
-        [found, rest @ ..] if *found == version => Ok(postcard::take_from_bytes(rest)?),
+        [found, rest @ ..] if *found == version => Ok(postcard::from_bytes(rest)?),
         _ => Err(FormatError::Version(version)),
     }
 }
 
-/// Appends a value, as part of a larger one.
-pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
-    *out = postcard::to_extend(value, std::mem::take(out)).expect("a vector takes any length");
-}
+/// For `#[serde(with)]`: a list of plain values as its bytes, which is many times as fast as postcard's
+/// numbers.
+pub(crate) mod plain {
+    use bytemuck::Pod;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
 
-/// Appends a number as postcard does.
-#[inline]
-pub(crate) fn write_number(mut number: u64, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
+    const _: () = assert!(cfg!(target_endian = "little"), "plain values are little-endian");
+
+    pub fn serialize<T: Pod, S: Serializer>(list: &[T], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytemuck::cast_slice(list))
     }
-    out.push(number as u8);
-}
 
-/// Postcard's form of a signed number, which keeps a small one short.
-#[inline]
-pub(crate) fn fold(number: i64) -> u64 {
-    (number << 1 ^ number >> 63) as u64
-}
-
-/// Appends short numbers as postcard does. They are most of all that is saved, and their lengths
-/// cannot be predicted, so this has no branch on them.
-#[inline]
-pub(crate) fn write_shorts(shorts: &[u16], out: &mut Vec<u8>) {
-    for shorts in shorts.chunks(AT_ONCE) {
-        let (mut room, mut length) = ([0; 3 * AT_ONCE + 8], 0);
-        for short in shorts.iter().map(|&short| u32::from(short)) {
-            let [two, three] = [0x80, 0x4000].map(|least| u32::from(short >= least));
-            let sevens = short & 0x7f | (short & 0x3f80) << 1 | (short & 0xc000) << 2;
-            room[length..][..4].copy_from_slice(&(sevens | two << 7 | three << 15).to_le_bytes());
-            length += (1 + two + three) as usize;
+    pub fn deserialize<'de, T: Pod, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
+        let values = <&[u8]>::deserialize(from)?.chunks_exact(size_of::<T>());
+        if !values.remainder().is_empty() {
+            return Err(D::Error::custom("a value is cut short"));
         }
-        let end = out.len() + length;
-        out.extend_from_slice(&room);
-        out.truncate(end);
-    }
-}
-
-/// Appends a list as postcard does, if each of its items is a few short numbers.
-#[inline]
-pub(crate) fn write_list<T, const N: usize>(
-    items: &[T],
-    out: &mut Vec<u8>,
-    shorts: impl Fn(&T) -> [u16; N],
-) {
-    write_number(items.len() as u64, out);
-    for items in items.chunks(AT_ONCE / N) {
-        let mut all = [0; AT_ONCE];
-        all.as_chunks_mut().0.iter_mut().zip(items).for_each(|(some, item)| *some = shorts(item));
-        write_shorts(&all[..N * items.len()], out);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn numbers_are_written_as_postcard_writes_them() {
-        let (shorts, mut written) = (Vec::from_iter(0..=u16::MAX), vec![TRIPS]);
-        write_number(shorts.len() as u64, &mut written);
-        write_shorts(&shorts, &mut written);
-        let signed = [0, -1, 64, -65, i64::MIN, i64::MAX];
-        signed.iter().for_each(|&number| write_number(fold(number), &mut written));
-        assert!(written == encode(TRIPS, &(shorts, signed)));
+        Ok(values.map(bytemuck::pod_read_unaligned).collect())
     }
 }

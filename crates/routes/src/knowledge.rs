@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use convoy_core::{Millis, Point, RouteInput, Settings, Slice, TripEvent};
+use convoy_core::{Millis, Point, RouteInput, Settings, Slice, TripEvent, TripEventType};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::conditions::{self, Conditions, Stretch, Votes};
 use crate::format::{self, FormatError};
-use crate::model::{Model, format2};
-use crate::trail::{Journey, Trail};
+use crate::former::{self, Format2Knowledge};
+use crate::look::log2;
+use crate::model::Model;
+use crate::trail::{Ends, Journey, Trail};
 
 /// Every vehicle is looked at this often, rounded up to whole slices.
 pub(crate) const LOOK_MS: Millis = 30_000;
@@ -20,6 +22,16 @@ const VOTES_MAX: usize = 1 << 16;
 /// How much of the model's memory is saved in one part.
 const PART_BYTES: usize = 8 << 20;
 
+/// In a fleet of middling novelty, a vehicle leaves a thin company once in so many scorable looks.
+const MIDDLING_LOOKS: f32 = 400.0;
+/// A fleet is taken to be middling with the weight of so many strays, so that one changes little.
+const PRIOR_STRAYS: f32 = 3.0;
+/// Each doubling of that rate asks so many more bits of an alert. Each halving asks one less, to a limit.
+const NOVELTY_WEIGHT: f32 = 3.0;
+const NOVELTY_BITS_MIN: f32 = -1.5;
+/// The rate follows about so many of the latest looks, and at least so many slices.
+const NOVELTY_LOOKS: f32 = 5_000.0;
+const NOVELTY_SLICES: f32 = 60.0;
 /// What a declared destination takes, with the copy of it that a checkpoint may hold.
 const DESTINATION_BYTES: usize = 64;
 
@@ -34,7 +46,7 @@ pub struct Census {
     pub vehicles: u64,
     /// Those on a trip.
     pub travelling: u64,
-    /// Those on a trip with enough history behind it to raise an alert.
+    /// Those on a trip that at least two earlier trips came the way of.
     pub scorable: u64,
     /// Declared destinations that are yet to be reached.
     pub declared: u64,
@@ -123,7 +135,9 @@ impl Lesson {
 /// Joins every shard's events, in any order.
 pub fn merge_events(parts: impl IntoIterator<Item = Vec<TripEvent>>) -> Vec<TripEvent> {
     let mut events: Vec<_> = parts.into_iter().flatten().collect();
-    events.sort_by(|a, b| (&a.vehicle, a.event_type).cmp(&(&b.vehicle, b.event_type)));
+    // An episode that replaces another starts after that has ended, as the look gave them.
+    let is_pace = |it: &TripEvent| it.event_type >= TripEventType::PaceStarted;
+    events.sort_by(|a, b| (&a.vehicle, is_pace(a)).cmp(&(&b.vehicle, is_pace(b))));
     events
 }
 
@@ -135,12 +149,33 @@ pub struct Knowledge {
     pub(crate) conditions: Arc<Conditions>,
     /// The latest count in each slice of the round.
     censuses: Vec<Census>,
+    /// How many vehicles have lately left a thin company, and in how many scorable looks.
+    strays: [f32; 2],
+    /// While an earlier release's model is being loaded, the memory that it took.
+    #[serde(skip)]
+    former_bytes: usize,
+    /// Whether no trip is handed in before its end, as when trips are sought to seed another model.
+    #[serde(skip)]
+    pub waits_for_ends: bool,
 }
 
 impl Knowledge {
     pub fn new(settings: Settings) -> Self {
         let censuses = vec![Census::default(); round_slices(&settings) as usize];
-        Self { settings, model: Arc::default(), conditions: Arc::default(), censuses }
+        Self::untaught(settings, Conditions::default(), censuses)
+    }
+
+    fn untaught(settings: Settings, conditions: Conditions, censuses: Vec<Census>) -> Self {
+        let (model, conditions) = (Arc::default(), conditions.into());
+        Self {
+            settings,
+            model,
+            conditions,
+            censuses,
+            strays: [0.0; 2],
+            former_bytes: 0,
+            waits_for_ends: false,
+        }
     }
 
     pub fn settings(&self) -> &Settings {
@@ -180,6 +215,23 @@ impl Knowledge {
         self.censuses.iter().fold(Census::default(), Census::plus)
     }
 
+    /// How much more surprise an alert needs, since this fleet often takes new roads just now.
+    pub(crate) fn novelty_bits(&self) -> f32 {
+        let [strays, looks] = self.strays;
+        let bits = log2((strays + PRIOR_STRAYS) / (looks / MIDDLING_LOOKS + PRIOR_STRAYS));
+        (bits * NOVELTY_WEIGHT).max(bits).max(NOVELTY_BITS_MIN)
+    }
+
+    fn count_strays(&mut self, lesson: &Lesson) {
+        let strays = lesson.votes.iter().filter(|(stretch, _)| *stretch == Stretch::STRAYS);
+        let more = [
+            strays.map(|(_, votes)| votes.heads).sum::<u32>() as f32,
+            lesson.census.scorable as f32,
+        ];
+        let kept = 1.0 - (more[1] / NOVELTY_LOOKS).min(1.0 / NOVELTY_SLICES);
+        self.strays = [0, 1].map(|at| self.strays[at] * kept + more[at]);
+    }
+
     /// Takes a slice's lesson. Slices come in order; those in which every shard was idle may be
     /// left out.
     pub fn learn(&mut self, slice: Slice, lesson: &Lesson) {
@@ -189,30 +241,28 @@ impl Knowledge {
             let (now_ms, round) = (self.settings.end_of(slice), slice.div_euclid(round_slices));
             Arc::make_mut(&mut self.conditions).learn(&lesson.votes, now_ms, round);
         }
-        if !lesson.journeys.is_empty() {
-            Arc::make_mut(&mut self.model).learn_all(&lesson.journeys, self.settings.end_of(slice));
-        }
-        self.fit();
+        self.count_strays(lesson);
+        lesson.journeys.iter().for_each(|journey| self.learn_journey(slice, journey));
         lesson.past_trips.iter().for_each(|points| self.learn_past_trip(slice, points));
     }
 
-    fn fit(&mut self) {
-        let bytes_max = self.model_bytes_max();
-        if self.model.bytes() > bytes_max {
-            Arc::make_mut(&mut self.model).fit(bytes_max);
-        }
+    fn learn_journey(&mut self, slice: Slice, journey: &Journey) {
+        let (bytes_max, model) = (self.model_bytes_max(), Arc::make_mut(&mut self.model));
+        model.age(self.settings.end_of(slice));
+        model.learn(journey);
+        model.fit(bytes_max);
     }
 
-    /// Learns a trip as if it had ended in a slice. Its own times give only its pace and its hour.
+    /// Learns a trip as if it had ended in a slice. Its own times give only its pace.
     pub(crate) fn learn_past_trip(&mut self, slice: Slice, points: &[(Millis, Point)]) {
         if let Some(trail) = Trail::through(points) {
-            let journey = Journey { vehicle: 0, trail, held_up: false, stayed: true };
-            Arc::make_mut(&mut self.model).learn(&journey, self.settings.end_of(slice));
-            self.fit();
+            let journey =
+                Journey { vehicle: 0, trail, held_up: false, ends: Ends::new(false, true) };
+            self.learn_journey(slice, &journey);
         }
     }
 
-    /// In how many parts the model's places are saved. No part is large.
+    /// In how many parts the model's tiles are saved. No part is large.
     pub fn parts(&self) -> usize {
         self.model.bytes().div_ceil(PART_BYTES)
     }
@@ -223,32 +273,41 @@ impl Knowledge {
     }
 
     pub fn save_part(&self, number: usize) -> Vec<u8> {
-        let mut out = Vec::with_capacity(self.model.bytes().min(PART_BYTES));
-        out.push(format::KNOWLEDGE);
-        self.model.write_part(number, self.parts(), &mut out);
-        out
+        format::encode(format::KNOWLEDGE, &self.model.part(number, self.parts()))
     }
 
     /// Returns knowledge that is not whole until so many parts have been loaded into it.
     pub fn load_head(bytes: &[u8]) -> Result<(Self, usize), FormatError> {
-        format::decode(format::KNOWLEDGE, bytes)
+        if bytes.first() != Some(&former::KNOWLEDGE) {
+            return format::decode(format::KNOWLEDGE, bytes);
+        }
+        let ((settings, _, conditions, censuses), parts): former::Head =
+            format::decode(former::KNOWLEDGE, bytes)?;
+        let former_bytes = parts * PART_BYTES;
+        Ok((Self { former_bytes, ..Self::untaught(settings, conditions, censuses) }, parts))
     }
 
     pub fn load_part(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
-        let places: Vec<_> = format::decode(format::KNOWLEDGE, bytes)?;
         let model = Arc::make_mut(&mut self.model);
-        places.into_iter().for_each(|(id, place)| model.insert(id, place));
+        if self.former_bytes == 0 {
+            model.add_part(format::decode(format::KNOWLEDGE, bytes)?);
+        } else {
+            // The cluster has no bound yet, and the node is known to have held so much.
+            let places: former::Part = format::decode(former::KNOWLEDGE, bytes)?;
+            former::teach(model, places, self.former_bytes);
+        }
         Ok(())
     }
 }
 
-/// The knowledge in a checkpoint of release 0.2.0.
-#[derive(Deserialize)]
-pub struct Format2Knowledge(Settings, format2::Model, Conditions, Vec<Census>);
-
 impl From<Format2Knowledge> for Knowledge {
-    fn from(Format2Knowledge(settings, model, conditions, censuses): Format2Knowledge) -> Self {
-        Self { settings, model: Arc::new(model.into()), conditions: conditions.into(), censuses }
+    fn from(
+        Format2Knowledge { settings, places, conditions, censuses, .. }: Format2Knowledge,
+    ) -> Self {
+        let mut knowledge = Self::untaught(settings, conditions, censuses);
+        let bytes_max = knowledge.model_bytes_max();
+        former::teach(Arc::make_mut(&mut knowledge.model), places, bytes_max);
+        knowledge
     }
 }
 
@@ -267,9 +326,15 @@ mod tests {
             let points: Vec<_> = (0..steps).map(|step| (step * 30_000, point(step))).collect();
             let trail = Trail::through(&points).unwrap();
             let part = &mut parts[(vehicle >> 8) as usize % shards];
-            part.journeys.push(Journey { vehicle, trail, held_up: false, stayed: true });
-            for origin in [number, number / 2, number + vehicles, number + 2 * vehicles] {
-                let stretch = Stretch::new(point(0), 0).from(origin as u32);
+            part.journeys.push(Journey {
+                vehicle,
+                trail,
+                held_up: false,
+                ends: Ends::new(false, true),
+            });
+            for road in [number, number / 2, number + vehicles, number + 2 * vehicles] {
+                let [lat_e7, lon_e7] = [road / 1_000, road % 1_000].map(|at| at as i32 * 100_000);
+                let stretch = Stretch::new(Point { lat_e7, lon_e7 }, 0);
                 part.votes.push((stretch, Votes::of(Trouble::Slow, 1)));
             }
         }

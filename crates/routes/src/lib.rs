@@ -16,16 +16,18 @@
 
 mod conditions;
 mod format;
+mod former;
 mod knowledge;
-mod line;
 pub mod local;
 mod look;
 mod model;
+mod plane;
 mod quota;
 mod trail;
 mod trips;
 
 pub use format::FormatError;
-pub use knowledge::{Census, Format2Knowledge, Knowledge, Lesson, merge_events};
+pub use former::Format2Knowledge;
+pub use knowledge::{Census, Knowledge, Lesson, merge_events};
 pub use model::Model;
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

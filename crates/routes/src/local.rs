@@ -12,6 +12,8 @@ use crate::{Fleet, Knowledge, Lesson, ShardFleet, Trips, merge_events};
 pub struct Scorer {
     pub shards: Vec<Trips>,
     pub knowledge: Knowledge,
+    /// How many looks were at a trip that could be scored, and how many at any trip.
+    looks: [u64; 2],
     /// Inputs that are yet to apply, each with its first slice.
     inputs: VecDeque<(Slice, RouteInput)>,
 }
@@ -19,7 +21,7 @@ pub struct Scorer {
 impl Scorer {
     pub fn new(settings: Settings, shards: usize) -> Self {
         let shards = vec![Trips::new(settings); shards];
-        Self { shards, knowledge: Knowledge::new(settings), inputs: VecDeque::new() }
+        Self { shards, knowledge: Knowledge::new(settings), looks: [0; 2], inputs: VecDeque::new() }
     }
 
     /// Takes an input that applies from a slice yet to be scored. Those for one slice keep their order.
@@ -49,7 +51,14 @@ impl Scorer {
     pub fn score(&mut self, slice: Slice, fleets: &[impl Fleet + Sync]) -> Vec<TripEvent> {
         let (events, lesson) = self.score_only(slice, fleets);
         self.knowledge.learn(slice, &lesson);
+        self.looks =
+            [self.looks[0] + lesson.census.scorable, self.looks[1] + lesson.census.travelling];
         events
+    }
+
+    /// The share of the trips under way that could be scored, on average so far, if there were any.
+    pub fn scorable_share(&self) -> Option<f64> {
+        (self.looks[1] > 0).then(|| self.looks[0] as f64 / self.looks[1] as f64)
     }
 
     /// Scores a slice, and leaves its lesson to the caller.

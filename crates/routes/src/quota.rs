@@ -7,7 +7,7 @@ use convoy_core::{Millis, Point, Slice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::knowledge::Census;
-use crate::model::Place;
+use crate::model::Model;
 
 /// Up to this size, a fleet records whatever may teach the model anything.
 const SMALL_FLEET: u64 = 1 << 17;
@@ -18,10 +18,8 @@ const WHOLE_FLEET: u64 = 2_200_000;
 const RECORDERS_MIN: u64 = 1 << 18;
 /// While so many trips are being scored, no other is begun.
 const SCORED_MAX: u64 = 1 << 21;
-/// A place with so many departures needs only a trickle more.
-const RICH_DEPARTURES: f32 = 500.0;
-/// In a fleet that is not small, so does a regular one with so many for each normal route.
-const RICH_ROUTE_TRIPS: f32 = 30.0;
+/// In a fleet that is not small, an origin with so many trips for each flow needs only a trickle more.
+const RICH_FLOW_TRIPS: u32 = 24;
 /// A trickle is one trip in so many.
 const TRICKLE: u64 = 4;
 /// A district is 2^18 of a point's units across: about 3 km.
@@ -55,27 +53,20 @@ impl Quota {
         }
     }
 
-    /// Whether to record a vehicle's trip from a point, which may be at a known place.
+    /// Whether to record a vehicle's trip from a point.
     ///
     /// In a fleet too large to record whole, districts take turns, since a few trips from every
-    /// place would teach nothing. A place that can be scored also keeps a trickle between turns.
-    pub fn records(&self, vehicle: u64, from: Point, origin: Option<&Place>, rested: bool) -> bool {
-        // A vehicle first seen on the move may be anywhere on its way.
-        if !self.is_small && !rested && origin.is_none() {
-            return false;
+    /// place would teach nothing. A known origin also keeps a trickle between turns.
+    pub fn records(&self, vehicle: u64, from: Point, model: &Model, rested: bool) -> bool {
+        if self.is_small {
+            return true;
         }
+        let (flows, trips) = model.starts(from);
         let district = [from.lat_e7, from.lon_e7].map(|e7| (e7 >> DISTRICT_SHIFT).to_le_bytes());
         let has_turn = draw(district.as_flattened(), self.turn) < self.odds;
-        let is_rich = origin.is_some_and(|place| self.is_rich(place));
-        let trickles = is_rich || origin.is_some_and(|place| place.regular);
-        has_turn && !is_rich
-            || trickles && draw(&vehicle.to_le_bytes(), self.slice) < self.odds / TRICKLE
-    }
-
-    fn is_rich(&self, place: &Place) -> bool {
-        let routes = || place.routes.iter().filter(|route| route.is_normal()).count() as f32;
-        place.departures >= RICH_DEPARTURES
-            || !self.is_small && place.regular && place.departures >= RICH_ROUTE_TRIPS * routes()
+        let trickles = trips > 0 && draw(&vehicle.to_le_bytes(), self.slice) < self.odds / TRICKLE;
+        // A vehicle first seen on the move may be anywhere on its way.
+        rested && has_turn && trips <= RICH_FLOW_TRIPS * flows || trickles
     }
 }
 
@@ -87,7 +78,8 @@ mod tests {
     fn recorders(vehicles: u64) -> u64 {
         let quota = Quota::new(Census { vehicles, ..Census::default() }, 0, 0);
         let from = |n: i32| Point { lat_e7: n / 300 * 300_000, lon_e7: n % 300 * 300_000 };
-        let sample = (0..100_000).filter(|&n| quota.records(n as u64, from(n), None, true));
+        let sample =
+            (0..100_000).filter(|&n| quota.records(n as u64, from(n), &Model::default(), true));
         sample.count() as u64 * vehicles / 100_000
     }
 

@@ -8,9 +8,8 @@ use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Fix, Millis, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{fold, write_list, write_number};
 use crate::knowledge::LOOK_MS;
-use crate::line::{self, Line};
+use crate::plane;
 
 /// A step's unit of latitude and longitude: under 3 m.
 const STEP_E7: i64 = 256;
@@ -38,15 +37,6 @@ pub(crate) struct Trail {
     pub first: Mark,
     pub last: Mark,
     steps: Vec<Step>,
-}
-
-impl Step {
-    /// Appends what serialising a list gives.
-    pub fn write_all(steps: &[Self], out: &mut Vec<u8>) {
-        write_list(steps, out, |&Self { span_s, north, east }| {
-            [span_s, fold(north.into()) as u16, fold(east.into()) as u16]
-        });
-    }
 }
 
 impl Mark {
@@ -94,10 +84,10 @@ impl Trail {
         if fixes.last().is_none_or(|fix| fix.point.distance_m(self.last.point) < STEP_M_MIN) {
             return Some(Vec::new());
         }
-        let later = fixes.iter().map(|fix| line::spot(self.last.point, fix.point));
+        let later = fixes.iter().map(|fix| plane::spot(self.last.point, fix.point));
         let spots: Vec<_> = std::iter::once([0.0; 2]).chain(later).collect();
         let mut kept = Vec::with_capacity(fixes.len());
-        line::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut kept);
+        plane::simplify(&spots, [0, fixes.len()], TOLERANCE_M, &mut kept);
         kept.push(fixes.len());
         if self.steps.len() + kept.len() > STEPS_MAX {
             return None;
@@ -120,26 +110,12 @@ impl Trail {
         self.steps.extend_from_slice(steps);
     }
 
-    /// Starts to load its steps.
-    pub fn prefetch(&self) {
-        prefetch_slice(&self.steps);
-    }
-
     /// Starts to load what growing it will touch: its end, or all of it if it is about to move.
     pub fn prefetch_end(&self) {
         if self.steps.capacity() - self.steps.len() < 2 {
-            self.prefetch();
+            prefetch_slice(&self.steps);
         }
         prefetch(self.steps.as_ptr_range().end);
-    }
-
-    /// Appends what serialising it gives.
-    pub fn write(&self, out: &mut Vec<u8>) {
-        for Mark { time_ms, point } in [self.first, self.last] {
-            let numbers = [time_ms, point.lat_e7.into(), point.lon_e7.into()];
-            numbers.into_iter().for_each(|number| write_number(fold(number), out));
-        }
-        Step::write_all(&self.steps, out);
     }
 
     pub fn points(&self) -> usize {
@@ -153,16 +129,9 @@ impl Trail {
         });
         std::iter::once(self.first).chain(later)
     }
-
-    /// The path in a frame, timed from its start.
-    pub fn line(&self, zero: Point) -> Option<Line> {
-        Line::new(self.marks().map(|mark| {
-            (line::spot(zero, mark.point), (mark.time_ms - self.first.time_ms) as f32 / 1e3)
-        }))
-    }
 }
 
-/// A finished trip.
+/// A finished trip, or a piece of a long one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Journey {
     /// The vehicle's hash, which orders a slice's journeys.
@@ -170,6 +139,25 @@ pub(crate) struct Journey {
     pub trail: Trail,
     /// Whether it met a delay that everyone shared.
     pub held_up: bool,
-    /// Whether the vehicle was seen to stand at its end, and did not just fall silent.
-    pub stayed: bool,
+    pub ends: Ends,
+}
+
+/// How a journey's trail began and ended, in two bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ends(u8);
+
+impl Ends {
+    pub fn new(resumed: bool, stayed: bool) -> Self {
+        Self(u8::from(resumed) << 1 | u8::from(stayed))
+    }
+
+    /// Whether it goes on from an earlier piece of the same trip.
+    pub fn resumed(self) -> bool {
+        self.0 & 2 != 0
+    }
+
+    /// Whether the vehicle was seen to stand at its end, and did not just fall silent or drive on.
+    pub fn stayed(self) -> bool {
+        self.0 & 1 != 0
+    }
 }

@@ -85,6 +85,12 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
 
     eprintln!("{tally}");
     scan.summarise();
+    if let Some(share) = scan.scorer.as_ref().and_then(Scorer::scorable_share) {
+        eprintln!(
+            "routes: {:.0}% of the trips under way could be scored, on average",
+            100.0 * share
+        );
+    }
     scan.explain(&tally);
     if timings {
         scan.watch.report(tally.accepted, scan.slices);

@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut courier = Courier { client, runtime, waiting: Vec::new(), sent: 0 };
     let mut scorer =
         Scorer::new(settings, Local::best_shards(tally.accepted as usize / epochs.len().max(1)));
+    scorer.knowledge.waits_for_ends = true;
     let mut replayer = Replayer::new(settings, &mut scorer, |scorer, slice, fleets| {
         let (_, lesson) = scorer.score_only(slice, fleets);
         scorer.knowledge.learn(slice, &lesson);

@@ -63,7 +63,7 @@ fn route_alerts_survive_a_failover_and_verify() {
     let refusal =
         runtime.block_on(client.request(Method::POST, "/v1/destinations", |r| r.json(&half)));
     assert!(refusal.unwrap_err().to_string().contains("item 0"));
-    eventually("the model is seeded", || status(&connect).routes.places == 3);
+    eventually("the model is seeded", || status(&connect).routes.places > 0);
 
     let mut sender = site.command(&format!("send live.csv --now {url}")).spawn().unwrap();
     eventually("trips are scored", || status(&connect).routes.scorable_share > 0.9);
@@ -168,4 +168,16 @@ fn routes_get_a_quarter_of_the_memory_and_a_node_that_is_too_small_is_told() {
     assert_eq!(cluster.charter.settings.route_memory_mib, 128);
     let joining = format!("node {} --seeds {}", site.node_flags(5), cluster.coordinator);
     site.refuse(&format!("{joining} --memory 200MiB"), "give it at least 256 MiB");
+}
+
+#[test]
+fn scan_says_what_share_of_trips_it_could_score() {
+    let site = Site::new();
+    std::fs::write(site.path("history.csv"), history()).unwrap();
+    let said =
+        String::from_utf8(site.command("scan history.csv").output().unwrap().stderr).unwrap();
+    let line = said.lines().find_map(|line| line.strip_prefix("routes: ")).expect(&said);
+    let percent: u32 = line.split_once('%').unwrap().0.parse().unwrap();
+    // The first trips have no others before them.
+    assert!((50..90).contains(&percent), "{line}");
 }

@@ -20,7 +20,6 @@ use bytes::Bytes;
 use convoy_core::{Event, Point, RouteInput, Slice, Vehicle};
 use convoy_detect::{Segments, shard_of};
 use convoy_routes::{Assessment, Knowledge, Lesson, ShardFleet, Trips};
-use convoy_service::Service;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +126,6 @@ impl Call for ReadPaths {
         let control = node.control_copy()?;
         require_current(&control.replica)?;
         let knowledge = control.machine.knowledge().get().await;
-        Ok(knowledge.model().normal_paths(self.0, node.now_ms()))
+        Ok(knowledge.model().normal_paths(self.0))
     }
 }

@@ -13,8 +13,6 @@ use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::model::PlaceId;
-
 /// The sides of a stretch's square, and of one that marks a way round.
 const MARK_E7: i32 = CELL_E7 / 2;
 const CELL_E7: i32 = (700.0 / METRES_PER_E7) as i32;
@@ -24,9 +22,6 @@ const BYPASS: u64 = 1 << 49;
 const SHARED_LEAD: i32 = 3;
 /// The lead is capped, so that a few ordinary passes clear a road again.
 const LEAD_MAX: i32 = 8;
-/// A vehicle that strays outweighs so many from its origin that do not: a new way out of a place
-/// need not take most of its traffic.
-pub(crate) const STRAY_VOTES: i32 = 6;
 /// So many vehicles standing on one stretch are a queue.
 const QUEUE_VEHICLES: u32 = 5;
 /// A stretch is forgotten this long after the last vote for it.
@@ -36,16 +31,12 @@ const AVOIDED_MEMORY_MS: Millis = 40 * 60_000;
 /// A fleet of 2M lists over 100,000, and a full table would turn new jams away.
 const STRETCHES_MAX: usize = 1 << 20;
 
-/// One direction of travel in one square of the map, for all traffic or for one origin's.
+/// One direction of travel in one square of the map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     square: u64,
-    origin: PlaceId,
-}
-
-/// The nearest of east, north, west and south, as 0 to 3.
-pub(crate) fn heading([east, north]: [f32; 2]) -> u8 {
-    if east.abs() >= north.abs() { 2 * u8::from(east < 0.0) } else { 1 + 2 * u8::from(north < 0.0) }
+    /// Always 0, but in what earlier releases stored.
+    origin: u32,
 }
 
 /// A square's row and column, with two bits to spare below them.
@@ -57,6 +48,9 @@ fn square(point: Point, side_e7: i32) -> u64 {
 }
 
 impl Stretch {
+    /// No road: its heads count the vehicles that have left their company, anywhere.
+    pub const STRAYS: Self = Self { square: 1 << 50, origin: 0 };
+
     pub fn new(point: Point, heading: u8) -> Self {
         Self { square: square(point, CELL_E7) | u64::from(heading), origin: 0 }
     }
@@ -64,10 +58,6 @@ impl Stretch {
     /// The square of a point, as part of a way round that a vehicle was reported for.
     pub fn bypass(point: Point) -> Self {
         Self { square: BYPASS | square(point, MARK_E7), origin: 0 }
-    }
-
-    pub fn from(self, origin: PlaceId) -> Self {
-        Self { origin, ..self }
     }
 }
 
@@ -85,8 +75,8 @@ pub(crate) struct Votes {
     pub lead: [i32; 3],
     /// The vehicles that stand on a stretch, or that are counted in an area.
     pub heads: u32,
-    /// The stretch's usual speed, by which vehicles with no route of their own can vote.
-    pub usual_mps: u8,
+    /// Earlier releases stored a speed here.
+    pub unused: u8,
 }
 
 impl Votes {
@@ -104,7 +94,6 @@ pub(crate) fn tally(votes: &mut Vec<(Stretch, Votes)>) {
         if stretch == kept {
             sum.lead = [0, 1, 2].map(|at| sum.lead[at] + more.lead[at]);
             sum.heads += more.heads;
-            sum.usual_mps = sum.usual_mps.max(more.usual_mps);
         }
         stretch == kept
     });
@@ -113,7 +102,7 @@ pub(crate) fn tally(votes: &mut Vec<(Stretch, Votes)>) {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Condition {
     lead: [u8; 3],
-    pub usual_mps: u8,
+    unused: u8,
     /// The vehicles counted in the latest two rounds of looks.
     heads: [u16; 2],
     round: i64,
@@ -150,10 +139,6 @@ pub(crate) struct Conditions {
     stretches: FxHashMap<Stretch, Condition>,
 }
 
-fn weight(stretch: Stretch) -> i32 {
-    if stretch.origin == 0 { 1 } else { STRAY_VOTES }
-}
-
 impl Conditions {
     pub fn get(&self, stretch: Stretch, now_ms: Millis) -> Option<&Condition> {
         self.stretches.get(&stretch).filter(|condition| condition.is_remembered(now_ms))
@@ -163,13 +148,12 @@ impl Conditions {
     pub fn is_shared(&self, stretch: Stretch, trouble: Trouble, now_ms: Millis) -> bool {
         let lead =
             self.get(stretch, now_ms).map_or(0, |condition| condition.lead[trouble as usize]);
-        i32::from(lead) > (SHARED_LEAD - 1) * weight(stretch)
+        i32::from(lead) >= SHARED_LEAD
     }
 
-    /// Whether another vehicle than the one that asks has avoided the stretch, and none has passed since.
-    pub fn was_avoided(&self, stretch: Stretch, now_ms: Millis) -> bool {
-        self.get(stretch, now_ms)
-            .is_some_and(|condition| condition.lead[Trouble::Avoided as usize] >= 2)
+    /// By how many the vehicles that have avoided a stretch lead those that have passed.
+    pub fn avoiders(&self, stretch: Stretch, now_ms: Millis) -> u8 {
+        self.get(stretch, now_ms).map_or(0, |condition| condition.lead[Trouble::Avoided as usize])
     }
 
     pub fn has_queue(&self, stretch: Stretch, now_ms: Millis, round: i64) -> bool {
@@ -200,13 +184,10 @@ impl Conditions {
         let condition = self.stretches.entry(stretch).or_default();
         for (lead, more) in condition.lead.iter_mut().zip(votes.lead).filter(|(_, more)| *more != 0)
         {
-            *lead = (i32::from(*lead) + more).clamp(0, LEAD_MAX * weight(stretch)) as u8;
+            *lead = (i32::from(*lead) + more).clamp(0, LEAD_MAX) as u8;
         }
         if is_for {
             condition.heard_ms = now_ms;
-        }
-        if votes.usual_mps > 0 {
-            condition.usual_mps = votes.usual_mps;
         }
         if votes.heads > 0 {
             condition.count(votes.heads, round);

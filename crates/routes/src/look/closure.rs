@@ -7,58 +7,45 @@
 //! suspect: it is reported after all if it halts, leaves the marked way or stays away too long, or
 //! if others get through.
 
+use convoy_core::Point;
+
 use super::Look;
-use crate::conditions::{STRAY_VOTES, Stretch, Trouble, Votes, heading};
-use crate::line;
-use crate::model::{Place, Route};
+use crate::conditions::{Stretch, Trouble, Votes};
+use crate::model::heading;
+use crate::plane;
 use crate::trips::state::flag;
 
-/// The points past a suspect's exit that it has avoided.
-const AVOIDED_M: [f32; 3] = [600.0, 950.0, 1_300.0];
-/// A heading is taken over about one look's drive, as a passing vehicle's is.
-const HEADING_M: f32 = 350.0;
+/// The cells past a suspect's fork that it has avoided.
+const AVOIDED_CELLS: std::ops::Range<usize> = 1..6;
 /// A way is marked this often, and a vehicle this near a marked square is on it. Marks cut corners.
 const MARK_M: f32 = 100.0;
 /// No closure keeps a vehicle from its routes for more looks than this: half an hour.
 const EXCUSED_LOOKS_MAX: u16 = 60;
 
-/// Where a vehicle left a route, or came back to it.
-pub(super) struct Exit<'a> {
-    pub origin: &'a Place,
-    pub route: &'a Route,
-    pub along_m: f32,
-}
-
-impl Exit<'_> {
-    /// The stretches that come next, driving forwards for a `sense` of 1 and backwards for -1.
-    fn stretches(&self, sense: f32) -> Vec<Stretch> {
-        let stretch = |ahead_m: f32| {
-            let spot = |ahead_m| self.route.line.at(self.along_m + sense * ahead_m).spot;
-            let [from, to] = [ahead_m - HEADING_M, ahead_m].map(spot);
-            Stretch::new(
-                line::point(self.origin.zero, to),
-                heading([to[0] - from[0], to[1] - from[1]]),
-            )
-        };
-        let mut stretches = AVOIDED_M.map(stretch).to_vec();
+impl Look<'_> {
+    /// The stretches of its guide that come after a point or, for a `sense` of -1, those that an
+    /// oncoming vehicle meets there.
+    fn stretches(&self, from: Point, sense: f32) -> Vec<Stretch> {
+        let Some((flow, _)) = self.state.guide() else { return Vec::new() };
+        let road = Vec::from_iter(self.scene.model.walk(flow, from, sense).take(AVOIDED_CELLS.end));
+        let legs = road.windows(2).skip(AVOIDED_CELLS.start);
+        let mut stretches =
+            Vec::from_iter(legs.map(|it| Stretch::new(it[1], heading(plane::spot(it[0], it[1])))));
         stretches.sort_unstable();
         stretches.dedup();
         stretches
     }
-}
 
-impl Look<'_> {
-    /// Testifies that it has not driven the road ahead.
-    pub(super) fn leave_by(&mut self, exit: &Exit) {
-        for stretch in exit.stretches(1.0) {
+    /// Testifies that it has not driven the road past its fork.
+    pub(super) fn testify_avoided(&mut self) {
+        for stretch in self.stretches(self.state.fork().0, 1.0) {
             self.vote(stretch, Votes::of(Trouble::Avoided, 1));
-            self.vote(stretch.from(self.state.origin), Votes::of(Trouble::Avoided, STRAY_VOTES));
         }
     }
 
-    /// Back on a route, testifies to those who come the other way that it missed the road behind.
-    pub(super) fn warn_oncoming(&mut self, exit: &Exit) {
-        for stretch in exit.stretches(-1.0) {
+    /// Back on a usual road, testifies to those who come the other way that it missed the road behind.
+    pub(super) fn warn_oncoming(&mut self, at: Point) {
+        for stretch in self.stretches(at, -1.0) {
             self.vote(stretch, Votes::of(Trouble::Avoided, 1));
         }
     }
@@ -67,10 +54,10 @@ impl Look<'_> {
     pub(super) fn mark_way(&mut self) {
         let squares = self.fixes().windows(2).flat_map(|leg| {
             let leg = [leg[0].point, leg[1].point];
-            let to = line::spot(leg[0], leg[1]);
-            let steps = (line::distance_m(to, [0.0; 2]) / MARK_M) as u32 + 1;
-            let spot = move |step| line::between([0.0; 2], to, step as f32 / steps as f32);
-            (0..=steps).map(move |step| Stretch::bypass(line::point(leg[0], spot(step))))
+            let to = plane::spot(leg[0], leg[1]);
+            let steps = (plane::distance_m(to, [0.0; 2]) / MARK_M) as u32 + 1;
+            let spot = move |step| plane::between([0.0; 2], to, step as f32 / steps as f32);
+            (0..=steps).map(move |step| Stretch::bypass(plane::point(leg[0], spot(step))))
         });
         let mut squares: Vec<_> = squares.collect();
         squares.dedup();
@@ -86,30 +73,22 @@ impl Look<'_> {
         let Some(latest) = self.fixes().last() else { return false };
         [[-MARK_M, -MARK_M], [-MARK_M, MARK_M], [MARK_M, -MARK_M], [MARK_M, MARK_M]]
             .iter()
-            .any(|&spot| self.is_marked(Stretch::bypass(line::point(latest.point, spot))))
+            .any(|&spot| self.is_marked(Stretch::bypass(plane::point(latest.point, spot))))
     }
 
     /// Whether a suspect is only going round a closure, so far.
-    pub(super) fn is_excused(&mut self, exit: &Exit) -> bool {
+    pub(super) fn is_excused(&mut self, has_voted: bool) -> bool {
         let (conditions, now_ms, avoided) =
-            (self.scene.conditions, self.scene.now_ms, exit.stretches(1.0));
+            (self.scene.conditions, self.scene.now_ms, self.stretches(self.state.fork().0, 1.0));
         // Traffic may clip a stretch without being seen on it, so one alone does not close a road.
-        let closed = avoided
-            .iter()
-            .filter(|&&stretch| conditions.is_shared(stretch, Trouble::Avoided, now_ms));
-        let is_closed = closed.count() >= avoided.len().min(2);
-        // A way round may touch a route before it is over.
-        let has_witness = self.state.has(flag::HELD_UP) && self.state.has(flag::REJOINED)
-            || avoided.iter().any(|&stretch| {
-                conditions.was_avoided(stretch, now_ms)
-                    || conditions.is_shared(
-                        stretch.from(self.state.origin),
-                        Trouble::Avoided,
-                        now_ms,
-                    )
-            });
+        let others =
+            |stretch| conditions.avoiders(stretch, now_ms).saturating_sub(has_voted.into());
+        let closed = avoided.iter().filter(|&&stretch| others(stretch) >= 2);
+        let is_closed = closed.count() >= avoided.len().clamp(1, 2);
+        let has_witness = avoided.iter().any(|&stretch| others(stretch) >= 1);
         let is_excused = self.state.streak <= EXCUSED_LOOKS_MAX
             && (is_closed || has_witness && self.is_on_marked_way());
+        self.state.excused |= u8::from(is_excused);
         self.state.set(flag::HELD_UP, self.state.has(flag::HELD_UP) || is_excused);
         is_excused
     }

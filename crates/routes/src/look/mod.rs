@@ -1,20 +1,16 @@
 //! One look at one vehicle: has it left, moved on, stopped or gone silent?
 //!
-//! The usual look needs only the segment's end, and the one route that the vehicle follows. That
+//! The usual look needs only the segment's end, and the one flow that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
-//! fetches the vehicle's real fixes. `tracker` judges those, `path` and `stray` the way and `pace`
+//! fetches the vehicle's real fixes. `tracker` judges those, `route` the way and `pace`
 //! the time, and `alert` speaks.
 
 mod alert;
-mod candidates;
 mod closure;
+mod company;
 mod pace;
-mod path;
-mod returns;
-mod stray;
-mod streets;
+mod route;
 mod tracker;
-mod young;
 
 use std::cell::{Cell, OnceCell};
 
@@ -22,13 +18,14 @@ use convoy_core::{Fix, Millis, Point, Settings, Slice};
 use convoy_detect::track;
 
 use self::alert::Ending;
+pub(crate) use self::company::log2;
 pub(crate) use self::tracker::Sighting;
-use crate::conditions::{Conditions, Stretch, Votes, heading, tide};
+use crate::conditions::{Conditions, Stretch, Votes, tide};
 use crate::knowledge::{Knowledge, Report, round_slices};
-use crate::line;
-use crate::model::{DELIVERY_M, Model, PLACE_M, Place};
+use crate::model::{HABIT_TRIPS, Model, heading, headings, kind};
+use crate::plane;
 use crate::quota::Quota;
-use crate::trail::{Journey, Mark, Step, Trail};
+use crate::trail::{Ends, Journey, Mark, Step, Trail};
 use crate::trips::state::{State, flag};
 use crate::trips::{Batch, Episodes, Fleet, Note};
 
@@ -45,8 +42,14 @@ const HALT_S_MAX: u16 = 3_600;
 const SILENCE_S: u16 = 300;
 /// A look reads one fix for each such span.
 const FIX_MS_MIN: Millis = 500;
-/// So many arrivals make a place anyone's destination.
-const PUBLIC_ARRIVALS: f32 = 8.0;
+/// What standing adds to the surprise, since vehicles have far fewer stops than turns to choose from.
+const HALT_BITS: f32 = 1.5;
+/// Until so many trips have left an origin, those from there are taught in pieces of about this length.
+/// A bus may not end its trip for hours, but only a whole trip ties its origin to its destination.
+const FAMILIAR_TRIPS: u32 = 12;
+const PIECE_S: u64 = 1_200;
+/// A stop this near a declared destination, or the origin, is at it.
+const DELIVERY_M: f64 = 400.0;
 
 /// What all the looks of one shard and slice share.
 pub(crate) struct Scene<'a> {
@@ -62,6 +65,8 @@ pub(crate) struct Scene<'a> {
     /// One look in so many at a vehicle that is on time counts it, for all of them.
     sample_looks: u32,
     quota: Quota,
+    novelty_bits: f32,
+    waits_for_ends: bool,
     batch: &'a Batch,
     /// The length of the view that the latest look asked for, if it did.
     viewed: Cell<Option<u32>>,
@@ -86,6 +91,8 @@ impl<'a> Scene<'a> {
             conditions: &knowledge.conditions,
             sample_looks: tide::sample_looks(knowledge.census().travelling),
             quota: Quota::new(knowledge.census(), slice, settings.end_of(slice)),
+            novelty_bits: knowledge.novelty_bits(),
+            waits_for_ends: knowledge.waits_for_ends,
             batch,
             viewed: Cell::new(None),
         }
@@ -147,6 +154,8 @@ struct Move {
     span_s: u16,
     /// The stretches that it started and ended on.
     stretches: [Stretch; 2],
+    /// The headings of the move before, and of this one.
+    headings: [u8; 2],
 }
 
 impl<'a> Look<'a> {
@@ -164,7 +173,7 @@ impl<'a> Look<'a> {
         let mut look = Self {
             scene,
             hash,
-            state,
+            state: state.upgraded(scene.model),
             seen,
             is_doubted: false,
             destination,
@@ -184,8 +193,8 @@ impl<'a> Look<'a> {
         let reach_m = 1_000.0
             + self.scene.settings.speed_mps_max as f32 * (unseen_s + f32::from(self.scene.look_s));
         let anchor = self.state.anchor();
-        let offset = self.seen.map(|(_, point)| (point, line::spot(anchor, point)));
-        match offset.map(|(to, offset)| (to, offset, line::distance_m(offset, [0.0; 2]))) {
+        let offset = self.seen.map(|(_, point)| (point, plane::spot(anchor, point)));
+        match offset.map(|(to, offset)| (to, offset, plane::length_m(offset))) {
             Some((to, offset, length_m)) if length_m <= reach_m => {
                 self.observe(to, offset, length_m)
             }
@@ -201,7 +210,7 @@ impl<'a> Look<'a> {
             if is_silent {
                 self.end_trip(Ending::Silent);
             } else {
-                let is_scorable = self.origin().is_some_and(|origin| self.is_scorable(origin));
+                let is_scorable = self.has_company() && self.state.is_scorable();
                 self.report.lesson.census.travelling += 1;
                 self.report.lesson.census.scorable += u64::from(is_scorable);
             }
@@ -210,7 +219,7 @@ impl<'a> Look<'a> {
         (!is_silent).then_some(self.state)
     }
 
-    fn observe(&mut self, to: Point, offset: line::Spot, length_m: f32) {
+    fn observe(&mut self, to: Point, offset: plane::Spot, length_m: f32) {
         let missed_s = std::mem::take(&mut self.state.missed_s);
         if !self.state.has(flag::TRAVELLING) {
             if length_m < DEPARTURE_M {
@@ -223,24 +232,41 @@ impl<'a> Look<'a> {
         }
         if length_m < MOVE_M {
             self.state.still_s = self.state.still_s.saturating_add(self.scene.look_s + missed_s);
-            self.suspect_again(to);
             return self.stand(self.state.still_s);
         }
         let still_s = std::mem::take(&mut self.state.still_s);
         let (from, left) = (self.state.anchor(), self.stretch());
+        let headings = [self.state.headings(), headings(offset)];
         self.state.set_anchor(to);
-        self.state.flags = self.state.flags & !flag::HEADING | u16::from(heading(offset));
+        self.state.set_headings(heading(offset), headings[1]);
         let span_s = still_s.min(pace::STILL_S_MAX) + missed_s + self.scene.look_s;
-        let step = Move { from, to, length_m, span_s, stretches: [left, self.stretch()] };
+        let step = Move { from, to, length_m, span_s, stretches: [left, self.stretch()], headings };
         if self.state.has(flag::HALT_ALERT) {
             self.end_pace_alert(Ending::Moving);
         }
-        if self.state.origin == 0 {
-            self.join_passing_trips();
+        if self.state.has(flag::SCORED) {
+            // It may have stood at a usual stop while it was out of sight.
+            let was_hidden = missed_s > PAUSE_S;
+            let usual = self.follow(&step, was_hidden);
+            self.keep_pace(&step, usual.filter(|_| !was_hidden));
         }
-        let progress = self.origin().and_then(|origin| self.follow(origin, &step));
-        // It may have stood at a usual stop while it was out of sight.
-        self.keep_pace(&step, progress.filter(|_| missed_s <= PAUSE_S));
+        self.teach_piece();
+    }
+
+    /// Hands in the trail so far, now and then, and starts the next piece at its end.
+    fn teach_piece(&mut self) {
+        let turn = (self.hash >> 32).wrapping_add(self.scene.round as u64);
+        if self.state.has(flag::PIECEWISE)
+            && turn.is_multiple_of(PIECE_S / u64::from(self.scene.look_s))
+            && let Some(&Trail { first, last, .. }) = self.scene.batch.trails.get(&self.hash)
+            && self.state.has(flag::RECORDING)
+            && (last.time_ms - first.time_ms) as u64 >= PIECE_S * 750
+        {
+            self.finish_trail();
+            self.notes.push(Note::TrailStarted(Trail::new(last)));
+            self.state.set(flag::RECORDING, true);
+            self.report.records = false;
+        }
     }
 
     fn depart(&mut self, moved_m: f32) {
@@ -249,22 +275,16 @@ impl<'a> Look<'a> {
         let has_rested = self.state.has(flag::RESTED);
         self.state.flags = flag::TRAVELLING | self.state.flags & (flag::JITTERS | flag::PINS);
         self.state.streak = 0;
-        self.state.departed_s = (left_ms / 1_000) as u32;
-        let origin = scene.model.place_at(anchor, scene.now_ms);
-        let guiding = origin
-            .filter(|_| scene.quota.scores)
-            .map(|(id, place)| place.guide_for(id, self.destination));
-        let guiding =
-            guiding.filter(|(_, place)| place.routes.iter().any(|route| route.normal_m > 0.0));
-        let records =
-            scene.quota.records(self.hash, anchor, origin.map(|(_, place)| place), has_rested);
-        if (guiding.is_some() || records) && self.has_leapt(moved_m) {
+        self.state.set_out(anchor);
+        if self.has_leapt(moved_m) {
             return;
         }
-        self.state.origin = guiding.map_or(0, |(id, _)| id);
-        if !records {
+        self.state.set(flag::SCORED, scene.quota.scores);
+        if !scene.quota.records(self.hash, anchor, scene.model, has_rested) {
             return;
         }
+        let is_familiar = scene.model.starts(anchor).1 >= FAMILIAR_TRIPS;
+        self.state.set(flag::PIECEWISE, !is_familiar && !scene.waits_for_ends);
         let fixes = self.fixes_so_far();
         let at_anchor = fixes.iter().rfind(|fix| fix.point.distance_m(anchor) < f64::from(MOVE_M));
         let before_any = fixes.first().map_or(left_ms, |fix| left_ms.min(fix.time_ms - 1_000));
@@ -289,13 +309,10 @@ impl<'a> Look<'a> {
         if self.state.has(flag::RECORDING) {
             let trail = self.scene.batch.trails[&self.hash].clone();
             let held_up = self.state.has(flag::HELD_UP);
-            let stayed = self.state.still_s >= PAUSE_S;
-            self.report.lesson.journeys.push(Journey {
-                vehicle: self.hash,
-                trail,
-                held_up,
-                stayed,
-            });
+            let is_resumed =
+                self.state.has(flag::PIECEWISE) && trail.first.point != self.state.origin;
+            let ends = Ends::new(is_resumed, self.state.still_s >= PAUSE_S);
+            self.report.lesson.journeys.push(Journey { vehicle: self.hash, trail, held_up, ends });
             self.drop_trail();
         }
     }
@@ -311,63 +328,43 @@ impl<'a> Look<'a> {
         if self.state.has(flag::HALT_ALERT) {
             return;
         }
-        let origin = self.origin();
-        if self.is_at_declared() || origin.is_some_and(|origin| self.is_at_usual_stop(origin)) {
-            if stopped_s >= STOP_S || origin.is_some_and(|origin| self.has_run_out(origin)) {
+        let (model, anchor) = (self.scene.model, self.state.anchor());
+        let ends_here =
+            |(flow, _)| model.find(flow, HABIT_TRIPS, anchor, 1 << kind::STAY).is_some();
+        if self.state.guide().is_some_and(ends_here) {
+            return self.end_trip(Ending::Arrived);
+        }
+        if self.is_near_declared() || anchor.distance_m(self.state.origin) <= DELIVERY_M {
+            if stopped_s >= STOP_S {
                 self.end_trip(Ending::Arrived);
             }
             return;
         }
-        let is_queueing = self.queue(origin.is_some());
-        if stopped_s < STOP_S {
+        let verdict =
+            if self.state.has(flag::SCORED) { self.judge_stop() } else { Default::default() };
+        let is_usual = verdict.is_known && !verdict.is_odd();
+        let is_queueing = !is_usual && self.queue(self.has_company());
+        if stopped_s < STOP_S || is_queueing {
             return;
         }
-        if (is_queueing || origin.is_some()) && self.is_at_public_place() {
-            return self.end_trip(Ending::Arrived);
-        }
-        if is_queueing {
-            return;
-        }
-        match origin.and_then(|origin| self.trips_passing(origin)) {
-            Some(_) if self.fixes().is_empty() => {}
-            Some(trips) => {
-                // The model still hears of the stop, so that one that recurs becomes a place.
-                self.finish_trail();
-                self.raise_halt(stopped_s, trips);
-            }
-            None => self.end_trip(Ending::Parked),
+        if !self.is_news(verdict.bits + HALT_BITS) {
+            self.end_trip(if verdict.is_known { Ending::Arrived } else { Ending::Parked });
+        } else if !self.fixes().is_empty() {
+            // The model still hears of the stop, so that one that recurs becomes usual.
+            self.finish_trail();
+            self.raise_halt(stopped_s, verdict);
         }
     }
 
-    fn is_at_declared(&self) -> bool {
-        let anchor = self.state.anchor();
-        self.destination.is_some_and(|to| to.distance_m(anchor) <= f64::from(DELIVERY_M))
-    }
-
-    fn is_at_usual_stop(&self, origin: &'a Place) -> bool {
-        let spot = line::spot(origin.zero, self.state.anchor());
-        line::distance_m(spot, origin.centre) <= PLACE_M
-            || self.is_at_usual_end(origin, spot)
-            || self.is_at_return_start(origin)
-    }
-
-    fn is_at_public_place(&self) -> bool {
-        // On its usual road, a vehicle passes other people's places without being at them.
-        let is_passing = self.state.origin != 0 && !self.state.has(flag::ASTRAY);
-        let anchor = self.state.anchor();
-        self.scene.model.place_at(anchor, self.scene.now_ms).is_some_and(|(_, place)| {
-            let off_m = line::distance_m(line::spot(place.zero, anchor), place.centre);
-            place.arrivals >= PUBLIC_ARRIVALS
-                && (!is_passing
-                    || place.has_stays && (off_m <= MOVE_M || self.state.origin & 1 == 1))
-        })
+    fn is_near_declared(&self) -> bool {
+        self.destination.is_some_and(|to| to.distance_m(self.state.anchor()) <= DELIVERY_M)
     }
 
     fn end_trip(&mut self, ending: Ending) {
         self.finish_trail();
         self.end_route_alert(ending);
         self.end_pace_alert(ending);
-        if self.is_at_declared() {
+        if self.is_near_declared() {
             self.notes.push(Note::Delivered);
         }
         let missed_s = self.state.missed_s;
@@ -375,18 +372,9 @@ impl<'a> Look<'a> {
         self.state.missed_s = missed_s;
     }
 
-    fn origin(&self) -> Option<&'a Place> {
-        if self.state.origin == 0 { None } else { self.scene.model.place(self.state.origin) }
-    }
-
-    /// Whether there is enough history, and regular enough, for an alert.
-    fn is_scorable(&self, origin: &Place) -> bool {
-        origin.regular || self.state.has(flag::REGULAR_PAIR)
-    }
-
-    /// Whether its origin is a stop along other trips' roads, as a bus's is.
-    fn shares_roads(&self, origin: &Place) -> bool {
-        self.state.origin & 1 == 1 || origin.is_on_the_way()
+    /// Whether earlier trips have come its way, so that leaving them could be noticed.
+    fn has_company(&self) -> bool {
+        self.state.guide().is_some() || self.state.streak > 0
     }
 
     fn position(&self) -> Point {
@@ -404,23 +392,10 @@ impl<'a> Look<'a> {
         self.report.lesson.votes.push((stretch, votes));
     }
 
-    /// How long the trip has lasted.
-    fn elapsed_s(&self) -> u32 {
-        ((self.scene.now_ms / 1_000) as u32).wrapping_sub(self.state.departed_s)
-    }
-
     /// The vehicle's sound fixes, which may run past the slice's end.
     fn fixes(&self) -> &[Fix] {
         let fetch = || self.seen.map_or_else(Vec::new, |(at, _)| self.scene.sound_fixes(at));
         self.fixes.get_or_init(fetch)
-    }
-
-    /// At least two fixes, or none. They run on past the slice's end.
-    fn fixes_since_last_look(&self) -> &[Fix] {
-        let (scene, fixes) = (self.scene, self.fixes());
-        let since_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
-        let first = fixes.partition_point(|fix| fix.time_ms < since_ms);
-        fixes.len().checked_sub(2).map_or(&[], |latest| &fixes[first.min(latest)..])
     }
 
     fn fixes_so_far(&self) -> &[Fix] {

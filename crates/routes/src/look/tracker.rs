@@ -9,7 +9,7 @@ use convoy_core::{Fix, Millis, Point, Segment};
 use convoy_detect::track;
 
 use super::{DEPARTURE_M, Look, MOVE_M, Scene};
-use crate::line;
+use crate::plane;
 use crate::trips::state::flag;
 
 /// A standing vehicle's segment is shorter than this, unless its tracker is very noisy.
@@ -36,7 +36,7 @@ pub(crate) struct Sighting {
     is_vague: bool,
     /// Whether the segment's ends are the same to the bit, and whether they are near each other.
     is_frozen: bool,
-    is_short: bool,
+    pub is_short: bool,
 }
 
 impl Sighting {
@@ -109,9 +109,9 @@ fn stops_dead(fixes: &[Fix], frozen: Point, leg_ms_max: Millis) -> bool {
     let live = fixes.iter().position(|fix| fix.point == frozen).map_or(0, |at| at + 1);
     let [first, .., before, last] = &fixes[..live] else { return false };
     let is_smoothed = fixes[..live].windows(3).all(|three| {
-        let [a, b, c] = [0, 1, 2].map(|at| line::spot(frozen, three[at].point));
+        let [a, b, c] = [0, 1, 2].map(|at| plane::spot(frozen, three[at].point));
         let spans_ms = [1, 2].map(|at| (three[at].time_ms - three[0].time_ms) as f32);
-        line::distance_m(b, line::between(a, c, spans_ms[0] / spans_ms[1])) < SMOOTH_M
+        plane::distance_m(b, plane::between(a, c, spans_ms[0] / spans_ms[1])) < SMOOTH_M
     });
     !is_smoothed
         && last.time_ms - before.time_ms <= leg_ms_max
@@ -124,8 +124,7 @@ impl Look<'_> {
         let is_near = |a: Point, b: Point| a.distance_m2(b) < f64::from(MOVE_M * MOVE_M);
         let is_parked = !self.state.has(flag::TRAVELLING);
         if !is_parked && self.is_stuck(at, sighting) {
-            // It may come unstuck on any of its routes, and its trail would teach a road that is none.
-            self.state.set(flag::REJOINED, true);
+            // Its trail would teach a road that is none.
             self.drop_trail();
             // From now on its repeats are not a stop, until it has moved again.
             self.state.set(flag::PINS, false);
@@ -155,7 +154,7 @@ impl Look<'_> {
     /// Whether a travelling vehicle's coordinates repeat by the tracker's fault, or just have.
     fn is_stuck(&self, at: usize, sighting: Sighting) -> bool {
         let state = &self.state;
-        let matters = state.origin != 0 || state.has(flag::RECORDING);
+        let matters = state.has(flag::SCORED | flag::RECORDING);
         if !matters || state.still_s >= STANDING_S {
             false
         } else if state.has(flag::PINS) {

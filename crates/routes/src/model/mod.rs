@@ -1,58 +1,65 @@
-//! The route model: places, the routes that leave each, and their usual times.
+//! The road model, which the whole fleet teaches.
 //!
-//! It is a function of the journeys that it has learned and their order. Places are shared between
-//! versions and copied on write, so a version costs little more than what has changed since.
+//! It is an inverted index. For each cell of the map and each direction, it lists the *flows* that
+//! drove there, with their counts, and keeps the fleet's usual time. Starts and stops are listed in the
+//! same way. So "how many of the trips that came this way went on there" is an intersection of a few
+//! lists, wherever those trips began. It knows no places, routes or order of cells.
+//!
+//! It is a function of the journeys that it has learned and their order. Tiles are shared between
+//! versions and copied on write, and each stands alone, so the model can be cut up by area.
 
-mod atlas;
-pub(crate) mod format2;
-mod place;
-mod returns;
-mod times;
-mod wayside;
+mod grid;
+mod learn;
+mod paths;
+mod tile;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use convoy_core::prefetch::prefetch_slice;
+use convoy_core::prefetch::{prefetch, prefetch_slice};
 use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::atlas::Atlas;
-use self::place::DAY_MS;
-pub(crate) use self::place::{Place, Route, SAME_ROUTE_M};
-pub(crate) use self::times::Usual;
-use crate::format::append;
-use crate::line::{self, Line};
-use crate::trail::Journey;
+pub(crate) use self::grid::{CELL_M, heading, headings};
+use self::grid::{Cell, TileId, patch};
+pub(crate) use self::learn::{STRETCH_M, YARD_M};
+pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Road, Usual, kind};
+use self::tile::{Tile, slot};
 
-/// Past this size it learns from thinned trips, which saves a fifth and blurs their pace a little.
-const THIN_BYTES: usize = 64 << 20;
-/// A stop this near a place's centre is at that place.
-pub(crate) const PLACE_M: f32 = 300.0;
-/// A stop this near a declared destination is at it.
-pub(crate) const DELIVERY_M: f32 = 400.0;
-/// So much of a route at each end is the yard, where neither path nor pace is judged.
-pub(crate) const YARD_M: f32 = 300.0;
-const TRIP_M_MIN: f32 = 3.0 * YARD_M;
-const PLAIN_TRIP_M: f64 = 1.1 * TRIP_M_MIN as f64;
-/// So many places' routes are loaded together.
-const PREFETCH_PLACES: usize = 16;
-/// A place that nobody has visited for so long is unknown.
-const STALE_DAYS: i64 = 90;
+/// So many trips make a way or a stop a habit.
+pub(crate) const HABIT_TRIPS: u8 = 3;
+const DAY_MS: Millis = 86_400_000;
+/// Each flow's counts are halved on one day in so many.
+const HALF_LIFE_DAYS: i64 = 28;
+/// A full model looks for rare postings in one part in so many of its flows at a time.
+const EVICTION_PARTS: u32 = 8;
 
-/// Even, and never 0. The next odd number stands for the place's [`Place::wayside`].
-pub(crate) type PlaceId = u32;
-
-/// Serialising it leaves out its places, which are saved in [parts](Model::part).
+/// Serialising it leaves out its tiles, which are saved in [parts](Model::part).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Model {
     #[serde(skip)]
-    places: FxHashMap<PlaceId, Arc<Place>>,
-    #[serde(skip)]
-    atlas: Arc<Atlas>,
-    last_id: PlaceId,
+    tiles: FxHashMap<TileId, Arc<Tile>>,
     #[serde(skip)]
     bytes: usize,
+    /// The day to which the counts have aged, once any trip has been learned.
+    day: Option<i64>,
+    evictions: u32,
+    /// The places of an earlier release's model, for the trips that were under way at the upgrade.
+    pub(crate) former_places: Arc<BTreeMap<u32, Point>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Part(Vec<(TileId, Arc<Tile>)>);
+
+/// The kinds in a set.
+#[inline]
+fn kinds_in(mut set: u8) -> impl Iterator<Item = u8> {
+    std::iter::from_fn(move || {
+        let kind = (set != 0).then(|| set.trailing_zeros() as u8);
+        set &= set.wrapping_sub(1);
+        kind
+    })
 }
 
 impl Model {
@@ -61,243 +68,145 @@ impl Model {
         self.bytes
     }
 
+    /// How many squares of a kilometre it knows a road or a stop in.
     pub fn places(&self) -> usize {
-        self.places.len()
+        self.tiles.len()
     }
 
-    /// One of `count` shares of its places.
-    pub(crate) fn part(&self, number: usize, count: usize) -> Vec<(PlaceId, &Place)> {
-        let places = self.places.iter().filter(|(id, _)| **id as usize / 2 % count == number);
-        places.map(|(id, place)| (*id, place.as_ref())).collect()
+    /// One of `count` shares of its tiles.
+    pub(crate) fn part(&self, number: usize, count: usize) -> Part {
+        let tiles = self.tiles.iter().filter(|(id, _)| **id as usize % count == number);
+        Part(tiles.map(|(id, tile)| (*id, tile.clone())).collect())
     }
 
-    /// Appends what serialising a part gives.
-    pub(crate) fn write_part(&self, number: usize, count: usize, out: &mut Vec<u8>) {
-        let places = self.part(number, count);
-        append(&places.len(), out);
-        for places in places.chunks(PREFETCH_PLACES) {
-            places.iter().for_each(|(_, place)| prefetch_slice(std::slice::from_ref(*place)));
-            places.iter().for_each(|(_, place)| prefetch_slice(&place.routes));
-            for (id, place) in places {
-                append(id, out);
-                place.write(out);
+    pub(crate) fn add_part(&mut self, Part(tiles): Part) {
+        self.bytes += tiles.iter().map(|(_, tile)| tile.bytes()).sum::<usize>();
+        self.tiles.extend(tiles);
+    }
+
+    /// Calls `each` with the postings round a point for a set of kinds. A flow may come several times.
+    #[inline]
+    pub(crate) fn postings(&self, point: Point, kinds: u8, mut each: impl FnMut(Posting)) {
+        for cell in Cell::around(point) {
+            if let Some(tile) = self.tiles.get(&cell.tile).filter(|_| kinds != 0) {
+                tile.list(cell.index, kinds, &mut each);
             }
         }
     }
 
-    pub(crate) fn insert(&mut self, id: PlaceId, place: Place) {
-        self.bytes += place.bytes();
-        Arc::make_mut(&mut self.atlas).insert(place.zero, id);
-        self.places.insert(id, Arc::new(place));
-    }
-
-    pub(crate) fn place(&self, id: PlaceId) -> Option<&Place> {
-        let place = self.places.get(&(id & !1))?;
-        if id & 1 == 0 { Some(place) } else { place.wayside.as_deref() }
-    }
-
-    /// Starts to load some routes, each given by its place and index. A large model is far from the
-    /// processor, and a route is four dependent loads away. Taken in steps, those overlap.
-    pub(crate) fn prefetch(&self, routes: impl Iterator<Item = (PlaceId, usize)>) {
-        let places = routes.filter_map(|(id, index)| Some((&**self.places.get(&id)?, index)));
-        let places: Vec<_> = places.collect();
-        places.iter().for_each(|(place, _)| prefetch_slice(std::slice::from_ref(*place)));
-        let routes = || places.iter().filter_map(|(place, index)| place.routes.get(*index));
-        routes().for_each(|route| prefetch_slice(std::slice::from_ref(route)));
-        routes().for_each(|route| route.line.prefetch());
-    }
-
-    /// The most visited place that a stop is at.
-    pub(crate) fn place_at(&self, stop: Point, now_ms: Millis) -> Option<(PlaceId, &Place)> {
-        let (day, mut best) = (now_ms.div_euclid(DAY_MS), None::<(PlaceId, &Place)>);
-        self.atlas.around(stop, |id| {
-            let place = self.places[&id].as_ref();
-            if day - place.day <= STALE_DAYS
-                && line::distance_m(place.centre, line::spot(place.zero, stop)) <= PLACE_M
-                && best.is_none_or(|(_, best)| place.visits(day) >= best.visits(day))
-            {
-                best = Some((id, place));
-            }
-        });
-        best
-    }
-
-    /// Whether trips from a point are many and regular enough to raise alerts.
-    pub fn can_score(&self, origin: Point, now_ms: Millis) -> bool {
-        self.place_at(origin, now_ms).is_some_and(|(id, place)| place.guide_for(id, None).1.regular)
-    }
-
-    /// The normal ways out of the place at a point, busiest first.
-    pub fn normal_paths(&self, origin: Point, now_ms: Millis) -> Vec<Vec<Point>> {
-        let Some((id, place)) = self.place_at(origin, now_ms) else { return Vec::new() };
-        let (_, place) = place.guide_for(id, None);
-        let mut routes: Vec<_> = place.routes.iter().filter(|route| route.is_normal()).collect();
-        routes.sort_by(|a, b| b.trips.total_cmp(&a.trips));
-        let path = |route: &Route| {
-            route.line.waypoints().map(|w| line::point(place.zero, w.spot)).collect()
+    /// The first thing that is found in the slots of a set of kinds round a point.
+    #[inline]
+    fn search<'a, T>(
+        &'a self,
+        point: Point,
+        kinds: u8,
+        look: impl Fn(&'a Tile, u8) -> Option<T>,
+    ) -> Option<T> {
+        let in_cell = |cell: Cell| {
+            let tile = self.tiles.get(&cell.tile)?;
+            kinds_in(kinds).find_map(|kind| look(tile, slot(cell.index, kind)))
         };
-        routes.into_iter().map(path).collect()
+        in_cell(Cell::of(point))
+            .or_else(|| Cell::around(point).into_iter().skip(1).find_map(in_cell))
     }
 
-    /// Learns journeys in their order.
-    pub(crate) fn learn_all(&mut self, journeys: &[Journey], now_ms: Millis) {
-        for journeys in journeys.chunks(PREFETCH_PLACES) {
-            self.prefetch_for(journeys, now_ms);
-            journeys.iter().for_each(|journey| self.learn(journey, now_ms));
-        }
+    /// If so many of a flow's trips did one of some things by a point: the road there, if any.
+    #[inline]
+    pub(crate) fn find(
+        &self,
+        flow: Flow,
+        trips: u8,
+        point: Point,
+        kinds: u8,
+    ) -> Option<Option<&Road>> {
+        self.search(point, kinds, |tile, slot| {
+            (tile.trips(slot, flow) >= trips).then(|| tile.road(slot))
+        })
     }
 
-    /// Starts to load the places round some journeys' ends, and the routes from their origins.
-    fn prefetch_for(&self, journeys: &[Journey], now_ms: Millis) {
-        let mut ids = Vec::with_capacity(8 * journeys.len());
-        for Journey { trail, .. } in journeys {
-            trail.prefetch();
-            self.atlas.around(trail.first.point, |id| ids.push(id));
-            self.atlas.around(trail.last.point, |id| ids.push(id));
-        }
-        ids.iter().for_each(|id| prefetch_slice(std::slice::from_ref(&*self.places[id])));
-        let origin = |journey: &Journey| self.place_at(journey.trail.first.point, now_ms);
-        let origins = journeys.iter().filter_map(origin).map(|(_, place)| &place.routes);
-        let origins: Vec<_> = origins.inspect(|routes| prefetch_slice(routes)).collect();
-        origins.into_iter().flatten().for_each(Route::prefetch);
+    /// The usual time on the nearest road that has one.
+    pub(crate) fn usual(&self, point: Point, headings: u8) -> Option<Usual> {
+        self.search(point, headings, |tile, slot| tile.road(slot)?.usual())
     }
 
-    pub(crate) fn learn(&mut self, journey: &Journey, now_ms: Millis) {
-        let trail = &journey.trail;
-        // Most trips are plainly long enough.
-        if self.is_lending() || trail.first.point.distance_m(trail.last.point) < PLAIN_TRIP_M {
-            let is_long = |trip: &Line| trip.end().along_m >= TRIP_M_MIN;
-            let Some(trip) = trail.line(trail.first.point).filter(is_long) else { return };
-            if self.is_lending() {
-                self.lend(&trip, journey, now_ms);
+    /// How many flows start by a point, and how many trips.
+    pub(crate) fn starts(&self, point: Point) -> (u32, u32) {
+        let (mut flows, mut trips) = (0, 0);
+        self.postings(point, 1 << kind::START, |it| {
+            (flows, trips) = (flows + 1, trips + u32::from(it.trips()))
+        });
+        (flows, trips)
+    }
+
+    /// Whether any trip has driven within 30 to 90 m of a point, with one of some headings or against it.
+    pub(crate) fn is_street(&self, point: Point, headings: u8) -> bool {
+        let headings = (headings | headings << 2 | headings >> 2) & kind::DRIVING;
+        [[32, 32], [-32, -32], [32, -32], [-32, 32]].into_iter().any(|by| {
+            let (cell, within) = Cell::beside(point, by);
+            let Some(tile) = self.tiles.get(&cell.tile) else { return false };
+            let mut roads = kinds_in(headings).filter_map(|it| tile.road(slot(cell.index, it)));
+            roads.any(|road| road.patches & patch(within) != 0)
+        })
+    }
+
+    /// Starts to load some points' cells. A large model is far from the processor, and a posting is
+    /// three dependent loads away. Taken in steps, those overlap.
+    pub(crate) fn prefetch(&self, points: impl Iterator<Item = Point>) {
+        self.prefetch_cells(points.map(Cell::of));
+    }
+
+    fn prefetch_cells(&self, cells: impl Iterator<Item = Cell>) {
+        let tiles = cells.filter_map(|cell| Some((&**self.tiles.get(&cell.tile)?, cell.index)));
+        let tiles =
+            Vec::from_iter(tiles.inspect(|(tile, _)| prefetch_slice(std::slice::from_ref(*tile))));
+        for (Tile { postings, roads }, index) in tiles {
+            prefetch_slice(roads);
+            // A binary search starts in the middle, and ends about where the cell's share lies.
+            for sixteenths in [8, 4, 12, usize::from(index), usize::from(index) + 1] {
+                prefetch(postings.as_ptr().wrapping_add(postings.len() * sixteenths / 16));
             }
         }
-        let thins = self.bytes > THIN_BYTES;
-        let source = self.visit(trail.first.point, now_ms, |origin| {
-            if let Some(trip) = trail.line(origin.zero) {
-                origin.learn_departure(&if thins { trip.thinned() } else { trip }, journey);
+    }
+
+    fn recount(&mut self, trips: impl Fn(Posting) -> u8) {
+        self.tiles.retain(|_, tile| {
+            if tile.postings.iter().any(|&posting| trips(posting) != posting.trips()) {
+                self.bytes -= tile.bytes();
+                Arc::make_mut(tile).recount(&trips);
+                self.bytes += if tile.postings.is_empty() { 0 } else { tile.bytes() };
             }
-        });
-        self.visit(trail.last.point, now_ms, |destination| {
-            destination.arrivals += 1.0;
-            destination.has_stays |= journey.stayed;
-            destination.add_source(source);
+            !tile.postings.is_empty()
         });
     }
 
-    /// Changes the place that a stop is at, making it if need be. Returns its ID.
-    fn visit(&mut self, stop: Point, now_ms: Millis, change: impl FnOnce(&mut Place)) -> PlaceId {
-        let day = now_ms.div_euclid(DAY_MS);
-        let id = match self.place_at(stop, now_ms) {
-            Some((id, _)) => id,
-            None => self.add(Place::new(stop, day)),
-        };
-        let is_lending = self.is_lending();
-        self.change(id, |place| {
-            place.visit(stop, day);
-            change(place);
-            if !is_lending {
-                place.wayside = None;
+    /// Halves the counts of the flows whose day has come since the last time.
+    pub(crate) fn age(&mut self, now_ms: Millis) {
+        let (day, before) = (now_ms.div_euclid(DAY_MS), self.day);
+        self.day = before.max(Some(day));
+        if let Some(before) = before.filter(|&before| before < day) {
+            self.recount(|posting| {
+                let lives = |day: i64| (day + i64::from(posting.flow())).div_euclid(HALF_LIFE_DAYS);
+                posting.trips() >> (lives(day) - lives(before)).min(7)
+            });
+            if day - before > 1 || day % 7 == 0 {
+                self.former_places = Arc::default();
             }
-        });
-        id
-    }
-
-    fn change(&mut self, id: PlaceId, change: impl FnOnce(&mut Place)) {
-        let place = Arc::make_mut(self.places.get_mut(&id).expect("it was just found or made"));
-        self.bytes -= place.bytes();
-        change(place);
-        self.bytes += place.bytes();
-    }
-
-    fn add(&mut self, place: Place) -> PlaceId {
-        while self.last_id == 0 || self.places.contains_key(&self.last_id) {
-            self.last_id = self.last_id.wrapping_add(2);
         }
-        self.insert(self.last_id, place);
-        self.last_id
     }
 
-    /// Forgets all stray routes, and then the places with the fewest visits for
-    /// their size, oldest first, until an eighth of the room is free.
+    /// If it is too large, forgets what the fewest trips did, until an eighth of the room is free.
     pub(crate) fn fit(&mut self, bytes_max: usize) {
-        let day = self.places.values().map(|place| place.day).max().unwrap_or(0);
-        let untidy = self.places.iter().filter(|(_, place)| place.has_strays());
-        for id in Vec::from_iter(untidy.map(|(id, _)| *id)) {
-            self.change(id, Place::forget_strays);
+        if self.bytes <= bytes_max {
+            return;
         }
-        let worth = |place: &Place| place.visits(day) / (place.routes.len() + 1) as f32;
-        let mut ranked: Vec<_> =
-            self.places.iter().map(|(id, place)| (worth(place), *id)).collect();
-        ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-        for (_, id) in ranked {
+        for step in 0.. {
+            let (part, rare) = (self.evictions % EVICTION_PARTS, 1 << (step / EVICTION_PARTS));
+            self.evictions = self.evictions.wrapping_add(1);
+            let goes = |it: Posting| it.flow() % EVICTION_PARTS == part && it.trips() <= rare;
+            self.recount(|posting| if goes(posting) { 0 } else { posting.trips() });
             if self.bytes <= bytes_max / 8 * 7 {
-                break;
+                return;
             }
-            let place = self.places.remove(&id).expect("it was just listed");
-            Arc::make_mut(&mut self.atlas).remove(place.zero, id);
-            self.bytes -= place.bytes();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::trail::Trail;
-
-    fn origin(number: i32) -> Point {
-        Point { lat_e7: 100_000_000 + number / 1_000 * 400_000, lon_e7: number % 1_000 * 100_000 }
-    }
-
-    /// A trip north, and so far east at each step.
-    fn journey(from: Point, east_e7: i32) -> Journey {
-        let point = |step: i32| Point {
-            lat_e7: from.lat_e7 + step * 30_000,
-            lon_e7: from.lon_e7 + step * east_e7,
-        };
-        let points: Vec<_> = (0..8).map(|step| (i64::from(step) * 30_000, point(step))).collect();
-        Journey {
-            vehicle: 0,
-            trail: Trail::through(&points).unwrap(),
-            held_up: false,
-            stayed: true,
-        }
-    }
-
-    #[test]
-    fn a_full_model_forgets_strays_and_rare_places_and_keeps_busy_ones() {
-        let mut model = Model::default();
-        (0..15).for_each(|_| model.learn(&journey(origin(0), 0), 0));
-        model.learn(&journey(origin(0), -30_000), 0);
-        let routes = |model: &Model| model.place_at(origin(0), 0).unwrap().1.routes.len();
-        assert_eq!(routes(&model), 2);
-        (1..20_000).for_each(|number| model.learn(&journey(origin(number), 0), 0));
-        model.fit(1 << 20);
-        assert!(model.bytes() <= 1 << 20);
-        assert!(model.can_score(origin(0), 0));
-        assert_eq!(routes(&model), 1);
-        assert!(model.place_at(origin(1), 0).is_none());
-        let counted: usize = model.places.values().map(|place| place.bytes()).sum();
-        assert_eq!(model.bytes(), counted);
-        assert_eq!(model.atlas.len(), model.places());
-    }
-
-    #[test]
-    fn a_large_model_is_the_sum_of_its_parts_and_scores_from_thinned_trips() {
-        let mut model = Model::default();
-        let mut numbers = 1..;
-        while model.bytes() <= THIN_BYTES {
-            model.learn(&journey(origin(numbers.next().unwrap()), 0), 0);
-        }
-        (0..15).for_each(|_| model.learn(&journey(origin(0), 0), 0));
-        assert!(model.can_score(origin(0), 0));
-        assert_eq!(model.normal_paths(origin(0), 0)[0].len(), 4);
-
-        let mut copy = Model { last_id: model.last_id, ..Model::default() };
-        for (id, place) in (0..9).flat_map(|number| model.part(number, 9)) {
-            copy.insert(id, place.clone());
-        }
-        assert!(copy == model);
     }
 }

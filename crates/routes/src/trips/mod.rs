@@ -6,27 +6,26 @@
 //! the source does that. It writes down what changed, and every copy applies that without a model.
 
 mod assessment;
-mod notes;
 pub(crate) mod state;
 
 use std::collections::BTreeMap;
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle};
 use convoy_detect::{Segments, Shard};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::assessment::Assessment;
-pub(crate) use self::notes::Note;
-use self::notes::Notes;
-use self::state::{State, read_number};
-use crate::format::{self, FormatError, write_number};
+use self::state::{FORMER_LANES, State, read_number};
+use crate::format::{self, FormatError};
 use crate::knowledge::round_slices;
-use crate::trail::Trail;
+use crate::trail::{Step, Trail};
 
 /// A declared destination that is not reached in this long lapses.
 const DECLARATION_MS: Millis = 24 * 3_600_000;
+/// The format of releases 0.2.0 and 0.3.0, whose states were shorter.
+const FORMER_TRIPS: u8 = 2;
 /// So many trails are loaded together.
 const PREFETCH_TRAILS: usize = 32;
 
@@ -87,7 +86,22 @@ pub(crate) struct Episodes {
     pub since: [Option<Slice>; 2],
 }
 
-/// Its [`Notes`] follow it.
+/// A change to what only some vehicles have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Note {
+    TrailStarted(Trail),
+    TrailGrew(Vec<Step>),
+    TrailEnded,
+    Episodes(Episodes),
+    /// It has stopped at its declared destination.
+    Delivered,
+}
+
+/// A vehicle's hash and its state.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C, packed(4))]
+struct Entry(u64, State);
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Outcome {
     slice: Slice,
@@ -96,12 +110,15 @@ struct Outcome {
     /// For each vehicle that changed: how many were skipped since the last, and its change.
     changes: bytes::Bytes,
     removed: Vec<u32>,
+    /// By index in the batch.
+    notes: Vec<(u32, Note)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
     /// In order of hash.
-    states: Vec<(u64, State)>,
+    #[serde(with = "format::plain")]
+    states: Vec<Entry>,
     pub trails: rustc_hash::FxHashMap<u64, Trail>,
     pub episodes: BTreeMap<u64, Episodes>,
     /// Each declared destination, with the first slice that it applied to.
@@ -150,20 +167,20 @@ impl Trips {
     /// # Panics
     /// If the outcome did not come from an equal state: a copy must stop rather than diverge.
     pub fn advance(&mut self, outcome: &[u8]) {
-        let (outcome, notes): (Outcome, _) =
-            format::decode_start(format::TRIPS, outcome).expect("an outcome is whole");
+        let outcome: Outcome =
+            format::decode(format::OUTCOME, outcome).expect("an outcome is whole");
         let batch = self.batch_of(outcome.slice);
         let batch = &mut self.batches[batch];
         if batch.states.capacity() < batch.states.len() + outcome.added.len() {
             batch.states.reserve_exact(outcome.added.len() + batch.states.len() / 16);
         }
-        batch.states.extend(outcome.added.iter().map(|&hash| (hash, State::zeroed())));
+        batch.states.extend(outcome.added.iter().map(|&hash| Entry(hash, State::zeroed())));
         let (mut changes, mut next) = (&outcome.changes[..], 0);
         while !changes.is_empty() {
             next += read_number(&mut changes) as usize + 1;
             batch.states[next - 1].1.read_change(&mut changes);
         }
-        batch.take_notes(Notes::read(notes));
+        batch.take_notes(outcome.notes.into_iter());
         if batch.trails.len() < batch.trails.capacity() / 4 {
             batch.trails.shrink_to(2 * batch.trails.len());
         }
@@ -176,21 +193,33 @@ impl Trips {
         }
         if !outcome.added.is_empty() {
             // Two sorted runs, which the stable sort merges in one pass.
-            batch.states.sort_by_key(|(hash, _)| *hash);
+            batch.states.sort_by_key(|entry| entry.0);
         }
         batch.declared.retain(|_, (_, from)| !has_lapsed(&self.settings, *from, outcome.slice));
     }
 
-    /// Gives what serialising it would, several times as fast. Every copy does this once a minute.
     pub fn save(&self) -> Vec<u8> {
-        let mut out = format::encode(format::TRIPS, &(self.settings, self.batches.len()));
-        out.reserve(self.batches.iter().map(Batch::usual_saved_bytes).sum());
-        self.batches.iter().for_each(|batch| batch.write(&mut out));
-        out
+        format::encode(format::TRIPS, self)
     }
 
     pub fn load(bytes: &[u8]) -> Result<Self, FormatError> {
-        format::decode(format::TRIPS, bytes)
+        if bytes.first() != Some(&FORMER_TRIPS) {
+            return format::decode(format::TRIPS, bytes);
+        }
+        let widen = |(hash, lanes): (u64, [u16; FORMER_LANES])| {
+            let mut state = State::zeroed();
+            bytemuck::bytes_of_mut(&mut state)[..2 * FORMER_LANES]
+                .copy_from_slice(bytemuck::bytes_of(&lanes));
+            Entry(hash, state)
+        };
+        let batch = |(states, trails, episodes, declared): (Vec<_>, _, _, _)| Batch {
+            states: states.into_iter().map(widen).collect(),
+            trails,
+            episodes,
+            declared,
+        };
+        let (settings, batches): (_, Vec<_>) = format::decode(FORMER_TRIPS, bytes)?;
+        Ok(Self { settings, batches: batches.into_iter().map(batch).collect() })
     }
 }
 
@@ -199,27 +228,6 @@ fn has_lapsed(settings: &Settings, from: Slice, now: Slice) -> bool {
 }
 
 impl Batch {
-    fn usual_saved_bytes(&self) -> usize {
-        48 * self.states.len() + 192 * self.trails.len()
-    }
-
-    fn write(&self, out: &mut Vec<u8>) {
-        let Self { states, trails, episodes, declared } = self;
-        write_number(states.len() as u64, out);
-        for (hash, state) in states {
-            write_number(*hash, out);
-            state.write(out);
-        }
-        write_number(trails.len() as u64, out);
-        let mut ahead = trails.values().skip(PREFETCH_TRAILS);
-        for (hash, trail) in trails {
-            ahead.next().inspect(|trail| trail.prefetch());
-            write_number(*hash, out);
-            trail.write(out);
-        }
-        format::append(&(episodes, declared), out);
-    }
-
     fn take_notes(&mut self, mut notes: impl Iterator<Item = (u32, Note)>) {
         let mut some = Vec::with_capacity(PREFETCH_TRAILS);
         loop {

@@ -2,63 +2,74 @@
 
 use bytemuck::{Pod, Zeroable};
 use convoy_core::Point;
-use serde::{Deserialize, Serialize};
 
-use crate::format::{write_number, write_shorts};
-use crate::model::PlaceId;
+use crate::model::{FLOW_BITS, Flow, HABIT_TRIPS, Model};
 
 /// An anchor's unit of latitude and longitude is 2^10 of a point's: about 11 m.
 const ANCHOR_SHIFT: u32 = 10;
 const LANES: usize = size_of::<State>() / 2;
 type Lanes = [u16; LANES];
 
-const _: () = assert!(cfg!(target_endian = "little"), "lanes are saved in little-endian order");
+/// So many lanes made up a state until release 0.3.0.
+pub(crate) const FORMER_LANES: usize = 22;
+/// Tells a state from one that an earlier release left.
+const CURRENT: u16 = 1 << 15;
+/// When it took its guide, its company was large enough for a detour to be reported.
+const SCORABLE: u16 = 1 << 8;
 
-/// The fields that change at most looks come first, so that one byte says which did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable, Serialize, Deserialize)]
-#[serde(from = "Lanes", into = "Lanes")]
+/// A point within 360 km of the anchor: the low halves of its coordinates, in the anchor's units.
+type Nearby = [u16; 2];
+
+/// The sums over a run of moves at an unusual pace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Run {
+    pub took_s: u16,
+    pub usual_s: u16,
+    pub variance_s2: u16,
+    /// The time that a slow area accounts for.
+    pub excused_s: u16,
+}
+
+/// An outcome changes it in *lanes* of 16 bits. Those of earlier releases may still be in a shard's log,
+/// so the anchor, the flags, the two times and the streak keep their lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct State {
-    /// The low halves of the anchor, where the vehicle last moved to, and of its progress.
-    low: [u16; 3],
+    /// The low halves of the anchor, where the vehicle last moved to.
+    low: Nearby,
+    /// The headings of its last move and, from bit 4, those at its fork. Then [`SCORABLE`].
+    headings: u16,
     pub flags: u16,
-    /// The time lost, and gained, against the usual pace, since the pace was last usual.
-    pub lost_s: u16,
-    pub gained_s: u16,
+    /// The flow that it follows, or 0. Above that, how many of its trips must have gone the same way.
+    guide: u32,
     /// How long it has been seen at its anchor.
     pub still_s: u16,
     /// How long it has had no position.
     pub missed_s: u16,
-    /// The time that has passed since its progress along the guide was last known.
-    pub unplaced_s: u16,
-    /// How long its pace has been unusual, and the usual time for the way that it has come since.
-    pub odd_s: u16,
-    pub odd_usual_s: u16,
-    /// Looks in a row at which it was off its routes or, once astray, back on one. While it is
-    /// parked: by how many the looks at which its position was pinned lead those at which it was not.
+    /// Where it last kept to a usual road, while it is off them.
+    fork: Nearby,
+    /// How far it has since driven back towards there.
+    pub retreat_m: u16,
+    /// The moves since then. While it is parked: by how many the looks at which its position was pinned
+    /// lead those at which it was not.
     pub streak: u16,
-    /// The ID of the route that it follows, or 0, and that route's index when last seen.
-    pub guide: u16,
-    pub guide_index: u16,
+    /// Once it has been reported, its moves in a row with its company.
+    pub return_looks: u8,
+    /// Whether a closure has excused its leaving them.
+    pub excused: u8,
     /// The hash of its declared destination when the guide was chosen.
     pub bound_for: u16,
-    high: [u16; 3],
-    /// Where its trip started, if the model knew of ways from there; else 0.
-    pub origin: PlaceId,
-    /// When its trip started, in Unix seconds, wrapping.
-    pub departed_s: u32,
-}
-
-impl From<Lanes> for State {
-    fn from(lanes: Lanes) -> Self {
-        bytemuck::cast(lanes)
-    }
-}
-
-impl From<State> for Lanes {
-    fn from(state: State) -> Self {
-        bytemuck::cast(state)
-    }
+    /// How far it has lately driven on no street that the fleet knows.
+    pub uncharted_m: u16,
+    high: [u16; 2],
+    /// [`CURRENT`], in a lane that earlier releases kept small.
+    version: u16,
+    /// Where its trip started. Earlier releases kept the ID of a place in the latitude's lanes.
+    pub origin: Point,
+    pub run: Run,
+    /// Two points of its way so far, the later first.
+    passed: [Nearby; 2],
 }
 
 /// The bits of [`State::flags`]. The lowest two are the heading.
@@ -70,55 +81,120 @@ pub(crate) mod flag {
     pub const RECORDING: u16 = 1 << 4;
     /// It met a delay or a closure that others shared.
     pub const HELD_UP: u16 = 1 << 5;
-    /// It has left its routes, and been reported.
-    pub const ASTRAY: u16 = 1 << 6;
-    /// It has been astray on this trip, so its past says nothing of its destination.
-    pub const REJOINED: u16 = 1 << 7;
+    /// Real fixes have shown that it has left its company.
+    pub const STRAYED: u16 = 1 << 6;
+    /// Its trip is within the bound on those that are scored.
+    pub const SCORED: u16 = 1 << 7;
     pub const ROUTE_ALERT: u16 = 1 << 8;
     pub const SLOW_ALERT: u16 = 1 << 9;
     pub const FAST_ALERT: u16 = 1 << 10;
     pub const HALT_ALERT: u16 = 1 << 11;
     /// It has been seen parked, which a vehicle that appears on the move has not.
     pub const RESTED: u16 = 1 << 12;
-    /// Trips from its origin to its declared destination are regular, whatever others do.
-    pub const REGULAR_PAIR: u16 = 1 << 13;
+    /// Its trip is taught in pieces, without waiting for its end.
+    pub const PIECEWISE: u16 = 1 << 13;
     /// Its tracker's position mostly wandered while it was parked, or mostly stayed the same to the bit.
     pub const JITTERS: u16 = 1 << 14;
     pub const PINS: u16 = 1 << 15;
     pub const PACE_ALERT: u16 = SLOW_ALERT | FAST_ALERT | HALT_ALERT;
 }
 
+fn nearby(point: Point) -> Nearby {
+    [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT) as u16)
+}
+
 impl State {
     pub fn parked_at(anchor: Point) -> Self {
-        let mut state = Self::zeroed();
+        let mut state = Self { version: CURRENT, ..Self::zeroed() };
         state.set_anchor(anchor);
         state
     }
 
-    fn wide(&self, at: usize) -> i32 {
-        i32::from(self.high[at]) << 16 | i32::from(self.low[at])
-    }
-
-    fn set_wide(&mut self, at: usize, value: i32) {
-        (self.high[at], self.low[at]) = ((value >> 16) as u16, value as u16);
+    /// A state that an earlier release left keeps its trip and its alerts, and finds its company anew.
+    #[inline]
+    pub fn upgraded(self, model: &Model) -> Self {
+        if self.version == CURRENT {
+            return self;
+        }
+        let Self { flags, still_s, missed_s, streak, .. } = self;
+        let mut state = Self { flags, still_s, missed_s, streak, ..Self::parked_at(self.anchor()) };
+        if self.has(flag::TRAVELLING) {
+            let place = model.former_places.get(&(self.origin.lat_e7 as u32 & !1));
+            state.set_out(place.copied().unwrap_or(self.anchor()));
+            state.set(flag::SCORED, true);
+            state.streak = self.has(flag::ROUTE_ALERT).into();
+            state.headings = 1 << self.heading();
+        }
+        state
     }
 
     pub fn anchor(&self) -> Point {
-        Point { lat_e7: self.wide(0) << ANCHOR_SHIFT, lon_e7: self.wide(1) << ANCHOR_SHIFT }
+        let wide =
+            |at: usize| (i32::from(self.high[at]) << 16 | i32::from(self.low[at])) << ANCHOR_SHIFT;
+        Point { lat_e7: wide(0), lon_e7: wide(1) }
     }
 
     pub fn set_anchor(&mut self, point: Point) {
-        self.set_wide(0, point.lat_e7 >> ANCHOR_SHIFT);
-        self.set_wide(1, point.lon_e7 >> ANCHOR_SHIFT);
+        self.low = nearby(point);
+        self.high = [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT >> 16) as u16);
     }
 
-    /// How far along its guide it has come.
-    pub fn along_m(&self) -> f32 {
-        self.wide(2) as f32 * 16.0
+    /// Across the antimeridian it is wrong, which costs a vehicle its company for a few kilometres.
+    fn point(&self, nearby: Nearby) -> Point {
+        let by_e7 =
+            |at: usize| i32::from(nearby[at].wrapping_sub(self.low[at]) as i16) << ANCHOR_SHIFT;
+        Point { lat_e7: self.anchor().lat_e7 + by_e7(0), lon_e7: self.anchor().lon_e7 + by_e7(1) }
     }
 
-    pub fn set_along_m(&mut self, along_m: f32) {
-        self.set_wide(2, (along_m / 16.0 + 0.5) as i32);
+    /// Starts its way afresh.
+    pub fn set_out(&mut self, origin: Point) {
+        (self.origin, self.fork, self.passed) = (origin, nearby(origin), [nearby(origin); 2]);
+    }
+
+    pub fn passed(&self) -> [Point; 2] {
+        self.passed.map(|nearby| self.point(nearby))
+    }
+
+    pub fn pass(&mut self, point: Point) {
+        self.passed = [nearby(point), self.passed[0]];
+    }
+
+    pub fn fork(&self) -> (Point, u8) {
+        (self.point(self.fork), self.headings as u8 >> 4)
+    }
+
+    pub fn set_fork(&mut self, point: Point, headings: u8) {
+        (self.fork, self.headings) =
+            (nearby(point), self.headings & !0xf0 | u16::from(headings) << 4);
+    }
+
+    pub fn headings(&self) -> u8 {
+        self.headings as u8 & 15
+    }
+
+    pub fn set_headings(&mut self, nearest: u8, all: u8) {
+        self.flags = self.flags & !flag::HEADING | u16::from(nearest);
+        self.headings = self.headings & !15 | u16::from(all);
+    }
+
+    pub fn is_scorable(&self) -> bool {
+        self.headings & SCORABLE != 0
+    }
+
+    pub fn set_scorable(&mut self, is: bool) {
+        self.headings = self.headings & !SCORABLE | if is { SCORABLE } else { 0 };
+    }
+
+    pub fn guide(&self) -> Option<(Flow, u8)> {
+        (self.guide != 0)
+            .then_some((self.guide & ((1 << FLOW_BITS) - 1), (self.guide >> FLOW_BITS) as u8))
+    }
+
+    /// A busy guide is followed only as far as it is a habit, and not along one trip's detour.
+    pub fn set_guide(&mut self, guide: Option<(Flow, u8)>) {
+        self.guide = guide.map_or(0, |(flow, trips)| {
+            flow | u32::from((trips / 3).clamp(1, HABIT_TRIPS)) << FLOW_BITS
+        });
     }
 
     /// Whether any of the flags is set.
@@ -134,21 +210,15 @@ impl State {
         (self.flags & flag::HEADING) as u8
     }
 
-    /// Appends what serialising it gives.
-    #[inline]
-    pub fn write(&self, out: &mut Vec<u8>) {
-        write_shorts(&Lanes::from(*self), out);
-    }
-
     /// Appends a mask of the lanes that differ in `new`, and then each difference.
     pub fn write_change(&self, new: &Self, out: &mut Vec<u8>) {
-        let (old, new) = (Lanes::from(*self), Lanes::from(*new));
+        let (old, new) = (bytemuck::cast::<_, Lanes>(*self), bytemuck::cast::<_, Lanes>(*new));
         let mut mask = (0..LANES).fold(0, |mask, at| mask | u32::from(old[at] != new[at]) << at);
-        write_number(mask.into(), out);
+        write_number(mask, out);
         while mask != 0 {
             let at = mask.trailing_zeros() as usize;
             let change = new[at].wrapping_sub(old[at]) as i16;
-            write_number(u64::from((change << 1 ^ change >> 15) as u16), out);
+            write_number(u32::from((change << 1 ^ change >> 15) as u16), out);
             mask &= mask - 1;
         }
     }
@@ -169,4 +239,10 @@ pub(super) fn read_number(input: &mut &[u8]) -> u32 {
     let (number, rest) = postcard::take_from_bytes(input).expect("an outcome is whole");
     *input = rest;
     number
+}
+
+/// Appends what [`read_number`] reads.
+#[inline]
+pub(super) fn write_number(number: u32, out: &mut Vec<u8>) {
+    *out = postcard::to_extend(&number, std::mem::take(out)).expect("a vector takes any length");
 }

@@ -3,7 +3,7 @@
 use convoy_routes::{Census, Lesson};
 
 use crate::run;
-use crate::world::{DETOUR, Drive, ROAD, SPEED_MPS, World};
+use crate::world::{DETOUR, Drive, ROAD, World, alerts_of_x};
 
 const DAY_S: f64 = 86_400.0;
 const STOP: [f64; 2] = [2e3, 0.0];
@@ -11,7 +11,7 @@ const STOP: [f64; 2] = [2e3, 0.0];
 #[test]
 fn too_little_history_gives_no_alert() {
     let mut world = World::new();
-    world.traffic(8, ROAD);
+    world.traffic(1, ROAD);
     world.now_s += 1_500.0;
     world.send("detour", Drive::new().via(DETOUR));
     world.send("slow", Drive::new().at_speed(5.0, ROAD));
@@ -20,7 +20,7 @@ fn too_little_history_gives_no_alert() {
 }
 
 #[test]
-fn a_depot_whose_trucks_go_anywhere_gives_alerts_only_for_declared_trips() {
+fn a_depot_whose_trucks_go_anywhere_raises_no_flood_and_still_holds_a_declared_trip() {
     let mut world = World::new();
     for customer in 0..30 {
         world.traffic(1, ROAD);
@@ -35,8 +35,10 @@ fn a_depot_whose_trucks_go_anywhere_gives_alerts_only_for_declared_trips() {
     }
     world.declare("declared", Some(ROAD[1]));
     world.send("declared", Drive::new().via(DETOUR));
-    world.send("undeclared", Drive::new().via(DETOUR));
-    assert_eq!(world.alerts(), ["declared route.started detour"]);
+    let alerts = world.alerts();
+    let flagged = std::collections::BTreeSet::from_iter(&alerts);
+    assert!(flagged.len() <= 5, "{flagged:?} of 30 new customers");
+    assert_eq!(alerts.last().unwrap(), "declared route.started detour");
 }
 
 #[test]
@@ -48,10 +50,7 @@ fn a_detour_is_normal_only_once_it_is_a_habit() {
         world.now_s += 3_600.0;
     }
     let alerts = world.alerts();
-    assert_eq!(
-        alerts,
-        ["first", "second", "third"].map(|name| format!("{name} route.started detour"))
-    );
+    assert_eq!(alerts, ["first", "second"].map(|name| format!("{name} route.started detour")));
 }
 
 #[test]
@@ -67,24 +66,82 @@ fn a_route_that_is_no_longer_driven_is_forgotten() {
 }
 
 #[test]
-fn a_pace_that_is_usual_at_one_hour_is_an_alert_at_another() {
-    let (mut world, slow) = (World::new(), Drive::new().at_speed(0.55 * SPEED_MPS, ROAD));
-    world.now_s = 8.0 * 3_600.0;
-    world.send_many(8, &slow);
-    world.now_s = 12.0 * 3_600.0;
-    world.traffic(30, ROAD);
-    for (name, hour) in [("morning", 8.2), ("noon", 12.2)] {
-        world.now_s = DAY_S + hour * 3_600.0;
-        world.send(name, slow.clone());
+fn a_run_of_red_lights_is_slow_only_where_others_seldom_wait() {
+    let through = |waits: [bool; 8]| {
+        let at_light = |drive: Drive, (at, waits): (u8, bool)| {
+            drive.via(&[[2e3 + 400.0 * f64::from(at), 0.0]]).wait(if waits { 50.0 } else { 0.1 })
+        };
+        (0..).zip(waits).fold(Drive::new(), at_light).via(ROAD)
+    };
+    for (has_lights, alerts) in [(true, &[][..]), (false, &["x pace.started slow"])] {
+        let mut world = World::new();
+        for number in 0..40u32 {
+            let luck = number.wrapping_mul(0x9e37_79b9) >> 24;
+            world.send_many(
+                1,
+                &through(std::array::from_fn(|at| has_lights && luck >> at & 1 == 1)),
+            );
+        }
+        world.now_s += 3_600.0;
+        assert_eq!(alerts_of_x(world, through([true; 8])), alerts);
+    }
+}
+
+#[test]
+fn a_road_that_trips_come_back_by_is_less_of_a_surprise() {
+    const OTHER_ROAD: &[[f64; 2]] = &[[3e3, 0.0], [3e3, 3e3], [8e3, 3e3]];
+    let back = Drive::from(ROAD[1]).via(&[OTHER_ROAD[1], OTHER_ROAD[0], [0.0; 2]]);
+    for (returns, alerts) in [(3, &[][..]), (0, &["x route.started detour"])] {
+        let mut world = World::new();
+        world.send_many(returns, &back);
+        world.traffic(10, ROAD);
+        world.now_s += 3_600.0;
+        assert_eq!(alerts_of_x(world, Drive::new().via(OTHER_ROAD)), alerts);
+    }
+}
+
+#[test]
+fn buses_that_never_end_a_trip_teach_their_line_to_one_from_anywhere() {
+    const LOOP: [[f64; 2]; 4] = [[8e3, 0.0], [8e3, 3e3], [0.0, 3e3], [0.0, 0.0]];
+    let mut world = World::new();
+    for bus in 0..6 {
+        let drive = Drive::from([1e3 * f64::from(bus), 0.0]).via(&LOOP.repeat(4));
+        world.send_many(1, &drive);
+    }
+    world.now_s = 4_000.0;
+    for (name, way) in [("usual", ROAD), ("x", DETOUR)] {
+        world.send(name, Drive::from([0.0, 1.5e3]).via(&[[0.0; 2]]).via(way).via(&LOOP[2..3]));
     }
     let mut alerts = world.alerts();
-    alerts.retain(|line| !line.starts_with('t'));
-    assert_eq!(alerts, ["noon pace.started slow"]);
+    alerts.retain(|line| line.contains("route.") && !line.starts_with('t'));
+    assert_eq!(alerts, ["x route.started detour"]);
+}
+
+#[test]
+fn a_fleet_that_often_takes_new_roads_needs_more_evidence() {
+    for (strays, alerts) in [(0, &["x route.started detour"][..]), (12, &[])] {
+        let mut world = World::new();
+        for yard in 0..12 {
+            let from = [0.0, 5e3 * f64::from(yard + 1)];
+            let road = Drive::from(from).via(&[[4e3, from[1]]]);
+            world.send_many(3, &road.clone().via(&[[6e3, from[1]]]));
+            world.now_s += 1_200.0;
+            let aside_m = if yard < strays { 2e3 } else { 0.0 };
+            world.send_many(1, &road.via(&[[4e3, from[1] + aside_m], [6e3, from[1] + aside_m]]));
+        }
+        world.traffic(3, ROAD);
+        world.now_s += 3_600.0;
+        assert_eq!(
+            alerts_of_x(world, Drive::new().via(&[[3e3, 0.0], [3e3, 3e3], [8e3, 3e3]])),
+            alerts
+        );
+    }
 }
 
 #[test]
 fn past_trips_seed_another_model_whatever_their_age() {
     let (mut past, mut trips) = (World::with_history(), Vec::new());
+    past.scorer.knowledge.waits_for_ends = true;
     let batches = run::in_order(past.tracks.iter().map(|(name, fixes)| (&name[..], &fixes[..])));
     run::replay(batches, &mut past.scorer, |scorer, slice, fleets| {
         trips.extend(scorer.score_only(slice, fleets).1.trips());
@@ -128,11 +185,10 @@ fn a_stop_on_the_way_borrows_the_trips_that_pass_it() {
 }
 
 #[test]
-fn a_depot_beside_the_road_borrows_only_for_a_destination_that_passing_trips_reach() {
+fn a_depot_beside_the_road_is_held_to_the_passing_trips_that_reach_its_destination() {
     let mut world = world_with_a_stop(4, &[[2e3, 5e3]]);
     world.declare("declared", Some(ROAD[1]));
     world.send("declared", Drive::from(STOP).via(DETOUR));
-    world.send("undeclared", Drive::from(STOP).via(&[[2e3, -5e3]]));
     assert_eq!(world.alerts(), ["declared route.started detour"]);
 }
 
@@ -160,53 +216,11 @@ fn a_place_where_trackers_now_and_then_fall_silent_is_no_usual_stop() {
     }
 }
 
-/// The way from the stop with a loop to the north, from 4 km to 5 km.
-fn by_a_side_street(north_m: f64) -> Drive {
-    Drive::from(STOP).via(&[[4e3, 0.0], [4e3, north_m], [5e3, north_m], [5e3, 0.0]]).via(ROAD)
-}
-
-/// A stop that is passed by buses, whose trips end all along the road.
-fn world_with_buses() -> World {
-    let mut world = world_with_a_stop(0, ROAD);
-    for step in 0..36 {
-        let along_m = 3.5e3 + 500.0 * f64::from(step % 12);
-        let end = [along_m.min(8e3), (along_m - 8e3).max(0.0)];
-        world.traffic(1, &[[end[0], 0.0], end]);
-    }
-    world.send_many(3, &Drive::from(STOP).via(ROAD));
-    world.now_s += 1_800.0;
-    world
-}
-
 #[test]
-fn among_many_borrowed_routes_an_unknown_street_is_an_alert_though_it_is_near() {
-    for (mut world, alerts) in [(world_with_buses(), 1), (world_with_a_stop(2, ROAD), 0)] {
-        world.send("usual", Drive::from(STOP).via(ROAD));
-        world.send("x", by_a_side_street(225.0));
-        let mut events = world.events();
-        events.retain(|(_, event)| {
-            event.type_name() == "route.started" && !event.vehicle.starts_with('t')
-        });
-        assert_eq!(events.len(), alerts, "{events:?}");
-        assert!(
-            events
-                .iter()
-                .all(|(_, event)| event.vehicle == "x"
-                    && event.explanation.starts_with("on a street"))
-        );
-    }
-}
-
-#[test]
-fn among_many_borrowed_routes_one_detour_makes_no_known_street() {
-    let mut world = world_with_buses();
-    for name in ["first", "second"] {
-        world.send(name, by_a_side_street(900.0));
-        world.now_s += 3_600.0;
-    }
-    let mut alerts = world.alerts();
-    alerts.retain(|line| !line.starts_with('t'));
-    assert_eq!(alerts, ["first route.started detour", "second route.started detour"]);
+fn a_street_that_nobody_drives_is_a_detour_though_it_is_near() {
+    let side_street = [[4e3, 0.0], [4e3, 225.0], [5e3, 225.0], [5e3, 0.0]];
+    let drive = Drive::new().via(&side_street).via(ROAD);
+    assert_eq!(alerts_of_x(World::with_history(), drive), ["x route.started detour"]);
 }
 
 #[test]

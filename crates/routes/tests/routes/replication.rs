@@ -103,9 +103,9 @@ fn shards_early_starts_and_restarts_change_nothing() {
             };
             let fresh = results(trips, &trips.assess(slice, fleet, knowledge));
             if slice % 7 == 0 {
-                let saved = trips.save();
-                assert!(saved[1..] == postcard::to_stdvec(trips).unwrap(), "slice {slice}");
-                *trips = Trips::load(&saved).unwrap();
+                let loaded = Trips::load(&trips.save()).unwrap();
+                assert!(loaded == *trips, "slice {slice}");
+                *trips = loaded;
             }
             let mut early = trips.assess(slice, &Unfinished::new(fleet, slice), knowledge);
             let mut briefed = trips.take_brief(&early.brief());

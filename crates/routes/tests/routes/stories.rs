@@ -28,13 +28,13 @@ fn a_detour_is_one_episode_that_starts_in_time_and_explains_itself() {
         assert_eq!((&started.reason[..], &ended.reason[..]), ("detour", "rejoined"));
         assert_eq!(started.id(), ended.id());
         assert!(
-            started.explanation.contains("m off the route seen in 2"),
+            started.explanation.contains("m from where it left the route of 2"),
             "{}",
             started.explanation
         );
-        let paths = world.scorer.knowledge.model().normal_paths(started.origin.unwrap(), start_ms);
+        let paths = world.scorer.knowledge.model().normal_paths(started.origin.unwrap());
         assert_eq!(paths.len(), 1);
-        assert!(paths[0].last().unwrap().distance_m(world.point(ROAD[1])) < 100.0);
+        assert!(paths[0].last().unwrap().distance_m(world.point(ROAD[1])) < 250.0);
     }
 }
 
@@ -59,6 +59,13 @@ fn a_halt_is_no_destination_and_the_trip_goes_on() {
     let expected =
         ["pace.started halt", "pace.ended moving", "route.started detour", "route.ended rejoined"];
     assert_eq!(story, expected.map(|line| format!("x {line}")));
+}
+
+#[test]
+fn an_episode_that_replaces_another_starts_after_that_has_ended() {
+    let drive = Drive::new().at_speed(4.0, &[[3e3, 0.0]]).wait(600.0).via(ROAD);
+    let expected = ["started slow", "ended replaced", "started halt", "ended moving"];
+    assert_eq!(story_of(drive), expected.map(|line| format!("x pace.{line}")));
 }
 
 #[test]
@@ -89,18 +96,6 @@ fn backing_up_a_little_is_not_slowness() {
 #[test]
 fn a_brief_call_at_the_destination_ends_the_trip() {
     assert_eq!(story_of(Drive::new().via(ROAD).wait(130.0).via(&[[8e3, 6e3]])), [""; 0]);
-}
-
-#[test]
-fn changing_routes_where_they_cross_is_a_switch() {
-    let other = [[0.0, -2e3], [4e3, -2e3], [4e3, 3e3], [8e3, 3e3]];
-    let mut world = World::new();
-    for _ in 0..15 {
-        world.traffic(1, ROAD);
-        world.traffic(1, &other);
-    }
-    world.send("x", Drive::new().via(&[[4e3, 0.0], [4e3, 3e3], [8e3, 3e3]]));
-    assert_eq!(world.alerts(), ["x route.started switch"]);
 }
 
 #[test]
@@ -149,7 +144,6 @@ fn a_scattered_yard_is_one_place_anywhere_on_the_map() {
         }
         world.send("x", Drive::new().via(DETOUR));
         assert_eq!(world.alerts(), ["x route.started detour"]);
-        assert_eq!(world.scorer.knowledge.model().places(), 2);
     }
 }
 

@@ -4,10 +4,10 @@
 //! that has changed. Copies apply one log, so their keys agree and their views grow alike.
 
 use super::{Assessment, Due, Looked};
-use crate::format::{self, write_number};
+use crate::format;
 use crate::look::Sighting;
 use crate::trips::Trips;
-use crate::trips::state::read_number;
+use crate::trips::state::{read_number, write_number};
 
 impl Assessment {
     /// The bytes for [`Trips::take_brief`] on a copy that is at the same slice.
@@ -17,12 +17,12 @@ impl Assessment {
         out.reserve(self.keys.len() + 20 * self.due.len());
         let mut before = 0;
         for &key in &self.keys {
-            write_number((key - std::mem::replace(&mut before, key)).into(), &mut out);
+            write_number(key - std::mem::replace(&mut before, key), &mut out);
         }
         let mut before = 0;
         for due in &self.due {
-            write_number((due.at - std::mem::replace(&mut before, due.at)).into(), &mut out);
-            write_number(due.viewed.map_or(0, |fixes| u64::from(fixes) + 1), &mut out);
+            write_number(due.at - std::mem::replace(&mut before, due.at), &mut out);
+            write_number(due.viewed.map_or(0, |fixes| fixes + 1), &mut out);
             out.extend_from_slice(&due.hash.to_le_bytes());
             out.extend_from_slice(&due.end.to_bytes());
         }
@@ -45,7 +45,7 @@ impl Trips {
     /// An assessment that, once revised, has the same events as a fresh one.
     pub fn take_brief(&self, brief: &[u8]) -> Assessment {
         let ((slice, events, keys, due), mut input): ((_, _, usize, usize), _) =
-            format::decode_start(format::TRIPS, brief).expect("a brief is whole");
+            postcard::take_from_bytes(&brief[1..]).expect("a brief is whole");
         let (mut key, mut at) = (0, 0);
         let keys = Vec::from_iter((0..keys).map(|_| {
             key += read_number(&mut input);

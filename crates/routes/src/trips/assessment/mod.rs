@@ -12,11 +12,10 @@ use bytemuck::Zeroable;
 use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Point, Slice, TripEvent};
 
-use super::notes::Notes;
-use super::state::{State, flag};
-use super::{Batch, Fleet, Note, Outcome, Trips, deal, has_lapsed};
+use super::state::{State, flag, write_number};
+use super::{Batch, Entry, Fleet, Note, Outcome, Trips, deal, has_lapsed};
 use crate::conditions::{Stretch, Votes};
-use crate::format::{self, write_number};
+use crate::format;
 use crate::knowledge::{Census, Knowledge, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
 use crate::trail::Journey;
@@ -111,14 +110,12 @@ impl Trips {
         };
         let (mut order, mut declared) =
             (order.iter().copied().peekable(), batch.declared.iter().peekable());
-        for (index, &(hash, _)) in batch.states.iter().enumerate() {
+        for (index, &Entry(hash, _)) in batch.states.iter().enumerate() {
             if index.is_multiple_of(PREFETCH_STATES) {
-                let next =
-                    batch.states[index..].iter().take(PREFETCH_STATES).map(|(_, state)| state);
-                let guided = next.filter(|state| state.origin != 0);
-                knowledge.model().prefetch(guided.map(|s| (s.origin, s.guide_index.into())));
                 let next = order.clone().take(PREFETCH_STATES);
-                next.for_each(|(_, at)| prefetch_slice(&due[at as usize..][..1]));
+                next.clone().for_each(|(_, at)| prefetch_slice(&due[at as usize..][..1]));
+                let moving = next.map(|(_, at)| due[at as usize].end).filter(|end| !end.is_short);
+                knowledge.model().prefetch(moving.map(|end| end.point));
             }
             while let Some((_, at)) = order.next_if(|(of, _)| *of < hash) {
                 assessment.welcome(&pass, &mut due[at as usize]);
@@ -169,7 +166,7 @@ impl Trips {
         earlier.notes.retain(|(index, _)| stands(batch.states[*index as usize].0));
         for &(hash, at) in &stale {
             let seen = at.map(|at| &mut due[at]);
-            match (batch.states.binary_search_by_key(&hash, |(hash, _)| *hash), seen) {
+            match (batch.states.binary_search_by_key(&hash, |entry| entry.0), seen) {
                 (Ok(index), seen) => {
                     earlier.look(&mut pass, index, seen, batch.declared.get(&hash))
                 }
@@ -228,8 +225,7 @@ impl Trips {
         assert!(!assessment.is_brief, "a brief has no outcome");
         let Pass { batch: Batch { states, trails, .. }, scene, .. } =
             Pass::new(self, assessment.slice, fleet, knowledge);
-        let (mut looked, mut notes) = (assessment.looked.clone(), Notes::default());
-        assessment.notes.iter().for_each(|(index, note)| notes.push(*index, note));
+        let (mut looked, mut notes) = (assessment.looked.clone(), assessment.notes.clone());
         let recorder =
             |due: &Due| due.records.map(|index| (due.at as usize, index, &trails[&due.hash]));
         let recorders: Vec<_> = assessment.due.iter().filter_map(recorder).collect();
@@ -241,9 +237,9 @@ impl Trips {
             }
             match scene.steps(trail, at) {
                 Some(steps) if steps.is_empty() => {}
-                Some(steps) => notes.push(index, &Note::TrailGrew(steps)),
+                Some(steps) => notes.push((index, Note::TrailGrew(steps))),
                 None => {
-                    notes.push(index, &Note::TrailEnded);
+                    notes.push((index, Note::TrailEnded));
                     let state = looked[index as usize].state.as_mut();
                     state.expect("it records").set(flag::RECORDING, false);
                 }
@@ -252,12 +248,12 @@ impl Trips {
         let (mut changes, mut next, mut removed) = (Vec::new(), 0, Vec::new());
         let mut write = |index: usize, old: &State, new: &State| {
             if old != new {
-                write_number((index - next) as u64, &mut changes);
+                write_number((index - next) as u32, &mut changes);
                 old.write_change(new, &mut changes);
                 next = index + 1;
             }
         };
-        for (index, ((_, old), looked)) in states.iter().zip(&looked).enumerate() {
+        for (index, (Entry(_, old), looked)) in states.iter().zip(&looked).enumerate() {
             match &looked.state {
                 Some(new) => write(index, old, new),
                 None => removed.push(index as u32),
@@ -270,9 +266,8 @@ impl Trips {
         }
         let added = newcomers.iter().map(|(hash, _)| *hash).collect();
         let (slice, changes) = (assessment.slice, changes.into());
-        let mut bytes = format::encode(format::TRIPS, &Outcome { slice, added, changes, removed });
-        notes.write(&mut bytes);
-        bytes
+        notes.sort_by_key(|(index, _)| *index);
+        format::encode(format::OUTCOME, &Outcome { slice, added, changes, removed, notes })
     }
 }
 
@@ -295,7 +290,7 @@ impl Assessment {
         due: Option<&mut Due>,
         declared: Option<&(Point, Slice)>,
     ) {
-        let (hash, old) = pass.batch.states[index];
+        let Entry(hash, old) = pass.batch.states[index];
         let standing =
             declared.filter(|(_, from)| !has_lapsed(&pass.trips.settings, *from, self.slice));
         let (seen, to) =

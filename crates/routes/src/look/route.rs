@@ -1,0 +1,291 @@
+//! Is the vehicle on a road that its company takes?
+//!
+//! It follows one flow, its *guide*, so the usual look is one search of one tile. When the guide does
+//! not go its way, the `company` is asked, and gives a new guide unless it is surprised. Then the
+//! vehicle is a *suspect*, and is reported once real fixes bear that out with enough evidence.
+
+use convoy_core::{Fix, Millis, Point};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::alert::Ending;
+use super::company::{Company, Verdict, Way};
+use super::{Look, Move};
+use crate::conditions::{Stretch, Votes};
+use crate::model::{Flow, HABIT_TRIPS, Road, Usual, headings, kind};
+use crate::plane;
+use crate::trips::state::flag;
+
+/// The evidence that raises an alert, in a fleet of middling novelty: a chance of about 1 in 90.
+const NEWS_BITS: f32 = 6.5;
+/// What a declared destination adds, since the vehicle cannot be bound for some new one.
+const DECLARED_BITS: f32 = 3.0;
+/// What coming so far back towards the fork, or against the way that it came, adds.
+const RETREAT_BITS: f32 = 2.0;
+const RETREAT_M: f32 = 600.0;
+/// What streets that nobody has driven add, at most, and no more than two for each trip of the company.
+const UNCHARTED_BITS: f32 = 5.0;
+/// So far on such streets makes a suspect, bears that out, and adds all those bits.
+const UNCHARTED_M: [u16; 3] = [150, 400, 750];
+/// No evidence can add up to an alert against a smaller company.
+const SCORABLE_TRIPS: u32 = 2;
+/// Leaving a company with less surprise than this counts towards the fleet's novelty.
+const NOVEL_BITS_MAX: f32 = 4.5;
+/// Real fixes must be off the company's roads over this distance.
+const OFF_M: f64 = 200.0;
+/// A vehicle may go back along its own road for so far, as after a missed turn.
+const BACKING_M: f64 = 900.0;
+/// A suspect that gets this far from its fork unreported has gone its own way.
+const SUSPECT_M_MAX: f64 = 3_000.0;
+/// Real fixes are judged about this far apart.
+const LEG_M: f64 = 120.0;
+/// The point that a vehicle has passed lies once or twice this far behind it.
+const PASSED_M: f64 = 1_000.0;
+/// So many moves in a row with its company end an episode.
+const REJOIN_LOOKS: u8 = 4;
+
+/// The points of some fixes from the last one before an instant, at least so far apart.
+fn track_since(fixes: &[Fix], since_ms: Millis, leg_m: f64) -> Vec<Point> {
+    let first = fixes.partition_point(|fix| fix.time_ms < since_ms).saturating_sub(1);
+    let mut track = Vec::from_iter(fixes[first..].iter().map(|fix| fix.point));
+    track.dedup_by(|next, kept| next.distance_m(*kept) < leg_m);
+    track
+}
+
+impl<'a> Look<'a> {
+    /// Takes a vehicle along its roads. Returns the usual time where it is, if it keeps to them.
+    pub(super) fn follow(&mut self, step: &Move, was_hidden: bool) -> Option<Usual> {
+        let bound_for =
+            self.destination.map_or(0, |to| xxh3_64(bytemuck::bytes_of(&to)) as u16 | 1);
+        let is_bound_anew = std::mem::replace(&mut self.state.bound_for, bound_for) != bound_for;
+        self.chart(step);
+        let is_on_street = self.state.uncharted_m < UNCHARTED_M[0];
+        if self.state.streak == 0 {
+            let guide = self.state.guide().filter(|_| is_on_street && !is_bound_anew);
+            let find =
+                |(flow, trips)| self.scene.model.find(flow, trips, step.to, step.headings[1]);
+            if let Some(road) = guide.and_then(find) {
+                self.pass(step.to);
+                return road.and_then(Road::usual).or_else(|| self.usual(step));
+            }
+            self.state.set_fork(step.from, step.headings[0]);
+        }
+        if is_on_street
+            && !self.state.has(flag::ROUTE_ALERT)
+            && let guide @ Some(_) = self.own_flow(step)
+        {
+            self.take_guide(
+                step,
+                Verdict { trips: HABIT_TRIPS.into(), guide, ..Verdict::default() },
+            );
+            return self.usual(step);
+        }
+        self.ask_company(step, was_hidden).then(|| self.usual(step))?
+    }
+
+    /// Deals with a vehicle that its guide has left. Returns whether it is above suspicion.
+    fn ask_company(&mut self, step: &Move, was_hidden: bool) -> bool {
+        let mut company = self.company();
+        let mut verdict = company.judge(step.to, step.headings[1]);
+        if verdict.is_odd() {
+            company.excuse_ends(step.to);
+            verdict = company.judge(step.to, step.headings[1]);
+        }
+        if self.state.has(flag::ROUTE_ALERT) {
+            self.seek_return(step, verdict);
+            return false;
+        }
+        let (fork, fork_headings) = self.state.fork();
+        let has_gone_its_way = self.state.excused == 0 && fork.distance_m(step.to) > SUSPECT_M_MAX;
+        let is_clear = !verdict.is_odd() && self.state.uncharted_m < UNCHARTED_M[0];
+        if is_clear
+            || has_gone_its_way
+            || was_hidden && self.state.streak == 0
+            || self.is_near_declared()
+        {
+            self.take_guide(step, verdict);
+            return true;
+        }
+        let behind = (fork_headings << 2 | fork_headings >> 2) & kind::DRIVING;
+        let nearer_m = match step.headings[1] & !behind {
+            0 => f64::from(step.length_m),
+            _ => fork.distance_m(step.from) - fork.distance_m(step.to),
+        };
+        self.state.retreat_m = self.state.retreat_m.saturating_add(nearer_m as u16);
+        self.state.streak = self.state.streak.saturating_add(1);
+        self.suspect(&mut company);
+        false
+    }
+
+    /// Measures how much of a move, by its real fixes, was on no street that the fleet knows.
+    fn chart(&mut self, step: &Move) {
+        let (scene, mut share) = (self.scene, 0.0);
+        if self.has_company() && !scene.model.is_street(step.to, step.headings[1]) {
+            let since_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
+            let track = track_since(self.fixes_so_far(), since_ms, LEG_M / 2.0);
+            let is_off = |leg: &&[Point]| {
+                !scene.model.is_street(leg[1], headings(plane::spot(leg[0], leg[1])))
+            };
+            share =
+                track.windows(2).filter(is_off).count() as f32 / (track.len().max(2) - 1) as f32;
+        }
+        let sum_m =
+            f32::from(self.state.uncharted_m) + step.length_m * (share - (1.0 - share) / 2.0);
+        self.state.uncharted_m = (sum_m as u16).min(2 * UNCHARTED_M[2]);
+    }
+
+    /// A flow from its origin that has the habit of driving where it is. That is never odd, and far
+    /// quicker to find than a company.
+    fn own_flow(&self, step: &Move) -> Option<(Flow, u8)> {
+        let (model, mut best) = (self.scene.model, None);
+        let drives = |flow, point, kinds| model.find(flow, HABIT_TRIPS, point, kinds).is_some();
+        model.postings(self.state.origin, 1 << kind::START, |it| {
+            if best.is_none_or(|(_, trips)| trips < it.trips())
+                && it.trips() >= HABIT_TRIPS
+                && drives(it.flow(), step.to, step.headings[1])
+                && self.destination.is_none_or(|to| drives(it.flow(), to, kind::DRIVING))
+            {
+                best = Some((it.flow(), it.trips()));
+            }
+        });
+        best
+    }
+
+    fn usual(&self, step: &Move) -> Option<Usual> {
+        self.scene.model.usual(step.to, step.headings[1])
+    }
+
+    /// Notes that it has come to a point by a usual road.
+    fn pass(&mut self, point: Point) {
+        if self.state.passed()[0].distance_m2(point) > PASSED_M * PASSED_M {
+            self.state.pass(point);
+        }
+    }
+
+    fn way(&self) -> Way {
+        let (origin, passed) = (self.state.origin, self.state.passed()[1]);
+        Way { origin, passed, fork: self.state.fork(), destination: self.destination }
+    }
+
+    pub(super) fn company(&self) -> Company<'a> {
+        Company::of(self.scene.model, &self.way())
+    }
+
+    fn take_guide(&mut self, step: &Move, verdict: Verdict) {
+        self.state.set_guide(verdict.guide);
+        self.state.set_scorable(verdict.trips >= SCORABLE_TRIPS);
+        if self.state.excused != 0 {
+            self.warn_oncoming(step.to);
+        }
+        self.state.set(flag::STRAYED, false);
+        (self.state.streak, self.state.retreat_m, self.state.return_looks, self.state.excused) =
+            (0, 0, 0, 0);
+        self.pass(step.to);
+    }
+
+    /// The most surprise that real fixes have borne out since it left its company, at every one of
+    /// them over some distance. They run on past the slice's end.
+    fn borne_out(&self, company: &mut Company) -> Option<Verdict> {
+        let scene = self.scene;
+        let since_ms =
+            scene.now_ms - i64::from(self.state.streak) * i64::from(scene.look_s) * 1_000;
+        let track = track_since(self.fixes(), since_ms, LEG_M);
+        // A heading is also taken over two legs, so that one wild fix spoils only its own verdict.
+        let since = |back: usize, at: usize| {
+            headings(plane::spot(track[at.saturating_sub(back)], track[at]))
+        };
+        let judge = |at: usize| company.judge_fix(track[at], since(1, at) | since(2, at));
+        let verdicts = Vec::from_iter((1..track.len()).map(judge));
+        let by_bits = |a: &Verdict, b: &Verdict| a.bits.total_cmp(&b.bits);
+        let least_from = |from: usize| {
+            let is_far = |&to: &usize| track[from + 1].distance_m(track[to + 1]) >= OFF_M;
+            let to = (from..verdicts.len()).find(is_far)?;
+            let least = verdicts[from..=to].iter().copied().min_by(by_bits)?;
+            Some(Verdict { at: track[to + 1], ..least })
+        };
+        (0..verdicts.len()).filter_map(least_from).max_by(by_bits)
+    }
+
+    /// What its way since the fork adds to the surprise of leaving a company of so many trips.
+    fn more_bits(&self, trips: u32) -> f32 {
+        // A new road mostly leads onward, and a detour has to come back.
+        let retreat = f32::from(self.state.retreat_m) / RETREAT_M;
+        let uncharted = f32::from(self.state.uncharted_m) / f32::from(UNCHARTED_M[2]);
+        retreat.min(1.0) * RETREAT_BITS
+            + uncharted.min(1.0) * UNCHARTED_BITS.min(2.0 * trips as f32)
+    }
+
+    fn suspect(&mut self, company: &mut Company) {
+        let (has_strayed, most) =
+            (self.state.has(flag::STRAYED), company.judge(self.position(), 0));
+        if has_strayed && !self.is_news(most.bits + self.more_bits(most.trips)) {
+            return;
+        }
+        let is_odd = |it: &Verdict| it.is_odd() || self.state.uncharted_m >= UNCHARTED_M[1];
+        let Some(verdict) = self.borne_out(company).filter(is_odd) else { return };
+        if !has_strayed {
+            self.state.set(flag::STRAYED, true);
+            self.vote(
+                Stretch::STRAYS,
+                Votes {
+                    heads: (verdict.bits < NOVEL_BITS_MAX
+                        && verdict.trips >= SCORABLE_TRIPS
+                        && self.destination.is_none())
+                    .into(),
+                    ..Votes::default()
+                },
+            );
+            self.testify_avoided();
+        }
+        if !self.is_news(verdict.bits + self.more_bits(verdict.trips)) {
+            return;
+        }
+        let is_switch =
+            self.state.uncharted_m == 0 && !company.judge_fix(verdict.at, kind::DRIVING).is_odd();
+        if is_switch && self.state.fork().0.distance_m(verdict.at) < BACKING_M {
+            return;
+        }
+        if !self.is_excused(has_strayed) {
+            self.raise_route(verdict, is_switch);
+        }
+        self.mark_way();
+    }
+
+    /// The one decision: whether so much surprise is worth an alert, in a fleet as regular as this one.
+    pub(super) fn is_news(&self, bits: f32) -> bool {
+        let novelty_bits = self.scene.novelty_bits;
+        match self.destination {
+            // Most of a fleet's novelty is new destinations.
+            Some(_) => bits + DECLARED_BITS >= NEWS_BITS + novelty_bits / 3.0,
+            None => bits >= NEWS_BITS + novelty_bits,
+        }
+    }
+
+    /// Watches for a vehicle that has been reported to drive with its company again.
+    fn seek_return(&mut self, step: &Move, verdict: Verdict) {
+        self.mark_way();
+        let is_back = verdict.guide.is_some() && !verdict.is_odd();
+        self.state.return_looks = if is_back { self.state.return_looks + 1 } else { 0 };
+        if self.state.return_looks == 1 {
+            self.state.set_guide(verdict.guide);
+            self.warn_oncoming(step.to);
+        }
+        if self.state.return_looks >= REJOIN_LOOKS {
+            self.end_route_alert(Ending::Rejoined);
+            self.state.uncharted_m = 0;
+            self.take_guide(step, verdict);
+        }
+    }
+
+    /// Judges standing where it is. A place that trips start from is as good a stop as one where they stay.
+    pub(super) fn judge_stop(&mut self) -> Verdict {
+        if self.state.streak == 0 {
+            self.state.set_fork(self.state.anchor(), self.state.headings());
+        }
+        let (anchor, stops) = (self.state.anchor(), 1 << kind::STAY | 1 << kind::START);
+        let verdict = self.company().judge(anchor, stops);
+        // By whatever way it came, it may stop where trips from its origin do.
+        let way = Way { fork: (self.state.origin, 0), destination: None, ..self.way() };
+        let alike = Company::of(self.scene.model, &way).judge(anchor, stops);
+        if alike.guide.is_some() && alike.bits < verdict.bits { alike } else { verdict }
+    }
+}

@@ -1,0 +1,114 @@
+//! Turns a finished trip into visits to cells.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Model;
+use super::grid::{CELL_M, Cell, TileId, heading, patch};
+use super::tile::{FLOW_BITS, Flow, Visit, kind, slot};
+use crate::plane::{self, Spot};
+use crate::trail::{Ends, Journey, Mark};
+
+/// So much of a trip at each end is the yard, where pace is neither learned nor judged.
+pub(crate) const YARD_M: f32 = 300.0;
+/// A road's time is for this distance up to it, as the crow flies, which is how a look measures.
+pub(crate) const STRETCH_M: f32 = 400.0;
+const TRIP_M_MIN: f32 = 3.0 * YARD_M;
+const SAMPLE_M: f32 = CELL_M / 2.5;
+/// A longer leg says nothing of the road between its ends.
+const LEG_M_MAX: f32 = 2_500.0;
+
+/// A point of a trip.
+#[derive(Clone, Copy)]
+struct Sample {
+    cell: Cell,
+    visit: Visit,
+    /// From the trip's start.
+    spot: Spot,
+    along_m: f32,
+    time_s: f32,
+}
+
+/// Points along a path, about [`SAMPLE_M`] apart.
+fn samples(marks: &[Mark]) -> Vec<Sample> {
+    let (mut samples, mut start, mut gone_m) = (Vec::with_capacity(6 * marks.len()), [0.0; 2], 0.0);
+    for leg in marks.windows(2) {
+        let offset = plane::spot(leg[0].point, leg[1].point);
+        let (length_m, end) =
+            (plane::length_m(offset), [start[0] + offset[0], start[1] + offset[1]]);
+        let [from_s, to_s] = [0, 1].map(|at| (leg[at].time_ms - marks[0].time_ms) as f32 / 1e3);
+        let steps = if length_m <= LEG_M_MAX { (length_m / SAMPLE_M) as u32 + 1 } else { 0 };
+        for share in (1..=steps).map(|step| step as f32 / steps as f32) {
+            let (cell, within) = Cell::locate(plane::towards(leg[0].point, leg[1].point, share));
+            samples.push(Sample {
+                cell,
+                visit: Visit {
+                    slot: slot(cell.index, heading(offset)),
+                    patches: patch(within),
+                    took_s: None,
+                },
+                spot: plane::between(start, end, share),
+                along_m: gone_m + share * length_m,
+                time_s: from_s + share * (to_s - from_s),
+            });
+        }
+        (start, gone_m) = (end, gone_m + length_m);
+    }
+    samples
+}
+
+/// What a trip did in each cell, once, in order of tile.
+fn visits(marks: &[Mark], ends: Ends, is_timed: bool) -> Vec<(TileId, Visit)> {
+    let samples = samples(marks);
+    let Some(length_m) = samples.last().map(|last| last.along_m).filter(|&m| m >= TRIP_M_MIN)
+    else {
+        return Vec::new();
+    };
+    let (mut visits, mut back) = (Vec::with_capacity(samples.len()), 0);
+    for run in samples.chunk_by(|a, b| (a.cell, a.visit.slot) == (b.cell, b.visit.slot)) {
+        let to = run[run.len() / 2];
+        while samples.get(back + 1).is_some_and(|next| next.along_m + STRETCH_M <= to.along_m) {
+            back += 1;
+        }
+        let (from, chord_m) = (samples[back], plane::distance_m(samples[back].spot, to.spot));
+        let is_open_road =
+            to.along_m >= YARD_M + STRETCH_M / 2.0 && to.along_m <= length_m - YARD_M / 2.0;
+        let took_s = (to.time_s - from.time_s) * STRETCH_M / chord_m.max(STRETCH_M / 4.0);
+        let took_s = (is_timed && is_open_road).then_some(took_s);
+        let patches = run.iter().fold(0, |all, sample| all | sample.visit.patches);
+        visits.push((to.cell.tile, Visit { took_s, patches, ..to.visit }));
+    }
+    let start = (!ends.resumed()).then_some((marks[0], kind::START));
+    let end = (marks[marks.len() - 1], if ends.stayed() { kind::STAY } else { kind::FADE });
+    for (cell, kind) in
+        start.into_iter().chain([end]).map(|(mark, kind)| (Cell::of(mark.point), kind))
+    {
+        visits.push((cell.tile, Visit { slot: slot(cell.index, kind), patches: 0, took_s: None }));
+    }
+    visits.sort_by_key(|(tile, visit)| (*tile, visit.slot));
+    visits.dedup_by_key(|(tile, visit)| (*tile, visit.slot));
+    visits
+}
+
+impl Model {
+    pub(crate) fn learn(&mut self, journey: &Journey) {
+        let marks = Vec::from_iter(journey.trail.marks());
+        self.learn_path(&marks, journey.ends, !journey.held_up, 1);
+    }
+
+    /// Learns that so many trips took a path of at least one mark.
+    pub(crate) fn learn_path(&mut self, marks: &[Mark], ends: Ends, is_timed: bool, trips: u8) {
+        let visits = visits(marks, ends, is_timed);
+        let tiles = [marks[0], marks[marks.len() - 1]].map(|mark| Cell::of(mark.point).tile);
+        let flow = (xxh3_64(bytemuck::bytes_of(&tiles)) as Flow >> (32 - FLOW_BITS)).max(1);
+        let by_tile = || visits.chunk_by(|a, b| a.0 == b.0);
+        self.prefetch_cells(by_tile().map(|it| Cell { tile: it[0].0, index: it[0].1.slot >> 3 }));
+        for visits in by_tile() {
+            let tile = Arc::make_mut(self.tiles.entry(visits[0].0).or_default());
+            self.bytes -= if tile.postings.is_empty() { 0 } else { tile.bytes() };
+            visits.iter().for_each(|(_, visit)| tile.add(*visit, flow, trips));
+            self.bytes += tile.bytes();
+        }
+    }
+}
