@@ -1,5 +1,7 @@
 # The route model
 
+The [road model](route-road-model.md) has replaced this design.
+
 **Problem.** Judge a trip while it is under way, with no map and no destination, for 2M vehicles, to the
 bit, in a few bytes of replicated state each.
 
