@@ -25,7 +25,7 @@ after(async () => {
 });
 await cluster.up("--nodes", "3", "--port", String(PORT + 5), "--clock-speed", "8");
 const { browser, page, faults } = await openBrowser();
-const { click, counted } = handsOn(page);
+const { click, counted, exported } = handsOn(page);
 const [everything, urgent] = await Promise.all([new Receiver().listen(), new Receiver().listen()]);
 for (const [name, { url, secret }] of Object.entries({ everything, urgent })) {
   const filter = { min_priority: name === "urgent" ? 50 : 0 };
@@ -237,6 +237,8 @@ test("a vehicle that is in no incident is found in any case, with its track and 
   await page.getByText(/, late: /).waitFor();
   await page.getByText(/^Tracks from .* to now/).waitFor();
   await page.getByText("No alert matches.").waitFor();
+  const saved = (await exported("CSV")).trim().split("\n").slice(1);
+  assert(saved.length > 50 && saved.every((line) => line.startsWith("Nobody-7,")));
   await page.getByLabel("Track from").fill("2001-02-03T04:05");
   await click("Show track");
   await page.getByText(/^No saved positions from Feb 3/).waitFor();

@@ -18,6 +18,7 @@ const FILES: &[(&str, &str)] = files![
     "index.html",
     "icon.svg",
     "style.css",
+    "small.css",
     "main.js",
     "api.js",
     "banner.js",

@@ -1,7 +1,7 @@
 // One vehicle: where it is, its tags, its last refusal, its alerts, and its track at any time.
 
 import { get, may, nodes, once, send } from "../api.js";
-import { chip, definitions, field, fill, form, h, tick, toast } from "../dom.js";
+import { button, chip, definitions, download, field, fill, form, h, tick, toast } from "../dom.js";
 import { clusterNow, watch } from "../live.js";
 import { clock, motionWords, span, whereabouts } from "../words.js";
 import { readOnlyHint } from "./fields.js";
@@ -83,7 +83,16 @@ export function vehiclePage(main, signal, vehicle) {
   };
   const refresh = watch(signal, (pulse) => pulse.published, load);
   results.start({ vehicle, whole_id: "true" }, SEARCH_MS);
-  const bar = h("div", "row bar", h("a", { href: "#/" }, "← Alerts"));
+  const save = () => {
+    const query = { vehicle, from: Math.floor(replay.from), until: Math.floor(replay.until) };
+    return download("/v1/export", query, `${vehicle}.csv`);
+  };
+  const bar = h(
+    "div",
+    "row bar",
+    h("a", { href: "#/", className: "grow" }, "← Alerts"),
+    button("CSV", save, "small"),
+  );
   const body = h(
     "div",
     "body",
