@@ -43,6 +43,8 @@ The list answered in 3 to 4 ms at the median and 172 ms at most. The first reque
 
 - **Watched convoys missed the first page.** About one alert in twenty has a watched member, so far more are open than a
   page holds, and time together ranked the newest last. Hence `newly_watched`, which takes each through the first page.
+  With it, all 11 planted convoys of three minutes were on that page 0.8 to 3.1 s after their slice closed. They were in
+  rows 33 to 47 of 50, so the margin is thin while nobody works the list.
 - **168 gatherings in six minutes were depots**, on the model's first day. That members had driven there was meant to
   keep those quiet, and did only for vehicles that were parked from the start. While a young model keeps finding places,
   it now raises only groups with a watched member. In a second run 30 were raised.
