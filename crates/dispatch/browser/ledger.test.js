@@ -21,7 +21,9 @@ for (let group = 0; group < GROUPS; group++)
   fleet.add(five(`parked-${group}-`), (seconds) => (seconds < 60 ? [0, 500 * group] : null));
 
 const files = () =>
-  fs.readdirSync(cluster.data, { recursive: true }).filter((it) => /\/actions-\d+\./.test(`${it}`));
+  fs
+    .readdirSync(cluster.data, { recursive: true })
+    .filter((it) => /\/ledger-actions-/.test(`${it}`));
 let id = "";
 
 test("a resolved incident stays resolved on every node, behind 52,000 later actions", async () => {

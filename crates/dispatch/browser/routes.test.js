@@ -66,7 +66,10 @@ test("a route alert shows the normal path under the driven one, and its link out
   await page.goto(url);
   await page.getByRole("link", { name: "Off its route: stray" }).click();
   await page.getByText("Normal paths from this origin").waitFor();
-  assert.match(await page.locator(".explanation").innerText(), /from where it left the route of 30 trips/);
+  assert.match(
+    await page.locator(".explanation").innerText(),
+    /from where it left the route of 30 trips/,
+  );
   await page.getByRole("button", { name: "Acknowledge" }).click();
   await page
     .locator(".timeline")
