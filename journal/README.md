@@ -1,0 +1,128 @@
+# The journal
+
+Each entry records a design decision: the problem, the options that were tried, their figures, and what failed. An entry
+describes the code as it was when the entry was written, so its names and figures may be out of date. The
+[manual](../README.md#documentation) describes today's product. [experiments/](experiments/) holds the patches and scripts
+of designs that lost, and the entries link to them.
+
+## Groups
+
+| entry | subject |
+|---|---|
+| [group-definition](group-definition.md) | How "five vehicles within 60 m for 3 minutes" became an exact rule. Extended by judging-again. |
+| [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
+| [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
+| [vehicle-state](vehicle-state.md) | How a shard holds each vehicle's recent fixes. Extended by packed-entries. |
+| [cell-plan](cell-plan.md) | Cutting the map into cells, and what crosses their edges. |
+| [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. |
+| [hot-spots](hot-spots.md) | Clustering 400,000 vehicles that are all within reach of each other. |
+| [crowds](crowds.md) | Measuring what a crowd adds to a slice's work. |
+| [chaining](chaining.md) | Turning cluster labels into groups, IDs and events in one round. |
+| [quiet-vehicles](quiet-vehicles.md) | Leaving parked vehicles out of that round. |
+
+## Routes and pace
+
+| entry | subject |
+|---|---|
+| [route-road-model](route-road-model.md) | Today's model, which learns roads from the whole fleet. |
+| [route-model](route-model.md) | The first model, of places and routes. **Replaced** by route-road-model. |
+| [route-borrowing](route-borrowing.md) | Using the trips that pass a place. **Replaced** by route-road-model. |
+| [route-young-model](route-young-model.md) | False alerts in a model's first hours. **Replaced** by route-road-model. |
+| [route-thin-history](route-thin-history.md) | New roads from places with few trips. **Replaced** by route-road-model. |
+| [route-shared-trouble](route-shared-trouble.md) | Recognising rush hours and closures on quiet roads. |
+| [route-stuck-trackers](route-stuck-trackers.md) | Telling stuck coordinates from real halts. |
+| [route-scoring-in-the-cluster](route-scoring-in-the-cluster.md) | Sharing one model between shards, with the same events after a failover. |
+| [route-coverage](route-coverage.md) | Scoring two million vehicles. Its figures are of the first model. |
+
+## Running a slice
+
+| entry | subject |
+|---|---|
+| [slice-pipeline](slice-pipeline.md) | Stages under a coordinator, run again whole after a failure. Its barriers are **replaced** by dataflow. |
+| [dataflow](dataflow.md) | Starting each task as soon as its input has come. Its pause in ingest, the *hush*, is **replaced** by admission. |
+| [hedging](hedging.md) | Starting a second attempt before a silent node is known to be dead. |
+| [uneven-machines](uneven-machines.md) | Giving less work to nodes that are slower, or have just come back. |
+| [slow-machines](slow-machines.md) | One measure of lag, which takes a slow node's leads and work away. |
+| [annexes](annexes.md) | Spreading a large cluster's group events over several logs. |
+| [large-slices](large-slices.md) | Slices of any size, and readers that stop reading. |
+
+## Replication and storage
+
+| entry | subject |
+|---|---|
+| [one-loop](one-loop.md) | Today's replication: `raft-rs`, driven by one loop for all groups. |
+| [consensus](consensus.md) | The first design of elections and failover. Its choice of `openraft` is **replaced** by one-loop. |
+| [transport](transport.md) | Calls between nodes, and deciding that a peer is silent. |
+| [log-storage](log-storage.md) | The write-ahead log. Extended by packed-entries. |
+| [packed-entries](packed-entries.md) | Making a fix smaller in the log, and cheaper to store on followers. |
+| [restart-recovery](restart-recovery.md) | Why an empty or rolled-back disk cannot lose a write. |
+| [placement](placement.md) | Founding a cluster, and choosing where copies go. |
+| [moving-a-copy-back](moving-a-copy-back.md) | A loss of data when a copy moved away and back, and its fix. |
+| [clocks](clocks.md) | Whose clock closes a slice, and what a wrong clock may cost. |
+| [archive-format](archive-format.md) | Compressing saved fixes. |
+| [history](history.md) | Keeping old files apart from the logs, merged and indexed. |
+| [lost-files](lost-files.md) | Going on when no copy has an archive file. |
+
+## Ingest and overload
+
+| entry | subject |
+|---|---|
+| [admission](admission.md) | Today's ingest: one admission window and one batch interval. |
+| [ingest-beat](ingest-beat.md) | Batching on one *beat* for the whole cluster. **Replaced** by admission. |
+| [overload](overload.md) | Keeping alerts on time in an overloaded cluster. Its *gate* is **replaced** by admission. |
+| [waiting-for-a-parser](waiting-for-a-parser.md) | Requests that got no answer, and shares for each token. Its queue is **replaced** by admission. |
+| [acknowledgement-tail](acknowledgement-tail.md) | The locks and pauses behind the slowest acknowledgements. |
+| [client-budget](client-budget.md) | One budget for all that clients make a node hold. |
+| [parsing](parsing.md) | One reader for files, bodies and trackers. |
+| [misread-input](misread-input.md) | Files and requests that were misread in silence. |
+| [mqtt-bridge](mqtt-bridge.md) | Running several MQTT bridges. |
+
+## Dispatch
+
+| entry | subject |
+|---|---|
+| [alert-feed](alert-feed.md) | Cursors that hold on every node, and serving many readers. |
+| [console](console.md) | A console that fifty people can keep open. |
+| [dispatch-mutes-and-webhooks](dispatch-mutes-and-webhooks.md) | Mutes that hold an alert back, and webhooks without a queue. |
+| [ledgers](ledgers.md) | Keeping dispatchers' actions for as long as alerts. |
+| [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
+
+## Operation
+
+| entry | subject |
+|---|---|
+| [runbook](runbook.md) | What failed when the runbook was followed on new machines. |
+| [backup](backup.md) | Backing up a running cluster. |
+| [rolling-upgrades](rolling-upgrades.md) | The cluster version, which lets nodes be upgraded one at a time. |
+
+## Testing
+
+| entry | subject |
+|---|---|
+| [simulation](simulation.md) | Simulating whole clusters from a seed. |
+| [fault-testing](fault-testing.md) | The fault runner, its checker, and each audit of the promises. |
+| [fault-results-0.3.0](fault-results-0.3.0.md) | The fault runs and hand checks that release 0.3.0 reported. |
+| [slowness-in-the-fault-runner](slowness-in-the-fault-runner.md) | Faults that slow a machine without stopping it. |
+| [traffic-generator](traffic-generator.md) | Computing positions instead of simulating them. |
+| [measuring](measuring.md) | How the benchmark measures, and how its sender retries. |
+| [ci-time](ci-time.md) | Where the time of `.ci/run` goes. |
+
+## Measurements
+
+These are in the order in which they were taken. [Performance](../docs/performance.md) has the current figures.
+
+| entry | subject |
+|---|---|
+| [baseline](baseline.md) | Version 0.1.0, which later versions are measured against. |
+| [memory](memory.md) | The allocator, and where a node's memory goes. |
+| [scan](scan.md) | `convoy scan` against the fastest DBSCAN. |
+| [interfaces](interfaces.md) | The speed of every other way in and out. |
+| [scaling](scaling.md) | The first runs on many machines. Its figures are **replaced** by scaling-again. |
+| [against-the-baseline](against-the-baseline.md) | Later releases, timed against 0.1.0. |
+| [eight-million](eight-million.md) | Eight million vehicles on three small machines. |
+| [scaling-again](scaling-again.md) | Release 0.2.0 on up to 30 machines. Dataflow corrects its diagnosis. |
+| [a-thousand-machines](a-thousand-machines.md) | Release 0.2.0 on 1,000 machines. |
+| [ingest-and-cells-again](ingest-and-cells-again.md) | A search for more points a core, which found almost nothing. |
+| [cpu-at-the-full-load](cpu-at-the-full-load.md) | Winning back the CPU that route scoring had cost. |
+| [scaling-on-fast-and-slow-machines](scaling-on-fast-and-slow-machines.md) | Release 0.3.0 on up to 30 machines, and how much machines differ. |
+| [scaling-profile](scaling-profile.md) | What grows with the cluster, by a profile. |
