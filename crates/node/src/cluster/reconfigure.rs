@@ -19,11 +19,12 @@ use crate::rpc::Result;
 /// The charter travels with every topology, and a change takes about 60 bytes.
 const CHANGES_MAX: usize = 1_000;
 
-/// Whether two charters agree on the settings of every slice before the first that is free.
+/// Whether two charters agree on the settings and the version of every slice before the first that is free.
 pub fn agree(a: &Charter, b: &Charter, first_free: Slice) -> bool {
     let begun =
         |changes: &[SettingsChange]| changes.partition_point(|it| it.from_slice < first_free);
     a.changes[..begun(&a.changes)] == b.changes[..begun(&b.changes)]
+        && a.version_at(first_free - 1) == b.version_at(first_free - 1)
 }
 
 /// Carries out an order to set some values.

@@ -135,12 +135,6 @@ impl State {
             return Err(ServiceError::Unavailable("the topology has just changed".into()));
         }
         if let (Some(old), Some(new)) = (&self.topology.charter, &topology.charter)
-            && let Some(change) = new.versions.get(old.versions.len())
-            && change.from_slice < self.first_free_slice()
-        {
-            return Err(ServiceError::Unavailable("the change's first slice has begun".into()));
-        }
-        if let (Some(old), Some(new)) = (&self.topology.charter, &topology.charter)
             && !reconfigure::agree(old, new, self.first_free_slice())
         {
             return Err(ServiceError::Unavailable("that slice has just been begun".into()));
