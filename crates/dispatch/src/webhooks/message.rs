@@ -72,10 +72,11 @@ impl Writer<'_> {
 
     /// A standing group or a crowd has become an alert. It is told as a change of nothing.
     pub fn of_concern(&self, assessment: &Assessment, group: &Group) -> Option<Message> {
-        let Assessment { incident, raised, place, .. } = assessment;
+        let Assessment { incident, raised, .. } = assessment;
+        let place = assessment.raised_at.unwrap_or(assessment.place);
         let change = GroupChange::Changed { joined: Vec::new(), left: Vec::new(), was: group.kind };
         let (id, size) = (incident.group()?, group.vehicles.len() as u32);
-        let event = Event::Group(GroupEvent { id, kind: group.kind, size, place: *place, change });
+        let event = Event::Group(GroupEvent { id, kind: group.kind, size, place, change });
         let mut data = self.data(*raised, &event, &group.vehicles);
         data.as_object_mut()?.remove("index");
         Some(self.of_triage(incident, *raised, data))

@@ -1,5 +1,6 @@
 //! Follows the alert feed for one endpoint: judges each slice, and delivers what passes.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -215,20 +216,34 @@ impl<'a> Runner<'a> {
         let writer = Writer { charter: &self.charter, rules, assessed: &assessed };
         let wants =
             |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
-        let mut messages = assessed.iter().filter_map(|(id, assessment)| {
+        let (mut messages, mut rosters) = (Vec::new(), BTreeMap::from([(slice, roster.clone())]));
+        for (id, assessment) in assessed.iter() {
             if let Some(silence) = assessment.silence {
                 let members = std::slice::from_ref(&id.vehicle);
-                let is_due =
-                    wants(None) && memory.hear(&judge, assessment, IncidentKind::Silent, members);
-                return is_due.then(|| writer.of_silence(assessment, silence));
+                if wants(None) && memory.hear(&judge, assessment, IncidentKind::Silent, members) {
+                    messages.push(writer.of_silence(assessment, silence));
+                }
+                continue;
             }
-            let group = roster.groups.get(&assessment.concern.and(id.group())?)?;
+            let Some(id) = assessment.concern.and(id.group()) else { continue };
+            let Some(group) = roster.groups.get(&id) else { continue };
             let kind = IncidentKind::from(group.kind);
             let is_due = !kind.is_alert() && memory.hear(&judge, assessment, kind, &group.vehicles);
-            (is_due && wants(Some(EventType::GroupChanged)))
-                .then(|| writer.of_concern(assessment, group))?
-        });
-        self.delivery.deliver(&mut self.state, &mut messages).await
+            if is_due && wants(Some(EventType::GroupChanged)) {
+                // The message is dated when the alert was raised, which may be some slices back.
+                if let Entry::Vacant(unknown) = rosters.entry(assessment.raised) {
+                    unknown.insert(
+                        match self.dispatch.service.groups(Some(assessment.raised)).await {
+                            Err(ServiceError::NotFound(_)) => roster.clone(),
+                            found => found?.1,
+                        },
+                    );
+                }
+                let then = rosters[&assessment.raised].groups.get(&id).unwrap_or(group);
+                messages.extend(writer.of_concern(assessment, then));
+            }
+        }
+        self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await
     }
 
     async fn release(&mut self, rules: &Rules, slice: Slice, memory: &mut Memory) -> Result<()> {
