@@ -25,32 +25,69 @@ fn a_vehicle_that_zigzags_with_a_fix_every_millisecond_holds_up_no_other() {
     assert!(world.alerts().contains(&"x route.started detour".into()));
 }
 
+/// A trip of its own, far from all others.
+fn add_rare_trip(lesson: &mut Lesson, number: i32) {
+    let point = |step: i32| Point {
+        lat_e7: number / 40 * 2_000_000 + step * 30_000,
+        lon_e7: number % 40 * 200_000 + step / 2 % 2 * 30_000,
+    };
+    let trip = (0..50).map(|step| (i64::from(step) * 30_000, point(step))).collect();
+    lesson.add_past_trip(&RouteInput::PastTrip(trip));
+}
+
+fn assert_knows_the_road(mut world: World, knowledge: Knowledge) {
+    world.tracks.clear();
+    world.scorer = Scorer::new(Settings::default(), 1);
+    world.scorer.knowledge = knowledge;
+    world.send("x", Drive::new().via(DETOUR));
+    assert_eq!(world.alerts(), ["x route.started detour"]);
+}
+
 #[test]
 fn a_model_that_is_given_less_room_keeps_its_busy_roads() {
     let mut world = World::with_history();
     world.events();
     let mut knowledge = world.scorer.knowledge.clone();
     let mut lesson = Lesson::default();
-    for number in 0..4_000 {
-        let point = |step: i32| Point {
-            lat_e7: number / 40 * 2_000_000 + step * 30_000,
-            lon_e7: number % 40 * 200_000 + step / 2 % 2 * 30_000,
-        };
-        let trip = (0..50).map(|step| (i64::from(step) * 30_000, point(step))).collect();
-        lesson.add_past_trip(&RouteInput::PastTrip(trip));
-    }
+    (0..4_000).for_each(|number| add_rare_trip(&mut lesson, number));
     world.now_s += 3_600.0;
     knowledge.learn(world.now(), &lesson);
     assert!(knowledge.model().bytes() > 1 << 20);
     let knowledge: Knowledge =
         knowledge.with_settings(Settings { route_memory_mib: 1, ..Settings::default() });
     assert!(knowledge.model().bytes() <= 768 << 10);
+    assert_knows_the_road(world, knowledge);
+}
 
-    world.tracks.clear();
-    world.scorer = Scorer::new(Settings::default(), 1);
-    world.scorer.knowledge = knowledge;
-    world.send("x", Drive::new().via(DETOUR));
-    assert_eq!(world.alerts(), ["x route.started detour"]);
+#[test]
+fn a_full_model_stays_in_its_bound_as_it_learns_and_forgets_rare_roads_first() {
+    let mut world = World::with_history();
+    world.send("stray", Drive::new().via(&[[-4e3, 0.0]]));
+    world.events();
+    world.now_s += 3_600.0;
+    let settings = Settings { route_memory_mib: 1, ..Settings::default() };
+    let mut knowledge = world.scorer.knowledge.clone().with_settings(settings);
+    let (stray_road, first_rare_trip) = (world.point([-2e3, 0.0]), Point::default());
+    let knows = |knowledge: &Knowledge| {
+        [stray_road, first_rare_trip].map(|at| !knowledge.model().normal_paths(at).is_empty())
+    };
+    let mut most_bytes = 0;
+    for number in 0..4_000 {
+        let mut lesson = Lesson::default();
+        add_rare_trip(&mut lesson, number);
+        knowledge.learn(world.now(), &lesson);
+        world.now_s += 10.0;
+        most_bytes = most_bytes.max(knowledge.model().bytes());
+        assert!(number > 0 || knows(&knowledge) == [true; 2]);
+    }
+    assert_eq!(knows(&knowledge), [false; 2]);
+    assert!((700 << 10..=768 << 10).contains(&most_bytes), "{most_bytes} bytes");
+
+    let (mut copy, parts) = Knowledge::load_head(&knowledge.save_head()).unwrap();
+    (0..parts).for_each(|part| copy.load_part(&knowledge.save_part(part)).unwrap());
+    assert!(copy == knowledge);
+    assert_eq!(copy.model().bytes(), knowledge.model().bytes());
+    assert_knows_the_road(world, copy);
 }
 
 /// The file has 24 trips of a bus that waits at some of its stops.

@@ -116,7 +116,6 @@ fn homeward(way: &[[f64; 2]]) -> Drive {
 /// The alerts of a truck that sets out so long after another took the detour.
 fn alerts_after_a_detour(drive: Drive, later_s: f64) -> Vec<String> {
     let mut world = World::with_history();
-    world.traffic(30, ROAD);
     world.send_many(20, &homeward(ROAD));
     world.now_s += 1_200.0;
     world.send("first", Drive::new().via(DETOUR));
@@ -130,12 +129,9 @@ fn alerts_after_a_detour(drive: Drive, later_s: f64) -> Vec<String> {
 #[test]
 fn on_a_quiet_road_one_alert_stands_for_a_closure_in_both_directions() {
     for drive in [Drive::new().via(DETOUR), homeward(DETOUR)] {
-        assert_eq!(alerts_after_a_detour(drive, 1_500.0), [""; 0]);
+        assert_eq!(alerts_after_a_detour(drive.clone(), 1_500.0), [""; 0]);
+        assert_eq!(alerts_after_a_detour(drive, 4_000.0), ["x route.started detour"]);
     }
-    assert_eq!(
-        alerts_after_a_detour(Drive::new().via(DETOUR), 4_000.0),
-        ["x route.started detour"]
-    );
 }
 
 #[test]

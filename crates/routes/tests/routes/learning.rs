@@ -20,7 +20,7 @@ fn too_little_history_gives_no_alert() {
 }
 
 #[test]
-fn a_depot_whose_trucks_go_anywhere_raises_no_flood_and_still_holds_a_declared_trip() {
+fn a_depot_whose_trucks_go_anywhere_gives_alerts_only_for_declared_trips() {
     let mut world = World::new();
     for customer in 0..30 {
         world.traffic(1, ROAD);
@@ -35,10 +35,8 @@ fn a_depot_whose_trucks_go_anywhere_raises_no_flood_and_still_holds_a_declared_t
     }
     world.declare("declared", Some(ROAD[1]));
     world.send("declared", Drive::new().via(DETOUR));
-    let alerts = world.alerts();
-    let flagged = std::collections::BTreeSet::from_iter(&alerts);
-    assert!(flagged.len() <= 5, "{flagged:?} of 30 new customers");
-    assert_eq!(alerts.last().unwrap(), "declared route.started detour");
+    world.send("undeclared", Drive::new().via(DETOUR));
+    assert_eq!(world.alerts(), ["declared route.started detour"]);
 }
 
 #[test]
@@ -221,6 +219,32 @@ fn a_street_that_nobody_drives_is_a_detour_though_it_is_near() {
     let side_street = [[4e3, 0.0], [4e3, 225.0], [5e3, 225.0], [5e3, 0.0]];
     let drive = Drive::new().via(&side_street).via(ROAD);
     assert_eq!(alerts_of_x(World::with_history(), drive), ["x route.started detour"]);
+}
+
+/// A stop that is passed by buses, whose trips end all along the road.
+fn world_with_buses() -> World {
+    let mut world = world_with_a_stop(0, ROAD);
+    for step in 0..36 {
+        let along_m = 3.5e3 + 500.0 * f64::from(step % 12);
+        let end = [along_m.min(8e3), (along_m - 8e3).max(0.0)];
+        world.traffic(1, &[[end[0], 0.0], end]);
+    }
+    world.send_many(3, &Drive::from(STOP).via(ROAD));
+    world.now_s += 1_800.0;
+    world
+}
+
+#[test]
+fn among_many_borrowed_routes_an_unknown_street_is_an_alert_near_or_far() {
+    for north_m in [225.0, 900.0] {
+        let mut world = world_with_buses();
+        world.send("usual", Drive::from(STOP).via(ROAD));
+        let side_street = [[4e3, 0.0], [4e3, north_m], [5e3, north_m], [5e3, 0.0]];
+        world.send("x", Drive::from(STOP).via(&side_street).via(ROAD));
+        let mut alerts = world.alerts();
+        alerts.retain(|line| !line.starts_with('t'));
+        assert_eq!(alerts, ["x route.started detour"], "{north_m} m aside");
+    }
 }
 
 #[test]

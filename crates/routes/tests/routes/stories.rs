@@ -34,7 +34,7 @@ fn a_detour_is_one_episode_that_starts_in_time_and_explains_itself() {
         );
         let paths = world.scorer.knowledge.model().normal_paths(started.origin.unwrap());
         assert_eq!(paths.len(), 1);
-        assert!(paths[0].last().unwrap().distance_m(world.point(ROAD[1])) < 250.0);
+        assert!(paths[0].last().unwrap().distance_m(world.point(ROAD[1])) < 100.0);
     }
 }
 
