@@ -3,7 +3,7 @@
 //! History is a list of immutable files, called segments. The list is the [`Catalog`], which the log
 //! replicates, and which changes only by an [`Edit`]. A segment begins as one of the log's own small
 //! files. Neighbours are then merged in tiers, as in a log-structured merge tree (O'Neil and others,
-//! 1996): [`plan`] picks them, and a [`Rewriter`] makes the new file. That has an [`Index`], through
+//! 1996): [`plan()`] picks them, and a [`Rewriter`] makes the new file. That has an [`Index`], through
 //! which one vehicle or one small file is read without the rest.
 
 mod catalog;

@@ -18,7 +18,7 @@ use convoy_service::{Charter, Service};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::folder::PIECE_BYTES;
 use super::machine::commit;
@@ -300,11 +300,16 @@ impl Compactor<'_> {
     }
 }
 
-/// Returns once no read gives the vehicle's fixes any more. The files follow in the background.
+/// Returns once no read gives the vehicle's fixes any more, and status, which is made of heartbeats,
+/// tells `verify` so. The files follow in the background.
 pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
     node.known_charter()?;
     let shard = convoy_detect::shard_of(vehicle.as_bytes(), node.view()?.topology.shard_count());
-    node.ask(group_of(shard), &Erase { shard, vehicle }).await
+    let before_ms = node.ask(group_of(shard), &Erase { shard, vehicle }).await?;
+    while node.status().await?.erased_before_ms() < before_ms {
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
 }
 
 /// Asks a shard's leader to erase the fixes of a vehicle that it has saved so far.
@@ -315,9 +320,10 @@ pub struct Erase {
 }
 
 impl Call for Erase {
-    type Reply = ();
+    /// The time before which they were saved, if the shard has any.
+    type Reply = Option<Millis>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
         let (copy, history) =
             (node.shard_copy(self.shard)?, node.histories.of(group_of(self.shard))?);
         loop {
@@ -331,10 +337,10 @@ impl Call for Erase {
                 .chain(recent_ms)
                 .map(|it| it.1)
                 .max();
-            let Some(last_ms) = last_ms else { return Ok(()) };
+            let Some(last_ms) = last_ms else { return Ok(None) };
             let erasure = Erasure { vehicle: self.vehicle.clone(), before_ms: last_ms + 1 };
             if commit(&copy.replica, catalog.version, Edit::Erase(erasure)).await? {
-                return Ok(());
+                return Ok(Some(last_ms + 1));
             }
         }
     }
