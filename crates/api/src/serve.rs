@@ -235,7 +235,7 @@ impl Drop for LingeringBody {
                     client.note_discarded();
                 }
             };
-            runtime.spawn(timeout(BODY_TIME_MAX, discard));
+            runtime.spawn(self.client.clone().discarding(timeout(BODY_TIME_MAX, discard)));
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Whether a connection is waiting for its client, and for how long it has seen no progress.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+
+use super::socket::Wire;
 
 /// Less than this is no progress, so a client cannot keep its share by a trickle.
 const PROGRESS_BYTES: usize = 64 << 10;
@@ -23,6 +25,7 @@ pub struct Client {
 
 #[derive(Default)]
 struct State {
+    wire: Weak<Mutex<Wire>>,
     /// The node is working on a request, and needs nothing more from the client.
     is_served: bool,
     /// The socket takes no more of an answer.
@@ -33,6 +36,8 @@ struct State {
     moved_bytes: usize,
     /// Bytes read that no request has taken yet, such as those of unfinished headers.
     buffered_bytes: usize,
+    /// Refused bodies whose rest is being read.
+    discards: usize,
 }
 
 impl State {
@@ -94,6 +99,20 @@ impl Client {
         self.change(|state| state.is_served = false);
     }
 
+    /// Runs `discard`, which reads the rest of a refused body.
+    pub fn discarding(self: Arc<Self>, discard: impl Future) -> impl Future<Output = ()> {
+        self.change(|state| state.discards += 1);
+        async move {
+            discard.await;
+            self.change(|state| state.discards -= 1);
+        }
+    }
+
+    /// While so, the bytes that count as buffered may include a body's that are already gone.
+    pub(super) fn is_discarding(&self) -> bool {
+        self.state.lock().discards > 0
+    }
+
     /// A piece of a body has come that the node has no use for.
     pub fn note_discarded(&self) {
         self.change(|state| state.buffered_bytes = 0);
@@ -120,6 +139,21 @@ impl Client {
     pub(super) fn stall(&self, now: Instant) -> Option<Duration> {
         let state = self.state.lock();
         state.waiting_since.map(|since| state.waited + (now - since))
+    }
+
+    pub(super) fn note_connected(&self, wire: Weak<Mutex<Wire>>) {
+        self.state.lock().wire = wire;
+    }
+
+    /// Ends the stall, and says so, if the client has sent bytes that the node has yet to get to.
+    /// An overloaded node is slow to read, which by the clock alone looks like a silent client.
+    pub(super) fn excuse(&self) -> bool {
+        let wire = self.change(|state| state.wire.upgrade().filter(|_| !state.is_blocked));
+        let is_excused = !self.is_dropped() && wire.is_some_and(|wire| wire.lock().has_input());
+        if is_excused {
+            self.change(State::note_progress);
+        }
+        is_excused
     }
 
     pub(super) fn disconnect(&self) {

@@ -118,6 +118,9 @@ impl Pool {
         stuck.sort_unstable();
         for (_, key) in stuck {
             let holder = &mut ledger.holders[key];
+            if holder.client.as_ref().is_some_and(|client| client.excuse()) {
+                continue;
+            }
             holder.client.iter().for_each(|client| client.disconnect());
             holder.is_leaving = true;
             ledger.leaving += holder.count;

@@ -1,10 +1,13 @@
 //! A socket that tells of its client's progress, and pays for the buffers above it.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -21,8 +24,33 @@ const BUFFER_BYTES_USUAL: usize = 24 << 10;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
-pub struct MeteredSocket {
+/// The socket itself, which a search for stuck clients looks at too.
+pub(super) struct Wire {
     socket: TcpStream,
+    /// The last read had to wait, so the node has dealt with all that came before it.
+    is_awaited: bool,
+}
+
+impl Wire {
+    fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut self.socket).poll_read(context, buffer);
+        self.is_awaited = read.is_pending();
+        read
+    }
+
+    /// It asks the kernel, since a busy runtime learns late that a socket can be read.
+    pub(super) fn has_input(&self) -> bool {
+        let peek = || SockRef::from(&self.socket).peek(&mut [MaybeUninit::uninit()]);
+        !self.is_awaited || matches!(peek(), Ok(1..))
+    }
+}
+
+pub struct MeteredSocket {
+    wire: Arc<Mutex<Wire>>,
     client: Arc<Client>,
     share: Share,
     /// Buffers keep their largest size while the connection lasts.
@@ -33,10 +61,12 @@ impl MeteredSocket {
     pub fn new(socket: TcpStream, client: Arc<Client>, connections: &Places) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        let wire = Arc::new(Mutex::new(Wire { socket, is_awaited: false }));
+        client.note_connected(Arc::downgrade(&wire));
         let mut share = connections.open(Some(client.clone()));
         share.overdraw(CONNECTION_BYTES);
-        Ok(Self { socket, client, share, buffer_bytes: BUFFER_BYTES_FIRST })
+        Ok(Self { wire, client, share, buffer_bytes: BUFFER_BYTES_FIRST })
     }
 
     fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -53,12 +83,13 @@ impl AsyncRead for MeteredSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let is_discarding = self.client.is_discarding();
+        ready!(self.wire.lock().poll_read(context, buffer))?;
         let buffered = self.client.note_read(buffer.filled().len() - before);
         if buffered > self.buffer_bytes {
             // A buffer grows by doubling.
             let growth = 2 * (buffered - self.buffer_bytes);
-            match buffered <= BUFFER_BYTES_USUAL {
+            match buffered <= BUFFER_BYTES_USUAL || is_discarding {
                 true => self.share.overdraw(growth),
                 false => self.share.grow(growth).map_err(io::Error::other)?,
             }
@@ -70,32 +101,32 @@ impl AsyncRead for MeteredSocket {
 
 impl AsyncWrite for MeteredSocket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write(context, bytes);
+        let written = Pin::new(&mut self.wire.lock().socket).poll_write(context, bytes);
         self.note(written)
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        let written = Pin::new(&mut self.wire.lock().socket).poll_write_vectored(context, slices);
         self.note(written)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.wire.lock().socket.is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.wire.lock().socket).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.wire.lock().socket).poll_shutdown(context)
     }
 }

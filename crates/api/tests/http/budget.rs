@@ -91,6 +91,22 @@ async fn an_unfinished_upload_gives_way_to_a_sender() {
     closed(unfinished).await;
 }
 
+/// The node shares this test's thread, so it stands still as an overloaded one does.
+#[tokio::test]
+async fn a_sender_is_not_dropped_for_the_nodes_own_delay() {
+    let limits = Limits { unparsed_bytes_max: 10_000, patience: PATIENCE, ..Limits::default() };
+    let node = limited(limits).await;
+    let mut rival = begin(&node, 100, b"x").await;
+    let mut sender = begin(&node, 9991, &[b'x'; 9990]).await;
+    let metrics = async || node.get("/metrics").send().await.unwrap().text().await.unwrap();
+    while !metrics().await.contains("convoy_ingest_bytes 9991") {}
+    rival.write_all(&[b'x'; 99]).await.unwrap();
+    sender.write_all(b"x").await.unwrap();
+    std::thread::sleep(2 * PATIENCE);
+    assert_eq!(status_line(sender).await, "HTTP/1.1 400");
+    assert_eq!(status_line(rival).await, "HTTP/1.1 429");
+}
+
 #[tokio::test]
 async fn an_unfinished_body_of_json_gives_way_too() {
     let limits = Limits { other_bytes_max: 2000, patience: PATIENCE, ..Limits::default() };
