@@ -49,6 +49,19 @@ compared with the reference. The changes were measured together, so we cannot gi
 At 2M, CSV, JSON lines and JSON arrays each took 1.02 to 1.03 cores in all. Binary bodies took 1.23, but ran first, while the fleet was being registered.
 One fix a request, at 2,900 a second over 10,000 TLS connections, took 1.15 cores, with a p99 of 39 ms.
 
+## Resets in a burst
+
+`burst` sometimes lost a few hundred requests to connection resets. We guessed that a refused body was left unread, but those were already drained.
+The debug log showed the cause: in a run that lost 315 requests, the [client budget](client-budget.md) had dropped 320 senders as stuck. It counted all the time
+until the node's next read as the client's stall, and an overloaded node is slow to read. Now it looks at the socket before it drops a client, and
+**spares one whose bytes are waiting there**. More patience would only have moved the fault to a higher load.
+
+In two runs at once on a busy shared machine, no upload was then dropped. One of them still lost 78 rows, while a node was closing idle connections to make room:
+a request can cross the close. So **an idle connection that is dropped now gets a 429 in advance**, and is read for 100 ms more. We did not try
+`Connection: close` on every answer of a nearly full node. It would cost trackers a handshake for each fix, and leave the connections that are idle already.
+
+A client that really is silent in the middle of a request is still closed without an answer.
+
 ## What is left
 
 - **The backlog's p99 is far from its aim of 2 s, and worse than before.** The cluster needs 5 s more to save the backlog than it takes to arrive, so no order

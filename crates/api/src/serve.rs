@@ -22,7 +22,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -159,25 +159,47 @@ impl Connection {
                 })
             })
         });
-        let mut connection = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(HEADERS_TIME_MAX)
-                .max_header_size(HEADERS_BYTES_MAX)
-                .max_buf_size(BUFFER_BYTES_MAX)
-                .serve_connection(TokioIo::new(ShortReads(stream)), service)
-        );
+        let mut connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADERS_TIME_MAX)
+            .max_header_size(HEADERS_BYTES_MAX)
+            .max_buf_size(BUFFER_BYTES_MAX)
+            .serve_connection(TokioIo::new(ShortReads(stream)), service);
         let ended = tokio::select! {
-            ended = connection.as_mut() => ended,
+            biased;
+            is_idle = client.dropped_idle() => {
+                if is_idle {
+                    let stream = connection.into_parts().io.into_inner();
+                    client.clone().discarding(turn_away(stream)).await;
+                }
+                return;
+            }
             () = stopping.wait() => {
-                connection.as_mut().graceful_shutdown();
+                Pin::new(&mut connection).graceful_shutdown();
                 connection.await
             }
+            ended = &mut connection => ended,
         };
         if let Err(error) = ended {
             tracing::debug!(%peer, %error, "connection broke");
         }
     }
+}
+
+/// Closes an idle connection, in the stages of RFC 9112, section 9.6.
+///
+/// Its client may be sending a request just now, and could not tell a bare close from a crash. So
+/// that request is refused in advance. A client that has sent none just drops the connection.
+async fn turn_away(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<u64> {
+    let body = r#"{"error":"this node is short of connections; connect again"}"#;
+    let answer = format!(
+        "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1\r\n\
+         content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(answer.as_bytes()).await?;
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
 /// Lasts from a request's headers until the last piece of its answer has been made.

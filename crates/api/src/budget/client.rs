@@ -4,13 +4,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::socket::Wire;
 
 /// Less than this is no progress, so a client cannot keep its share by a trickle.
 const PROGRESS_BYTES: usize = 64 << 10;
+/// How long a dropped idle connection stays open for a request that is on its way. It is about a
+/// round trip, and no more, since a new connection waits for the place.
+const LINGER_TIME: Duration = Duration::from_millis(100);
 
 tokio::task_local! {
     static CURRENT: Arc<Client>;
@@ -26,6 +29,8 @@ pub struct Client {
 #[derive(Default)]
 struct State {
     wire: Weak<Mutex<Wire>>,
+    /// A request has begun, and its answer is not whole yet.
+    has_request: bool,
     /// The node is working on a request, and needs nothing more from the client.
     is_served: bool,
     /// The socket takes no more of an answer.
@@ -72,7 +77,22 @@ impl Client {
     /// Runs a connection until it ends, or until its client is dropped.
     pub async fn attend(self: Arc<Self>, connection: impl Future<Output = ()>) {
         self.change(|_| {});
-        self.dropped.run_until_cancelled(CURRENT.scope(self.clone(), connection)).await;
+        let cut_off = async {
+            if self.dropped_idle().await {
+                sleep(LINGER_TIME).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = CURRENT.scope(self.clone(), connection) => {}
+            () = cut_off => {}
+        }
+    }
+
+    /// Waits until the client is dropped, and says whether it has all its answers.
+    pub async fn dropped_idle(&self) -> bool {
+        self.dropped.cancelled().await;
+        self.change(|state| !state.has_request && !state.is_blocked)
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
@@ -85,7 +105,7 @@ impl Client {
     pub fn note_request(&self) {
         self.change(|state| {
             state.note_progress();
-            (state.is_served, state.buffered_bytes) = (true, 0);
+            (state.has_request, state.is_served, state.buffered_bytes) = (true, true, 0);
         });
     }
 
@@ -96,7 +116,7 @@ impl Client {
 
     /// The whole answer is on its way.
     pub fn note_answered(&self) {
-        self.change(|state| state.is_served = false);
+        self.change(|state| (state.has_request, state.is_served) = (false, false));
     }
 
     /// Runs `discard`, which reads the rest of a refused body.

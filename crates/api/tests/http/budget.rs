@@ -146,6 +146,15 @@ async fn idle_connections_give_way_and_long_polls_leave_room_for_senders() {
 }
 
 #[tokio::test]
+async fn a_request_that_crosses_the_close_of_its_idle_connection_is_refused() {
+    let node = limited(Limits { connections_max: 1, ..Limits::default() }).await;
+    let mut idle = node.send("").await;
+    assert_eq!(node.send_fix().await, 200);
+    idle.write_all(b"GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+    assert_eq!(status_line(idle).await, "HTTP/1.1 429");
+}
+
+#[tokio::test]
 async fn long_headers_are_charged_to_their_connection() {
     let node = limited(Limits { connections_max: 3, ..Limits::default() }).await;
     closed(node.send(&format!("GET /healthz HTTP/1.1\r\nlong: {}", "x".repeat(60_000))).await)
