@@ -65,6 +65,10 @@ That leak was in 0.3.0 too.
 A review then found two more. The only voter wins without a round trip, so it sent entries before its term was on disk, and after a crash gave a learner other entries of the same term.
 Appends now wait for their term. And an heir stood on the length of its log alone, without regard to its last term or its floor.
 
+**Seed 3061 of 10,008 found what the lease had hidden.** A leader was paused, and its group moved on without it, and was then told to move back. On waking, the old leader still counted
+itself in touch for 300 ms, saw that its voters were the wanted ones, and reported the move as done. The real leader deleted its copy, and a lost disk then left the shard without a majority for good.
+That report now waits until a majority has confirmed the lead, after the leader has seen the placement.
+
 **The worst was found only on real machines.** At first, the appends that followed a large one were queued behind it and sent one call at a time. Over a link of 250 ms that is 4 a second,
 while 50 arrive, so one large entry put a follower a minute behind. At the full load, ingest stalled for 23 s. The simulation's entries are all small, and had passed. Now those appends are dropped,
 and Raft sends what has gathered as one when the large one has arrived. A story with one large entry on a long link guards it.

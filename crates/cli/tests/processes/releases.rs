@@ -65,8 +65,10 @@ impl<'a> Lone<'a> {
         let charter = status(&connect).charter;
         let last = charter.first_slice + QUIET_AFTER_SLICES;
         eventually("the node catches up", || status(&connect).published >= last);
-        // The route rules have changed since, so those events are only compared with the stored ones.
-        self.run(&format!("verify --no-routes --until {}", rfc3339(charter.settings.end_of(last))));
+        // Releases that judged no slice again also had other route rules. Their route events are
+        // only compared with the stored ones.
+        let routes = if charter.settings.rejudge_slices == 0 { "--no-routes " } else { "" };
+        self.run(&format!("verify {routes}--until {}", rfc3339(charter.settings.end_of(last))));
     }
 
     /// All that the node has stored, by the name of the file that holds the expectation.

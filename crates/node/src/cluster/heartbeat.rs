@@ -148,12 +148,13 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         let Some(replica) = node.replica(group) else { continue };
         let state = replica.state();
         let in_place = !state.joint && *state.voters == view.topology.members(&placement.wanted);
+        let is_confirmed = node.has_confirmed(group, state.term, placement.epoch);
         let shard = (group != CONTROL).then(|| node.shard_copy(group as usize - 1).ok()).flatten();
         let progress = shard.map(|shard| *shard.machine.progress.borrow());
         let report = CopyReport {
             current: state.current && !state.joint && state.voters.contains_key(&node.id),
             voters: state.leading.then(|| state.voters.keys().copied().collect()),
-            settled_epoch: (state.leading && in_place).then_some(placement.epoch),
+            settled_epoch: (state.leading && in_place && is_confirmed).then_some(placement.epoch),
             history: node.histories.of(group).map(|it| it.report()).unwrap_or_default(),
             sealed: progress.map(|progress| progress.sealed),
             vehicles: progress.map_or(0, |progress| progress.vehicles as u64),

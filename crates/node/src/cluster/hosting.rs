@@ -36,6 +36,9 @@ pub struct Copies {
     replicas: BTreeMap<GroupId, (Arc<Replica>, DropGuard)>,
     /// By group, the epochs of the latest topology that is on disk and whose discards are done.
     epochs: Vec<u64>,
+    /// By group, the term and the epoch in which this node had the wanted voters, and a majority
+    /// then confirmed its lead. A leader that wakes from a pause knows only of older voters.
+    pub(super) confirmed: BTreeMap<GroupId, (u64, u64)>,
 }
 
 /// Asks which placement of a group a node has acted on. No earlier one can cost it its copy.

@@ -34,6 +34,10 @@ impl Node {
         self.view().is_ok_and(|view| view.topology.held_by(self.id).all(|held| is_current(held.0)))
     }
 
+    pub(super) fn has_confirmed(&self, group: GroupId, term: u64, epoch: u64) -> bool {
+        self.copies.lock().confirmed.get(&group) == Some(&(term, epoch))
+    }
+
     /// Whether the last close's alerts are out, and the next is far enough off, so that a handover
     /// delays none.
     fn is_between_closes(&self) -> bool {
@@ -112,7 +116,7 @@ async fn is_agreed(
 
 /// Whenever this replica leads, makes the group's voters the wanted ones.
 pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>) {
-    let (mut views, mut checked) = (node.view.subscribe(), None);
+    let mut views = node.view.subscribe();
     loop {
         node.next_tick(INTERVAL).await;
         let Some(view) = views.borrow_and_update().clone() else { return };
@@ -120,7 +124,7 @@ pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>)
         let (state, wanted) = (replica.state(), view.topology.members(&placement.wanted));
         // Even with the right voters, a move that was called off may have left a learner.
         let in_place = !state.joint && *state.voters == wanted;
-        if !state.leading || (in_place && checked == Some((state.term, placement.epoch))) {
+        if !state.leading || (in_place && node.has_confirmed(group, state.term, placement.epoch)) {
             continue;
         }
         if !in_place && !is_agreed(&node, group, placement.epoch, &state.voters, &wanted).await {
@@ -130,10 +134,16 @@ pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>)
             view.as_ref()
                 .is_none_or(|view| view.topology.groups[group as usize].epoch != placement.epoch)
         });
+        let confirm = async {
+            replica.reconfigure(wanted).await?;
+            replica.read_barrier().await
+        };
         tokio::select! {
             biased;
-            outcome = replica.reconfigure(wanted) => {
-                checked = outcome.is_ok().then_some((state.term, placement.epoch));
+            outcome = confirm => {
+                if outcome.is_ok() {
+                    node.copies.lock().confirmed.insert(group, (state.term, placement.epoch));
+                }
                 if !in_place {
                     tracing::info!(group = view.topology.name(group), ?outcome, "changed voters");
                 }
