@@ -125,4 +125,6 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [ingest-and-cells-again](ingest-and-cells-again.md) | A search for more points a core, which found almost nothing. |
 | [cpu-at-the-full-load](cpu-at-the-full-load.md) | Winning back the CPU that route scoring had cost. |
 | [scaling-on-fast-and-slow-machines](scaling-on-fast-and-slow-machines.md) | Release 0.3.0 on up to 30 machines, and how much machines differ. |
+| [capacity-0.4.0](capacity-0.4.0.md) | What the new write path and the new rule did to capacity, on up to 30 machines. |
+| [performance-0.3.0](performance-0.3.0.md) | The figures of release 0.3.0. |
 | [scaling-profile](scaling-profile.md) | What grows with the cluster, by a profile. |
