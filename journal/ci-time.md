@@ -56,3 +56,9 @@ with each step's time.
 
 Steps run in turn there, two scenarios at a time, and one cluster at a time in the tests. That has not been measured. The CPU times
 above add up to about an hour, and the scenarios to about 40 minutes more, of which those of slowness are 17.
+
+## The fault scenarios need the machine
+
+With all steps at once, the whole run took 715 s and failed. In two runs, the test build and 21 scenarios left round trips of 300 ms on loopback. Slices of one second fell behind, ingest
+paused for them, and unrelated scenarios stalled for 10 to 30 s at the same moments. `burst`, whose nodes are pinned, saved nothing while it measured its capacity. Other builds were also using
+that machine. The scenarios now run after the other steps, 11 at a time on 32 cores. Their limits, timing and seeds are unchanged.
