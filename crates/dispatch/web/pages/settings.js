@@ -49,10 +49,14 @@ function prioritiesForm(signal) {
     fill(zones, options([...all].map((name) => [name, name])));
     [...zones.options].forEach((option) => (option.selected = names.includes(option.value)));
   };
+  // Until the saved values have come, an edit would be overwritten, or saved without the others.
+  const controls = [...inputs, zones];
+  controls.forEach((control) => (control.disabled = true));
   const load = async () => {
     const saved = await get("/v1/priorities");
     inputs.forEach((input) => (input.value ||= saved[input.name]));
     showZones(saved.risk_zones);
+    controls.forEach((control) => (control.disabled = false));
   };
   on("rules", signal, () => showZones(chosen()));
   watch(signal, () => "once", load);
