@@ -1,12 +1,74 @@
 # Against the baseline
 
+## 0.4.0 against 0.3.0 and 0.1.0
+
+Here 0.4.0 is commit `968a6c8`, 0.3.0 is `3fd630a`, and 0.1.0 is `d29cfed`. Later changes in 0.4.0 were not timed.
+**0.4.0 spends less CPU than 0.3.0 and acknowledges sooner. Its alerts are no faster after a failure, and under its default
+rule they are slower when healthy.** That rule judges each slice twice. "Old rule" means 0.4.0 with
+`--rejudge-slices 0 --linger-slices 0 --warning-slices 0`.
+
+    WARM_UP_S=150 HEALTHY_S=30 PAUSES_MS='60 30' NODE_FLAGS='--duration-ms 60000' BENCH_FLAGS='--body csv' \
+        scripts/bench-small-machines BINARY GENERATOR
+
+Each cluster had three nodes with TLS and two pinned cores each, on a virtual machine with 32 AMD EPYC cores. Several
+clusters ran side by side and shared one disk, so our copy of the script shifted each one's cores. The load was 2M vehicles
+with long IDs, at 251,000 points/s as CSV. Each run measured 75 s, in which the coordinator was paused twice for 12 s,
+33 to 68 ms after a close. We did not kill it. The runs are too short for the route model to learn much.
+
+0.4.0's `bench` drove 0.3.0 and 0.4.0. 0.1.0 was driven by its own, patched to make the long IDs, so its figures include its
+older client. With 20,000 vehicles, the two generators wrote the same bytes.
+
+### With groups of 60 s
+
+Rounds alternated three times: 0.3.0 beside 0.1.0, and then 0.4.0 beside the old rule. Each cell has the three runs in order,
+with the median in bold. **This duration was a poor choice for 0.4.0:** under eight slices, one reducer does all the work.
+So we [repeated the main pair](#with-groups-of-90-s).
+
+| | 0.1.0 | 0.3.0 | 0.4.0 | old rule |
+|---|---|---|---|---|
+| slowest close to alert with a failure, ms | 807, **737**, 692 | **376**, 344, 396 | 356, **377**, 396 | 382, 401, **399** |
+| nine healthy closes: median (range), ms | **250** (211 to 466) | **152** (114 to 177) | **176** (148 to 195) | **132** (119 to 145) |
+| thousands of points/s a core, healthy | 128, **143**, 145 | 191, **199**, 210 | 266, 279, **275** | 285, 297, **291** |
+| ack p50, ms | **17**, 16, 17 | **15**, 15, 15 | **10**, 10, 11 | **10**, 10, 11 |
+| ack p99, ms | **70**, 93, 60 | **48**, 62, 48 | **36**, 32, 54 | 35, **39**, 44 |
+| largest node's memory, MiB | 1,727, 1,814, **1,738** | **1,319**, 1,361, 1,305 | 1,454, **1,422**, 1,396 | 1,372, **1,399**, 1,404 |
+| a new, idle node over 5 s, % of a core | 7.4, **6.2**, 4.8 | 7.6, **6.7**, 5.1 | 3.1, 3.4, **3.2** | 3.5, 2.9, **3.3** |
+| fixes refused as late, of 18.85M | 0, 2, 0 | 0, 2, 0 | 1, 0, 0 | 2, 0, 0 |
+| `scan` on 1 thread, s | 52.0, **44.3**, 35.4 | **50.2**, 50.4, 39.0 | 50.7, **53.0**, 55.4 | 42.0, **43.3**, 44.4 |
+| `scan` on 8 threads, s | 8.06, 14.49, **8.47** | 7.81, 11.56, **7.85** | 9.17, **9.75**, 9.90 | 8.02, **7.89**, 7.68 |
+| seconds that all cores waited for their host | 7, 355, 1 | the same | 52, 7, 10 | the same |
+
+All twelve clusters passed their own release's `convoy verify`, which met no route or pace event. `bench` does not check planted
+convoys at this duration. `scan` read 0.4.0's `sim --preset peak` on spare cores during the clusters' warm-up, so it is noisy.
+Each column's six scans had one checksum, which we did not compare with the reference's.
+**The host was busy in the older releases' second round,** which favours 0.4.0.
+
+### With groups of 90 s
+
+These runs had `--duration-ms 90000` and `WARM_UP_S=180`, on another machine of the same kind, whose host was quiet.
+Three clusters ran at once, in two rounds: 0.3.0, 0.4.0 and 0.3.0, and then each on the other's cores.
+**Their answers were not checked,** for lack of time. Each had about 10,400 events a slice, and one late fix.
+
+| | 0.3.0 | 0.4.0 | medians |
+|---|---|---|---|
+| slowest close to alert with a failure, ms | 412, 352, **373** | 403, **384**, 382 | within 0.3.0's range |
+| nine healthy closes: median (range), ms | **135** (119 to 157) | **163** (146 to 321) | 21% worse |
+| thousands of points/s a core, healthy | **222**, 223, 220 | **262**, 261, 265 | 18% more |
+| ack p50, ms | **15**, 15, 15 | **10**, 10, 11 | a third less |
+| ack p99, ms | **100**, 114, 70 | 65, 60, **61** | 39% less |
+| largest node's memory, MiB | 1,388, 1,424, **1,391** | 1,494, 1,407, **1,419** | within 0.3.0's range |
+
+The gain in CPU was 38% in the first set and 18% here. We trust the smaller, since both releases ran at the same time.
+
+## 0.3.0 against 0.1.0
+
 **Old** is `v0.1.0`, commit `d29cfed48e28c17e09b9113d884bb46d452ee7d0`. **New** is commit
 `3d9b2deddb80f6805c298e05fcc48f95e51dc8ee`. Two changes came later in 0.3.0: `b59baa0`, to which nodes are left out
 when a machine has several, and `08ecb88`, which removes a second way to fold groups. New also scores routes; old does not.
 They ran in turn, three times each, on one virtual machine with 32 AMD EPYC cores and 125 GiB that had
 no other work. These are all the runs of this pair.
 
-## The cluster
+### The cluster
 
     WARM_UP_S=140 HEALTHY_S=30 PAUSES_MS='60 30' GENERATOR_CORES=6-15 NODE_FLAGS='--duration-ms 60000' \
         scripts/bench-small-machines BINARY        # for new, also BENCH_FLAGS=--verify
@@ -58,7 +120,7 @@ Neither pause is the worst moment, which is just before the alerts are committed
 Groups needed 60 s in place of 180, to shorten the warm-up, and `bench` checks planted convoys only under the
 default settings. The runs are too short for the route model to learn much, so they understate what routes cost.
 
-## `scan`
+### `scan`
 
     convoy sim --preset peak -o peak.csv
     taskset -c 24 convoy scan peak.csv --threads 1        # and 24-31, with 8
@@ -89,7 +151,7 @@ in all six new ones, as in every earlier pair. **Each is its own reference's che
 this file. In 22 events a coordinate differs by 0.0000001°, about a centimetre, and every other field is the same.
 So the reference's rounding moved too. We did not bisect it.
 
-## Earlier pairs
+### Earlier pairs
 
 Old was compared with three earlier commits, each time on another machine of the same kind, in three alternating
 runs. These are medians, with ranges. **Bold** is worse than the old beside it.
