@@ -279,6 +279,8 @@ struct Feed<'a> {
     with_trips: bool,
     /// The route and pace events passed so far, compared or not.
     trip_events: u64,
+    /// The latest slice in which some were not compared, and how many.
+    skipped: (Slice, u32),
     /// Whether a release up to 0.3.0 may have published the next event. Those called a silent group
     /// dispersed, and neither judged again nor lingered.
     may_lack_silent: bool,
@@ -287,6 +289,7 @@ struct Feed<'a> {
 #[derive(serde::Deserialize)]
 struct Key {
     slice: Slice,
+    index: u32,
     /// Only route and pace events have one.
     vehicle: Option<serde::de::IgnoredAny>,
 }
@@ -304,6 +307,7 @@ impl<'a> Feed<'a> {
             matched: 0,
             with_trips,
             trip_events: 0,
+            skipped: (first, 0),
             may_lack_silent: settings == settings.with_first_rule(),
         }
     }
@@ -333,9 +337,11 @@ impl<'a> Feed<'a> {
                 return Ok(None);
             };
             self.trip_events += u64::from(key.vehicle.is_some());
+            let skipped = if self.skipped.0 == key.slice { self.skipped.1 } else { 0 };
             if self.with_trips || key.vehicle.is_none() {
-                return Ok(Some((key.slice, line)));
+                return Ok(Some((key.slice, renumber(line, key.index, skipped))));
             }
+            self.skipped = (key.slice, skipped + 1);
         }
     }
 
@@ -375,6 +381,14 @@ impl<'a> Feed<'a> {
         }
         self.through = page.next.through();
         Ok(())
+    }
+}
+
+/// Warnings follow the route events, so a reference that has none of those numbers them lower.
+fn renumber(line: String, index: u32, skipped: u32) -> String {
+    match line.strip_suffix(&format!(":{index}}}")).filter(|_| skipped > 0) {
+        Some(head) => format!("{head}:{}}}", index.saturating_sub(skipped)),
+        None => line,
     }
 }
 
