@@ -55,3 +55,17 @@ many for it. The first groups took 16 s. It cost us a run to learn that, and it 
 
 990 nodes with default flags founded a cluster, and published empty slices in 0.3 to 0.8 s. Idle, they used 60% of the one machine that we looked at. At 2M vehicles they were overloaded: alerts took 39 to 74 s,
 and 1.2% of timely fixes ended as `late`. We did not try 20M. Each node's fixed cost would have to fall to a tenth.
+
+## The release, `718f654`
+
+| run on three machines | wait: median, slowest | what else |
+|---|---|---|
+| 2M for 30 minutes | 0.19 s, 0.52 s | 174,000 points/s a core, as the route model grew. The 249,000 above had a model of six minutes, on other machines. |
+| 2M, with nine pauses and kills from 30 ms before a close to 250 ms after | 0.27 s, 0.96 s | The struck slices took 0.22 to 0.96 s. `verify` passed. |
+| 2M on `2439cae`, with `admin set`, a rolling upgrade, and a kill during each | 0.39 s, 1.04 s | `verify` passed on all 53 slices. |
+| 2M, with a backlog of 60 s and one machine down | 0.35 s, 2.5 s | The backlog's p99 was 7.0 s, and 0.8% of timely fixes ended as `late`. |
+| 4M for 30 minutes, with one machine killed for 50 s | 0.79 s, 6.5 s | Ingest stalled for 84 s, 0.9% ended as `late`, and the sender gave up on 57 million fixes. We did not find why the stall was so long. |
+
+Checking the first run in pieces found a fault in `verify --no-routes`. Warnings are numbered after the route events that it skips, so it reported a difference in their `index`. It now allows for that.
+
+After the fix for [a stale leader](one-loop.md#what-failed), 10,008 seeds of the simulation passed. The fault runner had caught all four planted bugs, just before that fix.
