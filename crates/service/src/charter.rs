@@ -12,9 +12,11 @@ use utoipa::ToSchema;
 pub type ClusterVersion = u8;
 
 /// The cluster versions that this build speaks.
-pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = FIRST_VERSION..=1;
+pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = FIRST_VERSION..=SECOND_VERSION;
 /// That of release 0.4.0, and of the data of earlier releases.
 pub const FIRST_VERSION: ClusterVersion = 1;
+/// That of release 0.5.0. `docs/formats.md` lists what it adds.
+pub const SECOND_VERSION: ClusterVersion = 2;
 
 /// What a cluster was founded with, and what has changed since.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

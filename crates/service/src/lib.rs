@@ -23,7 +23,9 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Bounds, Source, Ticket};
-pub use charter::{CLUSTER_VERSIONS, Charter, ClusterVersion, FIRST_VERSION, VersionChange};
+pub use charter::{
+    CLUSTER_VERSIONS, Charter, ClusterVersion, FIRST_VERSION, SECOND_VERSION, VersionChange,
+};
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use phrase::Phrase;
