@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use super::facts::Motion;
 use super::priority::Reason;
+use super::ruling::Ruling;
 use crate::board::incident::IncidentId;
 use crate::ledger::{self, Found};
 
@@ -68,6 +69,8 @@ pub struct Assessment {
     pub reasons: Vec<(Reason, u32)>,
     /// The latest earlier alerts on most of these vehicles, each with when it was raised.
     pub earlier: Vec<(IncidentId, Slice)>,
+    /// Release 0.4.0 recorded none.
+    pub ruling: Option<Ruling>,
 }
 
 impl Assessment {

@@ -8,6 +8,7 @@ use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 use super::assessment::Assessment;
 use super::facts::{self, Tracks};
 use super::priority::{self, Reason, Signs, Such};
+use super::ruling::Ruling;
 use crate::board::Board;
 use crate::board::incident::{Incident, IncidentId, IncidentKind, Subject};
 use crate::rules::Rules;
@@ -24,6 +25,8 @@ pub struct Case {
     pub members: Vec<Vehicle>,
     left_lately: Vec<Vehicle>,
     on_trip_alert: Option<Such>,
+    /// A zone mutes the alert while it holds both this and its place.
+    raised_at: Point,
     /// Whether today's fixes say anything about it.
     pub is_live: bool,
     pub is_alert: bool,
@@ -50,6 +53,11 @@ impl<'a> TripAlerts<'a> {
 pub fn is_new(incident: &Incident) -> bool {
     incident.is_alert()
         && incident.assessment.as_ref().is_none_or(|it| it.slice < incident.raised.0)
+}
+
+/// Whether an alert has closed since its last assessment.
+pub fn has_just_closed(board: &Board, incident: &Incident) -> bool {
+    is_current(board, incident) && board.closed(incident).is_some()
 }
 
 /// Whether an alert is still open, or has closed since its last assessment.
@@ -82,12 +90,14 @@ impl Case {
             others_near: kept.and_then(|it| it.others_near),
             reasons: Vec::new(),
             earlier: kept.map(|it| it.earlier.clone()).unwrap_or_default(),
+            ruling: None,
         };
         Self {
             kind: incident.kind,
             members: incident.vehicles.clone(),
             left_lately: left.take(SAMPLE_MAX).cloned().collect(),
             on_trip_alert: Such::of(incident.vehicles.iter().filter(has_other)),
+            raised_at: incident.raised.1,
             is_live: slice + 1 >= board.published,
             is_alert: incident.is_alert(),
             has_closed: board.closed(incident).is_some(),
@@ -103,6 +113,7 @@ impl Case {
             members: vec![assessment.incident.vehicle.clone()],
             left_lately: Vec::new(),
             on_trip_alert: None,
+            raised_at: assessment.place,
             is_live: false,
             is_alert: true,
             has_closed: false,
@@ -186,6 +197,11 @@ impl Case {
             others_near,
         };
         self.assessment.reasons = priority::reasons(signs, rules);
+        let raised_at = self.assessment.raised_at.unwrap_or(self.raised_at);
+        let mut ruling =
+            Ruling::new(rules, &self.members, [raised_at, place], settings.close_of(slice));
+        ruling.closed = is_over;
+        self.assessment.ruling = Some(ruling);
     }
 
     /// Whether its assessment says anything that the last did not.
@@ -198,6 +214,7 @@ impl Case {
                     || (&old.reasons, old.concern, old.silence)
                         != (&new.reasons, new.concern, new.silence)
                     || (old.others_near, &old.earlier) != (new.others_near, &new.earlier)
+                    || old.ruling != new.ruling
             })
     }
 }

@@ -16,6 +16,7 @@ mod places;
 pub mod priority;
 pub mod ranking;
 mod round;
+pub mod ruling;
 mod silence;
 pub mod weights;
 

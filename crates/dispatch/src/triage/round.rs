@@ -1,4 +1,4 @@
-//! What triage does after each slice: first the new alerts, which webhooks wait for, then the rest.
+//! What triage does after each slice: first the new and closed alerts, which webhooks wait for, then the rest.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,8 +25,10 @@ use crate::{Dispatch, ledger, locate};
 const CASES_MAX: usize = 4_000;
 /// Evidence that takes longer than this is done without.
 const EVIDENCE_TIME_MAX: Duration = Duration::from_secs(3);
+/// How long open alerts wait to be looked up, which tells whether they have left a muted zone.
+const PLACES_WAIT: Duration = Duration::from_millis(500);
 /// An append stays small, so that no slice waits long behind it.
-const ENTRIES_AN_APPEND: usize = 1_000;
+const ENTRIES_AN_APPEND: usize = 400;
 
 /// What is remembered from slice to slice. It is worked on off the async threads.
 struct Memory {
@@ -74,21 +76,21 @@ impl<'a> Triage<'a> {
     pub async fn round(&mut self) -> Result<()> {
         let (dispatch, began) = (self.dispatch, Instant::now());
         let pick = |board: &Board| {
-            (
-                board.published,
-                board.rules.clone(),
-                cases(board, &TripAlerts::on(board), case::is_new),
-            )
+            let is_urgent = |it: &_| case::is_new(it) || case::has_just_closed(board, it);
+            (board.published, cases(board, &TripAlerts::on(board), is_urgent))
         };
-        let (slice, rules, mut new) = dispatch.board.read(pick).await?;
+        let (slice, mut new) = dispatch.board.read(pick).await?;
+        // The board's copy may lack a mute that was made just before the slice closed.
+        let rules = dispatch.rules.current(&*dispatch.service).await?;
         let tracks = self.latest(slice, new.iter().flat_map(Case::witnesses).collect()).await;
         new.iter_mut().for_each(|case| case.measure(&self.settings, &tracks));
-        let met = self.record(rules, new, tracks).await?;
+        let met = self.record(rules.clone(), new, tracks).await?;
         dispatch.triage.done.send_modify(|done| done.new = slice);
         let new_took = began.elapsed();
 
         board::read_assessments(dispatch).await?;
-        let more_met = self.assess_the_rest().await?;
+        dispatch.board.beat(PLACES_WAIT, |beat| beat.located >= slice).await?;
+        let more_met = self.assess_the_rest(rules).await?;
         dispatch.triage.done.send_modify(|done| done.all = slice);
         board::read_assessments(dispatch).await?;
         self.append(Ledger::Meetings, [met, more_met].concat()).await?;
@@ -107,7 +109,7 @@ impl<'a> Triage<'a> {
         locate::tracks(service, vehicles, window, EVIDENCE_TIME_MAX).await
     }
 
-    async fn assess_the_rest(&self) -> Result<Vec<LedgerEntry>> {
+    async fn assess_the_rest(&self, rules: Arc<Rules>) -> Result<Vec<LedgerEntry>> {
         let (service, settings) = (&*self.dispatch.service, self.settings);
         let mut concerns = self.concerns.clone().lock_owned().await;
         let pick = move |board: &Board| {
@@ -115,10 +117,9 @@ impl<'a> Triage<'a> {
             let mut cases = cases(board, &trips, |incident| case::is_current(board, incident));
             let (suspects, patrol): (_, Patrol) = concerns.suspects(board, &trips);
             cases.extend(suspects);
-            (board.published, board.rules.clone(), cases, patrol, concerns)
+            (board.published, cases, patrol, concerns)
         };
-        let (slice, rules, mut cases, patrol, mut concerns) =
-            self.dispatch.board.read(pick).await?;
+        let (slice, mut cases, patrol, mut concerns) = self.dispatch.board.read(pick).await?;
         let witnesses =
             cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.2.clone()));
         let mut tracks = self.latest(slice, witnesses.collect()).await;
@@ -211,6 +212,7 @@ impl<'a> Triage<'a> {
                     others_near: None,
                     reasons: Vec::new(),
                     earlier: Vec::new(),
+                    ruling: None,
                 }));
             }
             cases

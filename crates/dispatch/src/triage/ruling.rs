@@ -1,0 +1,64 @@
+//! What the mutes, tags and zones said of an alert when it was assessed.
+//!
+//! They change, and keep only part of their past. So whoever judges an alert later, such as a new
+//! board or a webhook that catches up, goes by this.
+
+use std::collections::BTreeSet;
+
+use convoy_core::{Millis, Point, Vehicle};
+use serde::{Deserialize, Serialize};
+
+use crate::rules::Rules;
+use crate::tags::{Tag, Tagged, Tags};
+
+/// The most owners, the most cargoes and the most zones that are recorded.
+const NAMES_MAX: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ruling {
+    /// At the close of the assessment's slice.
+    pub muted: bool,
+    /// Whether the alert had ended or lapsed, so that this ruling is its last.
+    pub closed: bool,
+    /// Those that held its place, by the names that they had then.
+    pub zones: Vec<String>,
+    watched: bool,
+    owners: Vec<String>,
+    cargoes: Vec<String>,
+}
+
+impl Ruling {
+    /// For an open alert that was raised at the first place, and is at the second.
+    pub fn new(
+        rules: &Rules,
+        members: &[Vehicle],
+        [raised_at, place]: [Point; 2],
+        time_ms: Millis,
+    ) -> Self {
+        let tagged = Vec::from_iter(members.iter().map(|member| rules.tags.of(member)));
+        let words = |word: for<'a> fn(&Tagged<'a>) -> &'a str| {
+            let all = BTreeSet::from_iter(tagged.iter().map(word).filter(|it| !it.is_empty()));
+            all.into_iter().take(NAMES_MAX).map(String::from).collect()
+        };
+        Self {
+            muted: rules.mutes_places(raised_at, place, time_ms)
+                || rules.mutes_vehicles(members, time_ms),
+            closed: false,
+            zones: rules.zones_at(place).into_iter().take(NAMES_MAX).collect(),
+            watched: tagged.iter().any(|it| it.watched),
+            owners: words(|it| it.owner),
+            cargoes: words(|it| it.cargo),
+        }
+    }
+
+    /// Whether a member had a tag. Where there were too many to record, today's tags stand in.
+    #[allow(dead_code)]
+    pub fn has(&self, tag: &Tag, today: &Tags, members: &[Vehicle]) -> bool {
+        let none = Tagged::default();
+        let is_abridged = self.owners.len().max(self.cargoes.len()) == NAMES_MAX;
+        Tagged { watched: self.watched, ..none }.has(tag)
+            || self.owners.iter().any(|owner| Tagged { owner, ..none }.has(tag))
+            || self.cargoes.iter().any(|cargo| Tagged { cargo, ..none }.has(tag))
+            || (is_abridged && today.any_has(members, tag))
+    }
+}
