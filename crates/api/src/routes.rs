@@ -30,7 +30,10 @@ async fn save(
 /// Each item has `vehicle`, `lat` and `lon`. One with only `vehicle` withdraws its declaration.
 #[utoipa::path(post, path = "/v1/destinations", operation_id = "declare", tag = "routes",
     request_body = Vec<RouteInputLine>,
-    responses((status = 200, description = "All are saved", body = RouteInputsSaved)))]
+    responses(
+        (status = 200, description = "All are saved", body = RouteInputsSaved),
+        (status = 409, description = "Route alerts are off", body = ErrorBody),
+    ))]
 pub async fn declare(
     _: Allowed<scope::Dispatch>,
     api: ApiState,
@@ -46,7 +49,7 @@ pub async fn declare(
     request_body = Vec<RouteInputLine>,
     responses(
         (status = 200, description = "All are saved", body = RouteInputsSaved),
-        (status = 409, description = "They have too many points", body = ErrorBody),
+        (status = 409, description = "They have too many points, or route alerts are off", body = ErrorBody),
     ))]
 pub async fn seed(
     _: Allowed<scope::Admin>,

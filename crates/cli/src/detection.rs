@@ -12,6 +12,9 @@ use convoy_core::{
     SliceEvents, Vehicle,
 };
 use convoy_formats::ReadOptions;
+use convoy_routes::Rulebook;
+use convoy_service::VersionChange;
+use serde::de::DeserializeOwned;
 
 /// The arguments of `scan` and `reference`.
 #[derive(clap::Args)]
@@ -38,6 +41,10 @@ pub struct FileArgs {
     settings: SettingsArgs,
 }
 
+pub fn rulebook(versions: &[VersionChange]) -> Rulebook {
+    Rulebook::of(versions.iter().map(|change| (change.from_slice, change.version)))
+}
+
 impl FileArgs {
     /// The checked settings. Warnings change no other event, so they are sought only if wanted.
     pub fn settings(&self) -> Result<Settings> {
@@ -50,13 +57,22 @@ impl FileArgs {
 
     /// The changes of the settings that a `--settings` file lists.
     pub fn changes(&self, first: &Settings) -> Result<Vec<SettingsChange>> {
-        let Some(path) = &self.settings.settings_file else { return Ok(Vec::new()) };
-        let json: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
-        let Some(listed) = json.pointer("/charter/changes") else { return Ok(Vec::new()) };
-        let mut changes: Vec<SettingsChange> = serde_json::from_value(listed.clone())?;
+        let mut changes: Vec<SettingsChange> = self.listed("/charter/changes")?.unwrap_or_default();
         first.check_changes(&changes)?;
         changes.iter_mut().for_each(|it| it.settings.warning_slices *= u32::from(self.warnings));
         Ok(changes)
+    }
+
+    /// The route rules of the cluster whose status is the `--settings` file, or else the newest.
+    pub fn rulebook(&self) -> Result<Rulebook> {
+        let versions: Option<Vec<_>> = self.listed("/charter/versions")?;
+        Ok(versions.as_deref().map(rulebook).unwrap_or_default())
+    }
+
+    fn listed<T: DeserializeOwned>(&self, pointer: &str) -> Result<Option<T>> {
+        let Some(path) = &self.settings.settings_file else { return Ok(None) };
+        let json: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
+        Ok(json.pointer(pointer).cloned().map(serde_json::from_value).transpose()?)
     }
 
     /// The lines of `--route-inputs`, each with the first slice that it applies to.

@@ -29,6 +29,7 @@ use convoy_core::{
     Event, Fix, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Verdict,
 };
+use convoy_routes::Rulebook;
 use convoy_routes::local::Scorer;
 use rayon::prelude::*;
 
@@ -118,6 +119,12 @@ impl Reference {
     pub fn with_changes(self, changes: Vec<SettingsChange>) -> Self {
         let next = self.next.min(warm_up_from(&self.settings.longest(&changes), self.first));
         Self { changes, next, ..self }
+    }
+
+    /// Judges trips by a cluster's rules for each slice, in place of the newest.
+    pub fn with_rulebook(mut self, rulebook: Rulebook) -> Self {
+        self.scorer.rulebook = rulebook;
+        self
     }
 
     /// Follows trips from an earlier slice than the first to report, so that the model has learned

@@ -10,6 +10,7 @@ use crate::conditions::Conditions;
 use crate::knowledge::Census;
 use crate::model::Model;
 use crate::plane::{self, Spot};
+use crate::rules::Rules;
 use crate::trail::{Ends, Mark};
 
 /// The version of release 0.3.0's head and parts.
@@ -94,6 +95,7 @@ pub(crate) fn teach<Line: Into<Vec<(Spot, f32)>>, Sources>(
                 &marks,
                 Ends::new(false, route.has_stays),
                 true,
+                Rules::First,
                 ((route.trips + 0.5) as u8).max(1),
             );
             model.fit(bytes_max);

@@ -11,6 +11,7 @@ use crate::format::{self, FormatError};
 use crate::former::{self, Format2Knowledge};
 use crate::look::log2;
 use crate::model::Model;
+use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Trail};
 
 /// Every vehicle is looked at this often, rounded up to whole slices.
@@ -70,6 +71,16 @@ pub struct Lesson {
     pub(crate) votes: Vec<(Stretch, Votes)>,
     pub(crate) census: Census,
     past_trips: Vec<Vec<(Millis, Point)>>,
+    /// [`Self::to_bytes`] appends it, unless the rules are the first.
+    #[serde(skip)]
+    pub(crate) annex: LessonAnnex,
+}
+
+/// What a lesson has gained since the first rules.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LessonAnnex {
+    /// Those that it was made by, and is learned by.
+    pub rules: Rules,
 }
 
 /// What a look has to tell.
@@ -82,6 +93,23 @@ pub(crate) struct Report {
 }
 
 impl Lesson {
+    /// One that teaches nothing yet.
+    pub fn new(rules: Rules) -> Self {
+        Self { annex: LessonAnnex { rules }, ..Self::default() }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let annex = Some(&self.annex).filter(|annex| !annex.rules.are_first());
+        format::annexed(self, annex)
+    }
+
+    /// # Panics
+    /// If the bytes are not a lesson's: a copy must stop rather than diverge.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let (lesson, annex) = format::with_annex(bytes).expect("a lesson is whole");
+        Self { annex, ..lesson }
+    }
+
     /// Joins every shard's part, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut lesson = Self::default();
@@ -89,6 +117,7 @@ impl Lesson {
             lesson.journeys.append(&mut part.journeys);
             lesson.votes.append(&mut part.votes);
             lesson.census = lesson.census.plus(&part.census);
+            lesson.annex.rules = lesson.annex.rules.max(part.annex.rules);
         }
         lesson.settle();
         lesson
@@ -235,30 +264,35 @@ impl Knowledge {
     /// Takes a slice's lesson. Slices come in order; those in which every shard was idle may be
     /// left out.
     pub fn learn(&mut self, slice: Slice, lesson: &Lesson) {
-        let round_slices = round_slices(&self.settings);
+        let (rules, round_slices) = (lesson.annex.rules, round_slices(&self.settings));
         self.censuses[slice.rem_euclid(round_slices) as usize] = lesson.census;
         if !lesson.votes.is_empty() {
             let (now_ms, round) = (self.settings.end_of(slice), slice.div_euclid(round_slices));
             Arc::make_mut(&mut self.conditions).learn(&lesson.votes, now_ms, round);
         }
         self.count_strays(lesson);
-        lesson.journeys.iter().for_each(|journey| self.learn_journey(slice, journey));
-        lesson.past_trips.iter().for_each(|points| self.learn_past_trip(slice, points));
+        lesson.journeys.iter().for_each(|journey| self.learn_journey(slice, rules, journey));
+        lesson.past_trips.iter().for_each(|points| self.learn_past_trip(slice, rules, points));
     }
 
-    fn learn_journey(&mut self, slice: Slice, journey: &Journey) {
+    fn learn_journey(&mut self, slice: Slice, rules: Rules, journey: &Journey) {
         let (bytes_max, model) = (self.model_bytes_max(), Arc::make_mut(&mut self.model));
         model.age(self.settings.end_of(slice));
-        model.learn(journey);
+        model.learn(journey, rules);
         model.fit(bytes_max);
     }
 
     /// Learns a trip as if it had ended in a slice. Its own times give only its pace.
-    pub(crate) fn learn_past_trip(&mut self, slice: Slice, points: &[(Millis, Point)]) {
+    pub(crate) fn learn_past_trip(
+        &mut self,
+        slice: Slice,
+        rules: Rules,
+        points: &[(Millis, Point)],
+    ) {
         if let Some(trail) = Trail::through(points) {
             let journey =
                 Journey { vehicle: 0, trail, held_up: false, ends: Ends::new(false, true) };
-            self.learn_journey(slice, &journey);
+            self.learn_journey(slice, rules, &journey);
         }
     }
 

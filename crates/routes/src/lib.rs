@@ -23,6 +23,7 @@ mod look;
 mod model;
 mod plane;
 mod quota;
+mod rules;
 mod trail;
 mod trips;
 
@@ -30,4 +31,5 @@ pub use format::FormatError;
 pub use former::Format2Knowledge;
 pub use knowledge::{Census, Knowledge, Lesson, merge_events};
 pub use model::Model;
+pub use rules::{Rulebook, Rules};
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

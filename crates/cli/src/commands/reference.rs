@@ -27,8 +27,9 @@ pub fn run(Args { common: args }: Args) -> Result<()> {
     let (epochs, tally) = Replay::read(&args.file, &args.read, settings)?;
 
     let wanted = args.span.last_slice;
-    let mut reference =
-        Reference::new(settings, first, roster).with_changes(args.changes(&settings)?);
+    let mut reference = Reference::new(settings, first, roster)
+        .with_changes(args.changes(&settings)?)
+        .with_rulebook(args.rulebook()?);
     for (from, input) in args.route_inputs()? {
         reference.add_route_input(from, input);
     }

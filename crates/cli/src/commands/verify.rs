@@ -133,8 +133,9 @@ fn reference(
     if let Some(earlier @ 1..) = start.map(|start| first - start) {
         eprintln!("following trips through {earlier} earlier slices; --no-routes skips that");
     }
-    let reference =
-        Reference::new(settings, first, roster).with_changes(status.charter.changes.clone());
+    let reference = Reference::new(settings, first, roster)
+        .with_changes(status.charter.changes.clone())
+        .with_rulebook(crate::detection::rulebook(&status.charter.versions));
     Ok(reference.with_trips_from(start.unwrap_or(first)))
 }
 

@@ -161,6 +161,18 @@ fn the_route_model_keeps_within_the_clusters_bound() {
 }
 
 #[test]
+fn a_cluster_without_routes_refuses_destinations_and_past_trips() {
+    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
+    let nodes = site.up("--nodes 1 --no-routes");
+    let client = ConnectArgs::of_urls([&nodes[0].url]).connect().unwrap();
+    let declared = RouteInput::Destination { vehicle: "a".into(), to: Some(Point::default()) };
+    for inputs in [vec![declared], scattered_trips(0..1)] {
+        let refusal = runtime.block_on(client.add_route_inputs(&inputs)).unwrap_err();
+        assert!(refusal.to_string().contains("--no-routes"), "{refusal}");
+    }
+}
+
+#[test]
 fn routes_get_a_quarter_of_the_memory_and_a_node_that_is_too_small_is_told() {
     let site = Site::new();
     let nodes = site.up("--nodes 1 --memory 512MiB");

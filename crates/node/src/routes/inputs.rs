@@ -142,6 +142,11 @@ impl Call for AddInputs {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<()> {
+        if !node.known_charter()?.settings.routes {
+            // Nothing would use them, count them, or ever find a destination reached.
+            let why = "route alerts are off: this cluster was founded with --no-routes";
+            return Err(ServiceError::Rejected(why.into()).into());
+        }
         node.leading_control()?.propose(&Command::RouteInputs, &body).await
     }
 }

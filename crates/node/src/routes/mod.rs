@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use convoy_core::{Event, Point, RouteInput, Slice, Vehicle};
 use convoy_detect::{Segments, shard_of};
-use convoy_routes::{Assessment, Knowledge, Lesson, ShardFleet, Trips};
+use convoy_routes::{Assessment, Knowledge, Lesson, Rules, ShardFleet, Trips};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -34,25 +34,26 @@ use crate::slice::mailbox::superseded;
 pub fn assess<'a>(
     state: &'a State,
     segments: &Segments,
+    rules: Rules,
     knowledge: &Knowledge,
 ) -> MappedMutexGuard<'a, Assessment> {
     let fleet = ShardFleet(&state.shard, segments);
     let mut kept = state.assessment.lock();
     if kept.is_none() {
-        *kept = state.brief.lock().take().map(|brief| state.trips.take_brief(&brief));
+        *kept = state.brief.lock().take().map(|brief| state.trips.take_brief(&brief, rules));
     }
     MutexGuard::map(kept, |kept| match kept {
         Some(earlier) => {
             state.trips.revise(earlier, &fleet, knowledge);
             earlier
         }
-        None => kept.insert(state.trips.assess(segments.slice(), &fleet, knowledge)),
+        None => kept.insert(state.trips.assess(segments.slice(), rules, &fleet, knowledge)),
     })
 }
 
 /// A source's route and pace events, given the sealed slice's segments.
-pub fn report(state: &State, segments: &Segments, knowledge: &Knowledge) -> Bytes {
-    encode(&assess(state, segments, knowledge).events()).into()
+pub fn report(state: &State, segments: &Segments, rules: Rules, knowledge: &Knowledge) -> Bytes {
+    encode(&assess(state, segments, rules, knowledge).events()).into()
 }
 
 /// Merges the sources' reports. Returns how many events there are, and their chunk.
@@ -63,7 +64,12 @@ pub fn conclude(reports: &[Bytes]) -> (usize, Bytes) {
 }
 
 /// What goes with a [`report`]: the change to the shard's trips, and its part of the lesson.
-pub async fn outcome(node: &Node, shard: usize, slice: Slice) -> Result<(Bytes, Bytes)> {
+pub async fn outcome(
+    node: &Node,
+    shard: usize,
+    slice: Slice,
+    rules: Rules,
+) -> Result<(Bytes, Bytes)> {
     let knowledge = node.knowledge(slice).await?;
     let outcome = move |state: &State| {
         let is_final = state.shard.next() == slice && state.shard.sealed() >= slice;
@@ -71,19 +77,19 @@ pub async fn outcome(node: &Node, shard: usize, slice: Slice) -> Result<(Bytes, 
         let (mut kept, fleet) = (state.assessment.lock(), ShardFleet(&state.shard, &segments));
         let assessment = kept.as_mut()?;
         if assessment.is_brief() {
-            *assessment = state.trips.assess(slice, &fleet, &knowledge);
+            *assessment = state.trips.assess(slice, rules, &fleet, &knowledge);
         }
         let change = state.trips.outcome(assessment, &fleet, &knowledge);
-        Some((change.into(), encode(&assessment.lesson()).into()))
+        Some((change.into(), assessment.lesson().to_bytes().into()))
     };
     node.shard_copy(shard)?.machine.study(outcome).await.ok_or_else(superseded)
 }
 
 /// Merges the sources' parts, and the past trips that the slice takes with it, into its lesson.
 pub fn lesson(parts: &[Bytes], inputs: &[RouteInput]) -> Bytes {
-    let mut lesson = Lesson::merge(parts.iter().map(|part| decode(part)));
+    let mut lesson = Lesson::merge(parts.iter().map(|part| Lesson::from_bytes(part)));
     inputs.iter().for_each(|input| lesson.add_past_trip(input));
-    encode(&lesson).into()
+    lesson.to_bytes().into()
 }
 
 /// For each shard, the destinations that go into its log with a slice's outcome.

@@ -9,7 +9,7 @@ use std::io;
 
 use bytes::Bytes;
 use convoy_core::{Settings, Slice};
-use convoy_routes::Knowledge;
+use convoy_routes::{Knowledge, Lesson};
 use convoy_service::RouteStatus;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use super::inputs::Inputs;
 use crate::Compute;
-use crate::codec::decode;
 
 /// A node that is further behind than this is sent the whole knowledge.
 const LESSONS_KEPT: usize = 18;
@@ -44,7 +43,7 @@ pub struct School {
 }
 
 pub fn learned(mut knowledge: Knowledge, slice: Slice, lesson: &[u8]) -> Knowledge {
-    knowledge.learn(slice, &decode(lesson));
+    knowledge.learn(slice, &Lesson::from_bytes(lesson));
     knowledge
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use convoy_core::{Settings, Slice, TripEvent};
 use convoy_routes::local::Scorer;
-use convoy_routes::{Lesson, ShardFleet, merge_events};
+use convoy_routes::{Lesson, Rules, ShardFleet, merge_events};
 use convoy_traffic::{TrafficOptions, World};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -56,7 +56,8 @@ impl Costs {
         let score = |(trips, fleet): (&mut convoy_routes::Trips, &ShardFleet)| {
             let mut costs = Self::default();
             let knowledge = &scorer.knowledge;
-            let mut assessment = timed(&mut costs.assess, || trips.assess(slice, fleet, knowledge));
+            let mut assessment =
+                timed(&mut costs.assess, || trips.assess(slice, Rules::NEWEST, fleet, knowledge));
             // No fix comes in between here, so this is the least that revising costs.
             let events = timed(&mut costs.revise, || {
                 trips.revise(&mut assessment, fleet, knowledge);
@@ -79,7 +80,7 @@ impl Costs {
         }
         let (events, lesson) =
             timed(&mut self.merge, || (merge_events(events), Lesson::merge(lessons)));
-        self.lesson_bytes += postcard::to_stdvec(&lesson).map_or(0, |bytes| bytes.len());
+        self.lesson_bytes += lesson.to_bytes().len();
         self.events += events.len();
         timed(&mut self.learn, || scorer.knowledge.learn(slice, &lesson));
         Vec::new()

@@ -25,6 +25,7 @@ use crate::knowledge::{Knowledge, Report, round_slices};
 use crate::model::{HABIT_TRIPS, Model, heading, headings, kind};
 use crate::plane;
 use crate::quota::Quota;
+use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Mark, Step, Trail};
 use crate::trips::state::{State, flag};
 use crate::trips::{Batch, Episodes, Fleet, Note};
@@ -55,6 +56,7 @@ const DELIVERY_M: f64 = 400.0;
 pub(crate) struct Scene<'a> {
     settings: &'a Settings,
     slice: Slice,
+    rules: Rules,
     now_ms: Millis,
     round: i64,
     /// The time from one look at a vehicle to the next.
@@ -76,6 +78,7 @@ impl<'a> Scene<'a> {
     pub fn new(
         settings: &'a Settings,
         slice: Slice,
+        rules: Rules,
         fleet: &'a dyn Fleet,
         knowledge: &'a Knowledge,
         batch: &'a Batch,
@@ -83,6 +86,7 @@ impl<'a> Scene<'a> {
         Self {
             settings,
             slice,
+            rules,
             now_ms: settings.end_of(slice),
             round: slice.div_euclid(round_slices(settings)),
             look_s: (round_slices(settings) * settings.slice_ms / 1_000) as u16,

@@ -72,11 +72,13 @@ impl Sighting {
 impl Scene<'_> {
     /// A vehicle's cleaned view, or nothing if its tracker is not to be believed just now.
     pub(super) fn sound_fixes(&self, at: usize) -> Vec<Fix> {
-        if let Some(view) = self.fleet.smooth_view(at) {
-            let view = self.read(view);
+        let smooth = self.fleet.smooth_view(at);
+        let smooth_len = smooth.as_ref().map(Vec::len);
+        let view = self.read(smooth.unwrap_or_else(|| self.fleet.view(at)));
+        // Thinning can make a smooth view rough.
+        if smooth_len == Some(view.len()) {
             return if keeps_returning(&view) { Vec::new() } else { view };
         }
-        let view = self.view(at);
         let fixes = track::clean(self.settings, &view);
         let jumps =
             fixes.windows(2).any(|two| !track::is_possible(self.settings, &two[0], &two[1]));

@@ -8,6 +8,7 @@ use super::Model;
 use super::grid::{CELL_M, Cell, TileId, heading, patch};
 use super::tile::{FLOW_BITS, Flow, Visit, kind, slot};
 use crate::plane::{self, Spot};
+use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Mark};
 
 /// So much of a trip at each end is the yard, where pace is neither learned nor judged.
@@ -59,7 +60,7 @@ fn samples(marks: &[Mark]) -> Vec<Sample> {
 }
 
 /// What a trip did in each cell, once, in order of tile.
-fn visits(marks: &[Mark], ends: Ends, is_timed: bool) -> Vec<(TileId, Visit)> {
+fn visits(marks: &[Mark], ends: Ends, is_timed: bool, rules: Rules) -> Vec<(TileId, Visit)> {
     let samples = samples(marks);
     let Some(length_m) = samples.last().map(|last| last.along_m).filter(|&m| m >= TRIP_M_MIN)
     else {
@@ -87,19 +88,33 @@ fn visits(marks: &[Mark], ends: Ends, is_timed: bool) -> Vec<(TileId, Visit)> {
         visits.push((cell.tile, Visit { slot: slot(cell.index, kind), patches: 0, took_s: None }));
     }
     visits.sort_by_key(|(tile, visit)| (*tile, visit.slot));
-    visits.dedup_by_key(|(tile, visit)| (*tile, visit.slot));
+    visits.dedup_by(|(tile, again), (first_tile, first)| {
+        let is_same = (*tile, again.slot) == (*first_tile, first.slot);
+        if is_same && !rules.are_first() {
+            // A winding road comes through a cell more than once.
+            first.patches |= again.patches;
+        }
+        is_same
+    });
     visits
 }
 
 impl Model {
-    pub(crate) fn learn(&mut self, journey: &Journey) {
+    pub(crate) fn learn(&mut self, journey: &Journey, rules: Rules) {
         let marks = Vec::from_iter(journey.trail.marks());
-        self.learn_path(&marks, journey.ends, !journey.held_up, 1);
+        self.learn_path(&marks, journey.ends, !journey.held_up, rules, 1);
     }
 
     /// Learns that so many trips took a path of at least one mark.
-    pub(crate) fn learn_path(&mut self, marks: &[Mark], ends: Ends, is_timed: bool, trips: u8) {
-        let visits = visits(marks, ends, is_timed);
+    pub(crate) fn learn_path(
+        &mut self,
+        marks: &[Mark],
+        ends: Ends,
+        is_timed: bool,
+        rules: Rules,
+        trips: u8,
+    ) {
+        let visits = visits(marks, ends, is_timed, rules);
         let tiles = [marks[0], marks[marks.len() - 1]].map(|mark| Cell::of(mark.point).tile);
         let flow = (xxh3_64(bytemuck::bytes_of(&tiles)) as Flow >> (32 - FLOW_BITS)).max(1);
         let by_tile = || visits.chunk_by(|a, b| a.0 == b.0);

@@ -38,7 +38,8 @@ pub trait Fleet {
     fn vehicle(&self, at: usize) -> &[u8];
     /// Its view for the slice, in time order, before any cleaning. Few vehicles are asked.
     fn view(&self, at: usize) -> Vec<Fix>;
-    /// That view, if it is known that all its steps are legs and that cleaning drops nothing.
+    /// That view, if it is known that all its steps are legs and that cleaning drops nothing. It only saves
+    /// work: what is known depends on fixes after the close, so no result may.
     fn smooth_view(&self, _at: usize) -> Option<Vec<Fix>> {
         None
     }

@@ -18,6 +18,7 @@ use crate::conditions::{Stretch, Votes};
 use crate::format;
 use crate::knowledge::{Census, Knowledge, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
+use crate::rules::Rules;
 use crate::trail::Journey;
 
 /// So many vehicles' routes are loaded together.
@@ -52,6 +53,7 @@ struct Looked {
 #[derive(Default)]
 pub struct Assessment {
     slice: Slice,
+    rules: Rules,
     /// The keys of all the segments, and the vehicles due, both in key order.
     keys: Vec<u32>,
     due: Vec<Due>,
@@ -79,9 +81,15 @@ struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    fn new(trips: &'a Trips, slice: Slice, fleet: &'a dyn Fleet, knowledge: &'a Knowledge) -> Self {
+    fn new(
+        trips: &'a Trips,
+        slice: Slice,
+        rules: Rules,
+        fleet: &'a dyn Fleet,
+        knowledge: &'a Knowledge,
+    ) -> Self {
         let batch = &trips.batches[trips.batch_of(slice)];
-        let scene = Scene::new(&trips.settings, slice, fleet, knowledge, batch);
+        let scene = Scene::new(&trips.settings, slice, rules, fleet, knowledge, batch);
         Self { trips, batch, scene, report: Report::default(), notes: Vec::new() }
     }
 }
@@ -89,11 +97,17 @@ impl<'a> Pass<'a> {
 impl Trips {
     /// Looks at the vehicles due in a slice, given the knowledge from every slice before it. The
     /// slice may still be open, if [`Self::revise`] follows once it is sealed.
-    pub fn assess(&self, slice: Slice, fleet: &impl Fleet, knowledge: &Knowledge) -> Assessment {
+    pub fn assess(
+        &self,
+        slice: Slice,
+        rules: Rules,
+        fleet: &impl Fleet,
+        knowledge: &Knowledge,
+    ) -> Assessment {
         if !self.settings.routes {
-            return Assessment { slice, ..Assessment::default() };
+            return Assessment { slice, rules, ..Assessment::default() };
         }
-        let mut pass = Pass::new(self, slice, fleet, knowledge);
+        let mut pass = Pass::new(self, slice, rules, fleet, knowledge);
         let batch = pass.batch;
         let mut due = Vec::with_capacity(fleet.keys().len() / self.batches.len() * 9 / 8);
         due.extend((0..fleet.keys().len()).filter_map(|at| self.due(slice, fleet, at)));
@@ -103,6 +117,7 @@ impl Trips {
 
         let mut assessment = Assessment {
             slice,
+            rules,
             keys: fleet.keys().to_vec(),
             looked: vec![Looked::default(); batch.states.len()],
             census: Census { declared: batch.declared.len() as u64, ..Census::default() },
@@ -156,7 +171,7 @@ impl Trips {
         }
         stale.sort_unstable();
         stale.dedup_by_key(|(hash, _)| *hash);
-        let mut pass = Pass::new(self, earlier.slice, fleet, knowledge);
+        let mut pass = Pass::new(self, earlier.slice, earlier.rules, fleet, knowledge);
         let (batch, mut due) = (pass.batch, std::mem::take(&mut earlier.due));
         let stands = |hash: u64| stale.binary_search_by_key(&hash, |(hash, _)| *hash).is_err();
         earlier.newcomers.retain(|(hash, _)| stands(*hash));
@@ -224,7 +239,7 @@ impl Trips {
     ) -> Vec<u8> {
         assert!(!assessment.is_brief, "a brief has no outcome");
         let Pass { batch: Batch { states, trails, .. }, scene, .. } =
-            Pass::new(self, assessment.slice, fleet, knowledge);
+            Pass::new(self, assessment.slice, assessment.rules, fleet, knowledge);
         let (mut looked, mut notes) = (assessment.looked.clone(), assessment.notes.clone());
         let recorder =
             |due: &Due| due.records.map(|index| (due.at as usize, index, &trails[&due.hash]));
@@ -331,7 +346,7 @@ impl Assessment {
     /// The shard's part for [`Lesson::merge`].
     pub fn lesson(&self) -> Lesson {
         assert!(!self.is_brief, "a brief has no lesson");
-        let mut lesson = Lesson::default();
+        let mut lesson = Lesson::new(self.rules);
         lesson.votes = self.votes.iter().map(|(_, vote)| *vote).collect();
         lesson.journeys = self.journeys.clone();
         let vehicles = self.census.vehicles + self.newcomers.len() as u64;
