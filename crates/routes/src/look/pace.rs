@@ -15,7 +15,7 @@ use crate::trips::state::{Run, flag};
 /// Only so much of one stop counts as time lost. A longer one is judged as a halt.
 pub(super) const STILL_S_MAX: u16 = 60;
 /// Drivers commonly take up to this many times the usual time, or as small a part of it.
-const DRIVER_FACTOR: f32 = 1.3;
+pub(super) const DRIVER_FACTOR: f32 = 1.3;
 /// The range reaches so many standard deviations further, on the quick side and on the slow one. Much of
 /// the spread is waiting, and nobody waits for less than no time.
 const DEVIATIONS: [f32; 2] = [1.2, 2.5];

@@ -9,9 +9,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::alert::Ending;
 use super::company::{Company, Verdict, Way};
-use super::{Look, Move};
+use super::pace::DRIVER_FACTOR;
+use super::{Look, Move, PAUSE_S};
 use crate::conditions::{Stretch, Votes};
-use crate::model::{Flow, HABIT_TRIPS, Road, Usual, headings, kind};
+use crate::model::{CELL_M, Flow, HABIT_TRIPS, Road, STRETCH_M, Usual, headings, kind};
 use crate::plane;
 use crate::trips::state::flag;
 
@@ -36,6 +37,8 @@ const OFF_M: f64 = 200.0;
 const BACKING_M: f64 = 900.0;
 /// A suspect that gets this far from its fork unreported has gone its own way.
 const SUSPECT_M_MAX: f64 = 3_000.0;
+/// But it has so many looks first, since a gap in its fixes may have taken it that far in one.
+const SUSPECT_LOOKS_MIN: u16 = 4;
 /// Real fixes are judged about this far apart.
 const LEG_M: f64 = 120.0;
 /// The point that a vehicle has passed lies once or twice this far behind it.
@@ -95,11 +98,16 @@ impl<'a> Look<'a> {
             return false;
         }
         let (fork, fork_headings) = self.state.fork();
-        let has_gone_its_way = self.state.excused == 0 && fork.distance_m(step.to) > SUSPECT_M_MAX;
+        let are_first = self.scene.rules.are_first();
+        let has_gone_its_way = self.state.excused == 0
+            && fork.distance_m(step.to) > SUSPECT_M_MAX
+            && (are_first || self.state.streak >= SUSPECT_LOOKS_MIN);
         let is_clear = !verdict.is_odd() && self.state.uncharted_m < UNCHARTED_M[0];
         if is_clear
             || has_gone_its_way
-            || was_hidden && self.state.streak == 0
+            || was_hidden
+                && self.state.streak == 0
+                && (are_first || self.may_have_arrived(step, &mut company))
             || self.is_near_declared()
         {
             self.take_guide(step, verdict);
@@ -114,6 +122,26 @@ impl<'a> Look<'a> {
         self.state.streak = self.state.streak.saturating_add(1);
         self.suspect(&mut company);
         false
+    }
+
+    /// Whether a move out of sight left it time to call where its company does, and so to end its trip.
+    fn may_have_arrived(&self, step: &Move, company: &mut Company) -> bool {
+        let model = self.scene.model;
+        let Some((flow, _)) = self.state.guide() else { return false };
+        let usual_mps = model
+            .usual(step.from, step.headings[0])
+            .map_or(self.scene.settings.speed_mps_max as f32, |usual| {
+                STRETCH_M / usual.mean_s.max(1.0)
+            });
+        let reach_m = DRIVER_FACTOR * usual_mps * f32::from(step.span_s.saturating_sub(PAUSE_S));
+        let road = model.walk(flow, step.from, 1.0).take((reach_m / CELL_M) as usize);
+        std::iter::once(step.from).chain(road).any(|stop| {
+            step.from.distance_m(stop) + stop.distance_m(step.to) <= f64::from(reach_m)
+                && company
+                    .judge(stop, 1 << kind::STAY)
+                    .guide
+                    .is_some_and(|(_, trips)| trips >= HABIT_TRIPS)
+        })
     }
 
     /// Measures how much of a move, by its real fixes, was on no street that the fleet knows.

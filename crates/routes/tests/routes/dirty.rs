@@ -128,3 +128,29 @@ fn a_position_that_stuck_in_the_yard_and_came_free_is_not_taken_for_pinned() {
     freeze(fixes, 700, 500);
     assert_eq!(world.alerts(), [""; 0]);
 }
+
+/// The alerts of a truck whose tracker is out for some seconds of its drive.
+fn alerts_with_a_gap(drive: Drive, gap_s: std::ops::Range<i64>) -> Vec<String> {
+    let mut world = World::with_history();
+    let fixes = world.send("x", drive);
+    let start_ms = fixes[0].time_ms;
+    fixes.retain(|fix| !gap_s.contains(&((fix.time_ms - start_ms) / 1_000)));
+    world.alerts()
+}
+
+#[test]
+fn a_gap_at_the_turn_hides_neither_a_detour_nor_its_halt() {
+    let away = Drive::new().via(&[[3e3, 0.0]]).at_speed(20.0, &[[3e3, -9e3]]);
+    for gap_s in [280..400, 200..440, 330..570] {
+        let alerts = alerts_with_a_gap(away.clone(), gap_s.clone());
+        assert_eq!(alerts, ["x route.started detour", "x pace.started halt"], "{gap_s:?}");
+    }
+}
+
+#[test]
+fn a_gap_that_hides_the_call_at_a_customer_does_not_make_the_next_trip_a_detour() {
+    let onward = Drive::new().via(ROAD).wait(130.0).via(&[[8e3, 9e3]]);
+    let mut alerts = alerts_with_a_gap(onward, 960..1_190);
+    alerts.retain(|line| line.contains("route."));
+    assert_eq!(alerts, [""; 0]);
+}
