@@ -16,7 +16,7 @@ pub const WITNESSES: usize = 3;
 /// Longer than the gap between two reports, and short enough that shards answer from memory.
 const LOOK_BACK_MS: Millis = 40_000;
 /// The most that the service takes in one call.
-const VEHICLES_A_CALL: usize = 1_000;
+pub const VEHICLES_A_CALL: usize = 1_000;
 const TIME_MAX: Duration = Duration::from_secs(3);
 
 /// The fixes of any number of vehicles. Those whose shards do not answer in time are left out.

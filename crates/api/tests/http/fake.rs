@@ -33,9 +33,17 @@ pub struct Script {
     pub retained_from: Slice,
     pub orders: Vec<Order>,
     pub is_follower: bool,
+    pub role_calls: usize,
     pub records: BTreeMap<String, Record>,
     records_version: u64,
     pub ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
+    /// The ledger whose entries cannot be read.
+    pub unreadable: Option<Ledger>,
+    pub refuses_appends: bool,
+    pub appends_refused: usize,
+    pub tracks: BTreeMap<Vehicle, Vec<Fix>>,
+    pub elapsed_ms: Millis,
+    pub versions: Vec<VersionChange>,
 }
 
 pub struct Fake {
@@ -125,12 +133,12 @@ impl Service for Fake {
             clock_speed: 1,
             clock_origin_ms: 0,
             changes: Vec::new(),
-            versions: Vec::new(),
+            versions: self.script.lock().versions.clone(),
         }))
     }
 
     fn now_ms(&self) -> Millis {
-        NOW_MS
+        NOW_MS + self.script.lock().elapsed_ms
     }
 
     fn health(&self) -> Health {
@@ -150,7 +158,9 @@ impl Service for Fake {
     }
 
     fn is_coordinator(&self) -> bool {
-        !self.script.lock().is_follower
+        let mut script = self.script.lock();
+        script.role_calls += 1;
+        !script.is_follower
     }
 
     async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
@@ -229,11 +239,16 @@ impl Service for Fake {
 
     async fn tracks(
         &self,
-        _: Vec<Vehicle>,
-        _: Millis,
-        _: Millis,
+        vehicles: Vec<Vehicle>,
+        from_ms: Millis,
+        until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        Ok(Vec::new())
+        let script = self.script.lock();
+        let track = |vehicle| {
+            let all = script.tracks.get(&vehicle)?.iter().copied();
+            Some((vehicle, all.filter(|fix| (from_ms..until_ms).contains(&fix.time_ms)).collect()))
+        };
+        Ok(vehicles.into_iter().filter_map(track).collect())
     }
 
     async fn sight(&self, _: Area, _: usize) -> Result<Sighting> {
@@ -280,7 +295,11 @@ impl Service for Fake {
     }
 
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
-        let last = self.ledger(LedgerQuery::after(append.ledger, 0)).await?.last;
+        if self.script.lock().refuses_appends {
+            self.script.lock().appends_refused += 1;
+            return Err(ServiceError::Unavailable("there is no leader".into()));
+        }
+        let last = self.ledger(LedgerQuery::after(append.ledger, u64::MAX)).await?.last;
         if append.if_last.is_some_and(|asked| asked != last) {
             return Err(ServiceError::Rejected("the log has grown meanwhile".into()));
         }
@@ -292,6 +311,9 @@ impl Service for Fake {
     async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
         let all = self.script.lock().ledgers.get(&query.ledger).cloned().unwrap_or_default();
         let last = all.len() as u64;
+        if query.after < last && self.script.lock().unreadable == Some(query.ledger) {
+            return Err(ServiceError::Unavailable("the store does not answer".into()));
+        }
         let wanted = (1..).zip(all).filter(|it| it.0 > query.after && query.wants(&it.1));
         let entries: Vec<_> = wanted.take(query.limit).collect();
         let through = entries.get(query.limit - 1).map_or(last, |it| it.0);

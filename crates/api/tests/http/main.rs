@@ -7,6 +7,7 @@ mod fake;
 mod feed;
 mod ingest;
 mod reading;
+mod triage;
 mod webhooks;
 
 use convoy_client::{Client, ConnectArgs};

@@ -17,6 +17,7 @@ pub mod priority;
 pub mod ranking;
 mod round;
 pub mod ruling;
+mod sentry;
 mod silence;
 pub mod weights;
 

@@ -1,22 +1,25 @@
 //! What triage does after each slice: first the new and closed alerts, which webhooks wait for, then the rest.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{Settings, Slice, Vehicle};
-use convoy_service::{Append, Ledger, LedgerEntry, Result, Sighting};
+use convoy_core::{Millis, Settings, Slice, Vehicle};
+use convoy_service::{Append, Ledger, LedgerEntry, Result, Service, ServiceError, Sighting};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::assessment::{Assessment, Silence};
+use super::RETRY_GAP;
+use super::assessment::Assessment;
 use super::case::{self, Case, TripAlerts};
 use super::concerns::{self, Concerns, Patrol};
-use super::facts::{self, Tracks};
+use super::facts::Tracks;
 use super::meetings::{Meeting, Meetings};
 use super::places::{self, Places};
-use super::silence::Lookout;
-use crate::board::incident::{IncidentId, IncidentKind, Subject};
+use super::sentry::Sentry;
+use crate::board::incident::IncidentKind;
 use crate::board::{self, Board};
 use crate::rules::Rules;
 use crate::{Dispatch, ledger, locate};
@@ -24,23 +27,21 @@ use crate::{Dispatch, ledger, locate};
 /// The most alerts that are assessed after one slice. Those that have waited longest come first.
 const CASES_MAX: usize = 4_000;
 /// Evidence that takes longer than this is done without.
-const EVIDENCE_TIME_MAX: Duration = Duration::from_secs(3);
+pub const EVIDENCE_TIME_MAX: Duration = Duration::from_secs(3);
 /// How long open alerts wait to be looked up, which tells whether they have left a muted zone.
 const PLACES_WAIT: Duration = Duration::from_millis(500);
+/// How long a new coordinator waits for the earlier meetings, which may lie in an object store.
+const MEETINGS_WAIT: Duration = Duration::from_millis(250);
 /// An append stays small, so that no slice waits long behind it.
 const ENTRIES_AN_APPEND: usize = 400;
-
-/// What is remembered from slice to slice. It is worked on off the async threads.
-struct Memory {
-    meetings: Meetings,
-    lookout: Lookout,
-}
 
 pub struct Triage<'a> {
     dispatch: &'a Dispatch,
     settings: Settings,
     concerns: Arc<tokio::sync::Mutex<Concerns>>,
-    memory: Arc<Mutex<Memory>>,
+    sentry: Sentry<'a>,
+    meetings: Arc<Mutex<Meetings>>,
+    _recalling: JoinSet<()>,
 }
 
 /// The alerts that pass a test, those that were assessed longest ago first.
@@ -54,22 +55,32 @@ fn cases(
     found.into_iter().take(CASES_MAX).map(|(id, it)| Case::new(board, trips, id, it)).collect()
 }
 
+/// The span of the fixes that the shards still have in memory, and up to when those are complete.
+pub fn latest_window(
+    service: &dyn Service,
+    settings: &Settings,
+    slice: Slice,
+) -> (Range<Millis>, Millis) {
+    let slice = slice.max(settings.closed_at(service.now_ms()));
+    let from_ms = settings.end_of(slice + 1) - settings.look_back_ms;
+    (from_ms..settings.close_of(slice + 1), settings.end_of(slice))
+}
+
 impl<'a> Triage<'a> {
-    pub async fn load(dispatch: &'a Dispatch) -> Result<Self> {
+    pub async fn load(dispatch: &'a Arc<Dispatch>) -> Result<Self> {
         let service = &*dispatch.service;
-        let (places, earlier) = tokio::try_join!(Places::load(service), Meetings::read(service))?;
-        let index = move || {
-            let mut meetings = Meetings::default();
-            earlier.into_iter().for_each(|meeting| meetings.add(meeting));
-            meetings
-        };
-        let memory =
-            Memory { meetings: dispatch.ranking.run(index).await, lookout: Lookout::default() };
+        let (places, sentry) = tokio::try_join!(Places::load(service), Sentry::load(dispatch))?;
+        let (meetings, mut recalling) = (Arc::<Mutex<Meetings>>::default(), JoinSet::new());
+        let count = Meetings::count(service).await?;
+        recalling.spawn(Meetings::recall(meetings.clone(), dispatch.clone(), count));
+        timeout(MEETINGS_WAIT, recalling.join_next()).await.ok();
         Ok(Self {
             dispatch,
             settings: service.charter()?.settings,
             concerns: Arc::new(Concerns::new(places).into()),
-            memory: Arc::new(memory.into()),
+            sentry,
+            meetings,
+            _recalling: recalling,
         })
     }
 
@@ -90,10 +101,11 @@ impl<'a> Triage<'a> {
 
         board::read_assessments(dispatch).await?;
         dispatch.board.beat(PLACES_WAIT, |beat| beat.located >= slice).await?;
-        let more_met = self.assess_the_rest(rules).await?;
+        let (looked, more_met) = self.assess_the_rest(rules).await?;
         dispatch.triage.done.send_modify(|done| done.all = slice);
-        board::read_assessments(dispatch).await?;
         self.append(Ledger::Meetings, [met, more_met].concat()).await?;
+        self.sentry.hand_over(looked).await?;
+        board::read_assessments(dispatch).await?;
         let part = slice.rem_euclid(places::PARTS as Slice) as usize;
         self.concerns.lock().await.places.save(&*dispatch.service, part).await?;
         tracing::debug!(slice, ?new_took, took = ?began.elapsed(), "triaged");
@@ -103,13 +115,12 @@ impl<'a> Triage<'a> {
     /// The fixes that the shards still have in memory.
     async fn latest(&self, slice: Slice, vehicles: Vec<Vehicle>) -> Tracks {
         let (service, settings) = (&*self.dispatch.service, &self.settings);
-        let slice = slice.max(settings.closed_at(service.now_ms()));
-        let window =
-            settings.end_of(slice + 1) - settings.look_back_ms..settings.close_of(slice + 1);
+        let (window, _) = latest_window(service, settings, slice);
         locate::tracks(service, vehicles, window, EVIDENCE_TIME_MAX).await
     }
 
-    async fn assess_the_rest(&self, rules: Arc<Rules>) -> Result<Vec<LedgerEntry>> {
+    /// Returns the slice that it has looked at, and the entries of new meetings.
+    async fn assess_the_rest(&mut self, rules: Arc<Rules>) -> Result<(Slice, Vec<LedgerEntry>)> {
         let (service, settings) = (&*self.dispatch.service, self.settings);
         let mut concerns = self.concerns.clone().lock_owned().await;
         let pick = move |board: &Board| {
@@ -145,8 +156,8 @@ impl<'a> Triage<'a> {
         concerns.spare_while_learning(&mut alone, &rules.tags, service.now_ms());
         concerns.raise_gatherings(service, &settings, alone).await;
         cases.retain(|case| case.is_alert);
-        let cases = self.look_out(slice, &rules, cases).await;
-        self.record(rules, cases, tracks).await
+        let cases = self.sentry.look(slice, rules.tags.clone(), cases).await;
+        Ok((slice, self.record(rules, cases, tracks).await?))
     }
 
     /// Returns the vehicles around the groups that are due, each by its place in `cases`.
@@ -179,47 +190,6 @@ impl<'a> Triage<'a> {
         indices.into_iter().zip(found).collect()
     }
 
-    /// Adds a case for each watched vehicle that has gone silent, and ends those that are over.
-    async fn look_out(&self, slice: Slice, rules: &Arc<Rules>, mut cases: Vec<Case>) -> Vec<Case> {
-        let latest = self.latest(slice, rules.tags.watched().cloned().collect()).await;
-        let (memory, settings, rules) = (self.memory.clone(), self.settings, rules.clone());
-        let look = move || {
-            let lookout = &mut memory.lock().lookout;
-            let silent = lookout.look(&settings, slice, &latest);
-            for case in &mut cases {
-                let Assessment { incident, silence: Some(silence), .. } = &mut case.assessment
-                else {
-                    continue;
-                };
-                let is_watched = rules.tags.of(&incident.vehicle).watched;
-                let end = lookout.end_of(&settings, slice, incident, is_watched);
-                silence.ended = silence.ended.or(end.map(|end| (slice, end)));
-            }
-            for (vehicle, track) in silent.into_iter().filter(|it| rules.tags.of(&it.0).watched) {
-                let (last, members) = (track[track.len() - 1], [vehicle.clone()]);
-                let motion =
-                    facts::motion(&[(vehicle.clone(), track)].into(), &members, last.time_ms);
-                cases.push(Case::of_silence(Assessment {
-                    incident: IncidentId { born: slice, vehicle, subject: Subject::Silent },
-                    slice,
-                    raised: slice,
-                    raised_at: Some(last.point),
-                    called: slice,
-                    place: last.point,
-                    concern: None,
-                    silence: Some(Silence { last_fix_ms: last.time_ms, ended: None }),
-                    motion,
-                    others_near: None,
-                    reasons: Vec::new(),
-                    earlier: Vec::new(),
-                    ruling: None,
-                }));
-            }
-            cases
-        };
-        self.dispatch.ranking.run(look).await
-    }
-
     /// Ranks the cases, and enters those that have changed. Returns the entries of new meetings.
     async fn record(
         &self,
@@ -227,17 +197,17 @@ impl<'a> Triage<'a> {
         cases: Vec<Case>,
         tracks: Tracks,
     ) -> Result<Vec<LedgerEntry>> {
-        let (memory, settings) = (self.memory.clone(), self.settings);
+        let (meetings, settings) = (self.meetings.clone(), self.settings);
         let rank = move || {
-            let (mut assessed, mut met, mut memory) = (Vec::new(), Vec::new(), memory.lock());
+            let (mut assessed, mut met, mut meetings) = (Vec::new(), Vec::new(), meetings.lock());
             for mut case in cases {
                 let hour = ledger::hour_of(&settings, case.assessment.slice);
                 let Assessment { incident, raised, .. } = case.assessment.clone();
                 if case.is_group() && case.previous.is_none() {
                     let meeting = Meeting::new(incident.clone(), raised, &case.members);
-                    case.assessment.earlier = memory.meetings.before(&meeting);
+                    case.assessment.earlier = meetings.before(&meeting);
                     met.push(ledger::entry(hour, String::new(), &meeting));
-                    memory.meetings.add(meeting);
+                    meetings.add(meeting);
                 }
                 case.rank(&settings, &rules, &tracks);
                 if case.is_news() {
@@ -250,10 +220,19 @@ impl<'a> Triage<'a> {
         self.append(Ledger::Assessments, assessed).await.map(|()| met)
     }
 
+    /// Tries until it is done, since what a round has found may not be found again. An entry that
+    /// is made twice does no harm.
     async fn append(&self, ledger: Ledger, entries: Vec<LedgerEntry>) -> Result<()> {
         for entries in entries.chunks(ENTRIES_AN_APPEND) {
             let append = Append { ledger, if_last: None, entries: entries.to_vec() };
-            self.dispatch.service.append(Vec::new(), append).await?;
+            loop {
+                match self.dispatch.service.append(Vec::new(), append.clone()).await {
+                    Err(ServiceError::Overloaded(_) | ServiceError::Unavailable(_)) => {
+                        sleep(RETRY_GAP).await
+                    }
+                    outcome => break outcome?,
+                }
+            }
         }
         Ok(())
     }

@@ -1,60 +1,141 @@
 //! Finds the watched vehicles that go silent while they move. It does no I/O.
+//!
+//! A silence is a function of the saved fixes, and so is its ID. So whoever finds it, and however
+//! often, it is one alert.
 
 use std::collections::HashMap;
 
 use convoy_core::{Fix, Millis, Settings, Slice, Vehicle};
 
-use super::assessment::SilenceEnd;
-use super::facts::{Course, Tracks};
-use crate::board::incident::IncidentId;
+use super::assessment::{Assessment, Silence, SilenceEnd};
+use super::facts::{self, Course, Tracks};
+use crate::board::incident::{IncidentId, Subject};
 
 /// A vehicle that was slower than this may have parked and switched its tracker off.
 const MOVING_KMH_MIN: f64 = 15.0;
-const OPEN_MS_MAX: Millis = 6 * 3_600_000;
+pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
-const FORGOTTEN_MS: Millis = 600_000;
 /// If more than this many go silent at once, and more than still report, the feed has failed.
 const OUTAGE_VEHICLES_MIN: usize = 20;
 
-/// The last fixes of each watched vehicle that has been heard lately.
-#[derive(Default)]
-pub struct Lookout(Tracks);
+/// What is known of one watched vehicle.
+struct Watch {
+    fixes: Vec<Fix>,
+    /// No fix before this has been missed that could matter.
+    read_ms: Millis,
+    /// Whether the silence after its last fix has been judged.
+    is_judged: bool,
+}
+
+impl Watch {
+    fn last_ms(&self) -> Option<Millis> {
+        self.fixes.last().map(|fix| fix.time_ms)
+    }
+
+    /// Takes all its fixes of a span that begins at `from_ms` and is complete up to `read_ms`.
+    fn take(&mut self, settings: &Settings, fixes: &[Fix], from_ms: Millis, read_ms: Millis) {
+        let before_ms = self.last_ms();
+        if from_ms <= self.read_ms {
+            self.read_ms = self.read_ms.max(read_ms);
+        } else if Course::of(fixes, Millis::MAX).is_some() {
+            // They give the speed by themselves, so what was missed before them does not matter.
+            (self.fixes, self.read_ms) = (Vec::new(), read_ms);
+        }
+        self.fixes.extend(fixes);
+        self.fixes.sort_by_key(|fix| fix.time_ms);
+        self.fixes.dedup_by_key(|fix| fix.time_ms);
+        let Some(last_ms) = self.last_ms() else { return };
+        let stale = self.fixes.partition_point(|fix| fix.time_ms <= last_ms - KEPT_MS);
+        self.fixes.drain(..stale.saturating_sub(1));
+        if let [first, second, ..] = self.fixes[..]
+            && second.time_ms - first.time_ms > step_ms_max(settings)
+        {
+            self.fixes.remove(0);
+        }
+        self.fixes.shrink_to_fit();
+        self.is_judged &= before_ms == Some(last_ms);
+    }
+}
+
+pub struct Lookout {
+    watches: HashMap<Vehicle, Watch>,
+    /// From when the fixes of a vehicle that has no watch yet are needed, if not only the latest.
+    needed_ms: Option<Millis>,
+}
+
+/// Fixes that are further apart than this had a silence between them, and give no speed.
+fn step_ms_max(settings: &Settings) -> Millis {
+    settings.gap_ms_max + settings.lateness_ms
+}
+
+/// How long before a slice's end the fixes may lie that show a later silence.
+fn reach_ms(settings: &Settings) -> Millis {
+    settings.gap_ms_max + KEPT_MS + step_ms_max(settings)
+}
 
 impl Lookout {
-    /// Takes the latest fixes of all the watched vehicles. Returns those that have now been silent
-    /// for longer than a track can bridge, with their last fixes.
-    pub fn look(
-        &mut self,
+    /// One that carries on from another's [`Self::handover`].
+    pub fn new(needed_ms: Millis) -> Self {
+        Self { watches: HashMap::new(), needed_ms: Some(needed_ms) }
+    }
+
+    /// From when a successor needs the fixes, if all silences up to a slice are on record.
+    pub fn handover(&self, settings: &Settings, slice: Slice) -> Millis {
+        let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
+        behind.fold(settings.end_of(slice) - reach_ms(settings), Millis::min)
+    }
+
+    /// Follows these vehicles and no others. New ones are followed from `from_ms` on.
+    pub fn watch<'a>(&mut self, vehicles: impl Iterator<Item = &'a Vehicle>, from_ms: Millis) {
+        let read_ms = self.needed_ms.take().unwrap_or(from_ms);
+        let mut known = std::mem::take(&mut self.watches);
+        let new = || Watch { fixes: Vec::new(), read_ms, is_judged: false };
+        self.watches =
+            vehicles.map(|it| (it.clone(), known.remove(it).unwrap_or_else(new))).collect();
+    }
+
+    /// Takes the fixes from `from_ms` on, which are complete up to `read_ms`. Nothing is learnt of a
+    /// vehicle that is missing from them: its shard gave no answer.
+    pub fn take(&mut self, settings: &Settings, tracks: &Tracks, from_ms: Millis, read_ms: Millis) {
+        for (vehicle, fixes) in tracks {
+            if let Some(watch) = self.watches.get_mut(vehicle) {
+                watch.take(settings, fixes, from_ms, read_ms);
+            }
+        }
+    }
+
+    /// The vehicles that cannot be judged after a slice, each with from when its fixes are missing.
+    pub fn behind(
+        &self,
         settings: &Settings,
         slice: Slice,
-        latest: &Tracks,
-    ) -> Vec<(Vehicle, Vec<Fix>)> {
-        for (vehicle, fixes) in latest {
-            let Some((first, last)) = fixes.first().zip(fixes.last()) else { continue };
-            let track = self.0.entry(vehicle.clone()).or_default();
-            track.retain(|fix| fix.time_ms < first.time_ms);
-            track.extend(fixes);
-            let stale = track.partition_point(|fix| fix.time_ms <= last.time_ms - KEPT_MS);
-            track.drain(..stale.saturating_sub(1));
+    ) -> impl Iterator<Item = (&Vehicle, Millis)> {
+        let (all, end_ms) = (self.watches.iter(), settings.end_of(slice));
+        all.map(|(vehicle, watch)| (vehicle, watch.read_ms)).filter(move |it| it.1 < end_ms)
+    }
+
+    /// The silences that have come to be longer than a track can bridge, each as its first assessment.
+    /// Each is returned once, so the caller must see that it is recorded.
+    pub fn look(&mut self, settings: &Settings, slice: Slice) -> Vec<Assessment> {
+        let end_ms = settings.end_of(slice);
+        let heard = self.watches.values().filter(|it| it.last_ms() >= Some(end_ms)).count();
+        let mut silent = Vec::new();
+        for (vehicle, watch) in &mut self.watches {
+            let is_silent = watch.last_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
+            if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
+                watch.is_judged = true;
+                silent.push((vehicle, &watch.fixes));
+            }
         }
-        let heard_ms = settings.end_of(slice) - settings.gap_ms_max;
-        // Nothing is known of a vehicle that is missing from `latest`: its shard gave no answer.
-        self.0.retain(|_, track| track[track.len() - 1].time_ms > heard_ms - FORGOTTEN_MS);
-        let is_silent = |vehicle: &Vehicle, track: &mut Vec<Fix>| {
-            track[track.len() - 1].time_ms < heard_ms && latest.contains_key(vehicle)
-        };
+        if is_outage(silent.len(), heard) {
+            return Vec::new();
+        }
         let moved = |track: &[Fix]| {
             Course::of(track, Millis::MAX).is_some_and(|it| it.speed_kmh() >= MOVING_KMH_MIN)
         };
-        let silent: HashMap<_, _> = self.0.extract_if(is_silent).collect();
-        let is_heard = |fixes: &&Vec<Fix>| {
-            fixes.last().is_some_and(|fix| fix.time_ms >= settings.end_of(slice))
-        };
-        if silent.len() > OUTAGE_VEHICLES_MIN.max(latest.values().filter(is_heard).count()) {
-            return Vec::new();
-        }
-        silent.into_iter().filter(|(_, track)| moved(track)).collect()
+        let missed = silent.into_iter().filter(|(_, track)| moved(track));
+        missed.map(|(vehicle, track)| first_assessment(settings, slice, vehicle, track)).collect()
     }
 
     /// Why an open silence ends now, if it does.
@@ -63,48 +144,100 @@ impl Lookout {
         settings: &Settings,
         slice: Slice,
         id: &IncidentId,
-        is_watched: bool,
+        silence: &Silence,
     ) -> Option<SilenceEnd> {
-        if self.0.contains_key(&id.vehicle) {
-            Some(SilenceEnd::Reported)
-        } else if !is_watched {
-            Some(SilenceEnd::Unwatched)
-        } else {
-            ((slice - id.born) * settings.slice_ms >= OPEN_MS_MAX).then_some(SilenceEnd::TimedOut)
+        let Some(watch) = self.watches.get(&id.vehicle) else { return Some(SilenceEnd::Unwatched) };
+        if watch.last_ms() > Some(silence.last_fix_ms) {
+            return Some(SilenceEnd::Reported);
         }
+        ((slice - id.born) * settings.slice_ms >= OPEN_MS_MAX).then_some(SilenceEnd::TimedOut)
+    }
+}
+
+fn is_outage(silent: usize, heard: usize) -> bool {
+    silent > OUTAGE_VEHICLES_MIN.max(heard)
+}
+
+fn first_assessment(
+    settings: &Settings,
+    slice: Slice,
+    vehicle: &Vehicle,
+    track: &[Fix],
+) -> Assessment {
+    let (last, members) = (track[track.len() - 1], [vehicle.clone()]);
+    let born = settings.slice_of(last.time_ms + settings.gap_ms_max);
+    Assessment {
+        incident: IncidentId { born, vehicle: vehicle.clone(), subject: Subject::Silent },
+        slice,
+        raised: slice,
+        raised_at: Some(last.point),
+        called: slice,
+        place: last.point,
+        concern: None,
+        silence: Some(Silence { last_fix_ms: last.time_ms, ended: None }),
+        motion: facts::motion(&[(vehicle.clone(), track.to_vec())].into(), &members, last.time_ms),
+        others_near: None,
+        reasons: Vec::new(),
+        earlier: Vec::new(),
+        ruling: None,
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+    use std::ops::Range;
+
     use convoy_core::Point;
 
     use super::*;
 
-    /// Vehicles report every 10 s until 100 s. Returns who is found silent, and after which slice.
-    fn found(speeds_mps: &[f64]) -> Vec<(Slice, Vehicle)> {
-        let (mut lookout, settings, mut found) =
-            (Lookout::default(), Settings::default(), Vec::new());
-        for slice in 0..30 {
-            let track = |(number, speed): (usize, &f64)| {
-                let times = (slice - 3..slice + 5).filter(|tens| (0..=10).contains(tens));
+    /// Vehicles report every 10 s until 100 s. Nobody looks during some slices, and then a successor
+    /// does. Returns the silences that are found.
+    fn found(settings: Settings, speeds_mps: &[f64], unseen: Range<Slice>) -> Vec<String> {
+        let vehicles = Vec::from_iter((0..speeds_mps.len()).map(|it| format!("v{it}").into()));
+        let saved = |from_ms: Millis, slice: Slice| -> Tracks {
+            let track = |speed: &f64| {
+                let times = (0..=10.min(slice + 4)).filter(|tens| tens * 10_000 >= from_ms);
                 let place = |tens| Point::from_degrees(0.0, speed * 10.0 * tens as f64 / 111_195.0);
-                (
-                    format!("v{number}").into(),
-                    times.map(|it| Fix::new(it * 10_000, place(it))).collect(),
-                )
+                times.map(|it| Fix::new(it * 10_000, place(it))).collect()
             };
-            let latest = speeds_mps.iter().enumerate().map(track).collect();
-            found.extend(
-                lookout.look(&settings, slice, &latest).into_iter().map(|it| (slice, it.0)),
-            );
+            vehicles.iter().cloned().zip(speeds_mps.iter().map(track)).collect()
+        };
+        let (mut lookout, mut handover_ms, mut found) = (Lookout::new(0), 0, Vec::new());
+        for slice in (0..60).filter(|slice| !unseen.contains(slice)) {
+            if slice == unseen.end {
+                lookout = Lookout::new(handover_ms);
+            }
+            let (from_ms, end_ms) = (settings.start_of(slice - 5), settings.end_of(slice));
+            lookout.watch(vehicles.iter(), from_ms);
+            lookout.take(&settings, &saved(from_ms, slice), from_ms, end_ms);
+            if let Some(from_ms) = lookout.behind(&settings, slice).map(|it| it.1).min() {
+                lookout.take(&settings, &saved(from_ms, slice), from_ms, end_ms);
+            }
+            found.extend(lookout.look(&settings, slice).iter().map(|it| it.incident.to_string()));
+            handover_ms = lookout.handover(&settings, slice);
         }
         found
     }
 
     #[test]
     fn only_a_vehicle_that_was_moving_is_missed_and_not_when_the_whole_feed_fails() {
-        assert_eq!(found(&[20.0, 0.5]), [(16, "v0".into())]);
-        assert_eq!(found(&[20.0; 100]), []);
+        assert_eq!(found(Settings::default(), &[20.0, 0.5], 0..0), ["silent-16-v0"]);
+        assert_eq!(found(Settings::default(), &[20.0; 100], 0..0), [""; 0]);
+    }
+
+    #[test]
+    fn a_silence_is_found_once_although_the_shards_still_have_its_last_fixes() {
+        let settings = Settings { gap_ms_max: 30_000, ..Settings::default() };
+        assert_eq!(found(settings, &[20.0], 0..0), ["silent-13-v0"]);
+    }
+
+    #[test]
+    fn a_successor_finds_the_same_silence_whenever_it_takes_over() {
+        for (first, length) in (0..25).flat_map(|first| [0, 2, 30].map(|length| (first, length))) {
+            let found = found(Settings::default(), &[20.0, 0.5], first..first + length);
+            assert_eq!(BTreeSet::from_iter(found), ["silent-16-v0".to_owned()].into());
+        }
     }
 }

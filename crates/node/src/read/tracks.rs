@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Fix, Millis, Vehicle};
 use convoy_detect::shard_of;
-use convoy_service::ServiceError;
+use convoy_service::{Service, ServiceError};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,11 @@ impl Call for ReadTracks {
         let copy = node.shard_copy(self.shard)?;
         require_current(&copy.replica)?;
         let (settings, window) = (copy.machine.charter.settings, &self.window);
+        // A copy that is back from a pause takes itself for current, and would show vehicles as silent.
+        let closed = settings.closed_at(node.now_ms().min(window.end));
+        if copy.machine.glance(|state| state.shard.next()).await <= closed {
+            copy.replica.read_barrier().await?;
+        }
         let received = window.start.saturating_sub(settings.ahead_ms_max)
             ..window.end.saturating_add(settings.lateness_ms + settings.slice_ms);
         let query =
