@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::newcomers;
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use crate::Node;
-use crate::clock::{Bounds, since_close, until_close};
+use crate::clock::{Bounds, TOLERANCE_MS, real_span, until_close};
 use crate::cluster::hosting::require_leading;
 use crate::codec::decode;
 use crate::rpc::{Fault, Result, unavailable};
@@ -21,10 +21,6 @@ use crate::shard::{Command, ShardCopy};
 /// How long after the first call of a wave the other gateways' are waited for.
 const LINGER: Duration = Duration::from_millis(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// How long a new leader holds back a seal, so that the fixes that gateways were holding land first.
-const GRACE: Duration = Duration::from_millis(60);
-/// Fixes wait for a seal that is further overdue, as after downtime.
-const OVERDUE_MAX: Duration = Duration::from_secs(3);
 /// With this many closed slices still to detect, a shard takes no more fixes.
 const LAG_SLICES_MAX: Slice = 30;
 
@@ -138,7 +134,7 @@ pub async fn commit_fixes(node: Arc<Node>) {
 
 async fn commit(node: &Node, batch: &Batch) -> Outcome {
     let copy = node.shard_copy(batch.shard())?;
-    let (received_ms, latest_ms) = stamp(node, &copy)?.into_inner();
+    let (received_ms, latest_ms) = stamp(node, &copy).await?.into_inner();
     let mut bytes = Vec::with_capacity(batch.bytes());
     batch.write_to(&mut bytes);
     let mut verdicts: Vec<_> = decode(&copy.propose(Command::Fixes { received_ms }, &bytes).await?);
@@ -146,8 +142,8 @@ async fn commit(node: &Node, batch: &Batch) -> Outcome {
     Ok(verdicts)
 }
 
-/// `received` may be behind the true time: by a late reading of a clock, or because it is held
-/// before an overdue close. A fix that is ahead only for that reason is not refused for good.
+/// `received` may be behind the true time: by a late reading of a clock. A fix that is ahead only
+/// for that reason is not refused for good.
 fn excuse_ahead(batch: &Batch, verdicts: &mut [Verdict], allowed_ms: Millis) {
     if !verdicts.contains(&Verdict::Ahead) {
         return;
@@ -159,27 +155,49 @@ fn excuse_ahead(batch: &Batch, verdicts: &mut [Verdict], allowed_ms: Millis) {
     }
 }
 
-fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
-    let (now_ms, charter) = (agreed_ms(node, copy)?, &copy.machine.charter);
-    let open = copy.machine.progress.borrow().sealed + 1;
-    if since_close(charter, open, *now_ms.start()) > OVERDUE_MAX {
-        return Err(Fault::Elsewhere(Some(node.id)));
+/// The time for fixes that are proposed at once. It never steps back, and every slice that has closed
+/// by then is sealed first, so no fix is dated before it came.
+async fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
+    loop {
+        let now_ms = agreed_ms(node, copy)?;
+        let stamp_ms = copy.machine.note_stamp(*now_ms.start());
+        let closed = copy.machine.charter.settings.closed_at(stamp_ms);
+        if closed <= copy.machine.progress.borrow().sealed {
+            return Ok(stamp_ms..=stamp_ms.max(*now_ms.end()));
+        }
+        copy.propose(Command::Seal(closed), &[]).await?;
     }
-    Ok(now_ms)
+}
+
+/// Returns once every fix that will ever be dated before `until_ms` has been applied. It does nothing
+/// for an instant that is further ahead than clocks may differ, or while the shard has no time.
+pub async fn settle_until(node: &Node, shard: usize, until_ms: Millis) -> Result<()> {
+    let copy = node.shard_copy(shard)?;
+    let charter = &copy.machine.charter;
+    while until_ms > charter.settings.close_of(copy.machine.progress.borrow().sealed) {
+        let Ok(now_ms) = agreed_ms(node, &copy) else { break };
+        let left = real_span(until_ms.saturating_sub(*now_ms.start()), charter.clock_speed);
+        if left.is_zero() {
+            // An empty batch follows all that were stamped earlier, and tells later leaders its stamp.
+            let empty = Part { shard, fixes: FixBatch::default(), ticket: None };
+            let outcome = node.ingest.leader.queue.push(vec![empty], None).await.pop();
+            return outcome.ok_or(Fault::Elsewhere(None))?.1.map(drop);
+        }
+        if left > real_span(TOLERANCE_MS, 1) {
+            break;
+        }
+        sleep(left).await;
+    }
+    require_leading(&copy.replica)
 }
 
 pub async fn seal_slices(node: Arc<Node>, copy: Arc<ShardCopy>) {
     let charter = &copy.machine.charter;
-    let mut graced_term = None;
     loop {
         let changed = copy.replica.changed();
-        let state = copy.replica.state();
-        if !state.leading {
+        if !copy.replica.state().leading {
             changed.await;
             continue;
-        }
-        if graced_term.replace(state.term) != Some(state.term) {
-            sleep(GRACE).await;
         }
         let sealed = copy.machine.progress.borrow().sealed;
         let pause = match agreed_ms(&node, &copy).map(|now_ms| *now_ms.start()) {

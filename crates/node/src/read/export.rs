@@ -147,6 +147,7 @@ impl Call for ListArchive {
         let Self(query) = self;
         let copy = node.shard_copy(query.shard)?;
         let history = node.histories.of(group_of(query.shard))?;
+        crate::ingest::leader::settle_until(node, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
         let look = copy.machine.peek(|state| {
             (query.sources(state, &history), state.archive.unfiled_in(&query.window).cloned())

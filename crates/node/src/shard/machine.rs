@@ -11,6 +11,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -77,6 +78,8 @@ pub struct ShardMachine {
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
     state: Arc<RwLock<State>>,
     pub progress: watch::Sender<Progress>,
+    /// The latest `received` time that this copy has seen or given. No part of the replicated state.
+    stamp_ms: AtomicI64,
 }
 
 impl State {
@@ -169,8 +172,14 @@ impl ShardMachine {
             proposers: Arc::default(),
             checkpoint_turn: node.checkpoint_turn.clone(),
             progress: watch::Sender::new(state.progress()),
+            stamp_ms: AtomicI64::new(0),
             state: Arc::new(RwLock::new(state)),
         }
+    }
+
+    /// Returns the latest of all the stamps so far.
+    pub fn note_stamp(&self, stamp_ms: Millis) -> Millis {
+        self.stamp_ms.fetch_max(stamp_ms, Relaxed).max(stamp_ms)
     }
 
     /// Takes a short look at the state.
@@ -298,6 +307,9 @@ impl Machine for ShardMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
         let mut applied = Applied::default();
+        if let Command::Fixes { received_ms } | Command::PackedFixes { received_ms } = command {
+            self.note_stamp(received_ms);
+        }
         match command {
             Command::Fixes { received_ms } => {
                 applied.reply = self.ingest(PackedFixes::named(payload, received_ms)).await;

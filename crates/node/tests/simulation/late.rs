@@ -1,9 +1,13 @@
 //! Fixes that come just before and just after their slice's close.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+
 use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
 use convoy_service::Service;
-use futures::future::join_all;
-use tokio::time::sleep;
+use futures::TryStreamExt;
+use futures::future::{join, join_all, join3};
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{CLOCK_SPEED, Cluster};
 use crate::runner::run_all;
@@ -73,5 +77,83 @@ fn no_batching_carries_a_fix_past_its_close() {
         for _ in 0..3 {
             probe_before_close(&cluster).await;
         }
+    });
+}
+
+/// Just before a close, one machine dies and another pauses, so that the elections come after it.
+async fn hold_elections_past_a_close(cluster: &Cluster, seed: u64) {
+    let settings = cluster.charter().settings;
+    let close_ms = settings.close_of(settings.closed_at(cluster.now_ms()) + 2);
+    sleep(seconds(((close_ms - cluster.now_ms()) / Millis::from(CLOCK_SPEED) - 10) as f64 / 1e3))
+        .await;
+    let paused = &cluster.servers[2].address;
+    cluster.crash(1);
+    cluster.net.isolate(paused);
+    sleep(seconds(0.4 + 0.1 * seed as f64)).await;
+    cluster.net.rejoin(paused);
+    sleep(seconds(2.0)).await;
+    cluster.start(1).await;
+}
+
+/// Sends a fix every 5 ms, of the slice that has closed last or of the present. Returns each saved
+/// one's vehicle, with the time of its sending.
+async fn send_steadily(cluster: &Cluster, for_s: u32, are_late: bool) -> BTreeMap<Vec<u8>, Millis> {
+    let (settings, node) = (cluster.charter().settings, cluster.node(0).unwrap());
+    let send = async |turn: u32| {
+        sleep(seconds(f64::from(turn) * 0.005)).await;
+        let (sent_ms, vehicle) = (cluster.now_ms(), format!("v{turn}").into_bytes());
+        // The cluster's clocks know each other only to a call's time.
+        let closed_ms = settings.end_of(settings.closed_at(sent_ms - 25)) - 1;
+        let fix =
+            Fix::new(if are_late { closed_ms } else { sent_ms }, Point { lat_e7: 1, lon_e7: 1 });
+        let mut batch = FixBatch::default();
+        batch.push(&vehicle, &fix).unwrap();
+        (node.ingest("", batch).await.verdicts[0] == Verdict::Saved).then_some((vehicle, sent_ms))
+    };
+    join_all((0..200 * for_s).map(send)).await.into_iter().flatten().collect()
+}
+
+#[test]
+fn a_fix_that_is_sent_after_its_close_is_not_saved_by_a_new_leader() {
+    run_all(0..8, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(6.0)).await;
+        let (saved, ()) =
+            join(send_steadily(&cluster, 8, true), hold_elections_past_a_close(&cluster, seed))
+                .await;
+        assert_eq!(saved, BTreeMap::new());
+    });
+}
+
+/// Each window ends at the instant at which it is asked for.
+#[test]
+fn exports_of_consecutive_windows_hold_every_fix() {
+    run_all(0..8, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        // Once the machine in the middle is gone, the agreed time steps back.
+        for (server, error_ms) in cluster.servers.iter().zip([0, 0, -400 * (seed as i64 % 2)]) {
+            server.clock_error_ms.store(error_ms, Relaxed);
+        }
+        sleep(seconds(6.0)).await;
+        let node = cluster.node(0).unwrap();
+        let (mut exported, mut from_ms) = (BTreeSet::new(), 0);
+        let read = async {
+            for _ in 0..400 {
+                let until_ms = cluster.now_ms();
+                let window = node.export(from_ms, until_ms).await.unwrap().try_collect::<Vec<_>>();
+                if let Ok(Ok(batches)) = timeout(seconds(0.6), window).await {
+                    let vehicles =
+                        batches.iter().flat_map(|it| it.iter().map(|row| row.0.to_vec()));
+                    exported.extend(vehicles);
+                    from_ms = until_ms;
+                }
+                sleep(seconds(0.02)).await;
+            }
+        };
+        let faults = hold_elections_past_a_close(&cluster, seed);
+        let (saved, (), ()) = join3(send_steadily(&cluster, 8, false), faults, read).await;
+        assert!(saved.len() > 800, "only {} were saved", saved.len());
+        let missed = saved.iter().filter(|(vehicle, _)| !exported.contains(*vehicle));
+        assert_eq!(missed.count(), 0, "saved fixes are in no window");
     });
 }
