@@ -44,6 +44,7 @@ pub struct Node {
     pub(crate) view: watch::Sender<Option<Arc<View>>>,
     pub(crate) copies: Mutex<Copies>,
     pub(crate) peers: Peers,
+    pub(crate) detours: crate::cluster::detours::Detours,
     /// Whom to call first for each group.
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
@@ -91,6 +92,7 @@ impl Node {
             view: watch::Sender::new(view.map(Arc::new)),
             copies: Mutex::default(),
             peers: Peers::default(),
+            detours: Default::default(),
             leaders: Mutex::default(),
             coordinator_clock: Mutex::default(),
             holdover: Mutex::default(),

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::cluster::detours::Detour;
 use crate::cluster::topology::CONTROL;
 use crate::cluster::version;
 use crate::codec::encode;
@@ -232,17 +233,15 @@ impl Node {
         })
     }
 
-    /// Has `via` make a call to a node that this one cannot reach.
-    async fn call_via<C: Tagged>(
+    /// Calls a peer by a given detour, or else directly, and casts no doubt on any link.
+    pub(crate) async fn call_by<C: Tagged>(
         &self,
-        via: &str,
-        to: NodeId,
+        detour: Option<&Detour>,
+        to: &str,
         call: &C,
         body: Bytes,
     ) -> Result<C::Reply> {
-        let lane = LANES.iter().position(|lane| *lane == C::LANE).expect("every lane is listed");
-        let head = self.head(RELAY_TAG, &(to, lane, self.head(C::TAG, call)));
-        read_reply(via, &self.send(via, C::LANE, head, body).await?)
+        read_reply(to, &self.send_by(detour, to, C::LANE, self.head(C::TAG, call), body).await?)
     }
 
     async fn relay(&self, call: &[u8], body: Bytes) -> Result<Bytes> {
@@ -251,7 +250,7 @@ impl Node {
         let view = self.view()?;
         let (to, lane) =
             view.topology.nodes.get(&to).zip(LANES.get(lane)).ok_or(Fault::Elsewhere(None))?;
-        self.send(&to.address, *lane, head, body).await
+        self.send_by(None, &to.address, *lane, head, body).await
     }
 
     fn head(&self, tag: u8, call: &impl Serialize) -> Bytes {
@@ -259,16 +258,42 @@ impl Node {
     }
 
     async fn send(&self, to: &str, lane: Lane, head: Bytes, body: Bytes) -> Result<Bytes> {
+        if let Some(detour) = self.detour(to) {
+            return self.send_by(Some(&detour), to, lane, head, body).await;
+        }
+        tokio::select! {
+            biased;
+            reply = self.send_by(None, to, lane, head, body) => reply.inspect_err(|_| self.doubt(to)),
+            () = self.until_bypassed(to) => Err(Fault::Unreachable(to.into())),
+        }
+    }
+
+    async fn send_by(
+        &self,
+        detour: Option<&Detour>,
+        to: &str,
+        lane: Lane,
+        head: Bytes,
+        body: Bytes,
+    ) -> Result<Bytes> {
         self.meters.calls.fetch_add(1, Ordering::Relaxed);
         let tag = head.first().copied();
-        self.env.network.call(to, lane, head, body).await.map_err(|error| {
+        let (first, head) = match detour {
+            Some(Detour { via, to }) => {
+                let lane = LANES.iter().position(|it| *it == lane).expect("every lane is listed");
+                (via.as_str(), self.head(RELAY_TAG, &(to, lane, head)))
+            }
+            None => (to, head),
+        };
+        self.env.network.call(first, lane, head, body).await.map_err(|error| {
             tracing::debug!(%error, tag, "call failed");
             Fault::Unreachable(to.into())
         })
     }
 
     /// Calls one holder. If that names a leader which has been `silent` to this node, only the
-    /// link between the two may be down, so the holder is asked to pass the call on.
+    /// link between the two may be down, so the holder is asked to pass the call on. That spares
+    /// the wait for a lasting detour.
     pub(crate) async fn call_holder<C: Tagged>(
         &self,
         address: &str,
@@ -280,7 +305,7 @@ impl Node {
         // end sooner, so one that is begun during a silence is given up with the node.
         let down = async {
             while self.is_silent(address) {
-                if self.env.network.silence(address) == Duration::MAX {
+                if self.silence(address) == Duration::MAX {
                     return Some(());
                 }
                 sleep(RETRY_PAUSE).await;
@@ -294,7 +319,8 @@ impl Node {
         };
         match reply {
             Err(Fault::Elsewhere(Some(leader))) if silent.contains(&leader) => {
-                let relayed = self.call_via(address, leader, call, body.clone()).await;
+                let detour = Detour { via: address.into(), to: leader };
+                let relayed = self.call_by(Some(&detour), address, call, body.clone()).await;
                 // The holder has answered, whatever the leader did.
                 relayed.map_err(|fault| match fault {
                     Fault::Unreachable(_) => Fault::Elsewhere(None),
@@ -322,7 +348,7 @@ impl Node {
                 let hint = self.leaders.lock().get(&group).copied();
                 let rank = |&place: &usize| {
                     let (id, address) = &holders[place];
-                    (self.env.network.silence(address) == Duration::MAX, Some(*id) != hint)
+                    (self.silence(address) == Duration::MAX, Some(*id) != hint)
                 };
                 let next = (0..holders.len()).min_by_key(rank).unwrap_or(0);
                 let (id, address) = holders.remove(next);

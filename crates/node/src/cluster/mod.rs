@@ -4,13 +4,15 @@
 //! [`heartbeat`], and its [`steward`] changes the topology as [`placement`] advises. Each node
 //! acts on the topology by itself: [`hosting`] starts and discards its copies, and [`leadership`]
 //! moves the voters and the lead of the groups that it leads, also away from its own [`lag`]. Only nodes
-//! that share a group exchange pulses ([`peers`]), so calls grow in step with the nodes.
+//! that share a group exchange pulses ([`peers`]), so calls grow in step with the nodes. Calls take
+//! [`detours`] round a bad link.
 //!
 //! The cluster's [`version`] lets nodes be upgraded one at a time.
 //!
 //! For what three copies cannot mend, there are [`backup`], [`restore`] and the list of [`losses`].
 
 pub mod backup;
+pub mod detours;
 pub mod founding;
 pub mod heartbeat;
 pub mod holdover;

@@ -41,7 +41,7 @@ impl Node {
 
     /// A reason to do without a peer where that is cheap, and no proof that it has failed.
     pub(crate) fn is_silent(&self, peer: &str) -> bool {
-        self.env.network.silence(peer) >= FALTER
+        self.silence(peer) >= FALTER
     }
 
     /// Likewise: it is silent or slow, or its answers have just begun to lag.
@@ -57,7 +57,9 @@ impl Node {
 
     fn note_lag(&self) {
         // A slow node hands over by itself, but its word may take longer than a dead one's silence.
-        self.host.set_shunned(self.peers.stragglers(self.config.silence));
+        let stragglers = self.peers.stragglers(self.config.silence);
+        stragglers.iter().for_each(|peer| self.doubt(peer));
+        self.host.set_shunned(stragglers);
         let (round_trip, lags) = self.peers.nearest_and_lags();
         // A copy that is still loading is out of the way already.
         let has_backlog = self.has_backlog() && self.has_caught_up();
@@ -259,7 +261,11 @@ fn fellows(node: &Node) -> BTreeSet<Address> {
     holders.filter(|(id, _)| *id != node.id).map(|(_, address)| address).collect()
 }
 
+/// It takes no detour, since it stands for the logs' messages, which take none.
 async fn pulse(node: &Arc<Node>, address: Address) {
-    let answer = node.call(&address, &Pulse, Bytes::new()).await;
+    let answer = node.call_by(None, &address, &Pulse, Bytes::new()).await;
+    if answer.is_err() {
+        node.doubt(&address);
+    }
     node.peers.end_pulse(&address, answer.ok());
 }

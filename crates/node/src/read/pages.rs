@@ -116,6 +116,9 @@ impl Call for ReadFeed {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<PackedPage> {
         let (control, first) = (node.control_copy()?, node.known_charter()?.first_slice);
         require_current(&control.replica)?;
+        if node.follows_from_afar(&control.replica) {
+            return Err(crate::rpc::Fault::Elsewhere(control.replica.state().leader));
+        }
         let awaited = if let Self::After(after) = self { after.max(first - 2) } else { first - 2 };
         let mut news = control.machine.published();
         timeout(POLL, news.wait_for(|&published| published > awaited)).await.ok();

@@ -140,7 +140,7 @@ fn culprit(node: &Node, control: &ControlCopy, slice: Slice) -> Option<Address> 
         // A worker that is known to be down fails the attempt by itself.
         silent
             .pop_first()
-            .filter(|at| silent.is_empty() && node.env.network.silence(at) < Duration::MAX)
+            .filter(|at| silent.is_empty() && node.silence(at) < Duration::MAX)
             .cloned()
     } else {
         let leader = state.leader?;

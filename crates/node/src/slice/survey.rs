@@ -79,7 +79,9 @@ impl Call for Survey {
                 let look = copy.machine.glance(|state| Standpoint {
                     shard,
                     leading: replica.leading,
-                    in_step: replica.leader.is_some() && node.disk_delay() <= DISK_DELAY_MAX,
+                    in_step: replica.leader.is_some()
+                        && !node.follows_from_afar(&copy.replica)
+                        && node.disk_delay() <= DISK_DELAY_MAX,
                     applied: replica.applied,
                     next: state.shard.next(),
                     idle_until: state.idle_until(),

@@ -70,6 +70,15 @@ impl Cluster {
         cluster.found_on(machines * nodes_each).await
     }
 
+    /// Founds a cluster with a node on each of these machines. The first three must be 0, 1 and 2.
+    pub async fn found_uneven(seed: u64, machines: Vec<usize>) -> Arc<Self> {
+        let mut cluster = Self { machines: 3, ..Self::new(seed, machines.len(), 1, usize::MAX) };
+        for (index, (server, &machine)) in cluster.servers.iter_mut().zip(&machines).enumerate() {
+            (server.address, server.machine) = (format!("machine{machine}:{index}"), machine);
+        }
+        cluster.found_on(machines.len()).await
+    }
+
     /// Founds a cluster on the first machine alone. The others are not started.
     pub async fn found_alone(seed: u64, machines: usize) -> Arc<Self> {
         Self { seeds: 1, ..Self::new(seed, machines, 1, usize::MAX) }.found_on(1).await
@@ -215,7 +224,7 @@ impl Cluster {
 
     /// The servers on a machine.
     pub fn on(&self, machine: usize) -> Vec<usize> {
-        (machine..self.servers.len()).step_by(self.machines).collect()
+        (0..self.servers.len()).filter(|&index| self.servers[index].machine == machine).collect()
     }
 
     pub fn nodes(&self) -> Vec<Arc<Node>> {

@@ -15,6 +15,7 @@ mod history;
 mod large;
 mod late;
 mod leaderless;
+mod links;
 mod losses;
 mod moves;
 mod pair;

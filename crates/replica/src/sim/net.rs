@@ -43,6 +43,8 @@ struct State {
     busy_until: BTreeMap<(Address, Address, Lane), Instant>,
     bytes_sent: BTreeMap<Lane, u64>,
     slowness: BTreeMap<Address, Slowness>,
+    /// What takes the place of that, from one node to another.
+    link_slowness: BTreeMap<(Address, Address), Slowness>,
     /// The notes under way from one node to another.
     notes: BTreeMap<(Address, Address), mpsc::UnboundedSender<Note>>,
 }
@@ -79,7 +81,8 @@ impl State {
     /// When a message that sets out now arrives, and whether it is lost instead.
     fn launch(&mut self, from: &str, to: &str, lane: Lane, bytes: usize) -> (Instant, bool) {
         *self.bytes_sent.entry(lane).or_default() += bytes as u64;
-        let (now, slowness) = (Instant::now(), self.slowness.get(from).cloned());
+        let of_link = self.link_slowness.get(&(from.to_owned(), to.to_owned()));
+        let (now, slowness) = (Instant::now(), of_link.or(self.slowness.get(from)).cloned());
         let bytes_per_s = slowness.as_ref().map_or(f64::INFINITY, |it| it.bytes_per_s);
         let busy = self.busy_until.entry((from.to_owned(), to.to_owned(), lane)).or_insert(now);
         *busy = now.max(*busy)
@@ -122,6 +125,7 @@ impl SimNet {
             busy_until: BTreeMap::new(),
             bytes_sent: BTreeMap::new(),
             slowness: BTreeMap::new(),
+            link_slowness: BTreeMap::new(),
             notes: BTreeMap::new(),
         };
         Self { state: Arc::new(Mutex::new(state)), changed: Arc::default() }
@@ -187,6 +191,18 @@ impl SimNet {
     /// Slows all that one node sends. The default ends that.
     pub fn set_slowness(&self, address: &str, slowness: Slowness) {
         self.state.lock().slowness.insert(address.to_owned(), slowness);
+    }
+
+    /// Slows only what `from` sends to `to`. On a link that has become wider, new messages do not
+    /// wait for those that set out at the old speed.
+    pub fn set_link_slowness(&self, from: &str, to: &str, slowness: Slowness) {
+        let (mut state, link) = (self.state.lock(), (from.to_owned(), to.to_owned()));
+        if state.link_slowness.get(&link).is_some_and(|old| old.bytes_per_s < slowness.bytes_per_s)
+        {
+            state.busy_until.retain(|lane, _| (&lane.0, &lane.1) != (&link.0, &link.1));
+            state.notes.remove(&link);
+        }
+        state.link_slowness.insert(link, slowness);
     }
 
     pub fn bytes_sent(&self, lane: Lane) -> u64 {

@@ -1,0 +1,155 @@
+//! Ways round a link between two nodes that is cut or congested, while both are well.
+//!
+//! A call that fails or lasts casts *doubt* on its link. The peer is then pulsed both directly and
+//! through other machines. If only the latter is prompt, every call takes that *detour* until the
+//! link is prompt again. A peer that is dead, paused or slow is no better by any way, and gets none.
+//!
+//! The logs' own messages take no detour, since a log needs only a majority.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_net::Address;
+use convoy_replica::{NodeId, Replica};
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::peers::Pulse;
+use super::topology::Standing;
+use crate::Node;
+
+/// How many other nodes are asked at a time to pass a pulse on.
+const GO_BETWEENS: usize = 2;
+
+#[derive(Clone, PartialEq)]
+pub struct Detour {
+    pub via: Address,
+    pub to: NodeId,
+}
+
+#[derive(Default)]
+struct Watch {
+    detour: Option<Detour>,
+    /// Whether there is new doubt since the last look.
+    is_doubted: bool,
+}
+
+/// The peers whose links are being watched.
+#[derive(Default)]
+pub struct Detours(Mutex<BTreeMap<Address, Watch>>);
+
+impl Node {
+    pub(crate) fn detour(&self, peer: &str) -> Option<Detour> {
+        self.detours.0.lock().get(peer)?.detour.clone()
+    }
+
+    /// [`convoy_net::Network::silence`], of the way that calls to the peer take.
+    pub(crate) fn silence(&self, peer: &str) -> Duration {
+        self.env.network.silence(self.detour(peer).as_ref().map_or(peer, |detour| &detour.via))
+    }
+
+    /// Whether a copy hears from its leader over a bad link, and so may be any way behind.
+    pub(crate) fn follows_from_afar(&self, replica: &Replica) -> bool {
+        let state = replica.state();
+        state
+            .leader
+            .and_then(|id| state.voters.get(&id))
+            .is_some_and(|at| self.detour(at).is_some())
+    }
+
+    pub(crate) fn doubt(&self, peer: &str) {
+        if peer == self.config.address {
+            return;
+        }
+        let mut watches = self.detours.0.lock();
+        match watches.get_mut(peer) {
+            Some(watch) => watch.is_doubted = true,
+            None => {
+                watches.insert(peer.into(), Watch::default());
+                self.spawn(watch(self.shared(), peer.into()));
+            }
+        }
+    }
+
+    /// Runs beside a direct call, and returns if that had better be made again by a detour.
+    pub(crate) async fn until_bypassed(&self, peer: &str) {
+        loop {
+            sleep(self.config.silence).await;
+            if self.detour(peer).is_some() {
+                return;
+            }
+            self.doubt(peer);
+        }
+    }
+}
+
+async fn watch(node: Arc<Node>, peer: Address) {
+    for round in 0.. {
+        let found = look(&node, &peer, round).await;
+        if found != node.detour(&peer) {
+            match &found {
+                Some(Detour { via, .. }) => tracing::warn!(peer, via, "going round a bad link"),
+                None => tracing::info!(peer, "no longer going round a link"),
+            }
+        }
+        let is_needed = found.is_some();
+        node.detours.0.lock().entry(peer.clone()).or_default().detour = found;
+        sleep(node.config.silence).await;
+        let mut watches = node.detours.0.lock();
+        let is_doubted =
+            watches.get_mut(&peer).is_some_and(|it| std::mem::take(&mut it.is_doubted));
+        if !is_needed && !is_doubted {
+            watches.remove(&peer);
+            return;
+        }
+    }
+}
+
+/// A detour, if it is prompt and the link takes over twice as long and a silence more.
+async fn look(node: &Node, peer: &str, round: usize) -> Option<Detour> {
+    let (asked, silence) = (Instant::now(), node.config.silence);
+    let mut direct = pin!(node.call_by(None, peer, &Pulse, Bytes::new()));
+    let early = timeout(silence / 2, &mut direct).await;
+    if let Ok(Ok(_)) = early {
+        return None;
+    }
+    let (detour, round_trip) = find(node, peer, round).await?;
+    let is_prompt = early.is_err()
+        && timeout_at(asked + 2 * round_trip + silence, direct).await.is_ok_and(|it| it.is_ok());
+    (!is_prompt).then_some(detour)
+}
+
+/// The first of a few detours to answer in time, and how long it took. Each round tries others,
+/// after the one in use.
+async fn find(node: &Node, peer: &str, round: usize) -> Option<(Detour, Duration)> {
+    let view = node.view().ok()?;
+    let members = || view.topology.nodes.iter().filter(|(_, it)| it.standing != Standing::Replaced);
+    let (&to, far) = members().find(|(_, it)| it.address == peer)?;
+    let others = members().map(|(_, it)| it).filter(|it| {
+        ![&far.machine, &node.config.machine].contains(&&it.machine)
+            && node.env.network.silence(&it.address) < Duration::MAX
+    });
+    let mut ways = Vec::from_iter(others.map(|it| Detour { via: it.address.clone(), to }));
+    let first = (node.id as usize).wrapping_add(round * GO_BETWEENS).checked_rem(ways.len())?;
+    ways.rotate_left(first);
+    ways.truncate(GO_BETWEENS);
+    for ways in [Vec::from_iter(node.detour(peer)), ways] {
+        let asked = Instant::now();
+        let try_way = |way: Detour| {
+            Box::pin(async move {
+                node.call_by(Some(&way), peer, &Pulse, Bytes::new()).await.map(|_| way)
+            })
+        };
+        if !ways.is_empty()
+            && let Ok(Ok((way, _))) =
+                timeout(node.config.silence, select_ok(ways.into_iter().map(try_way))).await
+        {
+            return Some((way, asked.elapsed()));
+        }
+    }
+    None
+}
