@@ -121,7 +121,7 @@ pub async fn log(
 }
 
 /// The number of the last entry made before an hour, by bisection.
-async fn last_before(
+pub async fn last_before(
     service: &dyn convoy_service::Service,
     hour: Hour,
 ) -> convoy_service::Result<u64> {

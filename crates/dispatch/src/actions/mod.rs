@@ -11,19 +11,18 @@ pub mod log;
 pub mod pins;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, ErrorBody, JsonBody, scope};
 use convoy_service::{
-    Append, Hour, Ledger, LedgerQuery, RecordChange, Result, Service, ServiceError,
+    Append, ClusterVersion, Hour, Ledger, LedgerQuery, RecordChange, Result, Service, ServiceError,
 };
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use self::log::ActionsPage;
+use crate::board::Dossier;
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::query::Detail;
 use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
@@ -61,12 +60,18 @@ pub struct Action {
     pub note_only: bool,
 }
 
-/// Gives each of some incidents, which lived in these hours, its actions.
+/// Gives each of some incidents its actions.
 pub async fn join(
     service: &dyn Service,
     incidents: Vec<(IncidentId, Incident)>,
-    hours: RangeInclusive<Hour>,
-) -> Result<Vec<(IncidentId, Incident, Vec<Action>)>> {
+) -> Result<Vec<Dossier>> {
+    let settings = service.charter()?.settings;
+    let hour_of = |slice| ledger::hour_of(&settings, slice);
+    let first = incidents.iter().map(|(id, _)| hour_of(id.born)).min();
+    let last = incidents.iter().map(|(_, it)| it.ended.map_or(Hour::MAX, hour_of)).max();
+    let Some(hours) = first.zip(last).map(|(first, last)| first..=last) else {
+        return Ok(Vec::new());
+    };
     let mut actions =
         BTreeMap::from_iter(incidents.iter().map(|(id, _)| (id.to_string(), Vec::new())));
     let keys = actions.keys().cloned().collect();
@@ -76,7 +81,7 @@ pub async fn join(
     }
     let join = |(id, incident): (IncidentId, _)| {
         let actions = actions.remove(&id.to_string()).unwrap_or_default();
-        (id, incident, actions)
+        Dossier { id, incident, actions }
     };
     Ok(incidents.into_iter().map(join).collect())
 }
@@ -105,6 +110,16 @@ struct Decision {
 }
 
 impl NewAction {
+    /// Returns the actions that were stored. `token` is the name of the caller's.
+    pub async fn take(
+        self,
+        dispatch: &Dispatch,
+        token: Option<String>,
+        ids: &BTreeSet<String>,
+    ) -> std::result::Result<Vec<Action>, ApiError> {
+        self.check(token)?.commit(dispatch, ids).await
+    }
+
     fn check(self, token: Option<String>) -> std::result::Result<Decision, ApiError> {
         let Self { state, if_state, note, by } = self;
         check_length("note", &note, NOTE_BYTES_MAX)?;
@@ -134,14 +149,16 @@ impl Decision {
     }
 
     /// What to commit if these incidents are as they were when the ledger ended at `last`.
-    fn plan(&self, found: &[Detail], last: u64, at: Timestamp) -> Plan {
+    fn plan(&self, found: &[Detail], last: u64, at: Timestamp, version: ClusterVersion) -> Plan {
         let append = Append { ledger: Ledger::Actions, if_last: Some(last), entries: Vec::new() };
         let mut plan = Plan { changes: Vec::new(), append, actions: Vec::new() };
         for found in found {
             let number = last + 1 + plan.actions.len() as u64;
             let Some(action) = self.on(found, number, at) else { continue };
             plan.append.entries.push(ledger::entry(found.hour, action.incident.clone(), &action));
-            plan.changes.extend(found.summary.ended.is_none().then(|| pins::pin(&action)));
+            if found.summary.ended.is_none() {
+                plan.changes.extend(pins::renew(version, found.pinned, &action));
+            }
             plan.actions.push(action);
         }
         plan
@@ -149,18 +166,19 @@ impl Decision {
 
     async fn commit(
         &self,
-        dispatch: &Arc<Dispatch>,
+        dispatch: &Dispatch,
         ids: &BTreeSet<String>,
     ) -> std::result::Result<Vec<Action>, ApiError> {
         let service = &*dispatch.service;
         // An old incident takes long to find the first time, and others must not wait for that.
+        let ids = &incidents::prepare(dispatch, ids).await?;
         incidents::find_all(dispatch, ids).await?;
         let turn = dispatch.acting.lock().await;
         let attempt = || async {
             let last = board::catch_up(dispatch).await?;
             let found = incidents::find_all(dispatch, ids).await?;
             let Plan { mut changes, append, actions } =
-                self.plan(&found, last, stamp(service.now_ms()));
+                self.plan(&found, last, stamp(service.now_ms()), service.charter()?.version());
             if self.state == Some(State::New) {
                 let hours = found.iter().map(|found| found.hour).collect();
                 changes.push(board::backlog::reopen(service, &hours).await?);
@@ -194,7 +212,7 @@ pub async fn post(
     Named(id): Named,
     JsonBody(new): JsonBody<NewAction>,
 ) -> std::result::Result<Json<Action>, ApiError> {
-    let action = new.check(caller.name)?.commit(&dispatch, &[id].into()).await?.pop();
+    let action = new.take(&dispatch, caller.name, &[id].into()).await?.pop();
     let overtaken = || ServiceError::Rejected("somebody else has just acted on it".into()).into();
     action.map(Json).ok_or_else(overtaken)
 }
@@ -225,6 +243,6 @@ pub async fn post_many(
     if !(1..=INCIDENTS_MAX).contains(&incidents.len()) {
         return Err(ApiError::bad_request(format!("name 1 to {INCIDENTS_MAX} incidents")));
     }
-    let actions = action.check(caller.name)?.commit(&dispatch, &incidents).await?;
+    let actions = action.take(&dispatch, caller.name, &incidents).await?;
     Ok(Json(ActionsPage { actions }))
 }

@@ -3,15 +3,22 @@
 //! An alert is *raised* when something first calls for a dispatcher: a convoy, an episode, or a
 //! concern about a standing group or a crowd. A convoy that waits at a junction stays one alert. It
 //! *lapses* once nothing has called for an hour. One that sets off after that, or from a muted zone,
-//! is raised anew, and so is a concern that becomes a convoy.
+//! is raised anew, and so is a concern that becomes a convoy, and a convoy that others have taken over.
 
-use convoy_core::{Millis, Settings, Slice};
+use convoy_core::{Millis, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 const LAPSE_MS: Millis = 3_600_000;
 
 pub fn lapse_slices(settings: &Settings) -> Slice {
     LAPSE_MS / settings.slice_ms
+}
+
+/// Whether a convoy is no longer the one that was raised: most of its members are new, or enough of
+/// them for a convoy of their own. `as_raised` is sorted.
+pub fn is_taken_over(settings: &Settings, as_raised: &[Vehicle], members: &[Vehicle]) -> bool {
+    let new = members.iter().filter(|it| as_raised.binary_search(it).is_err()).count();
+    new >= settings.group_size as usize || 2 * new > members.len()
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,26 +3,29 @@
 //! All work on the board takes turns on one thread, so consoles can never use more than one core.
 //! The feed, the records and the positions are followed apart: a slow one delays no alert.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_api::Lane;
 use convoy_core::Slice;
-use convoy_service::{Hour, Ledger, LedgerEntry, LedgerQuery, Result, Service, ServiceError};
+use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Board, RECENT_MS, backlog};
-use crate::actions::{Action, State, pins};
+use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
 use crate::triage::assessment;
-use crate::{Dispatch, locate, store};
+use crate::{Dispatch, locate};
 
 /// How long the board is kept after the last request.
 const LINGER: Duration = Duration::from_secs(300);
 /// How long a request waits for the board to be built.
 const BUILD_WAIT: Duration = Duration::from_secs(5);
+/// How long a request waits for the board to read a slice that another node has shown.
+const SLICE_WAIT: Duration = Duration::from_secs(2);
 const FEED_WAIT: Duration = Duration::from_secs(10);
 const RECORDS_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(200);
@@ -38,6 +41,9 @@ pub struct Beat {
     pub rules: u64,
     pub attention: usize,
     pub surfaced: Slice,
+    /// Whether it is still looking for old alerts.
+    #[serde(skip)]
+    pub is_filling: bool,
 }
 
 impl Beat {
@@ -46,6 +52,7 @@ impl Beat {
         (self.attention, self.surfaced) = board.attention();
         (self.revision, self.published) = (rand::random(), board.published);
         self.rules = board.rules.version;
+        self.is_filling = !board.backlog.is_read() && board.has_room();
     }
 }
 
@@ -93,7 +100,8 @@ impl Shared {
         self.work(|board| look(board)).await
     }
 
-    pub(super) async fn work<T: Send + 'static>(
+    /// Unlike [`Self::read`], it does not count as somebody looking.
+    pub async fn work<T: Send + 'static>(
         &self,
         job: impl FnOnce(&mut Board) -> T + Send + 'static,
     ) -> Result<T> {
@@ -107,19 +115,34 @@ impl Shared {
     }
 
     /// Makes a change, and tells the consoles if it returns true.
-    pub(super) async fn change(
+    async fn change(
         &self,
         job: impl FnOnce(&mut Board, &mut Beat) -> bool + Send + 'static,
     ) -> Result<()> {
         let beats = self.beat.clone();
+        self.work(move |board| tell(&beats, board, job)).await
+    }
+
+    /// The same, for a job that also has a result.
+    pub async fn change_with<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Board) -> (bool, T) + Send + 'static,
+    ) -> Result<T> {
+        let beats = self.beat.clone();
         self.work(move |board| {
-            let mut beat = beats.borrow().unwrap_or_default();
-            if job(board, &mut beat) {
-                beat.renew(board);
-                beats.send_if_modified(|slot| slot.as_mut().map(|slot| *slot = beat).is_some());
-            }
+            let (is_news, result) = job(board);
+            tell(&beats, board, |_, _| is_news);
+            result
         })
         .await
+    }
+
+    /// Waits until it has read a slice that has been published.
+    pub async fn reach(&self, slice: Slice) -> Result<()> {
+        let beat = self.beat(SLICE_WAIT, |beat| beat.published >= slice).await?;
+        let behind =
+            || ServiceError::Unavailable("this node has yet to see the latest slice".into());
+        (beat.published >= slice).then_some(()).ok_or_else(behind)
     }
 
     async fn unwanted(&self) {
@@ -130,6 +153,18 @@ impl Shared {
             }
             sleep_until(until).await;
         }
+    }
+}
+
+fn tell(
+    beats: &watch::Sender<Option<Beat>>,
+    board: &mut Board,
+    job: impl FnOnce(&mut Board, &mut Beat) -> bool,
+) {
+    let mut beat = beats.borrow().unwrap_or_default();
+    if job(board, &mut beat) {
+        beat.renew(board);
+        beats.send_if_modified(|slot| slot.as_mut().map(|slot| *slot = beat).is_some());
     }
 }
 
@@ -190,21 +225,26 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     let oldest = (status.retained_from - 1).min(status.published);
     let start = oldest.max(status.published - RECENT_MS / settings.slice_ms);
     let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
-    let ((_, roster), rules, assessments) = tokio::try_join!(
+    let ((_, roster), rules, assessments, (actions, pins)) = tokio::try_join!(
         service.groups(Some(start)),
         dispatch.rules.current(service),
-        assessment::read(service, 0, hours, Vec::new()),
+        assessment::read(service, 0, hours.clone(), Vec::new()),
+        actions_in(service, hours),
     )?;
     let begin = move || {
-        let mut board = Board::new(settings, start, &roster, rules);
+        let mut board = Board::new(settings, start, &roster, rules.clone());
         board.learn_assessments(assessments);
+        board.learn(rules, actions, settings.close_of(start));
+        for pin in pins {
+            let id = pin.incident.parse().ok().filter(|id| board.get(id).is_some());
+            let needed = if pin.of_alert { pin.slice } else { Slice::MAX };
+            id.into_iter().for_each(|id| board.backlog.want(id, needed));
+        }
         Some(board)
     };
     shared.replace(begin).await;
     while !read_feed(dispatch, Duration::ZERO).await? {}
-    let actions = actions_since(service, ledger::hour_of(&settings, start)).await?;
-    let (rules, now_ms) = (dispatch.rules.current(service).await?, service.now_ms());
-    shared.work(move |board| board.learn(rules, actions, now_ms)).await?;
+    learn_records(dispatch).await?;
     // A convoy may have driven far since its last event.
     let located = read_places(dispatch).await?;
     let beats = shared.beat.clone();
@@ -218,17 +258,18 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     Ok(())
 }
 
-/// The actions on every incident that was open in an hour or later.
-async fn actions_since(service: &dyn Service, hour: Hour) -> Result<Found<Action>> {
-    let query = LedgerQuery { hours: hour..=Hour::MAX, ..LedgerQuery::after(Ledger::Actions, 0) };
+/// The actions of some hours together with the pinned ones, and the pins alone.
+async fn actions_in(
+    service: &dyn Service,
+    hours: RangeInclusive<Hour>,
+) -> Result<(Found<Action>, Vec<Action>)> {
+    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, 0) };
     let mut found = ledger::read::<Action>(service, query).await?;
-    let retained = found.expired + 1..=found.through;
-    found
-        .entries
-        .extend(pins::all(service).await?.into_iter().filter(|it| retained.contains(&it.number)));
+    let (retained, pins) = (found.expired + 1..=found.through, pins::all(service).await?);
+    found.entries.extend(pins.iter().filter(|it| retained.contains(&it.number)).cloned());
     found.entries.sort_by_key(|action| action.number);
     found.entries.dedup_by_key(|action| action.number);
-    Ok(found)
+    Ok((found, pins))
 }
 
 /// Takes one page of the feed. Returns whether the board has caught up.
@@ -236,7 +277,9 @@ async fn read_feed(dispatch: &Dispatch, wait: Duration) -> Result<bool> {
     let after = dispatch.board.work(|board| board.published).await?;
     let page = dispatch.service.feed(Some(after), wait).await?;
     let (caught_up, now_ms) = (page.through >= page.published, dispatch.service.now_ms());
+    let charter = dispatch.service.charter()?;
     let advance = move |board: &mut Board, _: &mut Beat| {
+        board.obey(&charter);
         board.advance(&page.slices, page.through);
         if caught_up {
             board.settle(now_ms);
@@ -246,28 +289,22 @@ async fn read_feed(dispatch: &Dispatch, wait: Duration) -> Result<bool> {
     dispatch.board.change(advance).await.map(|()| caught_up)
 }
 
-async fn read_records(dispatch: &Dispatch) -> Result<()> {
-    let service = &*dispatch.service;
+pub(super) async fn read_records(dispatch: &Dispatch) -> Result<()> {
     if dispatch.board.beat.borrow().is_none() {
         return Err(not_built());
     }
+    learn_records(dispatch).await
+}
+
+async fn learn_records(dispatch: &Dispatch) -> Result<()> {
+    let service = &*dispatch.service;
     let last = dispatch.board.work(|board| board.last_action).await?;
     let rules = dispatch.rules.current(service).await?;
-    let read =
-        |_, entry: &LedgerEntry| Some((store::from_bytes::<Action>(&entry.value)?, entry.hour));
-    let Found { entries, through, expired } =
-        ledger::scan(service, LedgerQuery::after(Ledger::Actions, last), read).await?;
+    let found = ledger::read(service, LedgerQuery::after(Ledger::Actions, last)).await?;
     let now_ms = service.now_ms();
     // The board may have been rebuilt meanwhile, and must not skip the actions up to `last`.
     let learn = move |board: &mut Board, _: &mut Beat| {
-        for (action, hour) in
-            entries.iter().filter(|it| it.0.state == State::New && !it.0.note_only)
-        {
-            let is_missing = action.incident.parse().is_ok_and(|id| board.get(&id).is_none());
-            board.backlog.reopened.extend(hour.filter(|_| is_missing && action.of_alert));
-        }
-        let entries = entries.into_iter().map(|(action, _)| action).collect();
-        board.last_action >= last && board.learn(rules, Found { entries, through, expired }, now_ms)
+        board.last_action >= last && board.learn(rules, found, now_ms)
     };
     dispatch.board.change(learn).await
 }
@@ -297,10 +334,12 @@ async fn read_places(dispatch: &Dispatch) -> Result<Slice> {
     dispatch.board.change(relocate).await.map(|()| slice)
 }
 
-/// Puts every action so far on the board, and returns the number of the ledger's last entry.
+/// Puts on the board all that any node had shown before the call: slices, assessments, rules and
+/// actions. Returns the number of the last entry in the ledger of actions.
 pub async fn catch_up(dispatch: &Dispatch) -> Result<u64> {
-    read_records(dispatch).await?;
-    dispatch.board.read(|board| board.last_action).await
+    let feed = async { dispatch.board.reach(dispatch.service.published().await?).await };
+    tokio::try_join!(feed, read_assessments(dispatch), read_records(dispatch))?;
+    dispatch.board.work(|board| board.last_action).await
 }
 
 /// Puts a change that this node has just made on its board, so that its author sees it at once.

@@ -7,9 +7,9 @@ use convoy_service::Result;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::Board;
 use super::incident::Incident;
 use super::query::Filter;
-use super::{Board, is_muted};
 
 /// A convoy follows its warning by about four slices.
 const SHOWN_SLICES: Slice = 6;
@@ -57,7 +57,7 @@ impl Board {
         let (passes, now_ms) = (filter.test(&self.rules)?, self.settings.close_of(self.published));
         let due =
             self.warnings.0.iter().rev().filter(|it| it.raised.0 > self.published - SHOWN_SLICES);
-        let shown = due.filter(|it| passes(it) && !is_muted(&self.rules, it, now_ms));
+        let shown = due.filter(|it| passes(it) && !it.is_muted_by(&self.rules, now_ms));
         let describe = |Incident { vehicles, place, .. }: &Incident| FormingConvoy {
             size: vehicles.len(),
             vehicles: vehicles.iter().take(VEHICLES_MAX).cloned().collect(),

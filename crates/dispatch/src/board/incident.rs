@@ -6,13 +6,13 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use convoy_core::{
-    Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Settings, Slice, TripEvent,
-    TripEventType, Vehicle,
+    Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Settings, Slice,
+    TripEvent, TripEventType, Vehicle,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::alarm::Alarm;
+use super::alarm::{self, Alarm};
 use crate::actions::State;
 use crate::rules::Rules;
 use crate::triage::assessment::Assessment;
@@ -210,11 +210,21 @@ pub struct Incident {
     /// Sorted. After the end, the last members.
     pub vehicles: Vec<Vehicle>,
     pub place: Point,
+    /// The place of its last event, which is the same on every board.
+    event_place: Point,
     pub alarm: Alarm,
     /// When and where it last began to call for a dispatcher, or else its birth.
     pub raised: (Slice, Point),
     /// Whether that was before the events that have been read, so that `raised` is a guess.
     pub raised_unseen: bool,
+    /// Its members when it was raised.
+    as_raised: Vec<Vehicle>,
+    /// Whether it has since been seen outside the muted zone in which it was raised.
+    escaped: bool,
+    /// If it was raised again in a muted zone, the earlier raising that no zone covered.
+    pub shown_since: Option<Slice>,
+    /// Whether nobody had handled that one, so that no zone covers this one either.
+    pub owed: bool,
     /// When it was raised, or later came out from under a mute.
     pub surfaced: Slice,
     pub ended: Option<Slice>,
@@ -228,14 +238,23 @@ pub struct Incident {
     pub timeline: VecDeque<(Slice, Happening)>,
     /// Whether the timeline lacks some events.
     pub abridged: bool,
+    /// Whether it began before the events that have been read, and has yet to be traced.
+    pub partial: bool,
+    /// The slice after which it has been read again, if the middle of its life was skipped.
+    resumed_after: Slice,
 }
 
 impl Incident {
     fn new(kind: IncidentKind, vehicles: Vec<Vehicle>, born: Slice, place: Point) -> Self {
         Self {
             kind,
+            as_raised: if kind.is_alert() { vehicles.clone() } else { Vec::new() },
             vehicles,
             place,
+            event_place: place,
+            escaped: false,
+            shown_since: None,
+            owed: false,
             alarm: if kind.is_alert() { Alarm::Calling } else { Alarm::Quiet },
             raised: (born, place),
             raised_unseen: false,
@@ -248,35 +267,68 @@ impl Incident {
             trip: None,
             timeline: VecDeque::new(),
             abridged: false,
+            partial: false,
+            resumed_after: Slice::MIN,
         }
+    }
+
+    fn begun_earlier(self) -> Self {
+        Self { abridged: true, raised_unseen: true, partial: true, ..self }
     }
 
     /// A group whose earlier events have not been read.
     pub fn under_way(born: Slice, group: &Group) -> Self {
-        let known = Self::new(group.kind.into(), group.vehicles.clone(), born, group.place);
-        Self { abridged: true, raised_unseen: true, ..known }
+        Self::new(group.kind.into(), group.vehicles.clone(), born, group.place).begun_earlier()
+    }
+
+    /// A group whose events after this slice are skipped.
+    pub fn set_aside(mut self, settings: &Settings, slice: Slice) -> Self {
+        self.alarm.turn(settings, slice, false, || false);
+        Self { abridged: true, ..self }
+    }
+
+    /// The same group, as a later slice has it.
+    pub fn resumed(self, slice: Slice, Group { kind, vehicles, place }: &Group) -> Self {
+        let (kind, place) = (IncidentKind::from(*kind), *place);
+        let alarm = if kind.is_alert() { Alarm::Calling } else { self.alarm };
+        let (as_raised, vehicles) = (vehicles.clone(), vehicles.clone());
+        let event_place = place;
+        Self { kind, vehicles, as_raised, place, event_place, alarm, resumed_after: slice, ..self }
+    }
+
+    /// All of its past has been read that can be.
+    pub fn traced(self) -> Self {
+        Self { partial: false, ..self }
+    }
+
+    /// Whether its past has been read, with nothing skipped from a slice on.
+    pub fn is_whole_from(&self, slice: Slice) -> bool {
+        !self.partial && self.resumed_after < slice
     }
 
     /// An episode of which only the end has been read. Apply that next.
     pub fn ending(event: &Event) -> Option<Self> {
         let Event::Trip(trip) = event else { return None };
         let vehicles = vec![trip.vehicle.clone()];
-        let known = Self::new(IncidentKind::of(event), vehicles, trip.since, trip.place);
-        Some(Self {
-            abridged: true,
-            raised_unseen: true,
-            trip: Some(Box::new(trip.clone())),
-            ..known
-        })
+        Some(Self::new(IncidentKind::of(event), vehicles, trip.since, trip.place).begun_earlier())
     }
 
-    /// The incident that an assessment starts, if it is of a silence. Assess it next.
-    pub fn of_silence(assessment: &Assessment) -> Option<Self> {
-        let (IncidentId { born, vehicle, .. }, kind) = (&assessment.incident, IncidentKind::Silent);
-        assessment.silence?;
-        let started = Happening::Started { kind, size: 1, from: Names::default() };
-        let known = Self::new(kind, vec![vehicle.clone()], *born, assessment.place);
-        Some(Self { timeline: VecDeque::from([(*born, started)]), ..known })
+    /// The silence or the episode that an assessment tells of, to a board that has read the slices
+    /// after `began`. Assess it next.
+    pub fn assessed(assessment: &Assessment, began: Slice) -> Option<Self> {
+        let IncidentId { born, vehicle, subject } = &assessment.incident;
+        let new = |kind| Self::new(kind, vec![vehicle.clone()], *born, assessment.place);
+        match subject {
+            Subject::Group => None,
+            Subject::Route => Some(new(IncidentKind::Route).begun_earlier()),
+            Subject::Pace => Some(new(IncidentKind::Pace).begun_earlier()),
+            Subject::Silent => {
+                let kind = IncidentKind::Silent;
+                let started = Happening::Started { kind, size: 1, from: Names::default() };
+                let timeline = VecDeque::from([(*born, started)]);
+                Some(Self { timeline, partial: *born <= began, ..new(kind) })
+            }
+        }
     }
 
     /// The incident that an event starts, if it starts one.
@@ -310,9 +362,49 @@ impl Incident {
         self.is_alert() && self.state == State::New && !self.closed_muted
     }
 
-    /// Makes it a plain standing group or crowd again.
-    pub fn calm(&mut self) {
-        (self.alarm, self.assessment) = (Alarm::Quiet, None);
+    /// A muted zone covers it while it holds both this place and its present one.
+    pub fn zone_anchor(&self) -> Option<Point> {
+        let anchor = if self.is_alert() { self.raised.1 } else { self.place };
+        (!self.escaped && !self.owed).then_some(anchor)
+    }
+
+    pub fn is_muted_by(&self, rules: &Rules, time_ms: Millis) -> bool {
+        self.zone_anchor().is_some_and(|anchor| rules.mutes_places(anchor, self.place, time_ms))
+            || rules.mutes_vehicles(&self.vehicles, time_ms)
+    }
+
+    /// Takes a place at which it has been since it was raised.
+    pub fn pass(&mut self, rules: &Rules, place: Point, time_ms: Millis) {
+        self.escaped = self.escaped
+            || (self.is_alert()
+                && !self.raised_unseen
+                && rules.mutes_place(self.raised.1, time_ms)
+                && !rules.mutes_places(self.raised.1, place, time_ms));
+    }
+
+    /// Makes it a new alert. `before` is its alarm until now.
+    fn raise(&mut self, settings: &Settings, rules: &Rules, before: Alarm, to: (Slice, Point)) {
+        let until_ms = settings.close_of(before.lapses(settings).map_or(to.0, |it| it.min(to.0)));
+        let was_shown = before != Alarm::Quiet
+            && (self.escaped || !rules.mutes_places(self.raised.1, self.event_place, until_ms));
+        let shown_since = was_shown.then_some(self.raised.0).or(self.shown_since);
+        self.shown_since = shown_since.filter(|_| rules.mutes_place(to.1, settings.close_of(to.0)));
+        (self.raised, self.surfaced) = (to, self.surfaced.max(to.0));
+        (self.raised_unseen, self.escaped, self.as_raised) = (false, false, self.vehicles.clone());
+    }
+
+    /// Takes what a board has seen of it that the stored past lacks: its place, and its latest assessment.
+    pub fn inherit(&mut self, settings: &Settings, rules: &Rules, known: &Self) {
+        if let Some(assessment) = &known.assessment {
+            self.assess(settings, rules, assessment.clone());
+        }
+        if self.may_move() && known.may_move() {
+            self.place = known.place;
+        }
+        if self.raised == known.raised {
+            self.escaped |= known.escaped;
+            self.surfaced = self.surfaced.max(known.surfaced);
+        }
     }
 
     /// An alert that is over can wait, so it counts half.
@@ -322,15 +414,24 @@ impl Incident {
     }
 
     /// Triage may know of an alert that this board does not, or that it was raised earlier.
-    pub fn assess(&mut self, assessment: Arc<Assessment>) {
+    pub fn assess(&mut self, settings: &Settings, rules: &Rules, assessment: Arc<Assessment>) {
         if self.assessment.as_ref().is_some_and(|known| known.slice > assessment.slice) {
             return;
         }
-        let Assessment { slice, raised, raised_at, called, .. } = *assessment;
+        let Assessment { slice, raised, raised_at, called, place, .. } = *assessment;
         let knows_better = slice >= self.raised.0 && (raised_at.is_some() || self.raised_unseen);
-        if !self.is_alert() || knows_better {
+        if !self.is_alert() || raised > self.raised.0 {
+            let at = raised_at.unwrap_or(place);
+            self.raise(settings, rules, self.alarm, (raised, at));
+            self.raised_unseen = raised_at.is_none();
+            self.alarm = if self.kind.is_alert() { Alarm::Calling } else { Alarm::Quiet };
+        } else if knows_better && (self.partial || self.raised_unseen) {
+            self.escaped &= raised == self.raised.0;
             self.raised = (raised, raised_at.unwrap_or(self.raised.1));
-            (self.raised_unseen, self.surfaced) = (raised_at.is_none(), self.surfaced.max(raised));
+            self.raised_unseen = raised_at.is_none();
+        }
+        if raised == self.raised.0 {
+            self.pass(rules, place, settings.close_of(slice));
         }
         self.alarm.hear(called, assessment.concern.is_some());
         if let Some((ended, why)) = assessment.silence.and_then(|it| it.ended)
@@ -363,8 +464,20 @@ impl Incident {
         self.timeline.push_back((slice, happening));
     }
 
-    /// Takes a change or an end.
-    pub fn apply(&mut self, settings: &Settings, rules: &Rules, slice: Slice, event: &Event) {
+    /// Takes a change or an end. `heeds_members` says whether new members can raise it anew.
+    pub fn apply(
+        &mut self,
+        settings: &Settings,
+        rules: &Rules,
+        heeds_members: bool,
+        slice: Slice,
+        event: &Event,
+    ) {
+        let time_ms = settings.close_of(slice);
+        if !self.alarm.has_lapsed(settings, slice) {
+            // A mute may have begun while it was away.
+            self.pass(rules, self.event_place, time_ms);
+        }
         let happening = match event {
             Event::Warning(_) => return,
             Event::Trip(trip) => Happening::Ended { reason: trip.explanation.clone(), into: None },
@@ -377,10 +490,14 @@ impl Incident {
                 GroupChange::Changed { joined, left, was } => {
                     change_members(&mut self.vehicles, joined, left);
                     self.kind = event.kind.into();
-                    let rested_muted = || rules.mutes_place(self.place, settings.close_of(slice));
-                    if self.alarm.turn(settings, slice, self.kind.is_alert(), rested_muted) {
-                        (self.raised, self.surfaced) = ((slice, event.place), slice);
-                        self.raised_unseen = false;
+                    let (before, calls) = (self.alarm, self.kind.is_alert());
+                    let rested_muted = || rules.mutes_place(self.event_place, time_ms);
+                    if self.alarm.turn(settings, slice, calls, rested_muted)
+                        || (calls
+                            && heeds_members
+                            && alarm::is_taken_over(settings, &self.as_raised, &self.vehicles))
+                    {
+                        self.raise(settings, rules, before, (slice, event.place));
                     }
                     let (joined, left) = (Names::of(joined), Names::of(left));
                     let (kind, was, size) = (self.kind, (*was).into(), event.size);
@@ -388,7 +505,10 @@ impl Incident {
                 }
             },
         };
-        self.place = event.place();
+        (self.place, self.event_place) = (event.place(), event.place());
+        if !self.alarm.has_lapsed(settings, slice) {
+            self.pass(rules, self.place, time_ms);
+        }
         self.ended = is_end(event).then_some(slice);
         self.note(slice, happening);
     }

@@ -2,6 +2,9 @@
 //!
 //! The board is derived from the feed, the rules, the actions and triage's assessments, so it is
 //! never stored, and every node arrives at the same one. It does no I/O; [`mod@follow`] feeds it.
+//!
+//! A new board starts with the last hour. Its [`backlog`] finds the older incidents that belong on it,
+//! and has those whose earlier lives matter traced from their births.
 
 pub mod alarm;
 pub mod backlog;
@@ -11,6 +14,7 @@ pub mod incident;
 pub mod query;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -19,12 +23,16 @@ use std::sync::Arc;
 use convoy_core::{
     Event, GroupChange, Kind, Millis, Point, Roster, Settings, Slice, SliceEvents, Vehicle,
 };
+use convoy_service::{Charter, SECOND_VERSION};
 
+use self::alarm::lapse_slices;
 use self::backlog::Backlog;
 pub use self::follow::{Beat, Shared, catch_up, follow, read_assessments, show_own_change};
 use self::incident::{Happening, Incident, IncidentId};
 use self::query::{Listing, Page};
-use crate::actions::{Action, State};
+use self::verdict::Judge;
+use crate::actions::Action;
+use crate::incidents::trace::Wanted;
 use crate::ledger::{Found, hour_of};
 use crate::locate::WITNESSES;
 use crate::rules::Rules;
@@ -42,9 +50,22 @@ const LINGER_SLICES: Slice = 12;
 /// How many vehicles are looked up after each slice.
 const LOCATED_MAX: usize = 6_000;
 
+/// An incident, which need not be on the board, with its actions.
+pub struct Dossier {
+    pub id: IncidentId,
+    pub incident: Incident,
+    pub actions: Vec<Action>,
+}
+
 pub struct Board {
     pub settings: Settings,
+    /// It has read the slices after this one.
+    began: Slice,
+    /// From this slice on, a convoy that others take over is raised anew.
+    takeovers_from: Slice,
     pub published: Slice,
+    /// When it was last settled.
+    now_ms: Millis,
     incidents: BTreeMap<IncidentId, Incident>,
     pub rules: Arc<Rules>,
     /// Each incident's, oldest first.
@@ -72,7 +93,10 @@ impl Board {
         let (incidents, actions) = (incidents.collect(), HashMap::new());
         Self {
             settings,
+            began: published,
+            takeovers_from: Slice::MAX,
             published,
+            now_ms: 0,
             incidents,
             rules,
             actions,
@@ -82,9 +106,15 @@ impl Board {
             warnings: Default::default(),
             whole_after: published,
             assessments_ahead: BTreeMap::new(),
-            backlog: Backlog::after(hour_of(&settings, published)),
+            backlog: Backlog::after(hour_of(&settings, published + RECENT_MS / settings.slice_ms)),
             pages: RefCell::default(),
         }
+    }
+
+    /// Takes the slice from which each cluster version's rules hold.
+    pub fn obey(&mut self, charter: &Charter) {
+        let second = charter.versions.iter().find(|change| change.version >= SECOND_VERSION);
+        self.takeovers_from = second.map_or(Slice::MAX, |change| change.from_slice);
     }
 
     /// Moves on to `through`. Call [`Self::settle`] before the board is read.
@@ -108,12 +138,17 @@ impl Board {
         let is_news = found.through > self.last_assessment;
         if is_news {
             self.last_assessment = found.through;
-            for assessment in found.entries {
-                self.assessments_ahead.entry(assessment.slice).or_default().push(assessment);
-            }
-            self.assess_through(self.published);
+            self.expect(found.entries);
         }
         is_news
+    }
+
+    /// Takes assessments, each once its slice has been read.
+    pub fn expect(&mut self, assessments: Vec<Assessment>) {
+        for assessment in assessments {
+            self.assessments_ahead.entry(assessment.slice).or_default().push(assessment);
+        }
+        self.assess_through(self.published);
     }
 
     fn assess_through(&mut self, slice: Slice) {
@@ -122,30 +157,34 @@ impl Board {
             std::mem::replace(&mut self.assessments_ahead, ahead).into_values().flatten()
         {
             let id = assessment.incident.clone();
-            if !self.incidents.contains_key(&id) {
-                self.incidents.extend(Incident::of_silence(&assessment).map(|it| (id.clone(), it)));
+            // The incident of an older one may have ended, and left the board.
+            if !self.incidents.contains_key(&id) && assessment.slice > self.began.max(self.recent())
+            {
+                let told = Incident::assessed(&assessment, self.began);
+                self.incidents.extend(told.map(|it| (id.clone(), it)));
             }
             if let Some(incident) = self.incidents.get_mut(&id) {
-                incident.assess(Arc::new(assessment));
-                let now_ms = self.settings.close_of(self.published);
+                let Self { settings, rules, published, .. } = self;
+                let published = assessment.slice.max(*published);
+                incident.assess(settings, rules, Arc::new(assessment));
+                let now_ms = self.now_ms.max(settings.close_of(published));
                 let actions = self.actions.get(&id).map_or(&[][..], Vec::as_slice);
-                incident.state = state(incident, actions);
-                incident.muted |= is_muted(&self.rules, incident, now_ms);
+                Judge { settings, rules, published, now_ms }.settle(incident, actions);
             }
         }
     }
 
-    pub fn apply(&mut self, slice: Slice, event: &Event) {
+    fn apply(&mut self, slice: Slice, event: &Event) {
         if let Event::Warning(warning) = event {
             return self.warnings.add(slice, warning);
         }
-        let id = IncidentId::of(event);
+        let (id, heeds_members) = (IncidentId::of(event), slice >= self.takeovers_from);
         if let Some(started) = Incident::started_by(slice, event) {
             self.incidents.insert(id, started);
         } else if let Some(incident) = self.incidents.get_mut(&id) {
-            incident.apply(&self.settings, &self.rules, slice, event);
+            incident.apply(&self.settings, &self.rules, heeds_members, slice, event);
         } else if let Some(mut incident) = Incident::ending(event) {
-            incident.apply(&self.settings, &self.rules, slice, event);
+            incident.apply(&self.settings, &self.rules, heeds_members, slice, event);
             self.incidents.insert(id, incident);
         }
         let Event::Group(event) = event else { return };
@@ -175,40 +214,47 @@ impl Board {
         incident.closes(&self.settings).filter(|closes| *closes <= self.published)
     }
 
-    /// Removes what has ended, and returns the alerts that have closed, each with when.
-    pub fn take_closed(&mut self) -> Vec<(Slice, (IncidentId, Incident))> {
-        let mut closed = Vec::new();
-        self.incidents.retain(|id, incident| {
-            let closes = incident.closes(&self.settings).filter(|it| *it <= self.published);
-            if let Some(slice) = closes.filter(|_| incident.is_alert()) {
-                closed.push((slice, (id.clone(), incident.clone())));
-                incident.calm();
-            }
-            incident.ended.is_none()
-        });
-        closed
+    /// Removes what has ended, and returns the alerts among that.
+    pub fn take_ended(&mut self) -> impl Iterator<Item = (IncidentId, Incident)> {
+        let ended = self.incidents.extract_if(.., |_, incident| incident.ended.is_some());
+        ended.filter(|(_, incident)| incident.is_alert())
+    }
+
+    /// The last slice that is over an hour old.
+    fn recent(&self) -> Slice {
+        self.published - RECENT_MS / self.settings.slice_ms
+    }
+
+    fn has_recent(&self, actions: &[Action]) -> bool {
+        actions.last().is_some_and(|action| action.slice > self.recent())
+    }
+
+    /// Whether a settled incident belongs on the board.
+    fn keeps(&self, incident: &Incident, actions: &[Action]) -> bool {
+        incident.ended.is_none_or(|ended| match incident.is_alert() {
+            true => ended > self.recent() || incident.is_unhandled() || self.has_recent(actions),
+            false => ended > self.published - LINGER_SLICES,
+        })
     }
 
     fn forget(&mut self) {
-        let recent = self.published - RECENT_MS / self.settings.slice_ms;
-        let is_recent = |actions: &Vec<Action>| actions.last().is_some_and(|it| it.slice > recent);
-        self.incidents.retain(|id, incident| match incident.ended {
-            Some(ended) if incident.is_alert() => {
-                ended > recent
-                    || incident.is_unhandled()
-                    || self.actions.get(id).is_some_and(is_recent)
-            }
-            Some(ended) => ended > self.published - LINGER_SLICES,
-            None => {
-                if incident.alarm.has_lapsed(&self.settings, recent) && !incident.is_unhandled() {
-                    incident.calm();
-                }
-                true
-            }
+        let leaves = |(id, incident): &(&IncidentId, &Incident)| {
+            incident.ended.is_some()
+                && !self.keeps(incident, self.actions_on(id))
+                && !self.backlog.wanted.contains_key(id)
+        };
+        for id in Vec::from_iter(self.iter().filter(leaves).map(|(id, _)| id.clone())) {
+            self.incidents.remove(&id);
+        }
+        self.make_room(self.recent());
+        // An action may come before its incident is on the board, and no roster lists the episodes.
+        let mut actions = std::mem::take(&mut self.actions);
+        actions.retain(|id, actions| {
+            self.has_recent(actions)
+                || self.incidents.contains_key(id)
+                || (id.group().is_none() && !self.backlog.is_read())
         });
-        self.make_room(recent);
-        // An action may come before its incident is on the board.
-        self.actions.retain(|id, actions| is_recent(actions) || self.incidents.contains_key(id));
+        self.actions = actions;
     }
 
     fn ended_alerts(&self) -> impl Iterator<Item = (&IncidentId, &Incident)> {
@@ -232,7 +278,10 @@ impl Board {
 
     /// The board has every alert that closed after this slice.
     pub fn whole_after(&self) -> Slice {
-        self.whole_after.max(self.published - RECENT_MS / self.settings.slice_ms)
+        // A new board does not know which of the standing groups had been convoys just before.
+        let has_read = self.backlog.has_read_from(hour_of(&self.settings, self.recent()));
+        let seen_after = self.published.min(self.began + lapse_slices(&self.settings));
+        self.whole_after.max(self.recent()).max(if has_read { Slice::MIN } else { seen_after })
     }
 
     /// Whether another hour's alerts would fit.
@@ -240,42 +289,70 @@ impl Board {
         self.ended_alerts().count() < ENDED_MAX * 4 / 5
     }
 
-    /// Completes an alert of the past. One that lapsed is over, unless it is still on the board.
-    pub fn recall(&self, id: &IncidentId, incident: &mut Incident, actions: &[Action]) {
-        let closed = incident.closes(&self.settings);
-        if self.get(id).is_none_or(|known| known.ended.is_some()) {
-            incident.ended = incident.ended.or(closed);
-        }
-        let closed_ms = closed.map(|closed| self.settings.close_of(closed));
-        incident.closed_muted = closed_ms.is_some_and(|it| is_muted(&self.rules, incident, it));
-        (incident.muted, incident.state) = (incident.closed_muted, state(incident, actions));
+    /// The incidents that must be traced before it can tell all about them.
+    pub fn lacking(&self) -> impl Iterator<Item = (IncidentId, Slice)> {
+        let partial = self.iter().filter(|(_, it)| it.partial && it.is_alert());
+        let wanted = self.backlog.wanted.iter().map(|(id, needed)| (id.clone(), *needed));
+        partial.map(|(id, _)| (id.clone(), Slice::MAX)).chain(wanted)
     }
 
-    /// Adds those of some past alerts that nobody has handled. Returns whether there were any.
-    pub fn add_unhandled(
+    /// Whether it has every alert that belongs on it, and knows its cause.
+    pub fn is_complete(&self) -> bool {
+        self.backlog.is_complete() && self.lacking().all(|(id, _)| id.group().is_some())
+    }
+
+    /// Those of some incidents of which it knows all, and the rest.
+    pub fn whole(&self, mut wanted: Wanted) -> (Vec<Dossier>, Wanted) {
+        let mut found = Vec::new();
+        wanted.retain(|id, needed| {
+            let known = self.get(id).filter(|it| it.is_whole_from(*needed));
+            found.extend(known.map(|incident| Dossier {
+                id: id.clone(),
+                incident: incident.clone(),
+                actions: self.actions_on(id).to_vec(),
+            }));
+            known.is_none()
+        });
+        (found, wanted)
+    }
+
+    /// Whether an incident may have had events after the slice through which it has been read.
+    pub fn is_ahead_of(&self, Dossier { id, incident, .. }: &Dossier, through: Slice) -> bool {
+        let is_ahead = match self.get(id) {
+            Some(known) => known.timeline.back().is_some_and(|(slice, _)| *slice > through),
+            None if id.group().is_some() => self.published > through,
+            None => self.recent() > through,
+        };
+        is_ahead && incident.ended.is_none()
+    }
+
+    /// Settles an incident of the past, and takes it if it belongs here. Returns whether the board
+    /// has changed.
+    pub fn admit(
         &mut self,
-        alerts: Vec<(IncidentId, Incident, Vec<Action>)>,
+        Dossier { id, incident, actions }: &mut Dossier,
         now_ms: Millis,
     ) -> bool {
-        let mut is_news = false;
-        for (id, mut old, mut actions) in alerts {
-            actions.extend_from_slice(self.actions_on(&id));
-            actions.sort_by_key(|action| action.number);
-            actions.dedup_by_key(|action| action.number);
-            self.recall(&id, &mut old, &actions);
-            if !old.is_unhandled() || self.get(&id).is_some_and(Incident::is_alert) {
-                continue;
-            }
-            let known = self.incidents.entry(id.clone()).or_insert_with(|| old.clone());
-            (known.alarm, known.assessment) = (old.alarm, old.assessment);
-            (known.raised, known.raised_unseen) = (old.raised, old.raised_unseen);
-            self.actions.insert(id, actions);
-            is_news = true;
+        actions.extend_from_slice(self.actions_on(id));
+        actions.sort_by_key(|action| action.number);
+        actions.dedup_by_key(|action| action.number);
+        let Self { settings, rules, published, .. } = &*self;
+        let known = self.get(id);
+        if let Some(known) = known {
+            incident.inherit(settings, rules, known);
         }
-        if is_news {
-            self.settle(now_ms);
+        Judge { settings, rules, published: *published, now_ms }.settle(incident, actions);
+        let was_known = known.is_some();
+        if !self.keeps(incident, actions) || (!was_known && incident.ended > Some(*published)) {
+            return self.incidents.remove(id).is_some();
         }
-        is_news
+        // Later ones come with the ledger, after those that it has yet to read.
+        let mut read =
+            Vec::from_iter(actions.iter().filter(|it| it.number <= self.last_action).cloned());
+        abridge(&mut read);
+        self.actions.insert(id.clone(), read);
+        self.incidents.insert(id.clone(), incident.clone());
+        true
     }
 
     /// Takes newer rules and actions. Returns whether there were any.
@@ -283,14 +360,13 @@ impl Board {
         let before = (self.rules.revision(), self.last_action);
         for action in actions.entries.into_iter().filter(|action| action.number > before.1) {
             let Ok(id) = action.incident.parse::<IncidentId>() else { continue };
+            self.look_for(&action);
             let all = self.actions.entry(id.clone()).or_default();
             all.push(action);
-            if all.len() > 2 * ACTIONS_MAX {
-                let decided = all.drain(..ACTIONS_MAX).rfind(|action| !action.note_only);
-                all.splice(..0, decided);
-            }
+            abridge(all);
             if let Some(incident) = self.incidents.get_mut(&id) {
-                incident.state = state(incident, all);
+                let Self { settings, rules, published, .. } = self;
+                Judge { settings, rules, published: *published, now_ms }.settle(incident, all);
             }
         }
         self.last_action = self.last_action.max(actions.through);
@@ -305,19 +381,24 @@ impl Board {
         before != (self.rules.revision(), self.last_action)
     }
 
+    /// An alert that somebody has acted on lately belongs here, however old it is.
+    fn look_for(&mut self, action: &Action) {
+        if action.of_alert
+            && action.slice > self.recent()
+            && let Ok(id) = action.incident.parse()
+            && !self.incidents.contains_key(&id)
+        {
+            self.backlog.want(id, action.slice);
+        }
+    }
+
     /// Works out every incident's state, and whether it is muted.
     pub fn settle(&mut self, now_ms: Millis) {
+        self.now_ms = now_ms;
+        let Self { settings, rules, published, .. } = self;
+        let judge = Judge { settings, rules, published: *published, now_ms };
         for (id, incident) in &mut self.incidents {
-            incident.state = state(incident, self.actions.get(id).map_or(&[], Vec::as_slice));
-            // What closed under a mute does not come back when the mute ends.
-            let closed = incident.closes(&self.settings).filter(|it| *it <= self.published);
-            let closed_ms = closed.map(|closed| self.settings.close_of(closed));
-            incident.closed_muted = closed_ms.is_some_and(|it| is_muted(&self.rules, incident, it));
-            let muted = incident.closed_muted || is_muted(&self.rules, incident, now_ms);
-            if incident.muted && !muted {
-                incident.surfaced = self.published;
-            }
-            incident.muted = muted;
+            judge.settle(incident, self.actions.get(id).map_or(&[], Vec::as_slice));
         }
     }
 
@@ -339,7 +420,11 @@ impl Board {
     pub fn relocate(&mut self, ids: &[IncidentId], places: &[Option<Point>]) {
         for (id, place) in ids.iter().zip(places) {
             if let Some(incident) = self.incidents.get_mut(id).filter(|it| it.may_move()) {
-                incident.place = place.unwrap_or(incident.place);
+                let Some(place) = *place else { continue };
+                incident.place = place;
+                if !incident.alarm.has_lapsed(&self.settings, self.published) {
+                    incident.pass(&self.rules, place, self.settings.close_of(self.published));
+                }
             }
         }
     }
@@ -352,32 +437,19 @@ impl Board {
         self.incidents.insert(id, incident);
     }
 
+    pub fn take(&mut self, id: &IncidentId) -> Option<Incident> {
+        self.incidents.remove(id)
+    }
+
     pub fn get(&self, id: &IncidentId) -> Option<&Incident> {
         self.incidents.get(id)
     }
 }
 
-fn is_muted(rules: &Rules, incident: &Incident, time_ms: Millis) -> bool {
-    let raised_at = if incident.is_alert() { incident.raised.1 } else { incident.place };
-    rules.mutes_places(raised_at, incident.place, time_ms)
-        || rules.mutes_vehicles(&incident.vehicles, time_ms)
-}
-
-/// The action that put an incident in its present state. One counts only if its author could have
-/// seen the alert.
-fn decision<'a>(incident: &Incident, actions: &'a [Action]) -> Option<&'a Action> {
-    let saw_it = |action: &&Action| {
-        !incident.is_alert() || (action.of_alert && action.slice >= incident.raised.0)
-    };
-    let mut decided: Option<&Action> = None;
-    for action in actions.iter().filter(saw_it).filter(|action| !action.note_only) {
-        if action.state != decided.map_or(State::New, |it| it.state) {
-            decided = Some(action);
-        }
+/// Drops the older of too many actions, but for the one that may decide the state.
+fn abridge(actions: &mut Vec<Action>) {
+    if actions.len() > 2 * ACTIONS_MAX {
+        let decided = actions.drain(..actions.len() - ACTIONS_MAX).rfind(|it| !it.note_only);
+        actions.splice(..0, decided);
     }
-    decided
-}
-
-fn state(incident: &Incident, actions: &[Action]) -> State {
-    decision(incident, actions).map_or(State::New, |action| action.state)
 }

@@ -12,8 +12,9 @@ use utoipa::ToSchema;
 
 use super::forming::Forming;
 use super::incident::{Happening, Incident, IncidentId, IncidentKind};
-use super::{ACTIONS_MAX, Board, decision};
-use crate::actions::{Action, State};
+use super::verdict::decision;
+use super::{ACTIONS_MAX, Board};
+use crate::actions::{Action, State, pins};
 use crate::input::stamp;
 use crate::rules::{Rules, zones};
 use crate::tags::{Tag, Tagged};
@@ -114,7 +115,7 @@ impl From<Point> for Place {
 pub struct Summary {
     pub id: String,
     pub kind: IncidentKind,
-    /// Whether it calls for a dispatcher, or has within the last hour, or has and is not handled.
+    /// Whether it calls for a dispatcher, or once did.
     pub alert: bool,
     pub state: State,
     pub muted: bool,
@@ -199,6 +200,9 @@ pub struct Detail {
     /// The hour under which an action on it is entered.
     #[serde(skip)]
     pub hour: convoy_service::Hour,
+    /// The number of the action on it that is pinned.
+    #[serde(skip)]
+    pub pinned: Option<u64>,
     #[serde(skip)]
     pub origin: Option<Point>,
 }
@@ -245,12 +249,7 @@ impl Board {
         }
         let shown = first(found, offset.saturating_add(limit)).into_iter().skip(offset);
         let incidents = shown.map(|(id, it)| self.summary(id, it, self.actions_on(id))).collect();
-        Ok(Page {
-            counts,
-            complete: self.backlog.is_complete(),
-            forming: self.forming(filter)?,
-            incidents,
-        })
+        Ok(Page { counts, complete: self.is_complete(), forming: self.forming(filter)?, incidents })
     }
 
     /// The open incidents in view: the first `limit` that somebody has to deal with, and the rest
@@ -306,7 +305,7 @@ impl Board {
             id: id.to_string(),
             kind: incident.kind,
             alert: incident.is_alert(),
-            state: decision.map_or(State::New, |action| action.state),
+            state: incident.state,
             muted: incident.muted,
             size: incident.vehicles.len(),
             vehicles: incident.vehicles.iter().take(SUMMARY_VEHICLES).cloned().collect(),
@@ -342,6 +341,7 @@ impl Board {
                 &self.settings,
                 self.closed(incident).unwrap_or(self.published),
             ),
+            pinned: pins::worthy(actions).map(|action| action.number),
             origin: incident.trip.as_ref().and_then(|trip| trip.origin),
         }
     }

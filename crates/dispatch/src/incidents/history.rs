@@ -1,159 +1,173 @@
 //! Reads of the stored feed and fixes, which take turns since each can mean many files.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use convoy_api::{ApiError, Places};
-use convoy_core::{Event, GroupChange, Millis, Roster, Slice};
-use convoy_service::{Service, ServiceError};
+use convoy_core::Slice;
+use convoy_service::{Result, ServiceError};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
-use crate::Dispatch;
-use crate::board::Board;
-use crate::board::incident::{Incident, IncidentId, Subject};
-use crate::ledger::hour_of;
-use crate::triage::assessment;
+use super::period::AGE_MAX;
+use super::trace::{Trace, Wanted};
+use crate::board::incident::{Incident, IncidentId};
+use crate::board::{Board, Dossier};
+use crate::{Dispatch, actions};
 
-/// How much of an old incident's life is read at a stretch.
-const SCAN_MS_MAX: Millis = 6 * 3_600_000;
 const READS_AT_ONCE: usize = 2;
-const INCIDENTS_KEPT: usize = 32;
+/// More than one request can name.
+const INCIDENTS_KEPT: usize = 4_096;
+/// How long a request that can do without them waits for the pasts of incidents on the board.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct History {
     places: Places,
     turns: Semaphore,
-    /// The incidents last rebuilt.
-    kept: Mutex<VecDeque<(IncidentId, Incident)>>,
+    /// Traces can take long, so they have turns of their own.
+    traces: Semaphore,
+    kept: Mutex<Kept>,
+}
+
+/// The ended incidents last traced.
+#[derive(Default)]
+struct Kept {
+    incidents: BTreeMap<IncidentId, Incident>,
+    order: VecDeque<(Instant, IncidentId)>,
+}
+
+impl Kept {
+    fn add(&mut self, id: &IncidentId, incident: &Incident) {
+        if self.incidents.insert(id.clone(), incident.clone()).is_none() {
+            self.order.push_back((Instant::now(), id.clone()));
+        }
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        while let Some((since, id)) = self.order.front()
+            && (self.order.len() > INCIDENTS_KEPT || since.elapsed() > AGE_MAX)
+        {
+            self.incidents.remove(id);
+            self.order.pop_front();
+        }
+    }
 }
 
 impl History {
     pub fn new(waiting_max: usize) -> Self {
-        let places = Places::new(waiting_max, "replays");
-        Self { places, turns: Semaphore::new(READS_AT_ONCE), kept: Mutex::default() }
+        let [turns, traces] = [READS_AT_ONCE; 2].map(Semaphore::new);
+        Self { places: Places::new(waiting_max, "replays"), turns, traces, kept: Mutex::default() }
     }
 
     pub async fn in_turn<T>(
         &self,
-        read: impl Future<Output = convoy_service::Result<T>>,
-    ) -> Result<T, ApiError> {
+        read: impl Future<Output = Result<T>>,
+    ) -> std::result::Result<T, ApiError> {
         let _place = self.places.take(1)?;
         let _turn = self.turns.acquire().await;
         Ok(read.await?)
     }
 
-    /// Rebuilds an incident that has left the board.
-    pub async fn incident(
+    /// [`whole`], for a request.
+    pub async fn find(
         &self,
         dispatch: &Dispatch,
-        id: &IncidentId,
-    ) -> Result<Option<Incident>, ApiError> {
-        let known = self.kept.lock().iter().find(|(kept, _)| kept == id).cloned();
-        if let Some((_, incident)) = known {
-            return Ok(Some(incident));
+        wanted: Wanted,
+    ) -> std::result::Result<Vec<Dossier>, ApiError> {
+        let _place = self.places.take(1)?;
+        Ok(whole(dispatch, wanted).await?)
+    }
+
+    /// Completes those of the board's incidents that pass a test, if that is quick.
+    pub async fn hasten(
+        &self,
+        dispatch: &Dispatch,
+        test: impl Fn(&IncidentId) -> bool + Send + 'static,
+    ) -> Result<()> {
+        let pick = move |board: &Board| Wanted::from_iter(board.lacking().filter(|it| test(&it.0)));
+        let wanted = dispatch.board.read(pick).await?;
+        if !wanted.is_empty() {
+            _ = timeout(PATIENCE, self.find(dispatch, wanted)).await;
         }
-        let incident = self.in_turn(rebuild(dispatch, id)).await?;
-        let mut kept = self.kept.lock();
-        kept.extend(incident.clone().filter(|it| it.ended.is_some()).map(|it| (id.clone(), it)));
-        let excess = kept.len().saturating_sub(INCIDENTS_KEPT);
-        kept.drain(..excess);
-        Ok(incident)
+        Ok(())
     }
 }
 
-/// Reads an incident's first hours and, if it is a group that has lasted longer, its last.
-async fn rebuild(dispatch: &Dispatch, id: &IncidentId) -> Result<Option<Incident>, ServiceError> {
-    let (service, status) = (&*dispatch.service, dispatch.service.status().await?);
-    let (settings, rules) = (status.charter.settings, dispatch.rules.current(service).await?);
-    let (span, start) = (SCAN_MS_MAX / settings.slice_ms, id.born.max(status.retained_from) - 1);
-    let mut board = Board::new(settings, start, &Roster::default(), rules);
-    if start >= id.born {
-        resume(service, &mut board, id, start).await?;
+/// Those of some incidents that exist, each with all its past and all its actions. The board takes
+/// the ones that belong on it.
+pub async fn whole(dispatch: &Dispatch, wanted: Wanted) -> Result<Vec<Dossier>> {
+    let (service, asked) = (&*dispatch.service, wanted.clone());
+    let (mut found, mut wanted) = dispatch.board.work(|board| board.whole(wanted)).await?;
+    if !wanted.is_empty() {
+        let oldest = service.status().await?.retained_from - 1;
+        let ended = recall(dispatch, &mut wanted, oldest);
+        found.extend(admit(dispatch, ended, Slice::MAX).await?.0);
+        // What was retained a moment ago may have expired, and another try starts later.
+        found.extend(trace(dispatch, wanted, oldest).await.map_err(|error| match error {
+            ServiceError::NotFound(why) => ServiceError::Unavailable(why),
+            error => error,
+        })?);
     }
-    let mut board = scan(dispatch, board, id, start + span).await?;
-    if board.published >= start + span && board.get(id).is_some_and(|it| it.ended.is_none()) {
-        let last_seen = last_seen(service, id, board.published..status.published, span / 6).await?;
-        let from = (last_seen - span / 6).max(board.published);
-        resume(service, &mut board, id, from).await?;
-        board = scan(dispatch, board, id, from + span).await?;
-    }
-    // A silence is told of only by its assessments.
-    let last = if id.subject == Subject::Silent { start + 2 * span } else { board.published };
-    let hours = hour_of(&settings, start.max(last - 2 * span))..=hour_of(&settings, last);
-    board.published = last;
-    board.learn_assessments(assessment::read(service, 0, hours, vec![id.to_string()]).await?);
-    Ok(board.get(id).cloned())
+    dispatch.board.work(move |board| board.backlog.found(&asked)).await?;
+    Ok(found)
 }
 
-/// Moves a board on to a later slice, and takes the group as it was then.
-async fn resume(
-    service: &dyn Service,
-    board: &mut Board,
-    id: &IncidentId,
-    slice: Slice,
-) -> Result<(), ServiceError> {
-    let (_, roster) = service.groups(Some(slice)).await?;
-    if let Some(group) = id.group().and_then(|group| roster.groups.get(&group)) {
-        let timeline = board.get(id).map(|it| it.timeline.clone()).unwrap_or_default();
-        board.put(id.clone(), Incident { timeline, ..Incident::under_way(id.born, group) });
-        board.published = slice;
-    }
-    Ok(())
+/// Takes out of `wanted` those that have ended, and were read a short while ago.
+fn recall(dispatch: &Dispatch, wanted: &mut Wanted, oldest: Slice) -> Vec<(IncidentId, Incident)> {
+    let (mut found, mut kept) = (Vec::new(), dispatch.history.kept.lock());
+    kept.trim();
+    wanted.retain(|id, needed| {
+        let known = kept.incidents.get(id).cloned().or_else(|| dispatch.periods.recall(id));
+        let known = known.filter(|it| it.is_whole_from(*needed) && it.ended > Some(oldest));
+        known.map(|known| found.push((id.clone(), known))).is_none()
+    });
+    found
 }
 
-/// Bisects some slices for one that has the group, and is within `precision` of its end.
-async fn last_seen(
-    service: &dyn Service,
-    id: &IncidentId,
-    mut slices: Range<Slice>,
-    precision: Slice,
-) -> Result<Slice, ServiceError> {
-    while let Some(group) = id.group().filter(|_| slices.end - slices.start > precision) {
-        let middle = slices.start.midpoint(slices.end);
-        match service.groups(Some(middle)).await?.1.groups.contains_key(&group) {
-            true => slices.start = middle,
-            false => slices.end = middle,
+async fn trace(dispatch: &Dispatch, mut wanted: Wanted, oldest: Slice) -> Result<Vec<Dossier>> {
+    if wanted.is_empty() {
+        return Ok(Vec::new());
+    }
+    let _turn = dispatch.history.traces.acquire().await;
+    let mut found;
+    // Another request may have read them meanwhile.
+    (found, wanted) = dispatch.board.work(|board| board.whole(wanted)).await?;
+    let mut left = Vec::from_iter(wanted.keys().cloned());
+    let mut trace = Trace::new(dispatch, wanted, oldest).await?;
+    while !left.is_empty() {
+        let through = dispatch.board.work(|board| board.published).await?;
+        trace = trace.reach(dispatch, through).await?;
+        let mut traced = trace.found();
+        traced.retain(|(id, _)| left.binary_search(id).is_ok());
+        for (id, ended) in traced.iter().filter(|(_, it)| it.ended.is_some()) {
+            dispatch.history.kept.lock().add(id, ended);
         }
+        let admitted;
+        (admitted, left) = admit(dispatch, traced, through).await?;
+        found.extend(admitted);
     }
-    Ok(slices.start)
+    Ok(found)
 }
 
-fn concerns(event: &Event, id: &IncidentId) -> bool {
-    let others = match event {
-        Event::Group(event) => match &event.change {
-            GroupChange::Started { from, .. } => from.as_slice(),
-            GroupChange::Ended(ending) => ending.heir().map_or(&[][..], std::slice::from_ref),
-            GroupChange::Changed { .. } => &[],
-        },
-        Event::Trip(_) => &[],
-        Event::Warning(_) => return false,
-    };
-    IncidentId::of(event) == *id || others.iter().any(|other| IncidentId::from(other) == *id)
-}
-
-/// Feeds a board the events of one incident, until it ends or `last` has been read.
-async fn scan(
+/// Adds their actions to incidents that have been read through a slice, and shows them to the
+/// board. Also returns, in order, the IDs of those that have had events since.
+pub async fn admit(
     dispatch: &Dispatch,
-    mut board: Board,
-    id: &IncidentId,
-    last: Slice,
-) -> convoy_service::Result<Board> {
-    while board.published < last {
-        let page = dispatch.service.feed(Some(board.published), Duration::ZERO).await?;
-        let (wanted, caught_up) = (id.clone(), page.through >= page.published);
-        let fold = move || {
-            for slice in &page.slices {
-                let events = slice.events.iter().filter(|event| concerns(event, &wanted));
-                events.for_each(|event| board.apply(slice.slice, event));
-            }
-            board.published = page.through;
-            board
-        };
-        board = dispatch.lane.run(fold).await;
-        if caught_up || board.get(id).is_none_or(|incident| incident.ended.is_some()) {
-            break;
-        }
+    incidents: Vec<(IncidentId, Incident)>,
+    through: Slice,
+) -> Result<(Vec<Dossier>, Vec<IncidentId>)> {
+    if incidents.is_empty() {
+        return Ok(Default::default());
     }
-    Ok(board)
+    let dossiers = actions::join(&*dispatch.service, incidents).await?;
+    let now_ms = dispatch.service.now_ms();
+    let admit = move |board: &mut Board| {
+        let (mut current, stale): (Vec<_>, Vec<_>) =
+            dossiers.into_iter().partition(|it| !board.is_ahead_of(it, through));
+        let is_news = current.iter_mut().fold(false, |news, it| board.admit(it, now_ms) | news);
+        (is_news, (current, stale.into_iter().map(|it| it.id).collect()))
+    };
+    dispatch.board.change_with(admit).await
 }

@@ -5,6 +5,7 @@ pub mod history;
 pub mod period;
 pub mod replay;
 pub mod search;
+pub mod trace;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,19 +14,16 @@ use std::time::Duration;
 use axum::Json;
 use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, page_limit, scope};
 use convoy_core::Slice;
-use convoy_service::{Hour, Phrase, ServiceError};
+use convoy_service::{Phrase, ServiceError};
 use serde::Deserialize;
 
-use crate::board::Board;
+use self::trace::Wanted;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::query::{Detail, Filter, Listing, Page, Section};
+use crate::board::{Board, Dossier};
 use crate::input::Named;
-use crate::ledger::hour_of;
 use crate::tags::Tag;
-use crate::{Dispatch, Shared, actions};
-
-/// How long to wait for an incident's first slice, which another node may have shown already.
-const BIRTH_WAIT: Duration = Duration::from_secs(2);
+use crate::{Dispatch, Shared};
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -106,57 +104,51 @@ async fn await_birth(dispatch: &Dispatch, born: Slice) -> Result<(), ApiError> {
     if born > dispatch.service.published().await? {
         return Err(unknown());
     }
-    if born > dispatch.board.beat(BIRTH_WAIT, |beat| born <= beat.published).await?.published {
-        return Err(ServiceError::Unavailable("this node has yet to see that slice".into()).into());
-    }
-    Ok(())
+    Ok(dispatch.board.reach(born).await?)
 }
 
-pub async fn find(dispatch: &Arc<Dispatch>, id: &str) -> Result<Detail, ApiError> {
-    find_all(dispatch, &[id.to_owned()].into()).await?.pop().ok_or_else(unknown)
+pub async fn find(dispatch: &Dispatch, id: &str) -> Result<Detail, ApiError> {
+    let ids = prepare(dispatch, &[id.to_owned()].into()).await?;
+    find_all(dispatch, &ids).await?.pop().ok_or_else(unknown)
+}
+
+/// Reads some IDs, and gives the board a moment to learn all about those that it has.
+pub async fn prepare(
+    dispatch: &Dispatch,
+    ids: &BTreeSet<String>,
+) -> Result<Arc<BTreeSet<IncidentId>>, ApiError> {
+    let ids = ids.iter().map(|id| id.parse().map_err(|_| unknown()));
+    let ids = Arc::new(ids.collect::<Result<BTreeSet<IncidentId>, _>>()?);
+    await_birth(dispatch, ids.last().map_or(0, |id| id.born)).await?;
+    let named = ids.clone();
+    dispatch.history.hasten(dispatch, move |id| named.contains(id)).await?;
+    Ok(ids)
 }
 
 /// Looks on the board, and then in the stored feed.
 pub async fn find_all(
-    dispatch: &Arc<Dispatch>,
-    ids: &BTreeSet<String>,
+    dispatch: &Dispatch,
+    ids: &Arc<BTreeSet<IncidentId>>,
 ) -> Result<Vec<Detail>, ApiError> {
-    let ids = ids.iter().map(|id| id.parse().map_err(|_| unknown()));
-    let ids = ids.collect::<Result<BTreeSet<IncidentId>, _>>()?;
-    await_birth(dispatch, ids.last().map_or(0, |id| id.born)).await?;
+    let named = ids.clone();
     let look = move |board: &Board| {
-        let (mut found, mut older) = (Vec::new(), Vec::new());
-        for id in ids {
-            match board.get(&id) {
-                Some(incident) => found.push(board.detail(&id, incident, board.actions_on(&id))),
-                None => older.push(id),
+        let (mut found, mut older) = (Vec::new(), Wanted::new());
+        for id in named.iter() {
+            match board.get(id) {
+                Some(incident) => found.push(board.detail(id, incident, board.actions_on(id))),
+                None => _ = older.insert(id.clone(), Slice::MAX),
             }
         }
         (found, older)
     };
     let (mut found, older) = dispatch.board.read(look).await?;
-    let (service, settings) = (&*dispatch.service, dispatch.service.charter()?.settings);
-    let mut olds = Vec::new();
-    for id in older {
-        let old = match dispatch.periods.recall(&id) {
-            Some(old) => old,
-            None => dispatch.history.incident(dispatch, &id).await?.ok_or_else(unknown)?,
+    if !older.is_empty() {
+        let olds = dispatch.history.find(dispatch, older).await?;
+        let describe = move |board: &Board| {
+            let detail = |Dossier { id, incident, actions }| board.detail(&id, &incident, &actions);
+            Vec::from_iter(olds.into_iter().map(detail))
         };
-        olds.push((id, old));
+        found.extend(dispatch.board.read(describe).await?);
     }
-    let Some(first) = olds.first().map(|(id, _)| hour_of(&settings, id.born)) else {
-        return Ok(found);
-    };
-    let ends = olds.iter().map(|(_, old)| old.ended.map_or(Hour::MAX, |it| hour_of(&settings, it)));
-    let hours = first..=ends.max().unwrap_or(first);
-    let olds = actions::join(service, olds, hours).await?;
-    let describe = move |board: &Board| {
-        let details = olds.into_iter().map(|(id, mut old, actions)| {
-            board.recall(&id, &mut old, &actions);
-            board.detail(&id, &old, &actions)
-        });
-        Vec::from_iter(details)
-    };
-    found.extend(dispatch.board.read(describe).await?);
-    Ok(found)
+    (found.len() == ids.len()).then_some(found).ok_or_else(unknown)
 }

@@ -1,7 +1,7 @@
 //! The alerts that closed in one hour, rebuilt from the stored feed and assessments.
 //!
 //! An alert *closes* when it ends or lapses. Searches go through the past hour by hour, and so does
-//! a new board that looks for old alerts which nobody has handled.
+//! a new board that looks for the old alerts that belong on it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,24 +11,30 @@ use convoy_core::{Settings, Slice};
 use convoy_service::{HOUR_MS, Hour, Result};
 use tokio::time::Instant;
 
+use super::history;
+use super::trace::Wanted;
 use crate::Dispatch;
-use crate::actions::{self, Action};
-use crate::board::Board;
 use crate::board::alarm::lapse_slices;
 use crate::board::incident::{Incident, IncidentId};
+use crate::board::{Board, Dossier};
 use crate::ledger::hour_of;
 use crate::triage::assessment;
 
 const PERIODS_KEPT: usize = 4;
 /// Assessments may still be added, so a period is rebuilt after this long.
-const AGE_MAX: Duration = Duration::from_secs(600);
+pub const AGE_MAX: Duration = Duration::from_secs(600);
 
 pub struct Period {
     hour: Hour,
     /// The last slice that has been read.
     through: Slice,
     built: Instant,
-    pub alerts: BTreeMap<IncidentId, Incident>,
+    /// Those that began and ended within the slices that have been read.
+    whole: BTreeMap<IncidentId, Incident>,
+    /// The others, which must be traced. One that has lapsed may have been raised again since.
+    partial: Wanted,
+    /// The episodes and silences that were open at the end of the hour.
+    pub open: Vec<IncidentId>,
 }
 
 /// The periods last rebuilt. One is rebuilt at a time.
@@ -47,7 +53,7 @@ impl Periods {
     /// An incident of a period that somebody has just looked at.
     pub fn recall(&self, id: &IncidentId) -> Option<Incident> {
         let kept = self.kept.lock();
-        kept.iter().find_map(|it| it.alerts.get(id).filter(|it| it.ended.is_some()).cloned())
+        kept.iter().find_map(|it| it.whole.get(id).cloned())
     }
 
     /// `retained` is the slice before the oldest that is retained, and `published` the latest.
@@ -69,8 +75,7 @@ impl Periods {
         // What stopped in the hour before is still an alert.
         let start =
             (before(&settings, hour) - lapse_slices(&settings) - 1).max(retained).min(through);
-        let alerts = rebuild(dispatch, settings, hour, start, through).await?;
-        let period = Arc::new(Period { hour, through, built: Instant::now(), alerts });
+        let period = Arc::new(rebuild(dispatch, settings, hour, start, through).await?);
         let mut kept = self.kept.lock();
         kept.retain(|it| it.hour != hour);
         kept.push_front(period.clone());
@@ -85,47 +90,75 @@ async fn rebuild(
     hour: Hour,
     start: Slice,
     through: Slice,
-) -> Result<BTreeMap<IncidentId, Incident>> {
+) -> Result<Period> {
     let service = &*dispatch.service;
     let ((_, roster), rules) =
         (service.groups(Some(start)).await?, dispatch.rules.current(service).await?);
     let assessments =
         assessment::read(service, 0, hour_of(&settings, start)..=hour, Vec::new()).await?;
+    let charter = service.charter()?;
     let begin = move || {
         let mut board = Board::new(settings, start, &roster, rules);
+        board.obey(&charter);
         board.learn_assessments(assessments);
-        (board, BTreeMap::new())
+        board
     };
-    let (mut board, mut alerts) = dispatch.bulk.run(begin).await;
+    let mut board = dispatch.bulk.run(begin).await;
+    let (built, whole, partial) = (Instant::now(), BTreeMap::new(), Wanted::new());
+    let mut period = Period { hour, through, built, whole, partial, open: Vec::new() };
     while board.published < through {
         let page = service.feed(Some(board.published), Duration::from_secs(1)).await?;
         let fold = move || {
             let wanted = page.slices.partition_point(|it| it.slice <= through);
             board.replay(&page.slices[..wanted], page.through.min(through));
-            let closed = board.take_closed().into_iter();
-            alerts.extend(closed.filter(|it| hour_of(&settings, it.0) == hour).map(|it| it.1));
-            (board, alerts)
+            board.take_ended().for_each(|(id, incident)| period.add(&settings, &id, &incident));
+            (board, period)
         };
-        (board, alerts) = dispatch.bulk.run(fold).await;
+        (board, period) = dispatch.bulk.run(fold).await;
     }
-    dispatch.bulk.run(move || drop(board)).await;
-    Ok(alerts)
+    let finish = move || {
+        board.iter().for_each(|(id, incident)| period.add(&settings, id, incident));
+        period
+    };
+    Ok(dispatch.bulk.run(finish).await)
 }
 
-/// Those of a period's alerts that pass a test, with their actions.
-pub async fn with_actions(
+impl Period {
+    fn add(&mut self, settings: &Settings, id: &IncidentId, incident: &Incident) {
+        let is_within = |slice| slice <= self.through && hour_of(settings, slice) == self.hour;
+        match incident.closes(settings) {
+            None if id.group().is_none() => self.open.push(id.clone()),
+            Some(closed) if is_within(closed) && (incident.partial || incident.ended.is_none()) => {
+                self.partial.insert(id.clone(), closed);
+            }
+            Some(closed) if is_within(closed) => {
+                _ = self.whole.insert(id.clone(), incident.clone())
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Those of a period's alerts that pass a test. An incident is in the period in which its latest
+/// alert closed, and in no other.
+pub async fn alerts(
     dispatch: &Dispatch,
     period: Arc<Period>,
-    test: impl Fn(&IncidentId, &Incident) -> bool + Send + 'static,
-) -> Result<Vec<(IncidentId, Incident, Vec<Action>)>> {
-    let (settings, hour) = (dispatch.service.charter()?.settings, period.hour);
+    test: impl Fn(&Incident) -> bool + Send + 'static,
+) -> Result<Vec<Dossier>> {
+    let settings = dispatch.service.charter()?.settings;
+    let mut traced = history::whole(dispatch, period.partial.clone()).await?;
     let pick = move || {
-        let passing = period.alerts.iter().filter(|(id, incident)| test(id, incident));
-        Vec::from_iter(passing.map(|(id, incident)| (id.clone(), incident.clone())))
+        let is_within = |slice| slice <= period.through && hour_of(&settings, slice) == period.hour;
+        traced.retain(|Dossier { incident, .. }| {
+            incident.is_alert()
+                && incident.closes(&settings).is_some_and(is_within)
+                && test(incident)
+        });
+        let passing = period.whole.iter().filter(|(_, incident)| test(incident));
+        (Vec::from_iter(passing.map(|(id, incident)| (id.clone(), incident.clone()))), traced)
     };
-    let alerts = dispatch.bulk.run(pick).await;
-    let Some(raised) = alerts.iter().map(|(_, it)| it.raised.0).min() else {
-        return Ok(Vec::new());
-    };
-    actions::join(&*dispatch.service, alerts, hour_of(&settings, raised)..=hour).await
+    let (whole, mut found) = dispatch.bulk.run(pick).await;
+    found.extend(history::admit(dispatch, whole, Slice::MAX).await?.0);
+    Ok(found)
 }

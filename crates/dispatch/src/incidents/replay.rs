@@ -90,7 +90,9 @@ pub async fn get(
 ) -> Result<Response, ApiError> {
     let replay = read(&dispatch, &id, &query).await?;
     let (service, Range { start, end }) = (&*dispatch.service, &replay.window);
-    let logged = Change::new(caller.name, service.now_ms(), "incident.exported", &id);
+    // An ID can be spelled at any length, with leading zeros.
+    let id = &replay.detail.summary.id;
+    let logged = Change::new(caller.name, service.now_ms(), "incident.exported", id);
     let window = format!("from {} until {}", rfc3339(*start), rfc3339(*end));
     service.append(Vec::new(), logged.with(window).append()).await?;
     Ok(render(&dispatch, replay, query.format).await)

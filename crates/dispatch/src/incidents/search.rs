@@ -18,9 +18,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::period;
 use crate::actions::State;
-use crate::board::Board;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::query::{Filter, Summary};
+use crate::board::{Board, Dossier};
 use crate::input::stamp;
 use crate::ledger::hour_of;
 use crate::tags::Tag;
@@ -28,8 +28,8 @@ use crate::{Dispatch, Shared};
 
 /// No further hour is begun after this long.
 const TIME_MAX: Duration = Duration::from_secs(1);
-/// How long to wait for a slice that another node may have shown already.
-const BOARD_WAIT: Duration = Duration::from_secs(2);
+/// How long a new board is given to find the open episodes that triage has not told of.
+const BACKLOG_WAIT: Duration = Duration::from_secs(2);
 const OPEN: Slice = Slice::MAX;
 
 /// The slice in which an alert closed, and its ID. Results come in falling order of these.
@@ -135,13 +135,11 @@ impl Search {
     ) -> Result<Vec<(Position, Summary)>, ApiError> {
         let rules = dispatch.rules.current(&*dispatch.service).await?;
         let passes = self.filter.test(&rules)?;
-        let alerts =
-            period::with_actions(dispatch, period, move |_, incident| passes(incident)).await?;
+        let alerts = period::alerts(dispatch, period, passes).await?;
         let search = self.clone();
         let describe = move |board: &Board| {
-            let found = alerts.into_iter().filter_map(|(id, mut incident, actions)| {
+            let found = alerts.into_iter().filter_map(|Dossier { id, incident, actions }| {
                 let closed = incident.closes(&board.settings)?;
-                board.recall(&id, &mut incident, &actions);
                 let summary = board.summary(&id, &incident, &actions);
                 Some((Position(closed, Some(id)), summary))
             });
@@ -162,14 +160,22 @@ pub async fn get(
     dispatch: Shared,
     Params(query): Params<SearchQuery>,
 ) -> Result<Json<SearchPage>, ApiError> {
+    page(&dispatch, query).await.map(Json)
+}
+
+pub async fn page(dispatch: &Dispatch, query: SearchQuery) -> Result<SearchPage, ApiError> {
     let (limit, began) = (page_limit(query.limit, 100, 1000)?, Instant::now());
     dispatch.triage.want();
     let _place = dispatch.searches.take(1)?;
     let status = dispatch.service.status().await?;
     let (settings, published, retained) =
         (status.charter.settings, status.published, status.retained_from - 1);
-    dispatch.board.beat(BOARD_WAIT, |beat| beat.published >= published).await?;
-    crate::board::catch_up(&dispatch).await?;
+    dispatch.board.reach(published).await?;
+    crate::board::catch_up(dispatch).await?;
+    if query.after.is_none() {
+        dispatch.board.beat(BACKLOG_WAIT, |beat| !beat.is_filling).await?;
+    }
+    dispatch.history.hasten(dispatch, |_| true).await?;
     let ending_at = |time: Time| settings.slice_of(time.0 - 1).max(0);
     let until = query.until.map(|until| Position(ending_at(until), None));
     let filter = Filter {
@@ -194,8 +200,8 @@ pub async fn get(
     let mut left = published.min(search.after.0 - Slice::from(search.after.1.is_none()));
     while !is_first && found.len() <= limit && left >= search.first {
         let hour = hour_of(&settings, left);
-        let period = dispatch.periods.get(&dispatch, hour, [retained, published]).await?;
-        found.extend(search.closed_in(&dispatch, period).await?);
+        let period = dispatch.periods.get(dispatch, hour, [retained, published]).await?;
+        found.extend(search.closed_in(dispatch, period).await?);
         left = period::before(&settings, hour);
         if began.elapsed() > TIME_MAX {
             break;
@@ -206,9 +212,9 @@ pub async fn get(
         false => (left >= search.first).then_some(Position(left + 1, None)),
     };
     let reached = next.as_ref().map_or(search.first, |next| next.0).min(published);
-    Ok(Json(SearchPage {
+    Ok(SearchPage {
         incidents: found.into_iter().take(limit).map(|(_, summary)| summary).collect(),
         next: next.map(|next| next.to_string()),
         reached: stamp(settings.end_of(reached)),
-    }))
+    })
 }

@@ -27,6 +27,8 @@ pub struct Case {
     on_trip_alert: Option<Such>,
     /// A zone mutes the alert while it holds both this and its place.
     raised_at: Point,
+    /// The raising that no zone can mute any more, if there is one.
+    out_of_zones: Option<Slice>,
     /// Whether today's fixes say anything about it.
     pub is_live: bool,
     pub is_alert: bool,
@@ -98,6 +100,7 @@ impl Case {
             left_lately: left.take(SAMPLE_MAX).cloned().collect(),
             on_trip_alert: Such::of(incident.vehicles.iter().filter(has_other)),
             raised_at: incident.raised.1,
+            out_of_zones: incident.zone_anchor().is_none().then_some(incident.raised.0),
             is_live: slice + 1 >= board.published,
             is_alert: incident.is_alert(),
             has_closed: board.closed(incident).is_some(),
@@ -114,6 +117,7 @@ impl Case {
             left_lately: Vec::new(),
             on_trip_alert: None,
             raised_at: assessment.place,
+            out_of_zones: None,
             is_live: false,
             is_alert: true,
             has_closed: false,
@@ -198,8 +202,8 @@ impl Case {
         };
         self.assessment.reasons = priority::reasons(signs, rules);
         let raised_at = self.assessment.raised_at.unwrap_or(self.raised_at);
-        let mut ruling =
-            Ruling::new(rules, &self.members, [raised_at, place], settings.close_of(slice));
+        let anchor = (self.out_of_zones != Some(raised)).then_some(raised_at);
+        let mut ruling = Ruling::new(rules, &self.members, anchor, place, settings.close_of(slice));
         ruling.closed = is_over;
         self.assessment.ruling = Some(ruling);
     }

@@ -28,11 +28,12 @@ pub struct Ruling {
 }
 
 impl Ruling {
-    /// For an open alert that was raised at the first place, and is at the second.
+    /// For an open alert at a place. A zone mutes it if it also holds the anchor.
     pub fn new(
         rules: &Rules,
         members: &[Vehicle],
-        [raised_at, place]: [Point; 2],
+        anchor: Option<Point>,
+        place: Point,
         time_ms: Millis,
     ) -> Self {
         let tagged = Vec::from_iter(members.iter().map(|member| rules.tags.of(member)));
@@ -41,7 +42,7 @@ impl Ruling {
             all.into_iter().take(NAMES_MAX).map(String::from).collect()
         };
         Self {
-            muted: rules.mutes_places(raised_at, place, time_ms)
+            muted: anchor.is_some_and(|anchor| rules.mutes_places(anchor, place, time_ms))
                 || rules.mutes_vehicles(members, time_ms),
             closed: false,
             zones: rules.zones_at(place).into_iter().take(NAMES_MAX).collect(),

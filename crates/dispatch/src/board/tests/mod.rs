@@ -1,15 +1,20 @@
+mod memory;
+mod rebuilt;
+
 use convoy_core::Kind::{Convoy, Crowd, Stationary};
 use convoy_core::TripEventType::{PaceStarted, RouteEnded, RouteStarted};
 
 use super::incident::IncidentKind;
 use super::query::{Filter, Section};
 use super::*;
+use crate::actions::State;
 use crate::rules::mutes::Mute;
 use crate::testing::*;
 
 impl Board {
     fn under(mutes: Vec<Mute>) -> Self {
-        Self::new(Settings::default(), 0, &Roster::default(), Arc::new(rules(mutes)))
+        let board = Self::new(Settings::default(), 0, &Roster::default(), Arc::new(rules(mutes)));
+        Self { takeovers_from: 0, ..board }
     }
 
     fn now_ms(&self) -> Millis {
@@ -116,6 +121,41 @@ fn a_convoy_alerts_on_leaving_a_muted_depot_and_stays_an_alert_on_entering_one()
     board.settle(board.now_ms());
     assert_eq!(board.waiting(), ["1-a0", "1-b0"]);
     assert_eq!(board.attention(), (2, 2));
+}
+
+#[test]
+fn a_zone_does_not_take_back_an_alert_that_is_waiting_in_new() {
+    let mut board = Board::under(vec![mute(0..100, Vec::new())]);
+    let places = [("out", DEPOT), ("gate", ROAD), ("seen", ROAD)];
+    board.publish(1, places.map(|(name, lon)| starts(name, Convoy, lon)).into());
+    board.relocate(&[(&id("out")).into()], &[Some(at(ROAD))]);
+    board.publish(2, ["gate", "seen"].map(|name| turns(name, Convoy, Stationary, DEPOT)).into());
+    board.act("1-seen0", State::Acknowledged);
+    board.publish(3, ["gate", "seen"].map(|name| turns(name, Stationary, Convoy, DEPOT)).into());
+    board.publish(4, places.map(|(name, _)| ends(name, Convoy, DEPOT)).into());
+    assert_eq!(board.waiting(), ["1-gate0", "1-out0"]);
+    assert_eq!(board.ids(&Filter::default(), Section::Muted), ["1-seen0"]);
+}
+
+#[test]
+fn a_resolved_convoy_is_new_again_once_others_have_taken_it_over() {
+    let mut board = Board::under(Vec::new());
+    board.publish(1, vec![starts("a", Convoy, ROAD), starts("b", Convoy, ROAD)]);
+    board.act("1-a0", State::Resolved);
+    board.act("1-b0", State::Resolved);
+    let swap = |name, kind, joined: &[Vehicle], left: &[Vehicle]| {
+        let (joined, left) = (joined.to_vec(), left.to_vec());
+        event(name, kind, ROAD, GroupChange::Changed { joined, left, was: Convoy })
+    };
+    let parks = swap("a", Stationary, &five("p"), &five("a"));
+    board.publish(2, vec![parks, swap("b", Convoy, &five("q")[..4], &five("b")[..1])]);
+    assert!(board.waiting().is_empty());
+    let sets_off = turns("a", Stationary, Convoy, ROAD);
+    board.publish(3, vec![sets_off, swap("b", Convoy, &five("q")[4..], &[])]);
+    assert_eq!(board.waiting(), ["1-a0", "1-b0"]);
+    board.act("1-b0", State::Resolved);
+    board.publish(4, vec![swap("b", Convoy, &[], &five("b"))]);
+    assert_eq!(board.waiting(), ["1-a0"]);
 }
 
 #[test]

@@ -1,0 +1,267 @@
+//! A cluster in memory, of which the tests publish the slices. It has no fixes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use convoy_core::*;
+use convoy_service::*;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::Dispatch;
+
+pub const FIRST: Slice = 180_000_000;
+const PAGE_SLICES: Slice = 60;
+
+#[derive(Default)]
+pub struct Stored {
+    slices: BTreeMap<Slice, Arc<SliceEvents>>,
+    rosters: BTreeMap<Slice, Arc<Roster>>,
+    ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
+    pub records: BTreeMap<String, Record>,
+    changes: u64,
+    pub pages_read: usize,
+}
+
+pub struct Memory {
+    pub stored: Mutex<Stored>,
+    published: watch::Sender<Slice>,
+}
+
+/// Stops its work when it is dropped.
+pub struct Node {
+    pub dispatch: Arc<Dispatch>,
+    _tasks: tokio::task::JoinSet<()>,
+}
+
+impl Memory {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { stored: Mutex::default(), published: watch::Sender::new(FIRST) })
+    }
+
+    pub fn latest(&self) -> Slice {
+        *self.published.borrow()
+    }
+
+    /// Publishes a slice, and the empty ones before it.
+    pub fn publish(&self, slice: Slice, events: Vec<Event>) {
+        let mut stored = self.stored.lock();
+        let mut roster = stored.rosters.values().last().cloned().unwrap_or_default();
+        Arc::make_mut(&mut roster).apply(&events);
+        stored.rosters.insert(slice, roster);
+        if !events.is_empty() {
+            stored.slices.insert(slice, Arc::new(SliceEvents { slice, events }));
+        }
+        self.published.send_replace(slice);
+    }
+
+    /// A node on which a console stays open.
+    pub fn node(self: &Arc<Self>, triages: bool) -> Node {
+        let (dispatch, mut tasks) = (Dispatch::new(self.clone()), tokio::task::JoinSet::new());
+        let (watched, ranked) = (dispatch.clone(), dispatch.clone());
+        tasks.spawn(crate::board::follow(dispatch.clone()));
+        tasks.spawn(async move {
+            loop {
+                _ = watched.board.beat(Duration::from_secs(60), |_| false).await;
+            }
+        });
+        if triages {
+            dispatch.triage.want();
+            tasks.spawn(async move {
+                tokio::join!(crate::triage::report_use(&ranked), crate::triage::run(&ranked));
+            });
+        }
+        Node { dispatch, _tasks: tasks }
+    }
+}
+
+impl Stored {
+    fn change(&mut self, changes: Vec<RecordChange>) -> Result<()> {
+        let version_of = |key| self.records.get(key).map_or(0, |record| record.version);
+        if changes.iter().any(|it| it.if_version.is_some_and(|seen| seen != version_of(&it.key))) {
+            return Err(ServiceError::Rejected("a record has changed".into()));
+        }
+        self.changes += 1;
+        for RecordChange { key, value, .. } in changes {
+            match value {
+                Some(value) => {
+                    self.records.insert(key.clone(), Record { key, version: self.changes, value })
+                }
+                None => self.records.remove(&key),
+            };
+        }
+        Ok(())
+    }
+}
+
+fn lacking<T>() -> Result<T> {
+    Err(ServiceError::Unavailable("this cluster has no fixes".into()))
+}
+
+#[async_trait::async_trait]
+impl Service for Memory {
+    fn charter(&self) -> Result<Arc<Charter>> {
+        Ok(Arc::new(Charter {
+            cluster: "memory".into(),
+            settings: Settings::default(),
+            first_slice: FIRST,
+            clock_speed: 1,
+            clock_origin_ms: 0,
+            versions: vec![VersionChange { from_slice: FIRST, version: SECOND_VERSION }],
+            changes: Vec::new(),
+        }))
+    }
+
+    fn now_ms(&self) -> Millis {
+        Settings::default().close_of(self.latest()) + 1
+    }
+
+    fn health(&self) -> Health {
+        Health::default()
+    }
+
+    fn is_coordinator(&self) -> bool {
+        false
+    }
+
+    async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
+        let (after, mut news) = (after.unwrap_or(FIRST), self.published.subscribe());
+        _ = tokio::time::timeout(wait, news.wait_for(|slice| *slice > after)).await;
+        let (published, mut stored) = (self.latest(), self.stored.lock());
+        let through = published.min(after + PAGE_SLICES).max(after);
+        stored.pages_read += 1;
+        let slices = stored.slices.range(after + 1..through + 1).map(|(_, it)| it.clone());
+        Ok(FeedPage { slices: slices.collect(), through, published })
+    }
+
+    async fn published(&self) -> Result<Slice> {
+        Ok(self.latest())
+    }
+
+    async fn groups(&self, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
+        let (slice, stored) = (slice.unwrap_or(self.latest()), self.stored.lock());
+        let roster = stored.rosters.range(..=slice).next_back().map(|(_, it)| it.clone());
+        Ok((slice, roster.unwrap_or_default()))
+    }
+
+    async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
+        let mut stored = self.stored.lock();
+        let last = stored.ledgers.entry(append.ledger).or_default().len() as u64;
+        if append.if_last.is_some_and(|seen| seen != last) {
+            return Err(ServiceError::Rejected("the log has grown".into()));
+        }
+        stored.change(changes)?;
+        stored.ledgers.entry(append.ledger).or_default().extend(append.entries);
+        Ok(())
+    }
+
+    async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
+        let mut stored = self.stored.lock();
+        let all = stored.ledgers.entry(query.ledger).or_default();
+        let later = (1..).zip(all.iter()).skip(query.after as usize);
+        let wanted = later.filter(|(_, entry)| query.wants(entry)).take(query.limit);
+        let entries = Vec::from_iter(wanted.map(|(number, entry)| (number, entry.clone())));
+        let last = all.len() as u64;
+        let through = entries.get(query.limit - 1).map_or(last, |(number, _)| *number);
+        Ok(LedgerPage { entries, through, expired: 0, last })
+    }
+
+    async fn records(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Record>> {
+        let is_due = |it: &&Record| it.key.starts_with(prefix) && Some(it.key.as_str()) > after;
+        Ok(self.stored.lock().records.values().filter(is_due).take(limit).cloned().collect())
+    }
+
+    async fn change_records(&self, changes: Vec<RecordChange>) -> Result<()> {
+        self.stored.lock().change(changes)
+    }
+
+    async fn status(&self) -> Result<ClusterStatus> {
+        Ok(ClusterStatus {
+            charter: Charter::clone(&*self.charter()?),
+            now_ms: self.now_ms(),
+            coordinator: String::new(),
+            published: self.latest(),
+            lag_slices: 0,
+            retained_from: FIRST + 1,
+            retention_s: 0,
+            fixes_retained_from: FIRST + 1,
+            fixes_retention_s: 0,
+            problems: Vec::new(),
+            nodes: Vec::new(),
+            replicas: Vec::new(),
+            cells: Vec::new(),
+            routes: Default::default(),
+            webhooks: Vec::new(),
+            slices: Vec::new(),
+        })
+    }
+
+    async fn tracks(
+        &self,
+        _: Vec<Vehicle>,
+        _: Millis,
+        _: Millis,
+    ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
+        Ok(Vec::new())
+    }
+
+    async fn admit(&self, _: Source<'_>, _: usize) -> Result<Ticket> {
+        lacking()
+    }
+
+    async fn save(&self, _: Ticket, _: FixBatch) -> Ingested {
+        Ingested::default()
+    }
+
+    async fn export(
+        &self,
+        _: Millis,
+        _: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        lacking()
+    }
+
+    async fn export_vehicle(
+        &self,
+        _: Vehicle,
+        _: Millis,
+        _: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        lacking()
+    }
+
+    async fn sight(&self, _: Area, _: usize) -> Result<Sighting> {
+        lacking()
+    }
+
+    async fn neighbours(&self, _: Vec<Point>) -> Result<Vec<Sighting>> {
+        lacking()
+    }
+
+    async fn vehicles_named(&self, _: Phrase) -> Result<Sighting> {
+        lacking()
+    }
+
+    async fn normal_paths(&self, _: Point) -> Result<Vec<Vec<Point>>> {
+        lacking()
+    }
+
+    async fn add_route_inputs(&self, _: Vec<RouteInput>) -> Result<()> {
+        lacking()
+    }
+
+    async fn route_inputs(&self, _: Slice) -> Result<RouteInputsPage> {
+        lacking()
+    }
+
+    async fn order(&self, _: Order) -> Result<()> {
+        lacking()
+    }
+}
