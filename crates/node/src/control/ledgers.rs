@@ -5,12 +5,15 @@
 //! for: about 30 bytes a file, however many entries there are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_service::{Append, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery, ServiceError};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
 use super::Command;
 use super::records::{CHANGE_BYTES_MAX, ChangeRecords, Records};
@@ -27,6 +30,8 @@ const OPEN_BYTES_MAX: usize = 64 << 20;
 /// A page ends after so many files, or with the one that takes it past so many bytes.
 const PAGE_FILES: usize = 64;
 const PAGE_BYTES: usize = 4 << 20;
+/// It also ends in time for its caller, since the files may be in a slow store.
+const PAGE_TIME: Duration = Duration::from_secs(1);
 /// Where releases before 0.4.0 kept their actions, each under its number.
 const OLD_ACTIONS: &str = "action/";
 
@@ -69,6 +74,12 @@ impl Book {
         self.open.extend((!entries.is_empty()).then(|| Arc::new(entries)));
     }
 
+    /// The numbers that belong in the file which ends at `last`.
+    fn numbers_through(&self, last: u64) -> RangeInclusive<u64> {
+        let before = self.files.partition_point(|file| file.0 < last).checked_sub(1);
+        before.map_or(self.expired, |place| self.files[place].0) + 1..=last
+    }
+
     /// The files that may hold what is asked for, each by its last number.
     fn files_for(&self, query: &LedgerQuery) -> impl Iterator<Item = (u64, Slice)> {
         let later = self.hours.range(self.hours.partition_point(|it| it.0 <= query.after)..);
@@ -104,13 +115,31 @@ impl Ledgers {
     /// Copies in the actions that an older release has put in the records, under their numbers.
     pub fn adopt_old_actions(&mut self, records: &Records) {
         let book = self.0.entry(Ledger::Actions).or_default();
-        let after = format!("{OLD_ACTIONS}{:020}", book.last);
+        let (known, after) = (book.last, format!("{OLD_ACTIONS}{:020}", book.last));
         for record in records.under(OLD_ACTIONS, Some(after)) {
             let Ok(number) = record.key[OLD_ACTIONS.len()..].parse::<u64>() else { continue };
             if book.last == 0 {
                 (book.expired, book.last) = (number - 1, number - 1);
             }
             book.push(vec![LedgerEntry { hour: None, key: String::new(), value: record.value }]);
+        }
+        if book.last > known {
+            self.drop_deleted_actions(records);
+        }
+    }
+
+    /// Forgets the actions that an older release has deleted as it added one, as a copy does that
+    /// starts from a later checkpoint of that release.
+    fn drop_deleted_actions(&mut self, records: &Records) {
+        let first = records.under(OLD_ACTIONS, None).next();
+        let first = first.and_then(|record| record.key[OLD_ACTIONS.len()..].parse::<u64>().ok());
+        let (Some(first), Some(book)) = (first, self.0.get_mut(&Ledger::Actions)) else { return };
+        let is_old = |run: &&Run| run.len() == 1 && run[0].hour.is_none();
+        let deleted = first.saturating_sub(book.expired + 1) as usize;
+        let count = book.open.iter().take(deleted).take_while(is_old).count();
+        if book.files.is_empty() {
+            book.open_bytes -= book.open.drain(..count).map(|run| bytes_of(&run)).sum::<usize>();
+            book.expired += count as u64;
         }
     }
 
@@ -169,7 +198,7 @@ impl Call for AppendEntries {
 fn fill(page: &mut LedgerPage, query: &LedgerQuery, last: u64, run: &[&LedgerEntry]) -> bool {
     let mut bytes: usize = page.entries.iter().map(|(_, entry)| entry.value.len()).sum();
     for (number, &entry) in (last + 1 - run.len() as u64..).zip(run) {
-        if number > query.after && query.wants(entry) {
+        if number > query.after.max(page.through) && query.wants(entry) {
             bytes += entry.value.len();
             page.entries.push((number, entry.clone()));
             if page.entries.len() >= query.limit || bytes > PAGE_BYTES {
@@ -198,10 +227,25 @@ impl Call for ReadLedger {
                 return Ok(LedgerPage::default());
             };
             let page = LedgerPage { expired: book.expired, last: book.last, ..Default::default() };
-            (page, Vec::from_iter(book.files_for(&query).take(PAGE_FILES)), book.open.clone())
+            let files = book.files_for(&query).take(PAGE_FILES);
+            let files =
+                files.map(|file| (file_name(query.ledger, file), book.numbers_through(file.0)));
+            (page, Vec::from_iter(files), book.open.clone())
         };
-        for &(last, filed) in &files {
-            let file = read_file(node, CONTROL, &file_name(query.ledger, (last, filed))).await?;
+        let deadline = Instant::now() + PAGE_TIME;
+        for (place, (name, numbers)) in files.iter().enumerate() {
+            let read = read_file(node, CONTROL, name);
+            // If a later file fails, the page that begins with it will say so.
+            let file = match place {
+                0 => read.await?,
+                _ => match timeout_at(deadline, read).await {
+                    Ok(Ok(file)) => file,
+                    _ => return Ok(page),
+                },
+            };
+            // Release 0.4.0 could leave a file that begins before its place.
+            page.through = numbers.start() - 1;
+            let last = *numbers.end();
             let query = query.clone();
             let read = move || {
                 let entries: Vec<LedgerEntry> = decode_stored(FILE_VERSION, &file)?;
@@ -227,6 +271,8 @@ mod tests {
     use convoy_service::RecordChange;
 
     use super::*;
+    use crate::control::State;
+    use crate::control::retention::Tally;
 
     fn entries(hour: Hour, count: usize) -> Vec<LedgerEntry> {
         vec![LedgerEntry { hour: Some(hour), key: "1-a".into(), value: vec![1; 80].into() }; count]
@@ -265,6 +311,35 @@ mod tests {
         let (_, removed) = ledgers.file_away(0, 180_000_000 + 18 + 1);
         assert_eq!(removed, ["ledger-actions-450-180000000", "ledger-actions-900-180000018"]);
         assert_eq!(ledgers.0[&Ledger::Actions].files_for(&all).next().unwrap().0, 1350);
+    }
+
+    /// Release 0.3.0 logs actions, deletes the older ones, and takes a checkpoint in between.
+    #[test]
+    fn copies_file_the_same_actions_whichever_old_checkpoint_they_start_from() {
+        let act = |number: u64| {
+            let change = |number: u64, value| RecordChange {
+                key: format!("action/{number:020}"),
+                if_version: None,
+                value,
+            };
+            let changes =
+                vec![change(number, Some("x".into())), change(number.saturating_sub(5), None)];
+            ChangeRecords::numbered(number, changes)
+        };
+        let file_after_start_at = |start| {
+            let mut records = Records::default();
+            (1..=start).for_each(|number| records.change(act(number)).unwrap());
+            let mut state =
+                State::upgraded(<_>::default(), <_>::default(), records, <_>::default());
+            (start + 1..=8).for_each(|number| state.change_records(act(number)).unwrap());
+            let mut files = if start <= 8 { state.file_ledgers().0 } else { Vec::new() };
+            state.change_records(act(9)).unwrap();
+            state.uptime.add(Tally { ran_ms: 0, now_ms: 0, is_confirmed: false }, 0);
+            state.append(request(10, None)).unwrap();
+            files.extend(state.file_ledgers().0);
+            (files, encode(&state.ledgers))
+        };
+        assert_eq!(file_after_start_at(2), file_after_start_at(9));
     }
 
     #[test]

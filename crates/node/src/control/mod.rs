@@ -121,6 +121,14 @@ impl State {
         Ok(())
     }
 
+    /// Nothing is filed at a checkpoint of an earlier release: only a copy that replays it would do so.
+    fn file_ledgers(&mut self) -> (Vec<(String, Vec<u8>)>, Vec<String>) {
+        if !self.uptime.has_begun() {
+            return Default::default();
+        }
+        self.ledgers.file_away(self.alerts.published, self.alerts.retained_from())
+    }
+
     fn append(&mut self, entries: AppendEntries) -> convoy_service::Result<()> {
         self.ledgers.append(&mut self.records, entries)
     }
@@ -203,8 +211,7 @@ impl ControlMachine {
             let (file, expired) = state.school.inputs.file_away(state.alerts.retained_from());
             add_files.extend(file);
             remove_files.extend(expired);
-            let (files, expired) =
-                state.ledgers.file_away(state.alerts.published, state.alerts.retained_from());
+            let (files, expired) = state.file_ledgers();
             add_files.extend(files);
             remove_files.extend(expired);
             (state.clone(), add_files, remove_files)

@@ -49,6 +49,11 @@ pub struct Uptime {
 }
 
 impl Uptime {
+    /// Until then, the log has only what releases before 0.4.0 have settled.
+    pub fn has_begun(&self) -> bool {
+        !self.stretches.is_empty()
+    }
+
     /// The log's slices have reached `reached_ms`, which dates what was stored before the first tally.
     pub fn add(&mut self, tally: Tally, reached_ms: Millis) {
         if self.stretches.is_empty() {
@@ -171,7 +176,7 @@ impl ControlCopy {
 
     /// Must come before any slice is settled, since that may delete.
     pub async fn begin_tallies(&self, node: &Node) -> Result<()> {
-        let has_begun = !self.machine.state.lock().uptime.stretches.is_empty();
+        let has_begun = self.machine.state.lock().uptime.has_begun();
         if has_begun { Ok(()) } else { self.tally(node, Duration::ZERO, false).await }
     }
 }
