@@ -1,15 +1,18 @@
 //! The groups of a slice: a stored roster, carried forward by the feed.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Roster, Slice};
 use convoy_replica::GroupId;
 use convoy_service::ServiceError;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use super::feed;
 use super::pages::{ReadShare, read_file};
@@ -24,10 +27,18 @@ use crate::rpc::{Call, Fault, Result};
 const ROSTERS_KEPT: usize = 3;
 /// A kept roster further back than this is slower to carry forward than a stored one.
 const CARRY_SLICES_MAX: Slice = 18;
+/// A fold that takes longer may be waiting for the object store.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
-/// The rosters last asked for, so that paging through one costs one fold.
 #[derive(Default)]
-pub struct RosterCache(Mutex<Vec<(Slice, Arc<Roster>)>>);
+pub struct RosterCache {
+    /// The rosters last asked for, so that paging through one costs one fold.
+    kept: Mutex<Vec<(Slice, Arc<Roster>)>>,
+    /// Those who ask for the same slice share a fold.
+    folding: Mutex<BTreeMap<Slice, Weak<OnceCell<Arc<Roster>>>>>,
+    /// Folds of old slices take turns, to spare memory.
+    turn: tokio::sync::Mutex<()>,
+}
 
 /// Asks a log for its last stored roster at or before a slice.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,14 +98,48 @@ pub async fn at(node: &Node, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>
             ServiceError::NotFound(format!("the latest slice published is {latest}")).into()
         );
     }
-    let mut kept = node.rosters.0.lock().await;
-    let near = kept
-        .iter()
-        .filter(|(known, _)| (slice.saturating_sub(CARRY_SLICES_MAX)..=slice).contains(known));
-    let (mut reached, mut roster) = match near.max_by_key(|(known, _)| *known) {
-        Some(found) => found.clone(),
-        None => (slice, Arc::new(rebuild(&node.shared(), slice).await?)),
+    let cache = &node.rosters;
+    let shared = {
+        let mut folding = cache.folding.lock();
+        folding.retain(|_, fold| fold.strong_count() > 0);
+        let shared = folding.get(&slice).and_then(Weak::upgrade).unwrap_or_default();
+        folding.insert(slice, Arc::downgrade(&shared));
+        shared
     };
+    let is_old = slice < latest - CARRY_SLICES_MAX;
+    let roster = shared.get_or_try_init(|| fold(node, slice, is_old)).await?.clone();
+    let mut kept = cache.kept.lock();
+    kept.retain(|(known, _)| *known != slice);
+    kept.insert(0, (slice, roster.clone()));
+    kept.truncate(ROSTERS_KEPT);
+    Ok((slice, roster))
+}
+
+async fn fold(node: &Node, slice: Slice, is_old: bool) -> Result<Arc<Roster>> {
+    let near = {
+        let (kept, reach) =
+            (node.rosters.kept.lock(), slice.saturating_sub(CARRY_SLICES_MAX)..=slice);
+        kept.iter().filter(|(known, _)| reach.contains(known)).max_by_key(|it| it.0).cloned()
+    };
+    let is_work = near.as_ref().is_none_or(|(known, _)| *known < slice);
+    let turn = (is_old && is_work).then(|| timeout(TURN_WAIT_MAX, node.rosters.turn.lock()));
+    let _turn = OptionFuture::from(turn).await;
+    if let Some((known, roster)) = near {
+        match carry_forward(node, known, roster, slice).await {
+            // The slices between have expired, or their file is lost.
+            Err(Fault::Service(ServiceError::NotFound(_) | ServiceError::Rejected(_))) => {}
+            outcome => return outcome,
+        }
+    }
+    rebuild(&node.shared(), slice).await.map(Arc::new)
+}
+
+async fn carry_forward(
+    node: &Node,
+    mut reached: Slice,
+    mut roster: Arc<Roster>,
+    slice: Slice,
+) -> Result<Arc<Roster>> {
     while reached < slice {
         let page = feed::page(node, Some(reached), Duration::from_secs(1)).await?;
         reached = page.through;
@@ -106,8 +151,5 @@ pub async fn at(node: &Node, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>
         };
         roster = node.env.background.run(step).await;
     }
-    kept.retain(|(known, _)| *known != slice);
-    kept.insert(0, (slice, roster.clone()));
-    kept.truncate(ROSTERS_KEPT);
-    Ok((slice, roster))
+    Ok(roster)
 }
