@@ -128,7 +128,7 @@ impl Env {
     }
 }
 
-fn read_gauges(folder: &std::path::Path) -> Gauges {
+pub(crate) fn read_gauges(folder: &std::path::Path) -> Gauges {
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let disk = rustix::fs::statvfs(folder).ok();
     Gauges {

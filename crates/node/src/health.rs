@@ -93,7 +93,7 @@ impl Rate {
     }
 }
 
-fn disk_pressure(disk: &Gauges) -> Option<&'static str> {
+pub(crate) fn disk_pressure(disk: &Gauges) -> Option<&'static str> {
     let is_short = |free, total: u64, reserve: u64| free < reserve.min(total / 5);
     if is_short(disk.disk_free_bytes, disk.disk_total_bytes, DISK_RESERVE_BYTES) {
         return Some("the disk is nearly full");

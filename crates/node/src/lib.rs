@@ -10,6 +10,7 @@
 //!
 //! The world reaches a node only through its [`Env`], so a whole cluster can run in a simulation.
 
+mod ballast;
 mod chunks;
 mod clock;
 mod cluster;
@@ -28,6 +29,7 @@ mod service;
 mod shard;
 mod slice;
 
+pub use ballast::tend_ballast;
 pub use compute::Compute;
 pub use config::{Env, Founding, Gauges, NodeConfig};
 pub use convoy_history::Limits as HistoryLimits;

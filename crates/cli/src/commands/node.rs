@@ -177,7 +177,9 @@ async fn serve(
     folder.recursive(true).mode(0o700).create(&data).context(data.display().to_string())?;
     let remote = crate::history_store::open(&options.common)?;
     let env = Env { remote, ..Env::real(&data, network.clone(), cores) };
+    let ballast = convoy_node::tend_ballast(data.clone()).context(data.display().to_string())?;
     let node = Node::start(config, env).await.context(data.display().to_string())?;
+    tokio::spawn(ballast);
     if let Some(expiry_ms) = security.expiry_ms {
         node.report(Report::CertificateExpiry(expiry_ms));
     }
