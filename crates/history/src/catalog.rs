@@ -118,6 +118,11 @@ impl Catalog {
         file_name.matches('.').count() == 2 && born.is_some_and(|born| born <= self.version)
     }
 
+    /// Whether an erasure that is under way covers fixes that were received at this instant.
+    pub fn is_erasing(&self, received_ms: Millis) -> bool {
+        self.erasures.iter().any(|erasure| received_ms < erasure.before_ms)
+    }
+
     pub fn bytes(&self, is_remote: bool) -> u64 {
         self.segments.iter().filter(|it| it.remote.is_some() == is_remote).map(|it| it.length).sum()
     }

@@ -159,7 +159,10 @@ calls! {
     71 => crate::history::read::Suspect,
     72 => crate::history::read::Hold,
     73 => crate::history::upkeep::Prepare,
-    74 => crate::history::compaction::Erase,
+    74 => crate::history::erasure::Erase,
+    90 => crate::history::erasure::FindBound,
+    91 => crate::history::erasure::EraseBefore,
+    92 => crate::history::lease::Lease,
 }
 
 fn refuse(cause: &str) -> Bytes {

@@ -15,7 +15,7 @@ use convoy_service::{
 use futures::stream::BoxStream;
 
 use crate::cluster::topology::CONTROL;
-use crate::cluster::{backup, losses, steward};
+use crate::cluster::{backup, steward};
 use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::read::find::Wanted;
@@ -75,8 +75,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
-        losses::require_none_in(self, &(from_ms..until_ms)).await?;
-        Ok(read::export::stream(self.shared(), from_ms..until_ms, None)?)
+        Ok(read::export::stream(self.shared(), from_ms..until_ms, None).await?)
     }
 
     async fn export_vehicle(
@@ -85,7 +84,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
-        Ok(read::export::stream(self.shared(), from_ms..until_ms, Some(vehicle))?)
+        Ok(read::export::stream(self.shared(), from_ms..until_ms, Some(vehicle)).await?)
     }
 
     async fn tracks(
@@ -156,7 +155,7 @@ impl Service for Node {
                 Ok(())
             }
             Order::Erase { vehicle } => {
-                Ok(crate::history::compaction::erase(self, vehicle.into()).await?)
+                Ok(crate::history::erasure::erase(self, vehicle.into()).await?)
             }
             Order::Backup { name } => Ok(backup::take(self, name).await?),
             order => Ok(steward::give_order(self, order).await?),

@@ -48,4 +48,5 @@ pub use disk::{Disk, DiskFile, RealDisk};
 pub use files::{Files, Loss};
 pub use host::Host;
 pub use replica::Replica;
+pub use sealed::is_damage;
 pub use store::Store;

@@ -18,7 +18,7 @@ pub(crate) fn damage(what: impl Into<String>) -> io::Error {
 }
 
 /// Whether the data is wrong or gone, as opposed to out of reach.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
+pub fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }

@@ -119,7 +119,10 @@ impl Host {
         let path = blob.path(&self.store.folder(group)).map_err(|_| Refusal::Unreadable)?;
         let length = blob.length.saturating_sub(offset).min(CHUNK_BYTES) as usize;
         let read = offload(&self.store.disk, move |disk| disk.open(&path)?.read_at(offset, length));
-        read.await.map(Bytes::from).map_err(|_| Refusal::NoFile)
+        // A read that fails does not show that either.
+        let refusal =
+            |error| if crate::is_damage(&error) { Refusal::NoFile } else { Refusal::NotRunning };
+        read.await.map(Bytes::from).map_err(refusal)
     }
 }
 

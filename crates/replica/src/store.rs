@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::disk::offload;
 use crate::entry::{LogId, Membership};
 use crate::failure::Failure;
-use crate::files::Losses;
+use crate::files::{Losses, Room};
 use crate::manifest::Manifest;
 use crate::sealed::{self, damage, is_damage};
 use crate::wal::Wal;
@@ -67,6 +67,7 @@ pub struct Store {
     /// Who holds each group now, as far as the node has been told.
     pub(crate) holders: Mutex<BTreeMap<GroupId, Members>>,
     pub(crate) losses: Losses,
+    pub(crate) room: Room,
     pub(crate) growth: AtomicI64,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
 }
@@ -104,6 +105,7 @@ impl Store {
             manifests: Mutex::new(manifests),
             holders: Mutex::default(),
             losses: Losses::default(),
+            room: Room::default(),
             growth: AtomicI64::new(0),
             lock: Mutex::new(Some(lock)),
         })

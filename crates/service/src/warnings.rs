@@ -10,6 +10,9 @@ const WEBHOOK_LAG_SLICES_MAX: i64 = 6;
 /// Public certificates are commonly renewed with 30 days left, which must raise no warning.
 const CERTIFICATE_NOTICE_DAYS: i64 = 21;
 
+/// Ends a node's problem that names work which can wait.
+pub const WAITS_FOR_ROOM: &str = "waits for room on the disk";
+
 /// How far a webhook has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct WebhookStatus {
@@ -45,6 +48,10 @@ impl ClusterStatus {
             };
             Some(format!("{}: a certificate {when}; renew it and restart the node", node.address))
         });
-        webhooks.chain(certificates).collect()
+        let cramped = self.nodes.iter().flat_map(|node| {
+            let waits = node.health.problems.iter().filter(|it| it.ends_with(WAITS_FOR_ROOM));
+            waits.map(|problem| format!("{}: {problem}", node.address))
+        });
+        webhooks.chain(certificates).chain(cramped).collect()
     }
 }

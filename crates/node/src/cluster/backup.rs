@@ -131,7 +131,8 @@ impl Call for TakeCut {
         let Self(backup) = self;
         check_name(&backup.name)?;
         // A copy that is still catching up may lack what this node once acknowledged.
-        let (address, problems) = (&node.config.address, node.own_health().problems);
+        let (address, mut problems) = (&node.config.address, node.own_health().problems);
+        problems.retain(|problem| !problem.ends_with(convoy_service::WAITS_FOR_ROOM));
         if !problems.is_empty() {
             return Err(unavailable(format!("{address}: {}", problems.join("; "))));
         }

@@ -8,21 +8,18 @@ use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_history::overlaps;
 use convoy_replica::Loss;
-use convoy_service::{LostFile, ServiceError};
-use tokio::time::{sleep, timeout};
+use convoy_service::{ClusterStatus, LostFile, ServiceError};
+use tokio::time::sleep;
 
 use super::topology::group_of;
 use crate::Node;
 use crate::history::read::read_file;
-use crate::read::status;
 use crate::rpc::{Fault, Result};
 use crate::shard::archive::file_name;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Every heartbeat carries the list.
 const LISTED_MAX: usize = 32;
-/// An export does not depend on the coordinator, so it does not wait long for one.
-const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Keeps the list in the node's health up to date.
 pub async fn run(node: Arc<Node>) {
@@ -67,10 +64,17 @@ fn refusal(file: &LostFile) -> Fault {
     ServiceError::Rejected(format!("{file}; ask for a window without them")).into()
 }
 
-/// Fails if fixes of the window are known to be lost. An export that finds a loss can only break off.
-pub async fn require_none_in(node: &Node, window: &Range<Millis>) -> Result<()> {
-    let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, status::fetch(node)).await else { return Ok(()) };
-    let matters = |file: &&LostFile| file.received_ms.is_some_and(|span| overlaps(span, window));
+/// Fails if fixes of the window are known to be lost, in one log or else in any. An export that
+/// finds a loss can only break off.
+pub fn require_none_in(
+    status: &ClusterStatus,
+    window: &Range<Millis>,
+    log: Option<&str>,
+) -> Result<()> {
+    let matters = |file: &&LostFile| {
+        log.is_none_or(|log| log == file.log)
+            && file.received_ms.is_some_and(|span| overlaps(span, window))
+    };
     status.lost_files().into_iter().find(matters).map_or(Ok(()), |file| Err(refusal(file)))
 }
 

@@ -21,7 +21,7 @@ const PAGE_RECORDS_MAX: usize = 10_000;
 const TOKENS_KEPT: usize = 4096;
 
 /// The node, its clock and its count of calls: together they name one request.
-type Token = (NodeId, i64, u64);
+pub type Token = (NodeId, i64, u64);
 
 impl Node {
     pub(crate) fn token(&self) -> Token {

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,19 +14,18 @@ use convoy_formats::archive::decode_block;
 use convoy_history::{Catalog, Edit, Erasure, Filter, Policy, Rewriter, Segment, Task, plan};
 use convoy_replica::{NodeId, Replica};
 use convoy_service::{Charter, Service};
-use futures::TryStreamExt;
-use futures::future::join_all;
-use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::folder::PIECE_BYTES;
 use super::machine::commit;
 use super::read::{Reader, runs};
+use super::room::Claim;
 use super::upkeep::{Outcome, Prepare};
 use super::{History, Job, pace};
 use crate::Node;
-use crate::cluster::topology::group_of;
-use crate::rpc::{Call, PATIENCE, Result, unavailable};
+use crate::rpc::{PATIENCE, Result, unavailable};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// A log's files are adopted without waiting for more once they have this many bytes.
@@ -37,6 +35,13 @@ const READ_AHEAD_PIECES: usize = 64;
 const ADOPT_FILES_MAX: usize = 64;
 /// Fewer failures in a row are what any failover causes.
 const FAILURES_BORNE: u32 = 30;
+/// A merge needs room for so many times its input. The other two holders may be making one each,
+/// and fixes go on arriving until the inputs are deleted.
+const ROOM_A_MERGED_BYTE: u64 = 4;
+/// How long a majority may take to store a file.
+const SPREAD_TIME_MAX: Duration = Duration::from_secs(600);
+const MERGING: &str = "merging history";
+const ERASING: &str = "an erasure";
 
 struct Compactor<'a> {
     node: &'a Node,
@@ -44,16 +49,24 @@ struct Compactor<'a> {
     replica: &'a Replica,
     /// The erasures in hand, and the checksums of the segments that have nothing of theirs.
     clean: (Vec<Erasure>, BTreeSet<u64>),
-    /// A rewrite whose file is here, and the version that it is for. A retry need not make it again.
-    unlisted: Option<(u64, Range<usize>, Segment)>,
+    /// Rewrites whose files are here, and the version that they are for. A retry need not make them again.
+    unlisted: Vec<(u64, Range<usize>, Segment)>,
+}
+
+enum Duty {
+    ListUpload,
+    Tidy,
+    Adopt,
+    Erase,
 }
 
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
     let mut compactor =
-        Compactor { node, history, replica, clean: Default::default(), unlisted: None };
+        Compactor { node, history, replica, clean: Default::default(), unlisted: Vec::new() };
     let mut failures = 0;
     loop {
-        let outcome = if replica.state().leading { compactor.step().await } else { Ok(false) };
+        let outcome =
+            if replica.state().leading { compactor.step().await } else { compactor.rest() };
         failures = if outcome.is_err() { failures + 1 } else { 0 };
         let fault = outcome.as_ref().err().filter(|_| failures > FAILURES_BORNE);
         history
@@ -67,75 +80,141 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
     }
 }
 
+fn bytes_of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> u64 {
+    segments.into_iter().map(|segment| segment.length).sum()
+}
+
 impl Compactor<'_> {
-    /// Makes one edit, if any is due.
-    async fn step(&mut self) -> Result<bool> {
-        let Ok(charter) = self.node.known_charter() else { return Ok(false) };
-        let catalog = self.history.catalog();
-        let Some(edit) = self.next_edit(&catalog, &charter).await? else { return Ok(false) };
-        let new = match &edit {
-            Edit::Adopt(segments) => segments.clone(),
-            Edit::Replace(_, segment) => Vec::from_iter(segment.clone()),
-            Edit::Erase(_) | Edit::Erased => Vec::new(),
-        };
-        if !new.is_empty() {
-            self.spread(new).await?;
-        }
-        commit(self.replica, catalog.version, edit).await
+    /// What is left to do while another copy leads.
+    fn rest(&self) -> Result<bool> {
+        self.history.state.lock().erased_but_for_lost = 0;
+        self.history.note_cramped(MERGING, false);
+        self.history.note_cramped(ERASING, false);
+        Ok(false)
     }
 
-    async fn next_edit(&mut self, catalog: &Catalog, charter: &Charter) -> Result<Option<Edit>> {
-        let uploaded = self.history.state.lock().uploaded.take();
-        if let Some(remote) = uploaded
-            && let Some(place) =
-                catalog.segments.iter().position(|it| it.file_name() == remote.file_name())
-        {
-            return Ok(Some(Edit::Replace(place..place + 1, Some(remote))));
-        }
-        let policy = self.policy(charter).await;
-        let places = match plan(&catalog.segments, policy, self.at_hand()) {
-            Some(Task::Delete(places)) => return Ok(Some(Edit::Replace(places, None))),
-            Some(Task::Rewrite(places)) => places,
-            None => {
-                if let Some(segments) = self.adoptable(catalog, charter).await {
-                    return Ok(Some(Edit::Adopt(segments)));
-                }
-                let Some(place) = self.find_erased(catalog).await? else {
-                    return Ok(self.has_erased_all(catalog).await.then_some(Edit::Erased));
-                };
-                place..place + 1
+    /// Makes one edit, if any is due. A kind of edit that waits or fails holds up no other.
+    async fn step(&mut self) -> Result<bool> {
+        let Ok(charter) = self.node.known_charter() else { return Ok(false) };
+        let (catalog, policy) = (self.history.catalog(), self.policy(&charter).await);
+        let mut outcome = Ok(false);
+        for duty in [Duty::ListUpload, Duty::Tidy, Duty::Adopt, Duty::Erase] {
+            let edit = match duty {
+                Duty::ListUpload => Ok(self.uploaded(&catalog)),
+                Duty::Tidy => self.tidying(&catalog, policy).await,
+                Duty::Adopt => Ok(self.adoptable(&catalog, &charter).await.map(Edit::Adopt)),
+                Duty::Erase => self.erasing(&catalog, policy).await,
+            };
+            let edit = match edit {
+                Ok(None) => continue,
+                Ok(Some(edit)) => self.spread(&edit).await.map(|()| edit),
+                Err(fault) => Err(fault),
+            };
+            match edit {
+                Ok(edit) => return commit(self.replica, catalog.version, edit).await,
+                Err(fault) => outcome = Err(fault),
             }
-        };
-        let made = self.unlisted.take().filter(|it| (it.0, &it.1) == (catalog.version, &places));
+        }
+        outcome
+    }
+
+    fn uploaded(&self, catalog: &Catalog) -> Option<Edit> {
+        let remote = self.history.state.lock().uploaded.take()?;
+        let place = catalog.segments.iter().position(|it| it.file_name() == remote.file_name())?;
+        Some(Edit::Replace(place..place + 1, Some(remote)))
+    }
+
+    /// Deletes what has expired, or merges.
+    async fn tidying(&mut self, catalog: &Catalog, policy: Policy) -> Result<Option<Edit>> {
+        match plan(&catalog.segments, policy, self.at_hand()) {
+            Some(Task::Delete(places)) => Ok(Some(Edit::Replace(places, None))),
+            Some(Task::Rewrite(places)) => {
+                let bytes = bytes_of(&catalog.segments[places.clone()]);
+                let need = if places.len() > 1 { ROOM_A_MERGED_BYTE * bytes } else { bytes };
+                self.replacing(catalog, policy, places, (MERGING, need)).await
+            }
+            None => {
+                self.history.note_cramped(MERGING, false);
+                Ok(None)
+            }
+        }
+    }
+
+    async fn erasing(&mut self, catalog: &Catalog, policy: Policy) -> Result<Option<Edit>> {
+        if let Some(place) = self.find_erased(catalog).await? {
+            self.history.state.lock().erased_but_for_lost = 0;
+            let need = catalog.segments[place].length;
+            return self.replacing(catalog, policy, place..place + 1, (ERASING, need)).await;
+        }
+        self.history.note_cramped(ERASING, false);
+        if !self.has_erased_all(catalog).await {
+            return Ok(None);
+        }
+        if catalog.segments.iter().all(|segment| self.is_clean(catalog, segment)) {
+            return Ok(Some(Edit::Erased));
+        }
+        self.history.state.lock().erased_but_for_lost = catalog.erasures.len();
+        Ok(None)
+    }
+
+    /// Makes the segment that is to replace some, unless the job has to wait for the room that it needs.
+    async fn replacing(
+        &mut self,
+        catalog: &Catalog,
+        policy: Policy,
+        places: Range<usize>,
+        (job, need): (&'static str, u64),
+    ) -> Result<Option<Edit>> {
+        let (node, version, inputs) =
+            (self.node, catalog.version, &catalog.segments[places.clone()]);
+        let is_it = |it: &&(u64, Range<usize>, Segment)| (it.0, &it.1) == (version, &places);
+        if let Some((.., made)) = self.unlisted.iter().find(is_it) {
+            return Ok(Some(Edit::Replace(places.clone(), Some(made.clone()))));
+        }
+        // A node's logs come due together, so each looks at the disk only when its turn has come.
+        let _turn = node.histories.merging.lock().await;
+        let leaving = self.leaving_bytes(catalog, inputs);
+        self.history.note_cramped(job, leaving == 0 && !node.has_room_for_history(need));
+        // What is on its way out takes at most half of the room, however long the job is.
+        if !node.has_room_for_history(need + leaving) || node.pressure().is_some() {
+            return Ok(None);
+        }
         let filter =
             Filter { keep_from_ms: policy.keep_from_ms, erasures: catalog.erasures.clone() };
-        let segment = match made {
-            Some((.., segment)) => Some(segment),
-            None => {
-                self.rewrite(&catalog.segments[places.clone()], filter, catalog.version + 1).await?
-            }
-        };
-        self.unlisted = segment.clone().map(|it| (catalog.version, places.clone(), it));
+        let segment = self.rewrite(inputs, filter, version + 1).await?;
+        self.unlisted.retain(|it| it.0 == version);
+        self.unlisted.extend(segment.clone().map(|it| (version, places.clone(), it)));
         Ok(Some(Edit::Replace(places, segment)))
     }
 
+    /// The files here that have been replaced, and before an object is fetched, those due for upload.
+    fn leaving_bytes(&self, catalog: &Catalog, inputs: &[Segment]) -> u64 {
+        let store = self.node.env.remote.as_ref().filter(|_| inputs[0].remote.is_some());
+        let before_ms = store.map_or(Millis::MIN, |store| self.node.now_ms() - store.after_ms);
+        let state = self.history.state.lock();
+        let due =
+            catalog.segments.iter().filter(|it| it.span_ms.1 < before_ms && !state.is_lost(it));
+        let retired = state.retired.iter().map(|(segment, _)| segment);
+        bytes_of(due.chain(retired).filter(|segment| segment.remote.is_none()))
+    }
+
     async fn policy(&self, charter: &Charter) -> Policy {
-        let keep_from_ms = self.history.log.keep_from_ms(&charter.settings).await;
-        let has_expired = keep_from_ms > charter.settings.start_of(charter.first_slice);
+        let due_ms = self.history.log.keep_from_ms(&charter.settings).await;
+        let has_expired = due_ms > charter.settings.start_of(charter.first_slice);
         Policy {
             limits: self.node.env.history_limits,
             local_ms: self.node.env.remote.as_ref().map(|store| store.after_ms),
-            keep_from_ms,
-            retention_ms: has_expired.then(|| self.node.now_ms() - keep_from_ms),
+            keep_from_ms: self.history.keep_from_ms(self.node, due_ms),
+            retention_ms: has_expired.then(|| self.node.now_ms() - due_ms),
         }
     }
 
-    /// Which segments can be rewritten now. That needs room for the new file before it frees any.
+    /// Which segments can be read now.
     fn at_hand(&self) -> impl Fn(&Segment) -> bool + use<> {
-        let (has_room, state) = (self.node.pressure().is_none(), self.history.state.lock());
+        let state = self.history.state.lock();
         let lost = Vec::from_iter(state.lost.values().map(|(segment, _)| segment.checksum));
         let has_store = self.node.env.remote.is_some() && !state.trouble.contains_key(&Job::Remote);
-        move |it| has_room && !lost.contains(&it.checksum) && (has_store || it.remote.is_none())
+        move |it| !lost.contains(&it.checksum) && (has_store || it.remote.is_none())
     }
 
     /// The log's finished files, if there are enough of them.
@@ -143,7 +222,7 @@ impl Compactor<'_> {
         let on_disk: BTreeMap<_, _> = self.replica.files().list();
         let names: Vec<&str> = {
             let adopted = &self.history.state.lock().adopted;
-            let is_new = |name: &&String| adopted.iter().all(|names| !names.contains(*name));
+            let is_new = |name: &&String| adopted.iter().all(|names| !names.contains_key(*name));
             on_disk.keys().filter(is_new).map(String::as_str).collect()
         };
         let describe = |(name, span_ms): (String, _)| {
@@ -158,22 +237,27 @@ impl Compactor<'_> {
         let finished = self.history.log.finished(&names, &charter.settings).await;
         let segments: Vec<_> = finished.into_iter().take(ADOPT_FILES_MAX).map(describe).collect();
         let is_enough = segments.len() >= self.node.env.history_limits.adopt_files
-            || segments.iter().map(|segment| segment.length).sum::<u64>() >= ADOPT_BYTES
-            || !(segments.is_empty() || catalog.erasures.is_empty());
+            || bytes_of(&segments) >= ADOPT_BYTES
+            || segments.iter().any(|segment| catalog.is_erasing(segment.span_ms.0));
         is_enough.then_some(segments)
     }
 
-    /// Has the holders store new segments. Those that are down fetch them later.
-    async fn spread(&mut self, segments: Vec<Segment>) -> Result<()> {
+    /// Has the holders store an edit's new segments. Those that are down or slow fetch them later.
+    async fn spread(&mut self, edit: &Edit) -> Result<()> {
+        let segments = match edit {
+            Edit::Adopt(segments) => segments.clone(),
+            Edit::Replace(_, Some(segment)) => vec![segment.clone()],
+            Edit::Replace(_, None) | Edit::Erase(_) | Edit::Erased => return Ok(()),
+        };
         let (node, group, mut stored) = (self.node, self.history.group, Vec::new());
         for segment in segments {
             let one = std::slice::from_ref(&segment);
             match self.history.obtain_all(node, self.replica, one).await.map_err(unavailable)? {
                 Outcome::Here => stored.push(segment),
                 // It is listed all the same, so that the loss stays known and holds up nothing.
-                Outcome::Lost if segment.index.is_none() => {}
+                Outcome::Lost | Outcome::Unreadable if segment.index.is_none() => {}
                 _ => {
-                    self.unlisted = None;
+                    self.unlisted.clear();
                     return Err(unavailable(format!("{} cannot be read", segment.name)));
                 }
             }
@@ -188,18 +272,29 @@ impl Compactor<'_> {
             has_them.then_some(id)
         };
         let holders = node.view()?.topology.holders(group);
-        let have: Vec<_> =
-            join_all(holders.into_iter().map(ask)).await.into_iter().flatten().collect();
-        // The wanted nodes count too, since the others may leave as soon as those are the voters.
-        let voters = self.replica.state().voters.keys().copied().collect();
-        let is_covered =
-            |ids: &Vec<NodeId>| ids.iter().filter(|id| have.contains(id)).count() > ids.len() / 2;
-        let wanted = &node.view()?.topology.groups[group as usize].wanted;
-        if is_covered(&voters) && is_covered(wanted) {
+        let mut answers = FuturesUnordered::from_iter(holders.into_iter().map(ask));
+        let (began, mut have) = (Instant::now(), Vec::new());
+        let mut deadline = began + SPREAD_TIME_MAX;
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            have.extend(answer);
+            if self.is_enough(&have)? {
+                deadline = deadline.min(Instant::now() + began.elapsed().max(INTERVAL));
+            }
+        }
+        if self.is_enough(&have)? {
             Ok(())
         } else {
             Err(unavailable("too few copies can store a new file"))
         }
+    }
+
+    /// The wanted nodes count too, since the others may leave as soon as those are the voters.
+    fn is_enough(&self, have: &[NodeId]) -> Result<bool> {
+        let voters = self.replica.state().voters.keys().copied().collect();
+        let is_covered =
+            |ids: &Vec<NodeId>| ids.iter().filter(|id| have.contains(id)).count() > ids.len() / 2;
+        let wanted = &self.node.view()?.topology.groups[self.history.group as usize].wanted;
+        Ok(is_covered(&voters) && is_covered(wanted))
     }
 
     /// Writes one segment in place of some. `None` if nothing is left of them.
@@ -209,14 +304,15 @@ impl Compactor<'_> {
         filter: Filter,
         born: u64,
     ) -> Result<Option<Segment>> {
-        let (node, _turn) = (self.node, self.node.histories.merging.lock().await);
+        let node = self.node;
+        let room = Claim::new(node, bytes_of(inputs)).map_err(unavailable)?;
         let (mut readers, mut indexed) = (Vec::new(), Vec::new());
         for segment in inputs {
             let reader = Reader::open(node, self.history.group, segment.clone(), PATIENCE).await?;
             indexed.push((segment.clone(), reader.index.clone()));
             readers.push(reader.into_stream(READ_AHEAD_PIECES.div_ceil(inputs.len())));
         }
-        let mut draft = self.history.folder.draft("merge").await.map_err(unavailable)?;
+        let mut draft = self.history.folder.draft("merge", room).await.map_err(unavailable)?;
         let (mut rewriter, mut unwritten) = (Rewriter::new(indexed, filter), Vec::new());
         while let Some((number, _)) = rewriter.wanted() {
             let piece = readers[number].try_next().await?.expect("the index lists it");
@@ -239,19 +335,23 @@ impl Compactor<'_> {
         Ok(Some(segment))
     }
 
-    /// The place of a segment that still has erased fixes.
+    fn is_clean(&self, catalog: &Catalog, segment: &Segment) -> bool {
+        !catalog.is_erasing(segment.span_ms.0) || self.clean.1.contains(&segment.checksum)
+    }
+
+    /// The place of a segment that still has erased fixes, and is not lost.
     async fn find_erased(&mut self, catalog: &Catalog) -> Result<Option<usize>> {
         if self.clean.0 != catalog.erasures {
             self.clean = (catalog.erasures.clone(), BTreeSet::new());
         }
-        let Some(before_ms) = catalog.erasures.iter().map(|it| it.before_ms).max() else {
+        if catalog.erasures.is_empty() {
             return Ok(None);
-        };
+        }
         let vehicles: Vec<_> = catalog.erasures.iter().map(|it| it.vehicle.clone()).collect();
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: catalog.erasures.clone() };
         let mut unreadable = Ok(None);
         for (place, segment) in catalog.segments.iter().enumerate() {
-            if segment.span_ms.0 >= before_ms || self.clean.1.contains(&segment.checksum) {
+            if self.is_clean(catalog, segment) || self.history.state.lock().is_lost(segment) {
                 continue;
             }
             match self.has_erased(segment, &vehicles, &filter).await {
@@ -287,61 +387,14 @@ impl Compactor<'_> {
 
     /// Given that the segments are clean: whether the log's own files and the retired ones are too.
     async fn has_erased_all(&self, catalog: &Catalog) -> bool {
-        let Some(before_ms) = catalog.erasures.iter().map(|it| it.before_ms).max() else {
+        if catalog.erasures.is_empty() {
             return false;
-        };
+        }
         let recent_from_ms = self.history.log.recent_from_ms().await;
         let state = self.history.state.lock();
-        let is_old = |(segment, _): &(Segment, _)| segment.span_ms.0 < before_ms;
-        recent_from_ms.is_none_or(|from_ms| from_ms >= before_ms)
-            && (self.node.env.remote.is_none() || state.swept == Some(catalog.version))
-            && state.adopted[0].is_empty()
-            && !state.retired.iter().any(is_old)
-    }
-}
-
-/// Returns once no read gives the vehicle's fixes any more, and status, which is made of heartbeats,
-/// tells `verify` so. The files follow in the background.
-pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
-    node.known_charter()?;
-    let shard = convoy_detect::shard_of(vehicle.as_bytes(), node.view()?.topology.shard_count());
-    let before_ms = node.ask(group_of(shard), &Erase { shard, vehicle }).await?;
-    while node.status().await?.erased_before_ms() < before_ms {
-        sleep(Duration::from_millis(50)).await;
-    }
-    Ok(())
-}
-
-/// Asks a shard's leader to erase the fixes of a vehicle that it has saved so far.
-#[derive(Serialize, Deserialize)]
-pub struct Erase {
-    shard: usize,
-    vehicle: Vehicle,
-}
-
-impl Call for Erase {
-    /// The time before which they were saved, if the shard has any.
-    type Reply = Option<Millis>;
-
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
-        let (copy, history) =
-            (node.shard_copy(self.shard)?, node.histories.of(group_of(self.shard))?);
-        loop {
-            copy.replica.read_barrier().await?;
-            let (recent_ms, catalog) =
-                copy.machine.peek(|state| (state.archive.span(), history.catalog())).await;
-            let last_ms = catalog
-                .segments
-                .iter()
-                .map(|segment| segment.span_ms)
-                .chain(recent_ms)
-                .map(|it| it.1)
-                .max();
-            let Some(last_ms) = last_ms else { return Ok(None) };
-            let erasure = Erasure { vehicle: self.vehicle.clone(), before_ms: last_ms + 1 };
-            if commit(&copy.replica, catalog.version, Edit::Erase(erasure)).await? {
-                return Ok(Some(last_ms + 1));
-            }
-        }
+        let mut of_log = state.adopted[0].values().copied().chain(recent_from_ms);
+        !of_log.any(|from_ms| catalog.is_erasing(from_ms))
+            && !state.retired.iter().any(|(segment, _)| state.holds_up_erasure(segment))
+            && (self.node.env.remote.is_none() || state.is_swept())
     }
 }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_history::Segment;
-use convoy_replica::{Disk, DiskFile, GroupId};
+use convoy_replica::{Disk, DiskFile, GroupId, is_damage};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::room::Claim;
 use crate::Node;
 
 /// It is inside `data`, so that it is set aside with a damaged log, and no new cluster deletes it.
@@ -80,6 +81,13 @@ impl Folder {
         self.disk.run(move |disk| disk.remove(&path)).await
     }
 
+    /// Durably makes an empty file.
+    pub async fn touch(&self, name: &str) -> io::Result<()> {
+        let path = self.path(name);
+        self.disk.run(move |disk| disk.create(&path)).await?;
+        self.sync().await
+    }
+
     pub async fn sync(&self) -> io::Result<()> {
         let path = self.path("");
         self.disk.run(move |disk| disk.sync_folder(&path)).await
@@ -94,20 +102,24 @@ impl Folder {
         self.disk.run(move |disk| Ok(disk.open(&path)?.read_at(bytes.start, length)?.into())).await
     }
 
-    /// Whether the file at a path has the segment's bytes. It awaits `rest` after each piece.
+    /// Whether the file at a path has the segment's bytes. An error leaves that open. It awaits `rest`
+    /// after each piece.
     pub async fn holds<F: Future>(
         &self,
         path: &str,
         segment: &Segment,
         rest: impl Fn(usize) -> F,
-    ) -> bool {
+    ) -> io::Result<bool> {
         let mut checksum = Xxh3::new();
         for bytes in pieces(segment.length) {
-            let Ok(piece) = self.read_path(path.into(), bytes).await else { return false };
+            let piece = match self.read_path(path.into(), bytes).await {
+                Err(error) if is_damage(&error) => return Ok(false),
+                read => read?,
+            };
             checksum.update(&piece);
             rest(piece.len()).await;
         }
-        checksum.digest() == segment.checksum
+        Ok(checksum.digest() == segment.checksum)
     }
 
     /// The paths of files that may have the segment's bytes: here, where an operator may have put one
@@ -132,7 +144,7 @@ impl Folder {
             .await
     }
 
-    /// Gives a checked file the segment's name as well. That is durable after [`Self::sync`].
+    /// Gives a file that was written whole the segment's name as well. That is durable after [`Self::sync`].
     pub async fn link(&self, from: String, segment: &Segment) -> io::Result<()> {
         let (draft, path) = (self.path(&draft_name("link")), self.path(&segment.file_name()));
         self.disk
@@ -146,11 +158,11 @@ impl Folder {
             .await
     }
 
-    pub async fn draft(&self, purpose: &str) -> io::Result<Draft> {
+    pub(super) async fn draft(&self, purpose: &str, room: Claim) -> io::Result<Draft> {
         let path = self.path(&draft_name(purpose));
         let created = path.clone();
         let file = self.disk.run(move |disk| disk.create(&created)).await?;
-        Ok(Draft { folder: self.clone(), path, file, length: 0, checksum: Xxh3::new() })
+        Ok(Draft { folder: self.clone(), path, file, room, length: 0, checksum: Xxh3::new() })
     }
 }
 
@@ -158,12 +170,14 @@ pub struct Draft {
     folder: Folder,
     path: String,
     file: Arc<dyn DiskFile>,
+    room: Claim,
     length: u64,
     checksum: Xxh3,
 }
 
 impl Draft {
     pub async fn append(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.room.spend(bytes.len() as u64)?;
         let (file, offset) = (self.file.clone(), self.length);
         self.length += bytes.len() as u64;
         self.checksum.update(&bytes);

@@ -43,9 +43,9 @@ impl WithHistory {
     /// The catalog changes before the machine does, so that a reader finds a file in both, not neither.
     async fn edit(&self, version: u64, edit: Edit) -> bool {
         let history = &self.history;
-        let adopted: Vec<_> = match &edit {
-            Edit::Adopt(segments) => segments.iter().map(|it| it.name.clone()).collect(),
-            _ => Vec::new(),
+        let (adopted, starts_ms): (Vec<_>, Vec<_>) = match &edit {
+            Edit::Adopt(all) => all.iter().map(|it| (it.name.clone(), it.span_ms.0)).unzip(),
+            _ => Default::default(),
         };
         {
             let state = &mut *history.state.lock();
@@ -54,13 +54,20 @@ impl WithHistory {
             }
             let (before, is_replaced) =
                 (state.catalog.bytes(false), matches!(edit, Edit::Replace(_, Some(_))));
+            let is_order = matches!(edit, Edit::Erase(_));
+            if let Edit::Erased = edit {
+                // The leader has waited for its own, but a copy that restarted counts from later.
+                let mut retired = std::mem::take(&mut state.retired);
+                retired.retain(|(segment, _)| !state.holds_up_erasure(segment));
+                (state.retired, state.erased_but_for_lost) = (retired, 0);
+            }
             let retired = Arc::make_mut(&mut state.catalog).apply(edit).into_iter();
-            if retired.as_slice().iter().any(|segment| segment.remote.is_some()) {
-                state.remote_struck = state.catalog.version;
+            if is_order || retired.as_slice().iter().any(|segment| state.calls_for_sweep(segment)) {
+                state.struck = state.catalog.version;
             }
             let until = Instant::now() + GRACE;
             state.retired.extend(retired.filter(|_| is_replaced).map(|segment| (segment, until)));
-            state.adopted[0].extend(adopted.iter().cloned());
+            state.adopted[0].extend(adopted.iter().cloned().zip(starts_ms));
             let growth = state.catalog.bytes(false) as i64 - before as i64;
             history.growth_bytes.fetch_add(growth, Relaxed);
         }
@@ -77,7 +84,7 @@ impl WithHistory {
         let extend = move |mut checkpoint: Checkpoint| {
             let catalog = Bytes::from(encode(&(CATALOG_VERSION, catalog)));
             checkpoint.state.splice(..0, encode(&(CATALOG_TAG, catalog)));
-            checkpoint.remove_files.extend(adopted);
+            checkpoint.remove_files.extend(adopted.into_keys());
             checkpoint.remove_files.sort();
             checkpoint.remove_files.dedup();
             checkpoint
@@ -107,6 +114,7 @@ impl Machine for WithHistory {
         self.history.log.restore(saved, files).await?;
         let state = &mut *self.history.state.lock();
         (state.catalog, state.adopted, state.checked) = (catalog.into(), Default::default(), None);
+        (state.swept, state.erased_but_for_lost) = (None, 0);
         self.history.changed.notify_one();
         Ok(())
     }

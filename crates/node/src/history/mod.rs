@@ -8,22 +8,27 @@
 //! ([`remote`]). `journal/history.md` gives the reasons.
 
 pub mod compaction;
+pub mod erasure;
 pub mod folder;
+pub mod lease;
 pub mod logs;
+mod loss;
 pub mod machine;
 pub mod read;
 pub mod remote;
+mod room;
 pub mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use convoy_core::Millis;
 use convoy_history::{Catalog, Kind, Segment};
 use convoy_replica::{GroupId, Replica};
-use convoy_service::{HistoryStatus, LostFile};
+use convoy_service::{HistoryStatus, LostFile, WAITS_FOR_ROOM};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -33,6 +38,7 @@ use self::folder::Folder;
 use self::logs::Archivist;
 use crate::Node;
 use crate::cluster::topology::Topology;
+use crate::control::records::Token;
 use crate::rpc::{Fault, Result};
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.
@@ -47,6 +53,8 @@ pub struct Histories {
     /// When the bytes that have been let through so far are paid for.
     paced_until: Mutex<Option<Instant>>,
     merging: tokio::sync::Mutex<()>,
+    /// What the files that are being written have yet to take of the disk.
+    claimed_bytes: AtomicU64,
     /// What edits have added to the disk since the start, less what they have removed.
     growth_bytes: Arc<AtomicI64>,
 }
@@ -70,11 +78,12 @@ struct State {
     catalog: Arc<Catalog>,
     /// Segments that were struck off, and until when their files stay.
     retired: Vec<(Segment, Instant)>,
-    /// The log's files that were adopted since its last checkpoint, and before that one.
-    adopted: [BTreeSet<String>; 2],
-    /// The names of the files here that have failed a check.
+    /// The log's files that were adopted since its last checkpoint, and before that one, and when
+    /// each begins.
+    adopted: [BTreeMap<String, Millis>; 2],
+    /// The names of the files, here or remote, that have failed a check or a read.
     damaged: BTreeSet<String>,
-    /// By file name, the segments that no holder had, and when they were last sought.
+    /// By file name, the segments that no holder had, and when to seek them again.
     lost: BTreeMap<String, (Segment, Instant)>,
     /// The version of the catalog that the folder was last held against, and the bytes that it lacked.
     checked: Option<(u64, u64)>,
@@ -82,8 +91,15 @@ struct State {
     uploaded: Option<Segment>,
     /// The version of the catalog for which the object store is known to hold nothing else.
     swept: Option<u64>,
-    /// The latest version that struck off a remote segment.
-    remote_struck: u64,
+    /// The latest version that calls for a sweep.
+    struck: u64,
+    /// How many of the erasures this leader has carried out in all but lost files. They stay in the
+    /// catalog, since such a file may be put back.
+    erased_but_for_lost: usize,
+    /// From when on each running export needs the fixes, and when its word lapses.
+    leases: BTreeMap<Token, (Millis, Instant)>,
+    /// The jobs that wait for room on the disk, each under its name.
+    cramped: BTreeSet<&'static str>,
     /// What is going wrong.
     trouble: BTreeMap<Job, String>,
 }
@@ -93,6 +109,7 @@ enum Job {
     Upkeep,
     Compaction,
     Remote,
+    RemoteCheck,
 }
 
 impl State {
@@ -104,15 +121,27 @@ impl State {
 
     /// Whether objects may be waiting to be deleted.
     fn needs_sweep(&self) -> bool {
-        let is_erasing = !self.catalog.erasures.is_empty();
-        let wanted = if is_erasing { self.catalog.version } else { self.remote_struck };
-        self.swept.unwrap_or(0) < wanted && self.is_sweepable()
+        !self.is_swept() && self.is_sweepable()
     }
 
-    /// Whether a sweep would leave nothing for later. A retired local file may have been uploaded as
-    /// well, which matters only to an erasure.
+    fn is_swept(&self) -> bool {
+        self.swept.is_some_and(|version| version >= self.struck)
+    }
+
+    /// Whether a sweep would leave nothing for later.
     fn is_sweepable(&self) -> bool {
-        self.retired.iter().all(|it| it.0.remote.is_none() && self.catalog.erasures.is_empty())
+        !self.retired.iter().any(|(segment, _)| self.calls_for_sweep(segment))
+    }
+
+    /// A local segment that is struck off may have been uploaded as well, which matters only to an erasure.
+    fn calls_for_sweep(&self, struck: &Segment) -> bool {
+        struck.remote.is_some() || self.holds_up_erasure(struck)
+    }
+
+    /// One that has only moved to the store is still listed, and is dealt with there.
+    fn holds_up_erasure(&self, struck: &Segment) -> bool {
+        let is_it = |it: &Segment| (it.checksum, it.born) == (struck.checksum, struck.born);
+        self.catalog.is_erasing(struck.span_ms.0) && !self.catalog.segments.iter().any(is_it)
     }
 }
 
@@ -140,6 +169,9 @@ impl Report {
 
 impl History {
     pub fn new(node: &Node, group: GroupId, log: Arc<dyn Archivist>) -> Arc<Self> {
+        let weak = Arc::downgrade(&node.shared());
+        let has_room = move |bytes| weak.upgrade().is_some_and(|it| it.has_room_for_a_log(bytes));
+        node.host.store().limit_new_copies(has_room);
         Arc::new(Self {
             group,
             log,
@@ -163,7 +195,8 @@ impl History {
             files: catalog.segments.len() as u64,
             local_bytes: catalog.bytes(false),
             remote_bytes: catalog.bytes(true),
-            erasures_pending: catalog.erasures.len() as u64,
+            erasures_pending: catalog.erasures.len().saturating_sub(state.erased_but_for_lost)
+                as u64,
             erased_before_ms: catalog.erased_before_ms,
             ..HistoryStatus::default()
         };
@@ -178,6 +211,15 @@ impl History {
         };
     }
 
+    fn note_cramped(&self, job: &'static str, is_cramped: bool) {
+        let cramped = &mut self.state.lock().cramped;
+        if is_cramped {
+            cramped.insert(job);
+        } else {
+            cramped.remove(job);
+        }
+    }
+
     /// Serves this copy for as long as it is polled.
     pub async fn run(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
         tokio::join!(
@@ -185,6 +227,7 @@ impl History {
             upkeep::scrub(&self),
             compaction::run(&node, &self, &replica),
             remote::run(&node, &self, &replica),
+            remote::check_suspects(&node, &self, &replica),
         );
     }
 }
@@ -224,10 +267,18 @@ impl Histories {
         files
     }
 
-    /// The first thing that is wrong, since a failing disk makes every log say the same.
-    pub fn problem(&self) -> Option<String> {
-        let trouble = |it: &Arc<History>| it.state.lock().trouble.values().next().cloned();
-        self.copies.lock().values().find_map(trouble)
+    /// The first thing that is wrong, since a failing disk makes every log say the same, and
+    /// whatever waits for room.
+    pub fn problem(&self) -> Vec<String> {
+        let copies = self.copies.lock();
+        let trouble =
+            copies.values().find_map(|it| it.state.lock().trouble.values().next().cloned());
+        let cramped =
+            BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().cramped.clone()));
+        trouble
+            .into_iter()
+            .chain(cramped.iter().map(|job| format!("{job} {WAITS_FOR_ROOM}")))
+            .collect()
     }
 }
 

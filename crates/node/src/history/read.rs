@@ -7,21 +7,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_history::{Damage, Entry, Index, Kind, Segment, overlaps};
 use convoy_net::{Address, Lane};
-use convoy_replica::GroupId;
-use convoy_service::ServiceError;
+use convoy_replica::{GroupId, Loss, is_damage};
+use convoy_service::{LostFile, ServiceError};
 use futures::future::join_all;
-use futures::stream::{self, BoxStream};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{Folder, PIECE_BYTES};
 use super::logs::date_of;
 use super::{GRACE, lost_file, remote};
 use crate::Node;
-use crate::rpc::{Call, Fault, Result};
+use crate::rpc::{Call, Fault, Result, Tagged, unavailable};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How long a holder has a read to itself. One whose disk hangs still takes calls.
+const HEAD_START: Duration = Duration::from_secs(2);
+const READ_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Asks for bytes of a file, unchecked. Any node that has the file answers, current or not.
 #[derive(Serialize, Deserialize)]
@@ -33,10 +36,20 @@ pub struct ReadPiece {
 
 impl Call for ReadPiece {
     const LANE: Lane = Lane::Bulk;
+    /// `None` only if the disk does not have them, since that may end in the file's loss.
     type Reply = Option<Bytes>;
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<Bytes>> {
-        Ok(Folder::new(node, self.group).read(&self.file_name, self.bytes).await.ok())
+        let Self { group, file_name, bytes } = self;
+        match Folder::new(node, group).read(&file_name, bytes).await {
+            Ok(piece) => Ok(Some(piece)),
+            Err(error) if is_damage(&error) => Ok(None),
+            Err(error) => {
+                let cause = format!("{} cannot read {file_name}: {error}", node.config.address);
+                node.histories.of(group)?.suspect(file_name);
+                Err(unavailable(cause))
+            }
+        }
     }
 }
 
@@ -83,15 +96,47 @@ pub async fn hold(node: Arc<Node>, group: GroupId, mut names: Vec<String>) {
     let call = Hold { group, names };
     loop {
         sleep(GRACE / 3).await;
-        let holders = holders(&node, group).unwrap_or_default();
-        join_all(holders.iter().map(|holder| node.call(holder, &call, Bytes::new()))).await;
+        tell_holders(&node, group, &call).await;
     }
 }
 
-/// This node first, if it is one of them.
+/// For a call that can do without any holder.
+pub(super) async fn tell_holders(node: &Node, group: GroupId, call: &impl Tagged) {
+    let holders = holders(node, group).unwrap_or_default();
+    let calls = holders.iter().map(|holder| node.call(holder, call, Bytes::new()));
+    timeout(HEAD_START, join_all(calls)).await.ok();
+}
+
+/// Asks the holders in turn until one has what is wanted, which is `None` if all say that they do
+/// not. It gives none up for being slow, but asks the next as well.
+pub async fn first_to_have<T, F: Future<Output = Result<Option<T>>>>(
+    node: &Node,
+    group: GroupId,
+    ask: impl Fn(Address) -> F,
+) -> Result<Option<T>> {
+    let mut unasked = holders(node, group)?.into_iter();
+    let (mut asked, mut outcome) = (FuturesUnordered::new(), Ok(None));
+    loop {
+        asked.extend(unasked.next().map(&ask));
+        let patience = if unasked.len() > 0 { HEAD_START } else { READ_TIME_MAX };
+        match timeout(patience, asked.next()).await {
+            Ok(None) => return outcome,
+            Ok(Some(Ok(None))) => {}
+            Ok(Some(Err(fault))) => outcome = Err(fault),
+            Ok(Some(found)) => return found,
+            Err(_) if unasked.len() > 0 => {}
+            Err(_) => return Err(Fault::Slow(node.view()?.topology.name(group))),
+        }
+    }
+}
+
+/// This node first, if it is one of them, and those that falter last.
 pub(super) fn holders(node: &Node, group: GroupId) -> Result<Vec<Address>> {
     let mut holders = node.view()?.topology.holders(group);
-    holders.sort_by_key(|(id, address)| (*id != node.id, node.is_silent(address)));
+    holders.sort_by_cached_key(|(id, address)| match *id == node.id {
+        true => (node.peers.is_slow(), false),
+        false => (node.is_faltering(address), true),
+    });
     Ok(holders.into_iter().map(|(_, address)| address).collect())
 }
 
@@ -177,39 +222,41 @@ impl Reader {
         check: impl Fn(Bytes) -> std::result::Result<T, Damage> + Clone + Send + 'static,
     ) -> Result<T> {
         let (node, group, deadline) = (&self.node, self.group, Instant::now() + self.patience);
+        let good = |found: Option<Bytes>| {
+            let check = check.clone();
+            node.env.background.run(move || check(found?).ok())
+        };
+        let suspect = &Suspect { group, file_name: self.segment.file_name() };
+        let from_holder = |holder: Address| {
+            let bytes = bytes.clone();
+            async move {
+                let good = good(read_from(node, &holder, group, &self.segment, bytes).await?).await;
+                if good.is_none() {
+                    node.call(&holder, suspect, Bytes::new()).await.ok();
+                }
+                Ok(good)
+            }
+        };
         loop {
-            // `None` is the object store.
-            let sources = match self.segment.remote {
-                Some(_) => vec![None],
-                None => holders(node, group)?.into_iter().map(Some).collect(),
+            let found = match self.segment.remote {
+                None => first_to_have(node, group, from_holder).await,
+                Some(_) => match remote::read(node, group, &self.segment, bytes.clone()).await {
+                    Ok(found) => Ok(good(found).await),
+                    Err(fault) => Err(fault),
+                },
             };
-            let mut unanswered = None;
-            for source in sources {
-                let found = match &source {
-                    Some(holder) => {
-                        read_from(node, holder, group, &self.segment, bytes.clone()).await
-                    }
-                    None => remote::read(node, group, &self.segment, bytes.clone()).await,
-                };
-                let Ok(found) = found.map_err(|fault| unanswered = Some(fault)) else { continue };
-                let check = check.clone();
-                if let Some(Ok(good)) = node.env.background.run(move || found.map(check)).await {
-                    return Ok(good);
-                }
-                if let Some(holder) = source {
-                    let suspect = Suspect { group, file_name: self.segment.file_name() };
-                    node.call(&holder, &suspect, Bytes::new()).await.ok();
-                }
+            match found {
+                Ok(Some(good)) => return Ok(good),
+                Ok(None) => break,
+                Err(fault) if Instant::now() >= deadline => return Err(fault),
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
-            let Some(fault) = unanswered else {
-                let file = lost_file(&node.view()?.topology, group, &self.segment);
-                return Err(ServiceError::Rejected(file.to_string()).into());
-            };
-            if Instant::now() >= deadline {
-                return Err(fault);
-            }
-            sleep(RETRY_PAUSE).await;
         }
+        if self.segment.remote.is_some() {
+            tell_holders(node, group, suspect).await;
+        }
+        let file = lost_file(&node.view()?.topology, group, &self.segment);
+        Err(ServiceError::Rejected(file.to_string()).into())
     }
 }
 
@@ -253,5 +300,13 @@ pub async fn read_file(node: &Node, group: GroupId, name: &str) -> Result<Bytes>
             _ => {}
         }
     }
-    Err(Fault::Elsewhere(None))
+    let is_it = |loss: &Loss| loss.group == group && loss.name == name;
+    match (date_ms, node.host.store().losses().into_iter().find(is_it)) {
+        (Some(_), Some(loss)) => {
+            let log = node.view()?.topology.name(group);
+            let file = LostFile { log, name: loss.file_name(), received_ms: None };
+            Err(ServiceError::Rejected(file.to_string()).into())
+        }
+        _ => Err(Fault::Elsewhere(None)),
+    }
 }

@@ -2,10 +2,13 @@
 //!
 //! A log's leader uploads a segment, reads it back, and only then has the catalog say that it is
 //! remote. This runs beside compaction, so a slow or dead store holds up nothing but itself.
+//! Only bytes that have the segment's checksum become an object, so a former leader's upload can do
+//! no harm, however late it lands.
 //!
 //! Objects lie under the ID of the cluster that uploaded them, and no other deletes them. A restored
 //! cluster has a new ID, so trying out a backup cannot harm the cluster that made it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +22,7 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore};
 use tokio::time::{Instant, sleep, timeout};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::folder::pieces;
 use super::{History, Job, pace};
@@ -32,6 +35,8 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Listing the objects also shows whether the store still answers.
 const SWEEP_EVERY: Duration = Duration::from_secs(600);
+/// How soon a lost object is sought again, if it is absent, and if it must be read in full.
+const SEEK_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(30), SWEEP_EVERY];
 
 #[derive(Clone)]
 pub struct RemoteStore {
@@ -90,6 +95,46 @@ pub(super) async fn has(node: &Node, group: GroupId, segment: &Segment) -> Resul
     Ok(ask(objects.head(&path)).await?.is_some_and(|object| object.size == segment.length))
 }
 
+/// Whether the store gives back a segment's very bytes.
+async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> Result<bool> {
+    let mut checksum = Xxh3::new();
+    for bytes in pieces(segment.length) {
+        let Some(piece) = read(node, group, segment, bytes).await? else { return Ok(false) };
+        checksum.update(&piece);
+        node.give_way_to_alerts().await;
+    }
+    Ok(checksum.digest() == segment.checksum)
+}
+
+/// Finds out whether the objects that a read or a sweep has missed are lost, or have been put back.
+pub(super) async fn check_suspects(node: &Node, history: &History, replica: &Replica) {
+    loop {
+        let suspects: Vec<_> = {
+            let state = history.state.lock();
+            let is_suspect = |it: &&Segment| {
+                let name = it.file_name();
+                it.remote.is_some() && state.damaged.contains(&name) && state.is_due(&name)
+            };
+            let all = if state.damaged.is_empty() { &[][..] } else { &state.catalog.segments };
+            all.iter().filter(is_suspect).cloned().collect()
+        };
+        let check = async {
+            for segment in &suspects {
+                let is_there = has(node, history.group, segment).await?;
+                if is_there && is_sound(node, history.group, segment).await? {
+                    history.state.lock().note_found(&segment.file_name());
+                } else {
+                    let rest = SEEK_AGAIN_AFTER[usize::from(is_there)];
+                    history.note_lost(replica, segment, rest).await;
+                }
+            }
+            Result::Ok(())
+        };
+        history.note_trouble(Job::RemoteCheck, check.await.err().map(|it| it.to_string()));
+        node.next_tick(INTERVAL).await;
+    }
+}
+
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
     let Some(store) = &node.env.remote else { return };
     let mut swept: Option<Instant> = None;
@@ -115,17 +160,29 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
     }
 }
 
-/// Deletes the objects that no catalog will list again, by the same rule as files on disk.
+/// Deletes the objects that no catalog will list again, by the same rule as files on disk, and
+/// misses those that it lists.
 async fn sweep(node: &Node, history: &History, store: &RemoteStore) -> Result<()> {
     let (catalog, kept, is_final) = {
         let state = history.state.lock();
         (state.catalog.clone(), state.names_in_use(), state.is_sweepable())
     };
-    let folder = folder(node.view()?.cluster, history.group);
-    for object in require(store.objects.list(Some(&folder)).try_collect::<Vec<_>>()).await? {
-        let name = object.location.filename().unwrap_or_default();
-        if catalog.has_passed(name) && !kept.contains(name) {
-            ask(store.objects.delete(&object.location)).await?;
+    let (own, mut sizes) = (node.view()?.cluster, BTreeMap::new());
+    let uploaders = catalog.segments.iter().filter_map(|segment| segment.remote).chain([own]);
+    for cluster in BTreeSet::from_iter(uploaders) {
+        let listing = store.objects.list(Some(&folder(cluster, history.group)));
+        for object in require(listing.try_collect::<Vec<_>>()).await? {
+            let name = object.location.filename().unwrap_or_default();
+            if cluster == own && catalog.has_passed(name) && !kept.contains(name) {
+                ask(store.objects.delete(&object.location)).await?;
+            }
+            sizes.insert((cluster, name.to_owned()), object.size);
+        }
+    }
+    for segment in &catalog.segments {
+        let Some(cluster) = segment.remote else { continue };
+        if sizes.get(&(cluster, segment.file_name())) != Some(&segment.length) {
+            history.suspect(segment.file_name());
         }
     }
     history.state.lock().swept = is_final.then_some(catalog.version);
@@ -142,9 +199,7 @@ async fn upload_next(node: &Node, history: &History, store: &RemoteStore) -> Res
         }
         let local = state.catalog.segments.iter().filter(|it| it.remote.is_none());
         let mut old = local.take_while(|it| it.span_ms.1 < before_ms);
-        old.find(|it| !state.lost.contains_key(&it.file_name()))
-            .filter(|_| state.catalog.erasures.is_empty())
-            .cloned()
+        old.find(|it| !state.is_lost(it) && !state.damaged.contains(&it.file_name())).cloned()
     };
     let Some(local) = due else { return Ok(false) };
     let segment = Segment { remote: Some(node.view()?.cluster), ..local };
@@ -155,6 +210,7 @@ async fn upload_next(node: &Node, history: &History, store: &RemoteStore) -> Res
         let Ok(whole) = history.folder.read(&name, 0..segment.length).await else {
             return Ok(false);
         };
+        require_checksum(history, &segment, xxh3_64(&whole))?;
         require(objects.put(&path, whole.into())).await?;
     } else {
         let mut upload = require(objects.put_multipart(&path)).await?;
@@ -163,18 +219,20 @@ async fn upload_next(node: &Node, history: &History, store: &RemoteStore) -> Res
             return Err(fault);
         }
     }
-    let mut checksum = Xxh3::new();
-    for bytes in pieces(segment.length) {
-        checksum.update(&require(objects.get_range(&path, bytes)).await?);
-        node.give_way_to_alerts().await;
-    }
-    if checksum.digest() != segment.checksum {
-        history.suspect(name.clone());
+    if !is_sound(node, history.group, &segment).await? {
         return Err(unavailable(format!("the object store gave back other bytes for {name}")));
     }
     history.state.lock().uploaded = Some(segment);
     history.uploaded.notify_one();
     Ok(true)
+}
+
+fn require_checksum(history: &History, segment: &Segment, checksum: u64) -> Result<()> {
+    if checksum == segment.checksum {
+        return Ok(());
+    }
+    history.suspect(segment.file_name());
+    Err(unavailable(format!("{} is damaged here, and is not uploaded", segment.file_name())))
 }
 
 async fn put_parts(
@@ -183,11 +241,14 @@ async fn put_parts(
     segment: &Segment,
     upload: &mut dyn MultipartUpload,
 ) -> Result<()> {
+    let mut checksum = Xxh3::new();
     for start in (0..segment.length).step_by(PART_BYTES as usize) {
         let bytes = start..segment.length.min(start + PART_BYTES);
         let part = history.folder.read(&segment.file_name(), bytes).await.map_err(unavailable)?;
+        checksum.update(&part);
         pace(node, part.len()).await;
         require(upload.put_part(part.into())).await?;
     }
+    require_checksum(history, segment, checksum.digest())?;
     require(upload.complete()).await.map(drop)
 }

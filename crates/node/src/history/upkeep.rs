@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{draft_name, pieces};
+use super::loss::marked;
 use super::read::{holders, read_from};
+use super::room::Claim;
 use super::{History, Job, pace, remote};
 use crate::Node;
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -23,9 +25,12 @@ const REST: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A long backfill reports its progress this often.
 const STINT: Duration = Duration::from_secs(1);
+/// A holder that takes longer over a piece of a copy is passed over.
+const PIECE_TIME_MAX: Duration = Duration::from_secs(20);
 const SCRUB_BYTES_PER_S: f64 = (512 << 10) as f64;
 /// So that a small history is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(60);
+const COPYING: &str = "copying history";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -34,6 +39,8 @@ pub enum Outcome {
     Unanswered,
     /// No holder has a good copy.
     Lost,
+    /// No other holder has a good copy, and this disk fails to read its own. It is never sent.
+    Unreadable,
 }
 
 /// Asks a holder to get segments that are about to be listed. The reply says if it has them durably.
@@ -50,7 +57,11 @@ impl Call for Prepare {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Outcome> {
         let history = node.histories.of(self.group)?;
         let replica = node.replica(self.group).ok_or(Fault::Elsewhere(None))?;
-        history.obtain_all(node, &replica, &self.segments).await.map_err(unavailable)
+        let outcome = history.obtain_all(node, &replica, &self.segments).await;
+        Ok(match outcome.map_err(unavailable)? {
+            Outcome::Unreadable => Outcome::Unanswered,
+            outcome => outcome,
+        })
     }
 }
 
@@ -60,15 +71,16 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
         let round = async {
             if !is_open {
                 history.folder.open().await?;
+                let present = history.folder.list().await?;
+                let were_lost = present.iter().filter_map(|name| marked(name)).map(String::from);
+                history.state.lock().damaged.extend(were_lost);
                 is_open = true;
             }
             history.tidy(node, replica).await
         };
         let outcome = round.await;
-        history.note_trouble(
-            Job::Upkeep,
-            outcome.as_ref().err().map(|error| format!("cannot store history: {error}")),
-        );
+        let trouble = outcome.as_ref().err().map(|error| format!("cannot keep history: {error}"));
+        history.note_trouble(Job::Upkeep, trouble);
         timeout(outcome.unwrap_or(RETRY_PAUSE), history.changed.notified()).await.ok();
     }
 }
@@ -84,7 +96,8 @@ pub(super) async fn scrub(history: &History) {
             catalog.segments.split_at(catalog.version as usize % catalog.segments.len().max(1));
         for segment in late.iter().chain(early).filter(|segment| segment.remote.is_none()) {
             let name = segment.file_name();
-            if !history.folder.holds(&history.folder.path(&name), segment, rest).await {
+            let holds = history.folder.holds(&history.folder.path(&name), segment, rest).await;
+            if !holds.unwrap_or(false) {
                 history.suspect(name);
             }
         }
@@ -107,12 +120,16 @@ impl History {
         let mut wanted: BTreeSet<_> = listed.iter().map(|(name, _)| name.clone()).collect();
         {
             let state = &mut *self.state.lock();
-            state.damaged.retain(|name| wanted.contains(name));
-            state.lost.retain(|name, _| wanted.contains(name));
+            let all = BTreeSet::from_iter(catalog.segments.iter().map(Segment::file_name));
+            state.damaged.retain(|name| all.contains(name) || !catalog.has_passed(name));
+            state.lost.retain(|name, _| all.contains(name));
             state.retired.retain(|(_, until)| *until > Instant::now());
             wanted.extend(state.retired.iter().map(|(segment, _)| segment.file_name()));
         }
-        for name in present.iter().filter(|it| catalog.has_passed(it) && !wanted.contains(*it)) {
+        let is_stray = |name: &&String| {
+            catalog.has_passed(name) && !wanted.contains(*name) && marked(name).is_none()
+        };
+        for name in present.iter().filter(is_stray) {
             self.folder.remove(name).await?;
         }
         // Work that broke off leaves a draft, which may hold fixes that are to be erased.
@@ -126,20 +143,25 @@ impl History {
                 self.folder.remove(&name).await?;
             }
         }
+        self.keep_marks(&catalog, &present).await?;
         // An old catalog lists files that are gone, and lacks those that matter.
         if !replica.state().current {
             return Ok(RETRY_PAUSE / 5);
         }
         let missing: Vec<_> = {
             let state = &mut *self.state.lock();
-            present.retain(|name| !state.damaged.contains(name));
+            // A lost file that has been put back must be checked too.
+            present.retain(|name| !state.damaged.contains(name) && !state.lost.contains_key(name));
             let absent = listed.iter().rev().filter(|(name, _)| !present.contains(name));
             let sought = absent.clone().filter(|(name, _)| !state.lost.contains_key(name));
             state.checked = Some((catalog.version, sought.map(|(_, it)| it.length).sum()));
-            let is_due = |name| state.lost.get(name).is_none_or(|(_, at)| at.elapsed() >= REST);
-            absent.filter(|(name, _)| is_due(name)).map(|(_, segment)| *segment).collect()
+            absent.filter(|(name, _)| state.is_due(name)).map(|(_, segment)| *segment).collect()
         };
-        if missing.is_empty() { Ok(REST) } else { self.backfill(node, replica, &missing).await }
+        if missing.is_empty() {
+            self.note_cramped(COPYING, false);
+            return Ok(REST);
+        }
+        self.backfill(node, replica, &missing).await
     }
 
     async fn backfill(
@@ -149,32 +171,31 @@ impl History {
         missing: &[&Segment],
     ) -> io::Result<Duration> {
         let (mut stint, mut pause) = (None, RETRY_PAUSE);
+        let (mut is_cramped, mut unreadable) = (false, None);
         for &segment in missing {
-            match self.obtain(node, replica, segment).await? {
-                Outcome::Here => {
+            match self.obtain(node, replica, segment).await {
+                Ok(Outcome::Here) => {
                     stint.get_or_insert_with(Instant::now);
                     pause = Duration::ZERO;
                 }
-                Outcome::Unanswered => {}
-                Outcome::Lost => self.note_lost(replica, segment).await,
+                Ok(Outcome::Unanswered) => {}
+                Ok(Outcome::Lost) => self.note_lost(replica, segment, REST).await,
+                Ok(Outcome::Unreadable) => unreadable = Some(segment.file_name()),
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    is_cramped = true;
+                    // The others may be on this disk already, or be small enough.
+                    stint.get_or_insert_with(Instant::now);
+                }
+                Err(error) => return Err(error),
             }
             if stint.is_some_and(|began| began.elapsed() > STINT) {
                 break;
             }
         }
-        self.folder.sync().await.map(|()| pause)
-    }
-
-    /// The other holders may have deleted the file by an edit that has not been applied here yet.
-    async fn note_lost(&self, replica: &Replica, segment: &Segment) {
-        sleep(RETRY_PAUSE).await;
-        let (now, state) = (replica.state(), &mut *self.state.lock());
-        if now.current && now.leader.is_some() && state.catalog.segments.contains(segment) {
-            let name = segment.file_name();
-            if state.lost.insert(name.clone(), (segment.clone(), Instant::now())).is_none() {
-                tracing::error!(group = self.group, name, "no copy has a file of history");
-            }
-        }
+        self.note_cramped(COPYING, is_cramped);
+        self.folder.sync().await?;
+        let failure = |name| format!("the disk fails to read {}", self.folder.path(name));
+        unreadable.as_deref().map(failure).map_or(Ok(pause), |why| Err(io::Error::other(why)))
     }
 
     /// Stops at the first segment that cannot be had.
@@ -205,31 +226,49 @@ impl History {
             return Ok(if has_it { Outcome::Here } else { Outcome::Unanswered });
         }
         let _turn = self.obtaining.lock().await;
-        let (files, mut outcome) = (replica.files(), Outcome::Here);
+        let (files, name) = (replica.files(), segment.file_name());
         let mut paths =
             self.folder.candidates(segment, &node.host.store().set_aside().await?).await?;
-        let mut is_unanswered = false;
-        if let Some(path) = files.path(&segment.name) {
+        let (of_log, mut is_unanswered) = (files.path(&segment.name), false);
+        if let Some(path) = &of_log {
             // This has the log repair its file, if that is damaged.
             let read = files.read(&segment.name).await;
             is_unanswered = read.is_err_and(|error| error.kind() == io::ErrorKind::HostUnreachable);
-            paths.push(path);
+            paths.push(path.clone());
         }
-        if !self.salvage(paths, segment).await? {
-            outcome = self.download(node, segment).await?;
+        let outcome = match self.salvage(paths, segment).await? {
+            Outcome::Here => Outcome::Here,
+            on_this_disk => match self.download(node, segment).await? {
+                Outcome::Lost if is_unanswered => Outcome::Unanswered,
+                Outcome::Lost => on_this_disk,
+                elsewhere => elsewhere,
+            },
+        };
+        match (outcome, of_log) {
+            (Outcome::Here, _) => self.state.lock().note_found(&name),
+            // The log is about to delete what may be the only copy, and a good one.
+            (Outcome::Unreadable, Some(path)) if !self.folder.list().await?.contains(&name) => {
+                self.folder.link(path, segment).await?;
+                self.folder.sync().await?;
+                self.suspect(name);
+            }
+            _ => {}
         }
-        if outcome == Outcome::Here {
-            let (state, name) = (&mut *self.state.lock(), segment.file_name());
-            state.damaged.remove(&name);
-            state.lost.remove(&name);
-        }
-        Ok(if is_unanswered && outcome == Outcome::Lost { Outcome::Unanswered } else { outcome })
+        Ok(outcome)
     }
 
-    async fn salvage(&self, paths: Vec<String>, segment: &Segment) -> io::Result<bool> {
+    /// Looks among files of this disk.
+    async fn salvage(&self, paths: Vec<String>, segment: &Segment) -> io::Result<Outcome> {
+        let mut outcome = Outcome::Lost;
         for path in paths {
-            if !self.folder.holds(&path, segment, |_| async {}).await {
-                continue;
+            match self.folder.holds(&path, segment, |_| async {}).await {
+                Ok(true) => {}
+                Ok(false) => continue,
+                Err(error) => {
+                    tracing::debug!(path, %error, "cannot read a file of history");
+                    outcome = Outcome::Unreadable;
+                    continue;
+                }
             }
             if path != self.folder.path(&segment.file_name()) {
                 match self.folder.link(path, segment).await {
@@ -238,31 +277,31 @@ impl History {
                     linked => linked?,
                 }
             }
-            return Ok(true);
+            return Ok(Outcome::Here);
         }
-        Ok(false)
+        Ok(outcome)
     }
 
     async fn download(&self, node: &Node, segment: &Segment) -> io::Result<Outcome> {
         let mut outcome = Outcome::Lost;
         let holders = holders(node, self.group).map_err(io::Error::other)?;
         'holders: for holder in holders.iter().filter(|at| **at != node.config.address) {
-            let mut draft = None;
+            let (mut draft, mut room) = (None, Some(Claim::new(node, segment.length)?));
             for bytes in pieces(segment.length) {
-                let piece = match read_from(node, holder, self.group, segment, bytes).await {
-                    Ok(Some(piece)) => piece,
-                    Ok(None) => continue 'holders,
-                    Err(_) => {
+                let read = read_from(node, holder, self.group, segment, bytes);
+                let piece = match timeout(PIECE_TIME_MAX, read).await {
+                    Ok(Ok(Some(piece))) => piece,
+                    Ok(Ok(None)) => continue 'holders,
+                    Ok(Err(_)) | Err(_) => {
                         outcome = Outcome::Unanswered;
                         continue 'holders;
                     }
                 };
                 pace(node, piece.len()).await;
-                let draft = match &mut draft {
-                    Some(draft) => draft,
-                    None => draft.insert(self.folder.draft("copy").await?),
-                };
-                draft.append(piece).await?;
+                if let Some(room) = room.take() {
+                    draft = Some(self.folder.draft("copy", room).await?);
+                }
+                draft.as_mut().expect("the first piece has made it").append(piece).await?;
             }
             if let Some(draft) = draft
                 && draft.finish(segment).await?

@@ -12,26 +12,30 @@ use convoy_core::{Millis, ReceivedBatch, Vehicle};
 use convoy_detect::shard_of;
 use convoy_formats::archive::{self, decode_block};
 use convoy_history::{Erasure, Filter, Segment, overlaps};
-use convoy_net::Lane;
+use convoy_net::{Address, Lane};
 use convoy_service::ServiceError;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Node;
 use crate::cluster::hosting::require_current;
 use crate::cluster::losses;
 use crate::cluster::topology::group_of;
-use crate::history::History;
-use crate::history::read::{Reader, hold, runs};
+use crate::history::read::{Reader, first_to_have, hold, runs};
+use crate::history::{History, lease};
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::State;
 use crate::shard::archive::file_name;
 
 /// An export would rather wait out a failover or a busy node than break off.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// An export does not depend on the coordinator, so it does not wait long for one.
+const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const READS_IN_FLIGHT: usize = 2;
 /// One vehicle's are small, and mostly wait.
 const VEHICLE_READS_IN_FLIGHT: usize = 8;
@@ -175,7 +179,7 @@ impl Call for ReadArchive {
 type Read<T> = BoxFuture<'static, Result<Vec<T>>>;
 type Reads<T> = BoxStream<'static, Result<Read<T>>>;
 
-pub fn stream(
+pub async fn stream(
     node: Arc<Node>,
     window: Range<Millis>,
     vehicle: Option<Vehicle>,
@@ -186,16 +190,26 @@ pub fn stream(
         Some(shard) => (shard..shard + 1, VEHICLE_READS_IN_FLIGHT),
         None => (0..count, READS_IN_FLIGHT),
     };
+    let mut kept = window.clone();
+    if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
+        // Files that have expired may go at any moment. The rest is kept for this export.
+        if !status.retains(window.start) {
+            kept.start = status.charter.settings.start_of(status.fixes_retained_from);
+        }
+        let log = node.view()?.topology.name(group_of(shards.start));
+        losses::require_none_in(&status, &kept, vehicle.as_ref().map(|_| &*log))?;
+    }
+    let lease = lease::take(node.clone(), shards.clone(), kept.start).await;
     let (is_heavy, courteous) = (vehicle.is_none(), node.clone());
     let list = move |shard| {
         let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
-        ahead(read_shard(node.clone(), Query { shard, window, vehicles }))
+        ahead(read_shard(node.clone(), Query { shard, window, vehicles }, kept.clone()))
     };
     let reads = stream::iter(shards).then(list).try_flatten();
     let batches = reads.map_ok(ahead).try_buffered(in_flight);
     let batches = batches.map_ok(|batches| stream::iter(batches).map(Ok::<_, Fault>)).try_flatten();
     let paced = batches.then(move |batch| {
-        let node = courteous.clone();
+        let (node, _kept) = (courteous.clone(), &lease);
         async move {
             if is_heavy {
                 node.give_way_to_alerts().await;
@@ -214,8 +228,14 @@ fn ahead<T: Send + 'static>(
     AbortOnDropHandle::new(tokio::spawn(step)).map(|ended| ended.map_err(unavailable)?)
 }
 
-async fn read_shard(node: Arc<Node>, query: Query) -> Result<Reads<ReceivedBatch>> {
-    let (group, list) = (group_of(query.shard), ListArchive(query.clone()));
+/// It reads the files that overlap the `kept` part of the window.
+async fn read_shard(
+    node: Arc<Node>,
+    query: Query,
+    kept: Range<Millis>,
+) -> Result<Reads<ReceivedBatch>> {
+    let (group, list) =
+        (group_of(query.shard), ListArchive(Query { window: kept, ..query.clone() }));
     let Listing { sources, erasures, unfiled } =
         node.call_group(group, &list, Bytes::new(), PATIENCE).await?;
     let name = |source: &Source| match source {
@@ -262,11 +282,28 @@ async fn read_source(node: Arc<Node>, query: Query, source: Source) -> Result<Re
         };
         return Ok(stream::iter(runs).map(read).boxed());
     }
-    let read = async move {
-        // Every copy has the same files, and the one here costs the network nothing.
-        let call = ReadArchive(query, source);
-        let here = call.clone().serve(&node, Bytes::new());
-        here.or_else(|_| node.call_group(group, &call, Bytes::new(), PATIENCE)).await
+    Ok(stream::iter([Ok(read_on_a_holder(node, ReadArchive(query, source)).boxed())]).boxed())
+}
+
+/// Every copy has the same files, and the one here costs the network nothing.
+async fn read_on_a_holder(node: Arc<Node>, call: ReadArchive) -> Result<Vec<Bytes>> {
+    let (node, call, deadline) = (&node, &call, Instant::now() + PATIENCE);
+    let ask = |holder: Address| async move {
+        let blocks = match holder == node.config.address {
+            true => call.clone().serve(node, Bytes::new()).await,
+            false => node.call(&holder, call, Bytes::new()).await,
+        };
+        match blocks {
+            // The file is lost, which no other holder can help.
+            Ok(_) | Err(Fault::Service(ServiceError::Rejected(_))) => Ok(Some(blocks)),
+            Err(fault) => Err(fault),
+        }
     };
-    Ok(stream::iter([Ok(read.boxed())]).boxed())
+    loop {
+        match first_to_have(node, group_of(call.0.shard), ask).await {
+            Ok(Some(blocks)) => return blocks,
+            Err(fault) if Instant::now() >= deadline => return Err(fault),
+            _ => sleep(RETRY_PAUSE).await,
+        }
+    }
 }

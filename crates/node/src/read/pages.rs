@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Slice, SliceEvents};
 use convoy_replica::GroupId;
-use convoy_service::FeedPage;
+use convoy_service::{FeedPage, ServiceError};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ const PAGE_BYTES: usize = 4 << 20;
 const POLL: Duration = Duration::from_millis(250);
 /// How long a copy may take to apply what is known to be committed.
 const LAG_MAX: Duration = Duration::from_millis(50);
+/// A call that has outlasted this is not made again.
+const PATIENCE_MAX: Duration = Duration::from_secs(90);
 
 /// Reads and decodes a file of the control log or of an annex.
 pub async fn read_file<T: DeserializeOwned + Send + 'static>(
@@ -61,7 +63,15 @@ impl ReadShare {
         let (stored, mut through) = match keeper.shelf(self.after)? {
             Shelf::Memory(volume) => (volume.slices, self.through),
             Shelf::Filed { after, through } => {
-                (read_file(node, self.group, &events_file(after)).await?, through.min(self.through))
+                let explain = |fault| match fault {
+                    Fault::Service(ServiceError::Rejected(loss)) => {
+                        let way_on = format!("read on after slice {through}");
+                        ServiceError::Rejected(format!("{loss}; {way_on}")).into()
+                    }
+                    other => other,
+                };
+                let read = read_file(node, self.group, &events_file(after)).await;
+                (read.map_err(explain)?, through.min(self.through))
             }
         };
         let bytes_max = PAGE_BYTES / node.view()?.topology.annexes.max(1);
@@ -182,7 +192,7 @@ impl Node {
         let mut patience = PATIENCE;
         loop {
             match self.call_group(group, call, Bytes::new(), patience).await {
-                Err(Fault::Slow(_)) => patience *= 2,
+                Err(Fault::Slow(_)) if patience < PATIENCE_MAX => patience *= 2,
                 answer => return answer,
             }
         }

@@ -1,5 +1,6 @@
 //! The cluster's status, which the coordinator puts together from the heartbeats.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 use crate::cluster::heartbeat::Heartbeat;
 use crate::cluster::topology::{CONTROL, Standing, Topology};
+use crate::history::Report;
 use crate::rpc::{Call, Result, unavailable};
 use crate::slice::layout::Layout;
 
@@ -77,7 +79,9 @@ impl Call for ReadStatus {
             webhooks: node.meters.webhooks.lock().clone(),
             slices: history.slices.iter().cloned().collect(),
         };
-        status.problems.extend(status.warnings());
+        let warnings = status.warnings();
+        status.problems.retain(|problem| !warnings.contains(problem));
+        status.problems.extend(warnings);
         Ok(status)
     }
 }
@@ -138,7 +142,9 @@ fn replica_set(topology: &Topology, reports: &Fresh, group: GroupId) -> ReplicaS
 fn history(topology: &Topology, reports: &Fresh, group: GroupId) -> HistoryStatus {
     let wanted = topology.groups[group as usize].wanted.iter();
     let copies = wanted.filter_map(|id| Some((id, &reports.get(id)?.copies.get(&group)?.history)));
-    let latest = copies.clone().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
+    // Only the leader knows that an erasure has nothing left but lost files.
+    let rank = |copy: &&Report| (copy.version, Reverse(copy.status.erasures_pending));
+    let latest = copies.clone().map(|(_, copy)| copy).max_by_key(rank);
     let mut status = latest.map(|copy| copy.status.clone()).unwrap_or_default();
     for (id, copy) in copies {
         let missing_bytes = copy.missing_bytes().unwrap_or(status.local_bytes);

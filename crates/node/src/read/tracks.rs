@@ -48,7 +48,9 @@ impl Call for ReadTracks {
             Query { shard: self.shard, window: received, vehicles: Some(self.vehicles.clone()) };
         let history = node.histories.of(group_of(self.shard))?;
         let look = copy.machine.peek(|state| {
-            let (mut sources, erasures) = query.sources(state, &history);
+            let (mut sources, mut erasures) = query.sources(state, &history);
+            // One stays listed for as long as a file that it covers is lost.
+            erasures.retain(|erasure| erasure.before_ms > query.window.start);
             let is_erased = |vehicle| erasures.iter().any(|erasure| erasure.vehicle == vehicle);
             let recent = self.vehicles.iter().map(|vehicle| {
                 let track = (!is_erased(vehicle)).then(|| state.shard.track(vehicle.as_bytes()));

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::machine::{ShardMachine, State};
 use crate::chunks::Proposer;
+use crate::cluster::topology::group_of;
 use crate::codec::{decode, encode, entry};
 use crate::read::sight::Snapshot;
 use crate::rpc::{Call, Result};
@@ -85,7 +86,11 @@ impl Call for Propose {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<()> {
+    async fn serve(mut self, node: &Arc<Node>, body: Bytes) -> Result<()> {
+        if let Command::Advance { keep_from_ms, .. } = &mut self.command {
+            *keep_from_ms =
+                node.histories.of(group_of(self.shard))?.keep_from_ms(node, *keep_from_ms);
+        }
         node.shard_copy(self.shard)?.propose(self.command, &body).await.map(drop)
     }
 }

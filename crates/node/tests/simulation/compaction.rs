@@ -1,10 +1,14 @@
 //! History that is adopted, merged, copied, uploaded and erased, at a pace that a short run can show.
 
+mod lost;
+mod room;
+mod waits;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use convoy_core::time::TIME_END_MS;
-use convoy_core::{Millis, ReceivedBatch};
+use convoy_core::{Fix, FixBatch, Millis, Point, ReceivedBatch};
 use convoy_node::{HistoryLimits, RemoteStore};
 use convoy_service::{ClusterStatus, HistoryStatus, Order, Service, ServiceError};
 use futures::stream::BoxStream;
@@ -14,7 +18,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::time::sleep;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SHARDS};
 use crate::losses::{back_up, restart_from};
 use crate::runner::run_all;
 use crate::traffic::Clients;
@@ -33,6 +37,33 @@ async fn found(seed: u64, machines: usize) -> (Arc<Cluster>, Clients, Store) {
     let cluster = Cluster::found_with_history(seed, machines, EAGER, remote).await;
     let clients = Clients::start(&cluster, seed);
     (cluster, clients, store)
+}
+
+/// One node, which has saved the fixes of parked vehicles for so many seconds.
+async fn lone_with_fixes(seed: u64, machines: usize, duration_s: u32) -> Arc<Cluster> {
+    let cluster = Cluster::found_alone(seed, machines).await;
+    for _ in 0..duration_s {
+        let mut batch = FixBatch::default();
+        for vehicle in 0..24 {
+            let fix = Fix::new(cluster.now_ms(), Point { lat_e7: 100_000 * vehicle, lon_e7: 1 });
+            batch.push(format!("v{vehicle}").as_bytes(), &fix).unwrap();
+        }
+        cluster.node(0).unwrap().ingest("", batch).await;
+        sleep(seconds(1.0)).await;
+    }
+    cluster
+}
+
+async fn shard_leader(cluster: &Cluster) -> usize {
+    let leader = cluster.heal().await.replicas.remove(1).leader.unwrap();
+    cluster.servers.iter().position(|server| server.address == leader).unwrap()
+}
+
+/// The one that has been heard from most.
+fn vehicle_of_shard_0(rows: &[Row]) -> String {
+    let tracks = rows.chunk_by(|a, b| a.0 == b.0);
+    let of_shard = tracks.filter(|track| convoy_detect::shard_of(&track[0].0, SHARDS) == 0);
+    String::from_utf8(of_shard.max_by_key(|track| track.len()).unwrap()[0].0.clone()).unwrap()
 }
 
 fn sum(status: &ClusterStatus, figure: impl Fn(&HistoryStatus) -> u64) -> u64 {

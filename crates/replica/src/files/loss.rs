@@ -4,6 +4,7 @@
 //! back. It keeps nothing else from working, unless a checkpoint cannot be restored without it. If
 //! the group works without this replica, it gives that checkpoint up, and starts again from
 //! the leader's, which soon needs newer files. If not, there is no right way on, and it waits.
+//! An empty file marks each, so that a restart forgets none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Files;
+use crate::disk::offload;
 use crate::manifest::Blob;
 use crate::recovery::Report;
 use crate::wire::{Progress, Request};
@@ -22,6 +24,7 @@ use crate::{GroupId, Store};
 
 const SEEK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const MARK_PREFIX: &str = "lost-";
 
 #[derive(Clone, Debug)]
 pub struct Loss {
@@ -47,6 +50,15 @@ pub(super) fn is_lost(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }
 
+fn may_pass(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::HostUnreachable | io::ErrorKind::ResourceBusy)
+}
+
+/// It has no dot, which would make it a blob.
+pub(super) fn mark(blob: &Blob) -> String {
+    format!("{MARK_PREFIX}{}", blob.file_name().replace('.', "-"))
+}
+
 impl Store {
     /// The files that this node has sought on every copy, in vain.
     pub fn losses(&self) -> Vec<Loss> {
@@ -68,9 +80,7 @@ impl Files {
                     self.0.given_up.store(true, Relaxed);
                     return Err(error);
                 }
-                Err(error) if is_lost(&error) || error.kind() == io::ErrorKind::HostUnreachable => {
-                    error
-                }
+                Err(error) if is_lost(&error) || may_pass(&error) => error,
                 outcome => return outcome,
             };
             for loss in self.0.store.losses.lock().values_mut() {
@@ -118,6 +128,32 @@ impl Files {
     pub(super) fn note_found(&self, blob: &Blob) {
         self.0.missing.lock().remove(blob);
         self.0.store.losses.lock().remove(&(self.0.caller.group, blob.clone()));
+    }
+
+    /// Brings the marks on disk up to date, given what they are known to be.
+    pub(super) async fn keep_marks(&self, known: &mut Option<BTreeSet<String>>) {
+        let is_ours = |(group, _): &&(GroupId, Blob)| *group == self.0.caller.group;
+        let wanted: BTreeSet<_> =
+            self.0.store.losses.lock().keys().filter(is_ours).map(|(_, blob)| mark(blob)).collect();
+        if known.as_ref() == Some(&wanted) {
+            return;
+        }
+        let folder = self.0.folder.clone();
+        let write = offload(&self.0.store.disk, move |disk| {
+            let mut present = BTreeSet::from_iter(disk.list(&folder)?);
+            present.retain(|name| name.starts_with(MARK_PREFIX) && !Blob::is_file_name(name));
+            for name in present.symmetric_difference(&wanted) {
+                let path = format!("{folder}/{name}");
+                if wanted.contains(name) {
+                    disk.create(&path).map(drop)
+                } else {
+                    disk.remove(&path)
+                }?;
+                disk.sync_folder(&folder)?;
+            }
+            Ok(wanted)
+        });
+        *known = write.await.ok();
     }
 
     /// The lost file that it is most overdue to seek again, if any is.

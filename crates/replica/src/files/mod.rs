@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::loss::Loss;
 pub(crate) use self::loss::Losses;
+pub(crate) use self::repair::Room;
 use crate::disk::offload;
 use crate::entry::SnapshotMeta;
 use crate::manifest::{Blob, Manifest};
@@ -62,7 +63,8 @@ fn alive(manifests: &Mutex<Vec<Weak<Manifest>>>) -> Vec<Arc<Manifest>> {
 impl Files {
     /// Reads a file and checks it. One that is still being written is waited for, and one that is
     /// damaged is fetched from a peer, or is `HostUnreachable` if a peer that may have it does not
-    /// answer. A name that no checkpoint lists is `NotFound`.
+    /// answer. It is `ResourceBusy` if only this disk may have it, and fails to read it. A name that
+    /// no checkpoint lists is `NotFound`.
     pub async fn read(&self, name: &str) -> io::Result<Bytes> {
         let deadline = Instant::now() + PENDING_WAIT_MAX;
         loop {
@@ -102,7 +104,7 @@ impl Files {
     pub(crate) async fn open(store: Arc<Store>, caller: Caller) -> io::Result<Self> {
         let folder = store.folder(caller.group);
         let (path, manifest) = (folder.clone(), store.manifest(caller.group));
-        let missing = store.write(move |disk| {
+        let found = store.write(move |disk| {
             disk.create_folder(&path)?;
             let present: BTreeSet<_> = disk.list(&path)?.into_iter().collect();
             for draft in
@@ -111,24 +113,34 @@ impl Files {
                 disk.remove(&format!("{path}/{draft}"))?;
             }
             let listed = manifest.iter().flat_map(|manifest| manifest.archive());
-            Ok(listed.filter(|blob| !present.contains(&blob.file_name())).cloned().collect())
+            let (lost, rest): (BTreeSet<_>, BTreeSet<_>) =
+                listed.cloned().partition(|blob| present.contains(&loss::mark(blob)));
+            let missing = rest.into_iter().filter(|blob| !present.contains(&blob.file_name()));
+            Ok((lost, missing.collect()))
         });
-        let missing = Mutex::new(missing.await?);
-        Ok(Self(Arc::new(Inner {
+        let (lost, missing) = found.await?;
+        let files = Self(Arc::new(Inner {
             store,
             caller,
             folder,
             pending: Pending::default(),
             sending: Mutex::default(),
             receiving: Mutex::default(),
-            missing,
+            missing: Mutex::new(missing),
             pulled: tokio::sync::Mutex::default(),
             given_up: AtomicBool::new(false),
-        })))
+        }));
+        lost.iter().for_each(|blob| files.note_lost(blob));
+        Ok(files)
     }
 
     pub(crate) fn manifest(&self) -> Option<Arc<Manifest>> {
-        self.0.store.manifest(self.0.caller.group)
+        self.0.store.manifest(self.0.caller.group).filter(|_| !self.is_discarded())
+    }
+
+    /// A reader may outlast its copy, whose folder is then gone even if the group has come back.
+    fn is_discarded(&self) -> bool {
+        self.0.store.folder(self.0.caller.group) != self.0.folder
     }
 
     pub(crate) fn is_complete(&self) -> bool {

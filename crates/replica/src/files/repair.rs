@@ -1,7 +1,7 @@
 //! Getting blobs from elsewhere: for a snapshot, and in place of damaged ones.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,18 +11,27 @@ use tokio::time::{Instant, sleep};
 
 use super::Files;
 use super::loss::is_lost;
-use crate::NodeId;
 use crate::disk::offload;
 use crate::manifest::{Blob, Manifest};
-use crate::sealed::damage;
+use crate::sealed::{damage, is_damage};
 use crate::store::damaged_folders;
 use crate::wire::{CHUNK_BYTES, CallError, Refusal, Request};
+use crate::{NodeId, Store};
 
 const CHUNKS_IN_FLIGHT: usize = 4;
 const SCRUB_BYTES_PER_S: u64 = 512 << 10;
 const SCRUB_STEP: Duration = Duration::from_secs(1);
 /// The rest before each pass, so that a small archive is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(60);
+
+pub(crate) type Room = OnceLock<Box<dyn Fn(u64) -> bool + Send + Sync>>;
+
+impl Store {
+    /// Has a copy without a checkpoint fetch one only while `has_room_for` its bytes. The first call counts.
+    pub fn limit_new_copies(&self, has_room_for: impl Fn(u64) -> bool + Send + Sync + 'static) {
+        self.room.get_or_init(|| Box::new(has_room_for));
+    }
+}
 
 impl Files {
     /// Gets the files of a leader's manifest, and its state too if `with_state`.
@@ -48,6 +57,13 @@ impl Files {
                 continue;
             }
             if !self.salvage(blob, folders.clone()).await? {
+                // The copies that run here already would stop if the disk filled up.
+                let lacking =
+                    manifest.blobs().filter(|it| !pulled.contains(it)).map(|it| it.length);
+                if own.is_none() && self.0.store.room.get().is_some_and(|fits| !fits(lacking.sum()))
+                {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
                 match self.fetch(blob, &sources).await {
                     Err(error) if is_lost(&error) && manifest.lists(blob) => {
                         self.note_lost(blob);
@@ -85,13 +101,17 @@ impl Files {
                     continue;
                 }
             };
-            let (blob, folder) = (blob.clone(), self.0.folder.clone());
+            let (blob, files) = (blob.clone(), self.clone());
             let written = self.0.store.write(move |disk| {
                 let bytes = chunks.concat();
                 if !blob.matches(&bytes) {
                     return Ok(None);
                 }
-                blob.write(disk, &folder, &bytes).map(|()| Some(bytes))
+                match blob.write(disk, &files.0.folder, &bytes) {
+                    // That is no fault of the disk.
+                    Err(_) if files.is_discarded() => Ok(Some(bytes)),
+                    written => written.map(|()| Some(bytes)),
+                }
             });
             if let Some(bytes) = written.await? {
                 return Ok(bytes.into());
@@ -141,6 +161,12 @@ impl Files {
         let fetched = self.fetch(blob, &self.holders()).await;
         match &fetched {
             Ok(_) => self.note_found(blob),
+            // The file here may be good, so it is not lost.
+            Err(elsewhere) if is_lost(elsewhere) && !is_damage(error) => {
+                self.0.missing.lock().remove(blob);
+                let cause = format!("cannot read {}: {error}", blob.name);
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, cause));
+            }
             Err(error) if is_known || is_lost(error) => {
                 self.0.missing.lock().remove(blob);
                 self.note_lost(blob);
@@ -152,7 +178,7 @@ impl Files {
 
     /// For ever repairs the files known to be missing, and slowly reads the rest to find more.
     pub(crate) async fn scrub(&self) {
-        let mut unread = Vec::new();
+        let (mut unread, mut marks) = (Vec::new(), None);
         let mut due = Instant::now() + SCRUB_REST;
         loop {
             let missing = self.0.missing.lock().clone();
@@ -161,6 +187,7 @@ impl Files {
                 drop(self.read_or_repair(blob).await);
             }
             sleep(SCRUB_STEP).await;
+            self.keep_marks(&mut marks).await;
             if Instant::now() < due {
                 continue;
             }

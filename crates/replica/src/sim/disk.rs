@@ -66,6 +66,7 @@ struct State {
     delay: std::ops::RangeInclusive<Duration>,
     full: bool,
     refused: Option<String>,
+    unreadable: Option<String>,
     changes_left: Option<u32>,
     opened: BTreeMap<String, usize>,
 }
@@ -115,6 +116,7 @@ impl SimDisk {
             delay: Duration::from_millis(1)..=Duration::from_millis(3),
             full: false,
             refused: None,
+            unreadable: None,
             changes_left: None,
             opened: BTreeMap::new(),
         })))
@@ -156,6 +158,11 @@ impl SimDisk {
     /// Fails the creation of files whose paths begin like this.
     pub fn refuse_files_in(&self, prefix: Option<&str>) {
         self.0.lock().refused = prefix.map(String::from);
+    }
+
+    /// Fails the opening of files whose paths contain this, and leaves their bytes as they are.
+    pub fn fail_reads_of(&self, part: Option<&str>) {
+        self.0.lock().unreadable = part.map(String::from);
     }
 
     /// How long each piece of work, such as a write with its sync, takes.
@@ -261,6 +268,9 @@ impl Disk for Mount {
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.look()?;
+        if state.unreadable.as_ref().is_some_and(|part| path.contains(part)) {
+            return Err(io::Error::other("too many open files"));
+        }
         let content = state.names.get(path).ok_or(ErrorKind::NotFound)?.clone();
         state.opened.insert(path.to_owned(), content.lock().bytes.len());
         Ok(Arc::new(File { mount: self.clone(), content }))
@@ -288,6 +298,13 @@ impl Disk for Mount {
             *names = names.iter().map(|(path, content)| (moved(path), content.clone())).collect();
         }
         Ok(())
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let bytes = self.look()?.names.get(from).ok_or(ErrorKind::NotFound)?.lock().bytes.clone();
+        let copy = self.create(to)?;
+        copy.write_at(0, &bytes)?;
+        copy.sync()
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

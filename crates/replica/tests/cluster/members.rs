@@ -4,6 +4,7 @@ use convoy_replica::sim::Slowness;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, address, each_seed, ms, others};
+use crate::ledger::{COMMANDS_PER_FILE, file_name};
 
 #[test]
 fn all_three_disks_are_replaced_in_turn() {
@@ -203,5 +204,24 @@ fn the_node_that_replaced_a_voter_tells_of_newer_members() {
         cluster.assert_leaderless().await;
         cluster.start(3).await;
         cluster.assert_whole(&[0, 2, 3]).await;
+    });
+}
+
+/// A reader may outlast the copy that it reads. Its file must not be repaired into a deleted folder.
+#[test]
+fn a_reader_of_a_discarded_copy_does_not_stop_the_node_when_the_group_returns() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 3).await;
+        cluster.write(3 * COMMANDS_PER_FILE).await;
+        cluster.assert_whole(&[0, 1, 2]).await;
+        let (files, host) = (cluster.replica(2).files().clone(), cluster.process(2).host);
+        cluster.reconfigure(&[0, 1]).await;
+        host.discard(cluster.group).await;
+        cluster.start_replica(2, host).await;
+        cluster.reconfigure(&[0, 1, 2]).await;
+        cluster.assert_whole(&[0, 1, 2]).await;
+
+        assert!(files.read(&file_name(1)).await.is_err());
+        cluster.assert_whole(&[0, 1, 2]).await;
     });
 }

@@ -1,0 +1,106 @@
+//! The order to erase a vehicle.
+//!
+//! Its bound is found first and logged by a second call, so a copy of either that arrives late
+//! erases nothing more.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_core::{Millis, Vehicle};
+use convoy_history::{Edit, Erasure};
+use convoy_service::{SECOND_VERSION, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::machine::commit;
+use crate::Node;
+use crate::cluster::topology::group_of;
+use crate::rpc::{Call, Result};
+
+/// Returns once no read gives the vehicle's fixes any more, and status, which is made of heartbeats,
+/// tells `verify` so. The files follow in the background.
+pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
+    let version = node.known_charter()?.version();
+    let shard = convoy_detect::shard_of(vehicle.as_bytes(), node.view()?.topology.shard_count());
+    let group = group_of(shard);
+    let before_ms;
+    if version < SECOND_VERSION {
+        before_ms = node.ask(group, &Erase { shard, vehicle }).await?;
+    } else {
+        before_ms = node.ask(group, &FindBound { shard }).await?;
+        if let Some(before_ms) = before_ms {
+            let erasure = Erasure { vehicle, before_ms };
+            node.ask(group, &EraseBefore { shard, erasure }).await?;
+        }
+    }
+    while node.status().await?.erased_before_ms() < before_ms {
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
+}
+
+/// Asks a shard's leader for the time before which all its fixes were received, if it has any.
+#[derive(Serialize, Deserialize)]
+pub struct FindBound {
+    shard: usize,
+}
+
+impl Call for FindBound {
+    type Reply = Option<Millis>;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
+        let copy = node.shard_copy(self.shard)?;
+        let history = node.histories.of(group_of(self.shard))?;
+        copy.replica.read_barrier().await?;
+        let (recent_ms, catalog) =
+            copy.machine.peek(|state| (state.archive.span(), history.catalog())).await;
+        let spans_ms = catalog.segments.iter().map(|segment| segment.span_ms).chain(recent_ms);
+        Ok(spans_ms.map(|(_, last_ms)| last_ms + 1).max())
+    }
+}
+
+/// Asks a shard's leader to log an erasure.
+#[derive(Serialize, Deserialize)]
+pub struct EraseBefore {
+    shard: usize,
+    erasure: Erasure,
+}
+
+impl Call for EraseBefore {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        let copy = node.shard_copy(self.shard)?;
+        let history = node.histories.of(group_of(self.shard))?;
+        loop {
+            copy.replica.read_barrier().await?;
+            let catalog = history.catalog();
+            if catalog.erasures.contains(&self.erasure)
+                || commit(&copy.replica, catalog.version, Edit::Erase(self.erasure.clone())).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Both calls in one, as cluster version 1 has them.
+#[derive(Serialize, Deserialize)]
+pub struct Erase {
+    shard: usize,
+    vehicle: Vehicle,
+}
+
+impl Call for Erase {
+    type Reply = Option<Millis>;
+
+    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Self::Reply> {
+        let Self { shard, vehicle } = self;
+        let Some(before_ms) = FindBound { shard }.serve(node, body.clone()).await? else {
+            return Ok(None);
+        };
+        let call = EraseBefore { shard, erasure: Erasure { vehicle, before_ms } };
+        call.serve(node, body).await.map(|()| Some(before_ms))
+    }
+}

@@ -1,0 +1,177 @@
+//! Files that are damaged, lost, or only fail to be read.
+
+use convoy_core::time::TIME_END_MS;
+use convoy_service::{ClusterStatus, Order, Service, ServiceError};
+use futures::TryStreamExt;
+use object_store::ObjectStore;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{export, files_with, found, lone_with_fixes, merged, rows, shard_leader, sum};
+use crate::cluster::Cluster;
+use crate::runner::run_all;
+use crate::seconds;
+
+#[test]
+fn a_damaged_file_never_becomes_an_object() {
+    run_all(0..1, async |_| {
+        let (cluster, clients, store) = found(1, 3).await;
+        sleep(seconds(70.0)).await;
+        clients.stop().await;
+        let (all, leader) = (export(&cluster).await.unwrap(), shard_leader(&cluster).await);
+        let disk = &cluster.servers[leader].disk;
+        let files = disk.files().into_keys().filter(|path| path.starts_with("data/history/1/"));
+        files.for_each(|path| disk.flip_bit(&path, 20));
+        for _ in 0..600 {
+            sleep(seconds(0.1)).await;
+            for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+                let Ok(file) = store.get(&object.location).await else { continue };
+                let checksum = format!(".{:016x}.", xxh3_64(&file.bytes().await.unwrap()));
+                assert!(object.location.as_ref().contains(&checksum), "{}", object.location);
+            }
+        }
+        assert!(cluster.heal().await.replicas[1].history.remote_bytes > 0);
+        assert_eq!(export(&cluster).await.unwrap(), all);
+    });
+}
+
+#[test]
+fn a_file_that_fails_to_be_read_is_not_left_behind_by_a_move() {
+    run_all(0..1, async |seed| {
+        let cluster = lone_with_fixes(seed, 4, 300).await;
+        let all = export(&cluster).await.unwrap();
+        assert!(sum(&cluster.heal().await, |it| it.files) > 0);
+        cluster.servers[0].disk.fail_reads_of(Some("/fixes-"));
+        for server in 1..4 {
+            cluster.start(server).await;
+        }
+        for _ in 0..40 {
+            sleep(seconds(1.0)).await;
+            assert!(cluster.until("it answers", |_| true).await.lost_files().is_empty());
+        }
+        cluster.servers[0].disk.fail_reads_of(None);
+        assert!(Cluster::is_redundant(&cluster.heal().await));
+        assert_eq!(export(&cluster).await.unwrap(), all);
+    });
+}
+
+#[test]
+fn the_only_copy_of_a_file_is_kept_if_it_fails_to_be_read_as_history_takes_it_over() {
+    run_all(0..1, async |seed| {
+        let cluster = lone_with_fixes(seed, 1, 200).await;
+        let all = export(&cluster).await.unwrap();
+        assert_eq!(cluster.heal().await.replicas[1].history.files, 0);
+        cluster.servers[0].disk.fail_reads_of(Some("/fixes-"));
+        cluster.until("it is taken over", |status| status.replicas[1].history.files > 0).await;
+        sleep(seconds(40.0)).await;
+        let status = cluster.until("it answers", |_| true).await;
+        assert!(status.problems.iter().any(|it| it.contains("fails to read")), "{status:?}");
+        cluster.servers[0].disk.fail_reads_of(None);
+        assert!(cluster.heal().await.lost_files().is_empty());
+        assert_eq!(export(&cluster).await.unwrap(), all);
+    });
+}
+
+#[test]
+fn an_object_that_is_missing_or_damaged_is_lost_until_it_is_put_back() {
+    run_all(0..3, async |seed| {
+        let (cluster, clients, store) = found(1, 3).await;
+        sleep(seconds(90.0)).await;
+        clients.stop().await;
+        let all = export(&cluster).await.unwrap();
+        let objects = store.list(None).try_collect::<Vec<_>>().await.unwrap();
+        let path =
+            &objects.iter().find(|it| it.location.as_ref().contains("/1/")).unwrap().location;
+        let good = store.get(path).await.unwrap().bytes().await.unwrap();
+        match seed {
+            0 => drop(store.put(path, vec![0; good.len()].into()).await.unwrap()),
+            _ => store.delete(path).await.unwrap(),
+        }
+        // The last is missed although nobody reads it.
+        if seed < 2 {
+            assert!(export(&cluster).await.is_err());
+        }
+        let is_named = |status: &ClusterStatus| {
+            status.lost_files().iter().any(|file| path.as_ref().ends_with(&file.name))
+        };
+        cluster.within(seconds(if seed < 2 { 10.0 } else { 610.0 }), "it is named", is_named).await;
+        let refused = cluster.node(0).unwrap().export(0, TIME_END_MS).await;
+        assert!(matches!(refused, Err(ServiceError::Rejected(_))));
+
+        store.put(path, good.into()).await.unwrap();
+        cluster.within(seconds(620.0), "it is back", |status| status.lost_files().is_empty()).await;
+        assert_eq!(export(&cluster).await.unwrap(), all);
+    });
+}
+
+/// One file is in history, and the other still in the log's folder.
+#[test]
+fn lost_files_are_still_named_after_a_restart_and_a_reader_is_told_where_to_go_on() {
+    run_all(0..1, async |seed| {
+        let cluster = lone_with_fixes(seed, 1, 335).await;
+        let (disk, first) = (&cluster.servers[0].disk, cluster.charter().first_slice);
+        let find = |folder: &str, name: &str| {
+            disk.files()
+                .into_keys()
+                .rfind(|it| it.starts_with(folder) && it.contains(name))
+                .unwrap()
+        };
+        disk.flip_bit(&find("data/history/1/", "/fixes-"), 20);
+        let alerts = find("data/group-0-", "/alerts-");
+        disk.flip_bit(&alerts, 0);
+        let slice: i64 = alerts.rsplit(['-', '.']).nth(1).unwrap().parse().unwrap();
+        assert!(slice >= first && export(&cluster).await.is_err());
+        let node = cluster.node(0).unwrap();
+        let Err(ServiceError::Rejected(why)) = node.feed(Some(slice - 1), seconds(0.0)).await
+        else {
+            panic!("the file of alerts is not refused")
+        };
+        let after = why.rsplit(' ').next().unwrap().parse().unwrap();
+        assert!(node.feed(Some(after), seconds(0.0)).await.is_ok(), "{why}");
+        cluster.until("they are named", |status| status.lost_files().len() == 2).await;
+
+        sleep(seconds(2.0)).await;
+        cluster.crash(0);
+        cluster.start(0).await;
+        cluster.within(seconds(10.0), "they are named", |it| it.lost_files().len() == 2).await;
+    });
+}
+
+#[test]
+fn an_erasure_ends_without_a_lost_file_and_reaches_it_once_it_is_put_back() {
+    run_all(0..1, async |seed| {
+        let (cluster, clients, store) = found(seed, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        sleep(seconds(150.0)).await;
+        let (mut all, path) = (export(&cluster).await.unwrap(), merged(&cluster, 0).remove(0));
+        let file = cluster.servers[0].disk.mount().open(&path).unwrap();
+        let good = file.read_at(0, file.size().unwrap() as usize).unwrap();
+        let erased = super::vehicles_in(&good).pop_first().unwrap();
+        (0..3).for_each(|server| cluster.servers[server].disk.flip_bit(&path, 20));
+        assert!(export(&cluster).await.is_err());
+        cluster.until("it is named", |status| status.lost_files().len() == 1).await;
+        let (node, vehicle) =
+            (cluster.node(1).unwrap(), String::from_utf8(erased.clone()).unwrap());
+        let refused = node.export_vehicle(vehicle.as_str().into(), 0, TIME_END_MS).await;
+        assert!(matches!(refused, Err(ServiceError::Rejected(_))));
+        let is_elsewhere = |id: &[u8]| convoy_detect::shard_of(id, crate::cluster::SHARDS) != 0;
+        let other =
+            String::from_utf8_lossy(&all.iter().find(|row| is_elsewhere(&row.0)).unwrap().0);
+        let its = node.export_vehicle(other.into(), 0, TIME_END_MS).await.unwrap();
+        assert!(!rows(its).await.unwrap().is_empty());
+
+        node.order(Order::Erase { vehicle }).await.unwrap();
+        let is_done = |status: &ClusterStatus| {
+            Cluster::is_whole(status) && sum(status, |it| it.erasures_pending) == 0
+        };
+        cluster.within(seconds(200.0), "it is erased", is_done).await;
+
+        cluster.servers[1].disk.mount().create(&path).unwrap().write_at(0, &good).unwrap();
+        cluster.until("it is back", |status| status.lost_files().is_empty()).await;
+        all.retain(|row| row.0 != erased);
+        assert_eq!(export(&cluster).await.unwrap(), all);
+        sleep(seconds(200.0)).await;
+        assert_eq!(files_with(&erased, &cluster, &store).await, [""; 0]);
+    });
+}
