@@ -41,6 +41,9 @@ pub struct Script {
     pub unreadable: Option<Ledger>,
     pub refuses_appends: bool,
     pub appends_refused: usize,
+    /// Reads of the records under this prefix wait, and so do changes to them.
+    pub stalled: Option<&'static str>,
+    pub calls_stalled: usize,
     pub tracks: BTreeMap<Vehicle, Vec<Fix>>,
     pub elapsed_ms: Millis,
     pub versions: Vec<VersionChange>,
@@ -53,6 +56,16 @@ pub struct Fake {
 }
 
 impl Fake {
+    async fn stall(&self, key: &str) {
+        let is_stalled = || self.script.lock().stalled.is_some_and(|it| key.starts_with(it));
+        if is_stalled() {
+            self.script.lock().calls_stalled += 1;
+        }
+        while is_stalled() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
     fn check(&self) -> Result<()> {
         self.script.lock().failure.clone().map_or(Ok(()), Err)
     }
@@ -261,6 +274,7 @@ impl Service for Fake {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<Record>> {
+        self.stall(prefix).await;
         let from = after.map_or(Bound::Included(prefix), Bound::Excluded);
         let script = self.script.lock();
         let records = script.records.range::<str, _>((from, Bound::Unbounded)).map(|it| it.1);
@@ -268,6 +282,9 @@ impl Service for Fake {
     }
 
     async fn change_records(&self, changes: Vec<RecordChange>) -> Result<()> {
+        for change in &changes {
+            self.stall(&change.key).await;
+        }
         let Script { records, records_version: version, .. } = &mut *self.script.lock();
         let version_of = |key| records.get(key).map_or(0, |record| record.version);
         if changes.iter().any(|it| it.if_version.is_some_and(|asked| asked != version_of(&it.key)))

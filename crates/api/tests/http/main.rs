@@ -2,6 +2,7 @@
 
 mod access;
 mod budget;
+mod catching_up;
 mod dispatch;
 mod fake;
 mod feed;
@@ -9,6 +10,7 @@ mod ingest;
 mod reading;
 mod triage;
 mod webhooks;
+mod zones;
 
 use convoy_client::{Client, ConnectArgs};
 use fake::Node;

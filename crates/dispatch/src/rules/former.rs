@@ -1,7 +1,9 @@
-//! The outlines that muted zones had before they were redrawn or deleted.
+//! The outlines that zones had before they were redrawn or deleted, if they were muted or a webhook
+//! filtered by them.
 //!
 //! An incident that has ended is judged by the mutes that held at its end. Without these, changing
-//! a zone would bring back all the alerts that it had silenced.
+//! a zone would bring back all the alerts that it had silenced, and a webhook that is behind would miss
+//! those that were in it.
 
 use std::ops::Range;
 
@@ -42,7 +44,8 @@ pub fn keep<'a>(
         let muted = zone.muted.0.iter().map(|span| span.start..span.end.min(until_ms));
         let muted: Vec<_> = muted.filter(|span| !span.is_empty()).collect();
         let (name, shape) = (zone.name.clone(), zone.shape.clone());
-        (!muted.is_empty()).then_some(Former { name, shape, muted, until_ms })
+        let is_needed = !muted.is_empty() || rules.webhook_zones.contains_key(&name);
+        is_needed.then_some(Former { name, shape, muted, until_ms })
     };
     let added: Vec<Former> = zones.filter_map(past).collect();
     let mut points: usize = added.iter().map(|former| former.shape.points()).sum();

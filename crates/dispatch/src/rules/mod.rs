@@ -9,7 +9,7 @@ pub mod mutes;
 pub mod shape;
 pub mod zones;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,6 +44,8 @@ pub struct Zone {
     pub name: String,
     pub shape: Shape,
     muted: Spans,
+    /// Its former outlines by their places in the list, oldest first.
+    former: Vec<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -97,7 +99,7 @@ impl Rules {
         }
         let zone = |(name, shape): (String, Shape)| {
             let muted = muted_zones.remove(name.as_str()).unwrap_or_default();
-            Zone { name, shape, muted }
+            Zone { name, shape, muted, former: Vec::new() }
         };
         let zones: Vec<Zone> = shapes.into_iter().map(zone).collect();
         let bounds = bounds_of(zones.iter().map(|zone| &zone.shape));
@@ -105,10 +107,11 @@ impl Rules {
     }
 
     fn with_former(mut self, former: Vec<Former>) -> Self {
-        for Former { name, until_ms, .. } in &former {
+        for (number, Former { name, until_ms, .. }) in former.iter().enumerate() {
             if let Ok(index) = self.zones.binary_search_by(|zone| zone.name.cmp(name)) {
                 let spans = self.zones[index].muted.0.iter_mut();
                 spans.for_each(|span| span.start = span.start.max(*until_ms));
+                self.zones[index].former.push(number);
             }
         }
         Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
@@ -139,6 +142,25 @@ impl Rules {
         let mut names: Vec<String> = zones.map(|zone| zone.name.clone()).collect();
         names.sort();
         names
+    }
+
+    /// Whether a zone held a place, by the outline that it had at the time.
+    pub fn zone_held(&self, name: &str, place: Point, time_ms: Millis) -> bool {
+        self.zone(name).is_some_and(|zone| {
+            let mut former = zone.former.iter().map(|number| &self.former[*number]);
+            former
+                .find(|it| it.until_ms > time_ms)
+                .map_or(&zone.shape, |it| &it.shape)
+                .contains(place)
+        })
+    }
+
+    /// The names of the zones that did, in order.
+    pub fn zones_that_held(&self, place: Point, time_ms: Millis) -> Vec<String> {
+        let former = self.former_bounds.locate_all_at_point(&planar(place));
+        let former = former.map(|found| &self.former[found.data].name);
+        let near = BTreeSet::from_iter(self.zones_near(place).map(|it| &it.name).chain(former));
+        near.into_iter().filter(|name| self.zone_held(name, place, time_ms)).cloned().collect()
     }
 
     /// Whether one muted zone holds both places: where an incident was raised, and where it is.
@@ -187,13 +209,13 @@ impl Cache {
 
     /// The rules with every change made before the call.
     pub async fn current(&self, service: &dyn Service) -> Result<Arc<Rules>> {
-        let ((version, ()), head) =
+        let ((mut version, ()), head) =
             tokio::try_join!(store::get_or_default(service, HEAD_KEY), Tags::head(service))?;
         let mut kept = self.0.lock().await;
         if let Some(tags) = kept.tags.newer(service, &self.1, head).await? {
             Arc::make_mut(&mut kept).tags = Arc::new(tags);
         }
-        if kept.version < version {
+        while kept.version < version {
             let zones = store::all(service, zones::PREFIX).await?.into_iter();
             let mutes = store::all(service, mutes::PREFIX).await?.into_iter();
             let webhook_zones = webhooks::endpoints::by_zone(service).await?;
@@ -205,7 +227,12 @@ impl Cache {
             let former = store::all(service, former::PREFIX).await?.into_iter();
             let rules = rules.with_former(former.map(|former| former.value).collect());
             let (_, weights) = store::get_or_default(service, weights::KEY).await?;
-            *kept = Arc::new(Rules { webhook_zones, weights, tags: kept.tags.clone(), ..rules });
+            // After a change between these reads, they would mix the old rules with the new.
+            (version, ()) = store::get_or_default(service, HEAD_KEY).await?;
+            if version == rules.version {
+                let tags = kept.tags.clone();
+                *kept = Arc::new(Rules { webhook_zones, weights, tags, ..rules });
+            }
         }
         Ok(kept.clone())
     }

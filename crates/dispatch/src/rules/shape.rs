@@ -31,7 +31,7 @@ pub enum GeoJson {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shape {
     /// Each is an outer ring and its holes. Rings are closed.
     polygons: Vec<Vec<Ring>>,

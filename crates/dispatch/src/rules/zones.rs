@@ -80,7 +80,8 @@ pub fn save(
             "a cluster holds {ZONES_MAX} zones with {POINTS_IN_ALL_MAX} positions in all"
         )));
     }
-    let mut changes = former::keep(rules, replaced.into_iter(), now_ms);
+    let redrawn = replaced.into_iter().filter(|zone| zone.shape != shapes[&zone.name]);
+    let mut changes = former::keep(rules, redrawn, now_ms);
     changes.extend(shapes.iter().map(|(name, shape)| store::put(format!("{PREFIX}{name}"), shape)));
     let bytes: usize = changes.iter().flat_map(|it| &it.value).map(|value| value.len()).sum();
     if bytes > SAVED_BYTES_MAX {
@@ -140,10 +141,15 @@ fn renaming(rules: &Rules, old: &str, new: &String) -> convoy_service::Result<Ve
     for mute in rules.mutes.iter().filter(|mute| mute.zone.as_deref() == Some(old)) {
         changes.push(store::put(mute.key(), &Mute { zone: Some(new.clone()), ..mute.clone() }));
     }
-    for former in rules.former.iter().filter(|former| former.name == old) {
-        let renamed = Former { name: new.clone(), ..former.clone() };
-        changes.extend([store::remove(former.key()), store::put(renamed.key(), &renamed)]);
+    // The outlines that are left of a deleted zone give up its name. No zone's name holds a tab.
+    let mut renamed = Vec::new();
+    for (from, to) in [(new.as_str(), format!("\t{new}")), (old, new.clone())] {
+        for former in rules.former.iter().filter(|former| former.name == from) {
+            changes.push(store::remove(former.key()));
+            renamed.push(Former { name: to.clone(), ..former.clone() });
+        }
     }
+    changes.extend(renamed.iter().map(|former| store::put(former.key(), former)));
     changes.extend(replace_risk_zone(rules, old, Some(new)));
     Ok(changes)
 }
@@ -205,4 +211,29 @@ pub async fn delete(
     };
     super::change(&dispatch, Change::new(caller.name, now_ms, "zone.deleted", &name), plan).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    #[test]
+    fn a_zone_that_takes_the_name_of_a_deleted_one_keeps_its_own_past() {
+        let (rules, mute_ms) = (rules(vec![mute(0..9, Vec::new())]), 100_000);
+        let shape = rules.zones[0].shape.clone();
+        let deleted = Former { name: "yard".into(), shape, muted: Vec::new(), until_ms: 900_000 };
+        let mut records = BTreeMap::from([(deleted.key(), Some(store::to_bytes(&deleted).into()))]);
+        let changes = renaming(&rules.with_former(vec![deleted]), "depot", &"yard".into()).unwrap();
+        records.extend(changes.into_iter().map(|change| (change.key, change.value)));
+        let under = |prefix| {
+            let found = records.iter().filter(move |it| it.0.starts_with(prefix));
+            found.filter_map(|it| it.1.as_deref())
+        };
+        let shapes = under(PREFIX).map(|it| ("yard".into(), store::from_bytes(it).unwrap()));
+        let mutes = under(super::super::mutes::PREFIX).filter_map(store::from_bytes).collect();
+        let former = under(former::PREFIX).filter_map(store::from_bytes).collect();
+        let renamed = Rules::new(2, shapes.collect(), mutes).with_former(former);
+        assert!(renamed.mutes_place(at(DEPOT), mute_ms));
+    }
 }

@@ -19,7 +19,7 @@ use super::facts::Tracks;
 use super::meetings::{Meeting, Meetings};
 use super::places::{self, Places};
 use super::sentry::Sentry;
-use crate::board::incident::IncidentKind;
+use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::{self, Board};
 use crate::rules::Rules;
 use crate::{Dispatch, ledger, locate};
@@ -42,17 +42,31 @@ pub struct Triage<'a> {
     sentry: Sentry<'a>,
     meetings: Arc<Mutex<Meetings>>,
     _recalling: JoinSet<()>,
+    looks: Arc<Mutex<Looks>>,
 }
 
-/// The alerts that pass a test, those that were assessed longest ago first.
+/// When each open alert was last looked at, while there are too many for one round. A look that
+/// finds no news leaves no assessment to tell by.
+type Looks = HashMap<IncidentId, Slice>;
+
+/// The alerts that pass a test, those that were looked at longest ago first.
 fn cases(
     board: &Board,
     trips: &TripAlerts,
+    looks: &mut Looks,
     test: impl Fn(&board::incident::Incident) -> bool,
 ) -> Vec<Case> {
     let mut found: Vec<_> = board.iter().filter(|(_, incident)| test(incident)).collect();
-    found.sort_by_key(|(_, it)| (it.assessment.as_ref().map(|it| it.slice), -it.raised.0));
-    found.into_iter().take(CASES_MAX).map(|(id, it)| Case::new(board, trips, id, it)).collect()
+    found.sort_by_cached_key(|(id, it)| {
+        (looks.get(id).copied().max(it.assessment.as_ref().map(|it| it.slice)), -it.raised.0)
+    });
+    let left = found.split_off(found.len().min(CASES_MAX));
+    let earlier = std::mem::take(looks);
+    if !left.is_empty() {
+        looks.extend(left.iter().filter_map(|(id, _)| Some(((*id).clone(), *earlier.get(id)?))));
+        looks.extend(found.iter().map(|(id, _)| ((*id).clone(), board.published)));
+    }
+    found.into_iter().map(|(id, it)| Case::new(board, trips, id, it)).collect()
 }
 
 /// The span of the fixes that the shards still have in memory, and up to when those are complete.
@@ -81,6 +95,7 @@ impl<'a> Triage<'a> {
             sentry,
             meetings,
             _recalling: recalling,
+            looks: Arc::default(),
         })
     }
 
@@ -88,7 +103,7 @@ impl<'a> Triage<'a> {
         let (dispatch, began) = (self.dispatch, Instant::now());
         let pick = |board: &Board| {
             let is_urgent = |it: &_| case::is_new(it) || case::has_just_closed(board, it);
-            (board.published, cases(board, &TripAlerts::on(board), is_urgent))
+            (board.published, cases(board, &TripAlerts::on(board), &mut Looks::new(), is_urgent))
         };
         let (slice, mut new) = dispatch.board.read(pick).await?;
         // The board's copy may lack a mute that was made just before the slice closed.
@@ -123,9 +138,12 @@ impl<'a> Triage<'a> {
     async fn assess_the_rest(&mut self, rules: Arc<Rules>) -> Result<(Slice, Vec<LedgerEntry>)> {
         let (service, settings) = (&*self.dispatch.service, self.settings);
         let mut concerns = self.concerns.clone().lock_owned().await;
+        let looks = self.looks.clone();
         let pick = move |board: &Board| {
             let trips = TripAlerts::on(board);
-            let mut cases = cases(board, &trips, |incident| case::is_current(board, incident));
+            let mut cases = cases(board, &trips, &mut looks.lock(), |incident| {
+                case::is_current(board, incident)
+            });
             let (suspects, patrol): (_, Patrol) = concerns.suspects(board, &trips);
             cases.extend(suspects);
             (board.published, cases, patrol, concerns)

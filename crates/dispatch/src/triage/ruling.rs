@@ -53,7 +53,6 @@ impl Ruling {
     }
 
     /// Whether a member had a tag. Where there were too many to record, today's tags stand in.
-    #[allow(dead_code)]
     pub fn has(&self, tag: &Tag, today: &Tags, members: &[Vehicle]) -> bool {
         let none = Tagged::default();
         let is_abridged = self.owners.len().max(self.cargoes.len()) == NAMES_MAX;

@@ -17,46 +17,85 @@ const PAGE_ENTRIES: usize = 5_000;
 /// Each alert's latest assessment.
 pub type Latest = BTreeMap<IncidentId, Arc<Assessment>>;
 
+/// How many of an incident's assessments in one slice are wanted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Depth {
+    /// Triage makes that one at once, so even an endpoint that is up to date has it for its events.
+    First,
+    All,
+}
+
 pub struct Assessed {
     /// What to read next.
     query: LedgerQuery,
     /// Those that have been read, but are of later slices.
     ahead: VecDeque<Assessment>,
     pub latest: Arc<Latest>,
+    /// The open silences that `latest` had, and now has as ended.
+    pub overtaken: Vec<Arc<Assessment>>,
 }
 
 impl Assessed {
     /// For an endpoint that has come as far as a slice.
-    pub fn new(settings: Settings, slice: Slice) -> Self {
+    pub async fn load(service: &dyn Service, settings: Settings, slice: Slice) -> Result<Self> {
         let hours = hour_of(&settings, slice - KEPT_SLICES)..=Hour::MAX;
         let query = LedgerQuery {
             hours,
             limit: PAGE_ENTRIES,
             ..LedgerQuery::after(Ledger::Assessments, 0)
         };
-        Self { query, ahead: VecDeque::new(), latest: Arc::default() }
+        let (ahead, latest, overtaken) = Default::default();
+        let mut assessed = Self { query, ahead, latest, overtaken };
+        assessed.reach(service, slice, Depth::All).await?;
+        assessed.overtaken.clear();
+        Ok(assessed)
     }
 
-    /// Takes in all that has been entered of the slices up to this one.
-    pub async fn reach(&mut self, service: &dyn Service, slice: Slice) -> Result<()> {
-        let (latest, mut is_read) = (Arc::make_mut(&mut self.latest), false);
+    /// Reads a page, and returns whether it was the last.
+    async fn read(&mut self, service: &dyn Service) -> Result<bool> {
+        let found = ledger::read(service, self.query.clone()).await?;
+        let is_last = found.entries.len() < PAGE_ENTRIES;
+        self.query.after = found.through;
+        self.ahead.extend(found.entries);
+        Ok(is_last)
+    }
+
+    /// The slice of the next assessment, if there is one yet.
+    pub async fn next_slice(&mut self, service: &dyn Service) -> Result<Option<Slice>> {
+        if self.ahead.is_empty() {
+            self.read(service).await?;
+        }
+        Ok(self.ahead.front().map(|it| it.slice))
+    }
+
+    /// Takes in what has been entered of the slices up to this one, and drops the alerts that have
+    /// long closed.
+    pub async fn reach(&mut self, service: &dyn Service, slice: Slice, depth: Depth) -> Result<()> {
+        Arc::make_mut(&mut self.latest).retain(|_, it| it.slice > slice - KEPT_SLICES);
+        let (mut deferred, mut is_read) = (Vec::new(), false);
         loop {
             while let Some(assessment) = self.ahead.pop_front_if(|it| it.slice <= slice) {
-                if assessment.slice > slice - KEPT_SLICES {
-                    latest.insert(assessment.incident.clone(), Arc::new(assessment));
+                let known = self.latest.get(&assessment.incident).map(|it| it.slice);
+                if depth == Depth::First && known == Some(slice) {
+                    deferred.push(assessment);
+                } else if assessment.slice > slice - KEPT_SLICES && known <= Some(assessment.slice)
+                {
+                    self.put(assessment);
                 }
             }
             if is_read || !self.ahead.is_empty() {
-                return Ok(());
+                break;
             }
-            let found = ledger::read(service, self.query.clone()).await?;
-            (is_read, self.query.after) = (found.entries.len() < PAGE_ENTRIES, found.through);
-            self.ahead.extend(found.entries);
+            is_read = self.read(service).await?;
         }
+        deferred.into_iter().rev().for_each(|assessment| self.ahead.push_front(assessment));
+        Ok(())
     }
 
-    /// Drops those of alerts that have closed. Call it once a slice is delivered.
-    pub fn forget(&mut self, slice: Slice) {
-        Arc::make_mut(&mut self.latest).retain(|_, it| it.slice > slice - KEPT_SLICES);
+    fn put(&mut self, assessment: Assessment) {
+        let has_ended = |it: &Assessment| it.silence.map(|silence| silence.ended.is_some());
+        let (id, ends) = (assessment.incident.clone(), has_ended(&assessment) == Some(true));
+        let before = Arc::make_mut(&mut self.latest).insert(id, Arc::new(assessment));
+        self.overtaken.extend(before.filter(|it| ends && has_ended(it) == Some(false)));
     }
 }

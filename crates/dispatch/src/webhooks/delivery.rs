@@ -13,7 +13,7 @@ use futures::stream::FuturesOrdered;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::message::Message;
+use super::message::{Message, Receipt};
 use super::send::Sender;
 use super::state::State;
 
@@ -35,34 +35,41 @@ impl Delivery {
         messages: &mut (dyn Iterator<Item = Message> + Send),
     ) -> Result<()> {
         let (failures, mut latest_failure) = watch::channel(String::new());
-        let (mut window, mut incidents) = (FuturesOrdered::new(), VecDeque::new());
+        let (mut window, mut in_flight) =
+            (FuturesOrdered::new(), VecDeque::<(_, Option<_>)>::new());
         let mut waiting = messages.peekable();
         loop {
             while window.len() < self.parallel
-                && let Some(message) = waiting.next_if(|it| !incidents.contains(&it.incident))
+                && let Some(message) =
+                    waiting.next_if(|next| in_flight.iter().all(|it| it.0 != next.incident))
             {
-                incidents.push_back(message.incident.clone());
+                let released = message.receipt.released;
+                if released.is_some_and(|it| state.progress.skipped.contains(&it)) {
+                    state.learn(message.receipt.learnt);
+                    continue;
+                }
+                in_flight.push_back((message.incident.clone(), released));
                 window.push_back(self.post(message, &failures));
             }
             tokio::select! {
                 biased;
                 taken = window.next() => {
-                    let Some(cursor) = taken else { return Ok(()) };
-                    incidents.pop_front();
-                    note_taken(state, cursor);
+                    let Some(receipt) = taken else { return Ok(()) };
+                    in_flight.pop_front();
+                    note_taken(state, receipt);
                     state.save_if_due().await?;
                 }
                 _ = latest_failure.changed() => {
                     let cause = latest_failure.borrow_and_update().clone();
-                    note_failure(state, cause).await?;
+                    note_failure(state, cause, in_flight.iter().filter_map(|it| it.1).collect()).await?;
                 }
             }
         }
     }
 
-    /// Tries until the receiver takes the message, and returns its cursor.
-    async fn post(&self, message: Message, failures: &watch::Sender<String>) -> Option<Cursor> {
-        let Message { id, body, cursor, .. } = message;
+    /// Tries until the receiver takes the message.
+    async fn post(&self, message: Message, failures: &watch::Sender<String>) -> Receipt {
+        let Message { id, body, receipt, .. } = message;
         let mut gap = RETRY_GAP_FIRST;
         while let Err(failure) = self.sender.post(&id, &body).await {
             failures.send_replace(failure.cause);
@@ -70,23 +77,26 @@ impl Delivery {
             sleep(gap.mul_f64(rand::random_range(0.8..1.0)).max(asked)).await;
             gap = (gap * 2).min(RETRY_GAP_MAX);
         }
-        cursor
+        receipt
     }
 }
 
-fn note_taken(state: &mut State, cursor: Option<Cursor>) {
+fn note_taken(state: &mut State, receipt: Receipt) {
     state.progress.delivered += 1;
-    state.progress.after = cursor.unwrap_or(state.progress.after);
-    if state.progress.problem.take().is_some() {
+    state.learn(receipt.learnt);
+    if let Some(cursor) = receipt.cursor {
+        state.progress.reach(cursor);
+    }
+    if state.progress.clear_problem() {
         tracing::info!(webhook = state.name, "delivering again");
     }
 }
 
-async fn note_failure(state: &mut State<'_>, cause: String) -> Result<()> {
-    if state.progress.problem.as_ref() == Some(&cause) {
+async fn note_failure(state: &mut State<'_>, cause: String, releasing: Vec<Cursor>) -> Result<()> {
+    if state.progress.problem.as_ref() == Some(&cause) && state.progress.releasing == releasing {
         return Ok(());
     }
     tracing::warn!(webhook = state.name, cause, "cannot deliver");
-    state.progress.problem = Some(cause);
+    (state.progress.problem, state.progress.releasing) = (Some(cause), releasing);
     state.save().await
 }

@@ -1,15 +1,16 @@
 //! What is posted.
 
 use convoy_core::time::rfc3339;
-use convoy_core::{Event, Group, GroupChange, GroupEvent, Slice, SliceEvents, Vehicle};
+use convoy_core::{Event, Group, GroupChange, GroupEvent, Point, Slice, SliceEvents, Vehicle};
 use convoy_service::Charter;
 use convoy_service::wire::Cursor;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::assessed::Latest;
+use super::memory::Entry;
 use super::policy::Notice;
-use crate::board::incident::IncidentId;
+use crate::board::incident::{IncidentId, is_end};
 use crate::rules::Rules;
 use crate::triage::assessment::{Assessment, Silence};
 use crate::triage::ranking::Ranking;
@@ -19,8 +20,17 @@ pub struct Message {
     pub id: String,
     pub incident: IncidentId,
     pub body: Vec<u8>,
-    /// Where the endpoint is once it has taken this, unless it comes out of the feed's order.
+    pub receipt: Receipt,
+}
+
+/// What it means that a message has been taken.
+#[derive(Default)]
+pub struct Receipt {
+    /// Where the endpoint then is, unless the message comes out of the feed's order.
     pub cursor: Option<Cursor>,
+    /// Its event's place in the feed, if that was held.
+    pub released: Option<Cursor>,
+    pub learnt: Vec<Entry>,
 }
 
 pub struct Writer<'a> {
@@ -30,6 +40,10 @@ pub struct Writer<'a> {
 }
 
 impl Writer<'_> {
+    fn zones(&self, slice: Slice, place: Point) -> Vec<String> {
+        self.rules.zones_that_held(place, self.charter.settings.close_of(slice))
+    }
+
     /// An event as the feed has it, with its members and zones.
     fn data(&self, slice: Slice, event: &Event, vehicles: &[Vehicle]) -> Value {
         let mut line = Vec::new();
@@ -37,37 +51,58 @@ impl Writer<'_> {
             .write_lines(&self.charter.settings, &mut line);
         let mut data: Value = serde_json::from_slice(&line).expect("an event's line is JSON");
         data["vehicles"] = json!(vehicles);
-        data["zones"] = self.rules.zones_at(event.place()).into();
+        data["zones"] = self.zones(slice, event.place()).into();
         data
     }
 
-    fn message(&self, incident: IncidentId, slice: Slice, key: String, data: Value) -> Message {
-        let settings = &self.charter.settings;
-        let timestamp = rfc3339(settings.end_of(slice));
-        let mut body = json!({ "type": data["type"], "timestamp": timestamp, "data": data });
-        if let Some(assessment) = self.assessed.get(&incident) {
-            body["assessment"] =
-                json!(Ranking::new(settings, &incident, Some(assessment), assessment.raised));
-        }
-        let id = format!("{}_{slice}_{key}", self.charter.cluster);
-        Message { id, incident, body: body.to_string().into_bytes(), cursor: None }
+    fn ranking(&self, assessment: &Assessment, has_ended: bool) -> Ranking {
+        let Assessment { incident, raised, .. } = assessment;
+        let mut ranking = Ranking::new(&self.charter.settings, incident, Some(assessment), *raised);
+        ranking.priority /= if has_ended { 2 } else { 1 };
+        ranking
     }
 
-    pub fn of_event(&self, event: &Event, notice: &Notice) -> Message {
-        let Notice { slice, index, ref vehicles, released_at } = *notice;
-        let mut data = self.data(slice, event, vehicles);
-        data["index"] = index.into();
-        if let Some(place) = released_at {
-            data["released"] = json!({ "lat": place.lat(), "lon": place.lon() });
+    fn message(
+        &self,
+        incident: IncidentId,
+        (slice, key): (Slice, String),
+        data: Value,
+        ranking: Option<Ranking>,
+    ) -> Message {
+        let timestamp = rfc3339(self.charter.settings.end_of(slice));
+        let mut body = json!({ "type": data["type"], "timestamp": timestamp, "data": data });
+        if let Some(ranking) = ranking {
+            body["assessment"] = json!(ranking);
         }
-        let cursor = released_at.is_none().then_some(Cursor { slice, index: Some(index) });
-        Message { cursor, ..self.message(IncidentId::of(event), slice, index.to_string(), data) }
+        let id = format!("{}_{slice}_{key}", self.charter.cluster);
+        Message { id, incident, body: body.to_string().into_bytes(), receipt: Receipt::default() }
+    }
+
+    pub fn of_event(&self, event: &Event, notice: Notice) -> Message {
+        let Notice { slice, index, vehicles, released_at, learnt } = notice;
+        let (incident, mut data) = (IncidentId::of(event), self.data(slice, event, &vehicles));
+        data["index"] = index.into();
+        let (mut receipt, cursor) =
+            (Receipt { learnt, ..Receipt::default() }, Cursor { slice, index: Some(index) });
+        match released_at {
+            Some(place) => {
+                data["released"] = json!({ "lat": place.lat(), "lon": place.lon() });
+                receipt.released = Some(cursor);
+            }
+            None => receipt.cursor = Some(cursor),
+        }
+        let ranking = self.assessed.get(&incident).map(|it| self.ranking(it, is_end(event)));
+        Message { receipt, ..self.message(incident, (slice, index.to_string()), data, ranking) }
     }
 
     /// A message that has no event in the feed, and so no index.
-    fn of_triage(&self, incident: &IncidentId, slice: Slice, data: Value) -> Message {
-        let key = format!("a{:016x}", xxh3_64(incident.to_string().as_bytes()));
-        self.message(incident.clone(), slice, key, data)
+    fn of_triage(&self, assessment: &Assessment, slice: Slice, data: Value) -> Message {
+        let incident = assessment.incident.clone();
+        let has_ended = assessment.silence.is_some_and(|it| it.ended.is_some());
+        // A silence can end in the slice in which it starts.
+        let mark = if has_ended && slice == incident.born { 'e' } else { 'a' };
+        let key = format!("{mark}{:016x}", xxh3_64(incident.to_string().as_bytes()));
+        self.message(incident, (slice, key), data, Some(self.ranking(assessment, has_ended)))
     }
 
     /// A standing group or a crowd has become an alert. It is told as a change of nothing.
@@ -79,7 +114,7 @@ impl Writer<'_> {
         let event = Event::Group(GroupEvent { id, kind: group.kind, size, place, change });
         let mut data = self.data(*raised, &event, &group.vehicles);
         data.as_object_mut()?.remove("index");
-        Some(self.of_triage(incident, *raised, data))
+        Some(self.of_triage(assessment, *raised, data))
     }
 
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence) -> Message {
@@ -93,9 +128,80 @@ impl Writer<'_> {
             "type": name, "id": incident.to_string(), "kind": "silent", "explanation": explanation,
             "vehicle": incident.vehicle, "vehicles": [incident.vehicle],
             "last_fix": rfc3339(silence.last_fix_ms), "lat": place.lat(), "lon": place.lon(),
-            "zones": self.rules.zones_at(*place),
+            "zones": self.zones(slice, *place),
             "slice": slice, "slice_end": rfc3339(self.charter.settings.end_of(slice)),
         });
-        self.of_triage(incident, slice, data)
+        self.of_triage(assessment, slice, data)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use convoy_core::Kind::Convoy;
+    use convoy_core::Settings;
+
+    use super::*;
+    use crate::testing::*;
+    use crate::triage::assessment::SilenceEnd;
+    use crate::triage::priority::Reason;
+
+    fn assessment(incident: &str, silence: Option<Silence>) -> Assessment {
+        Assessment {
+            incident: incident.parse().unwrap(),
+            slice: 1,
+            raised: 1,
+            raised_at: None,
+            called: 1,
+            place: at(ROAD),
+            concern: None,
+            silence,
+            motion: None,
+            others_near: None,
+            reasons: vec![(Reason::EmptyRoad, 50)],
+            earlier: Vec::new(),
+            ruling: None,
+        }
+    }
+
+    fn write(message: impl Fn(&Writer) -> Message) -> (String, Value) {
+        let charter = Charter {
+            cluster: "c".into(),
+            settings: Settings::default(),
+            first_slice: 0,
+            clock_speed: 1,
+            clock_origin_ms: 0,
+            changes: Vec::new(),
+            versions: Vec::new(),
+        };
+        let known = assessment("1-a0", None);
+        let assessed = &Latest::from([(known.incident.clone(), Arc::new(known))]);
+        let message = message(&Writer { charter: &charter, rules: &rules(Vec::new()), assessed });
+        let mut body: Value = serde_json::from_slice(&message.body).unwrap();
+        (message.id, body["assessment"]["priority"].take())
+    }
+
+    #[test]
+    fn an_end_has_half_the_priority() {
+        let notice = || Notice {
+            slice: 1,
+            index: 0,
+            vehicles: five("a"),
+            released_at: None,
+            learnt: vec![],
+        };
+        let events = [starts("a", Convoy, ROAD), ends("a", Convoy, ROAD)];
+        assert_eq!(events.map(|event| write(|it| it.of_event(&event, notice())).1), [50, 25]);
+    }
+
+    #[test]
+    fn a_silence_that_ends_in_its_first_slice_has_two_ids() {
+        let [start, end] = [None, Some((1, SilenceEnd::Reported))].map(|ended| {
+            let silence = Silence { last_fix_ms: 0, ended };
+            write(|it| it.of_silence(&assessment("silent-1-t", Some(silence)), silence))
+        });
+        assert_ne!(start.0, end.0);
+        assert_eq!([start.1, end.1], [50, 25]);
     }
 }

@@ -8,6 +8,7 @@ mod assessed;
 pub mod change;
 mod delivery;
 pub mod endpoints;
+mod memory;
 mod message;
 mod policy;
 #[cfg(test)]

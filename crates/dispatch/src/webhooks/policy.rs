@@ -4,26 +4,26 @@
 //! by kind and zone, unless it is withheld: by a mute, or for want of a tag or of priority. If the
 //! incident can move, its event is then held, and is sent late if the cause goes. Whoever was told of
 //! an alert is also told of its end, wherever that is and whatever its kind has become.
-
-use std::collections::BTreeMap;
+//!
+//! An alert is judged by triage's [`Ruling`] on it, where there is one. So an endpoint that is behind
+//! decides as it would have at the time.
 
 use convoy_core::{
     Event, EventType, GroupChange, GroupEvent, Millis, Point, Roster, Settings, Slice, SliceEvents,
     Vehicle, Warning,
 };
+use convoy_service::{Charter, SECOND_VERSION};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::assessed::Latest;
-use crate::board::alarm::Alarm;
+use super::memory::{Entry, Held, HeldEvent, Memory, Told};
+use crate::board::alarm::{self, Alarm};
 use crate::board::incident::{IncidentId, IncidentKind, change_members, is_end};
 use crate::rules::Rules;
 use crate::tags::Tag;
 use crate::triage::assessment::Assessment;
-
-/// This keeps an endpoint's held events within one record. Past it an endpoint hears more, not less:
-/// a muted event is sent at once.
-const HELD_MAX: usize = 4_000;
+use crate::triage::ruling::Ruling;
 
 /// An empty list of types or zones allows all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -46,25 +46,6 @@ pub struct Filter {
     pub warnings: bool,
 }
 
-/// A raising event that has been withheld.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Held {
-    pub slice: Slice,
-    pub index: u32,
-    is_alert: bool,
-    raised_at: Point,
-    /// Where the incident was last seen.
-    pub place: Point,
-}
-
-/// What an endpoint must remember of open incidents. Standing groups need nothing.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Memory {
-    /// The alerts that it has been told of.
-    pub told: BTreeMap<IncidentId, Alarm>,
-    pub held: BTreeMap<IncidentId, Held>,
-}
-
 /// An event to send.
 #[derive(Debug, PartialEq)]
 pub struct Notice {
@@ -73,6 +54,8 @@ pub struct Notice {
     pub vehicles: Vec<Vehicle>,
     /// Where the incident is, if its event was held.
     pub released_at: Option<Point>,
+    /// What has changed in the memory since the notice before, up to and with this event.
+    pub learnt: Vec<Entry>,
 }
 
 /// What an event is judged by.
@@ -81,6 +64,8 @@ pub struct Judge<'a> {
     pub rules: &'a Rules,
     pub settings: &'a Settings,
     pub slice: Slice,
+    /// Whether the cluster's version has a convoy raised anew when others take it over.
+    pub heeds_members: bool,
     pub assessed: &'a Latest,
     /// The groups of the slice before.
     pub before: &'a Roster,
@@ -92,7 +77,18 @@ pub fn members_in(roster: &Roster, id: &IncidentId) -> Vec<Vehicle> {
     roster.groups.get(&group).map(|group| group.vehicles.clone()).unwrap_or_default()
 }
 
-impl Judge<'_> {
+impl<'a> Judge<'a> {
+    pub fn new(
+        charter: &'a Charter,
+        (filter, rules): (&'a Filter, &'a Rules),
+        slice: Slice,
+        assessed: &'a Latest,
+        before: &'a Roster,
+    ) -> Self {
+        let heeds_members = charter.version_at(slice) >= SECOND_VERSION;
+        Self { filter, rules, settings: &charter.settings, slice, heeds_members, assessed, before }
+    }
+
     /// The members after an event; for an end, before it.
     pub fn members(&self, id: &IncidentId, event: &Event) -> Vec<Vehicle> {
         let mut members = members_in(self.before, id);
@@ -112,23 +108,47 @@ impl Judge<'_> {
         self.settings.close_of(self.slice)
     }
 
-    fn withholds(
-        &self,
-        id: &IncidentId,
-        [raised_at, place]: [Point; 2],
-        members: &[Vehicle],
-    ) -> bool {
-        let Filter { tags, min_priority, .. } = self.filter;
-        self.rules.mutes_places(raised_at, place, self.time_ms())
-            || self.rules.mutes_vehicles(members, self.time_ms())
-            || !(tags.is_empty() || tags.iter().any(|tag| self.rules.tags.any_has(members, tag)))
-            || self.assessed.get(id).map_or(0, |it| it.priority()) < *min_priority
+    /// Whether an incident lacks the tag or the priority that the filter asks for.
+    fn falls_short(&self, assessment: Option<&Assessment>, members: &[Vehicle]) -> bool {
+        let (Filter { tags, min_priority, .. }, today) = (self.filter, &*self.rules.tags);
+        let has = |tag| match assessment.and_then(|it| it.ruling.as_ref()) {
+            Some(ruling) => ruling.has(tag, today, members),
+            None => today.any_has(members, tag),
+        };
+        !(tags.is_empty() || tags.iter().any(has))
+            || assessment.map_or(0, Assessment::priority) < *min_priority
+    }
+
+    fn mutes(&self, ruling: Option<&Ruling>, places: [Point; 2], members: &[Vehicle]) -> bool {
+        let by_rules = || {
+            self.rules.mutes_places(places[0], places[1], self.time_ms())
+                || self.rules.mutes_vehicles(members, self.time_ms())
+        };
+        ruling.map_or_else(by_rules, |it| it.muted)
+    }
+
+    /// An incident's latest assessment, unless that is of an alert which closed in an earlier slice.
+    fn assessment(&self, id: &IncidentId) -> Option<&Assessment> {
+        let is_over = |it: &Assessment| it.ruling.as_ref().is_some_and(|it| it.closed);
+        self.assessed.get(id).map(|it| &**it).filter(|it| it.slice == self.slice || !is_over(it))
+    }
+
+    /// Triage's ruling on an incident and its place then, if that is from this slice or later.
+    fn ruling_since(&self, id: &IncidentId, slice: Slice) -> Option<(&Ruling, Point)> {
+        let assessment = self.assessment(id).filter(|it| it.slice >= slice)?;
+        Some((assessment.ruling.as_ref()?, assessment.place))
+    }
+
+    /// Whether only a held incident's present place can tell if it is to be released.
+    pub fn must_locate(&self, id: &IncidentId, held: &Held, members: &[Vehicle]) -> bool {
+        self.ruling_since(id, held.event.slice).is_none()
+            && !self.falls_short(self.assessment(id), members)
+            && !self.rules.mutes_vehicles(members, self.time_ms())
     }
 
     fn selects(&self, kind: IncidentKind, is_alert: bool, place: Point) -> bool {
         let Filter { kinds, zones, .. } = self.filter;
-        let holds =
-            |name: &String| self.rules.zone(name).is_some_and(|it| it.shape.contains(place));
+        let holds = |name: &String| self.rules.zone_held(name, place, self.time_ms());
         (kind.is_among(kinds, is_alert) || (kinds.is_empty() && is_alert))
             && (zones.is_empty() || zones.iter().any(holds))
     }
@@ -150,95 +170,109 @@ impl Judge<'_> {
 
 impl Memory {
     /// Notes that a raising event is sent. A crowd is not an alert, and may yet become a convoy.
-    fn tell(&mut self, id: IncidentId, is_alert: bool) {
-        self.held.remove(&id);
-        if is_alert {
-            self.told.insert(id, Alarm::Calling);
+    fn tell(&mut self, id: &IncidentId, alarm: Alarm, members: &[Vehicle]) {
+        self.held.remove(id);
+        if alarm != Alarm::Quiet {
+            let members = if id.group().is_some() { members.to_vec() } else { Vec::new() };
+            self.told.insert(id.clone(), Told { alarm, members });
         }
     }
 
-    /// Takes a slice, and returns the events to send, in order.
-    pub fn take(
-        &mut self,
-        judge: &Judge,
-        SliceEvents { slice, events }: &SliceEvents,
-    ) -> Vec<Notice> {
-        let notices = (0..).zip(events).filter_map(|(index, event)| {
-            let vehicles = self.judge(judge, *slice, index, event)?;
-            judge.wants_type(event).then_some(Notice {
-                slice: *slice,
-                index,
-                vehicles,
-                released_at: None,
-            })
-        });
-        notices.collect()
+    /// Takes the events of a slice that follow an index, and returns those to send, in order.
+    pub fn take(&mut self, judge: &Judge, events: &SliceEvents, after: Option<u32>) -> Vec<Notice> {
+        let (slice, mut notices, mut learnt) = (events.slice, Vec::new(), Vec::new());
+        for (index, event) in (0..).zip(&events.events).filter(|it| Some(it.0) > after) {
+            let id = IncidentId::of(event);
+            let before = self.entry(&id);
+            let vehicles = self.judge(judge, &id, index, event);
+            learnt.extend(Some(self.entry(&id)).filter(|entry| *entry != before));
+            if let Some(vehicles) = vehicles.filter(|_| judge.wants_type(event)) {
+                let learnt = std::mem::take(&mut learnt);
+                notices.push(Notice { slice, index, vehicles, released_at: None, learnt });
+            }
+        }
+        notices
+    }
+
+    /// Takes a change of a group that was of this kind, and returns whether it raises an alert.
+    fn turn(&mut self, judge: &Judge, id: &IncidentId, event: &Event, was: IncidentKind) -> bool {
+        let (kind, told, held) = (IncidentKind::of(event), self.told.get(id), self.held.get(id));
+        let known = held.map(|it| it.alarm).or(told.map(|it| it.alarm));
+        let mut alarm = known.unwrap_or(if was.is_alert() { Alarm::Calling } else { Alarm::Quiet });
+        let turns =
+            alarm.turn(judge.settings, judge.slice, kind.is_alert(), || judge.rested_muted(id));
+        let is_taken_over = |told: &Told| {
+            let is_known = judge.heeds_members && held.is_none() && !told.members.is_empty();
+            is_known
+                && alarm::is_taken_over(judge.settings, &told.members, &judge.members(id, event))
+        };
+        // Only triage knows the members as raised of an alert that the endpoint was not told of.
+        let is_raised_anew = kind.is_alert()
+            && (told.is_some_and(is_taken_over)
+                || judge.assessment(id).is_some_and(|it| it.raised == judge.slice));
+        self.told.entry(id.clone()).and_modify(|told| told.alarm = alarm);
+        self.held.entry(id.clone()).and_modify(|held| held.alarm = alarm);
+        turns || is_raised_anew
     }
 
     /// Returns the incident's members if the event is to be sent.
     fn judge(
         &mut self,
         judge: &Judge,
-        slice: Slice,
+        id: &IncidentId,
         index: u32,
         event: &Event,
     ) -> Option<Vec<Vehicle>> {
-        if let Event::Warning(Warning { vehicles, place, .. }) = event {
+        let (kind, place, slice) = (IncidentKind::of(event), event.place(), judge.slice);
+        let withholds = |ruling, members: &[Vehicle]| {
+            judge.mutes(ruling, [place; 2], members)
+                || judge.falls_short(judge.assessment(id), members)
+        };
+        if let Event::Warning(Warning { vehicles, .. }) = event {
             // It would be stale by the end of a mute, so it is not held.
             let is_asked = judge.filter.warnings || !judge.filter.types.is_empty();
             let passes = is_asked
-                && judge.selects(IncidentKind::Convoy, true, *place)
-                && !judge.withholds(&IncidentId::of(event), [*place; 2], vehicles);
+                && judge.selects(IncidentKind::Convoy, true, place)
+                && !withholds(None, vehicles);
             return passes.then(|| vehicles.clone());
         }
-        let (id, kind, place) = (IncidentId::of(event), IncidentKind::of(event), event.place());
-        let (known, is_end) = (self.told.get(&id).copied(), is_end(event));
-        let (was_told, mut raises) = (known.is_some(), false);
+        let (was_told, is_end) = (self.told.contains_key(id), is_end(event));
         if is_end {
-            self.told.remove(&id);
-            if self.held.remove(&id).is_some() && !was_told {
+            self.told.remove(id);
+            if self.held.remove(id).is_some() && !was_told {
                 return None;
             }
-        } else if let Event::Group(GroupEvent {
-            change: GroupChange::Changed { was, .. }, ..
-        }) = event
-        {
-            let untold =
-                if IncidentKind::from(*was).is_alert() { Alarm::Calling } else { Alarm::Quiet };
-            let mut alarm = known.unwrap_or(untold);
-            raises = alarm.turn(judge.settings, slice, kind.is_alert(), || judge.rested_muted(&id));
-            self.told.entry(id.clone()).and_modify(|told| *told = alarm);
-            // Setting off again will raise it, so one that stands need not be watched meanwhile.
-            if kind == IncidentKind::Stationary && judge.rules.mutes_place(place, judge.time_ms()) {
-                self.held.remove(&id);
-            }
-        } else {
-            raises = true;
         }
+        let raises = match event {
+            Event::Group(GroupEvent { change: GroupChange::Changed { was, .. }, .. }) => {
+                self.turn(judge, id, event, (*was).into())
+            }
+            _ => !is_end,
+        };
         let is_news =
-            raises || is_end || (judge.filter.every_change && !self.held.contains_key(&id));
+            raises || is_end || (judge.filter.every_change && !self.held.contains_key(id));
         if !is_news || !(was_told || judge.selects(kind, kind.is_alert(), place)) {
             return None;
         }
-        let members = judge.members(&id, event);
-        if !(was_told && is_end) && judge.withholds(&id, [place; 2], &members) {
-            if !raises || kind == IncidentKind::Stationary {
-                return None;
-            }
-            if self.held.len() < HELD_MAX {
+        let members = judge.members(id, event);
+        let alarm = if kind.is_alert() { Alarm::Calling } else { Alarm::Quiet };
+        let ruling = judge.ruling_since(id, slice).filter(|_| raises).map(|it| it.0);
+        if !(was_told && is_end) && withholds(ruling, &members) {
+            if raises && kind != IncidentKind::Stationary {
                 let is_alert = kind.is_alert();
-                self.held.insert(id, Held { slice, index, is_alert, raised_at: place, place });
-                return None;
+                let event = HeldEvent { slice, index, is_alert, raised_at: place, place };
+                self.held.insert(id.clone(), Held { event, alarm });
             }
+            return None;
         }
         if raises {
-            self.tell(id, kind.is_alert());
+            self.tell(id, alarm, &members);
         }
         Some(members)
     }
 
-    /// Takes the latest assessment of an alert that triage has raised, which is of this kind and has
-    /// these members now. Returns whether the endpoint is to be told of its start, or of its end.
+    /// Takes an assessment of an alert that triage has raised, which is of this kind and has these
+    /// members now. Returns whether the endpoint is to be told of its start, or of its end.
     pub fn hear(
         &mut self,
         judge: &Judge,
@@ -246,42 +280,80 @@ impl Memory {
         kind: IncidentKind,
         members: &[Vehicle],
     ) -> bool {
-        let Assessment { incident: id, place, called, .. } = assessment;
+        let Assessment { incident: id, place, called, raised, ruling, .. } = assessment;
         if assessment.silence.is_some_and(|silence| silence.ended.is_some()) {
             return self.told.remove(id).is_some();
         }
-        let told =
-            self.told.get_mut(id).filter(|it| !it.has_lapsed(judge.settings, assessment.raised));
-        if let Some(alarm) = told {
-            alarm.hear(*called, true);
+        let told = self.told.get_mut(id).filter(|it| !it.alarm.has_lapsed(judge.settings, *raised));
+        if let Some(told) = told {
+            told.alarm.hear(*called, true);
             return false;
         }
         let alarm = if kind.is_alert() { Alarm::Calling } else { Alarm::Concerned(*called) };
+        let places = [assessment.raised_at.unwrap_or(*place), *place];
         let is_due = !alarm.has_lapsed(judge.settings, judge.slice)
             && judge.selects(kind, true, *place)
-            && !judge.withholds(id, [assessment.raised_at.unwrap_or(*place), *place], members);
+            && !judge.mutes(ruling.as_ref(), places, members)
+            && !judge.falls_short(Some(assessment), members);
         if is_due {
-            self.held.remove(id);
-            self.told.insert(id.clone(), alarm);
+            self.tell(id, alarm, members);
         }
         is_due
     }
 
-    /// Lets a held event go if its incident, with these members and at this place, is no longer withheld.
+    /// Lets a held event go if its incident, which has these members, is no longer withheld.
+    /// `seen_at` is its place, if [`Judge::must_locate`] it.
     pub fn release(
         &mut self,
         judge: &Judge,
         id: &IncidentId,
-        vehicles: &[Vehicle],
+        members: &[Vehicle],
         seen_at: Option<Point>,
-    ) -> Option<Held> {
-        let held = self.held.get_mut(id)?;
-        held.place = seen_at.unwrap_or(held.place);
-        if judge.withholds(id, [held.raised_at, held.place], vehicles) {
+    ) -> Option<HeldEvent> {
+        let Held { event, alarm } = self.held.get_mut(id)?;
+        if alarm.has_lapsed(judge.settings, judge.slice) {
+            self.held.remove(id);
             return None;
         }
-        let held = held.clone();
-        self.tell(id.clone(), held.is_alert);
-        Some(held)
+        event.place = seen_at.unwrap_or(event.place);
+        let (ruling, ruled_at) = judge.ruling_since(id, event.slice).unzip();
+        let place = ruled_at.unwrap_or(event.place);
+        if judge.mutes(ruling, [event.raised_at, place], members)
+            || judge.falls_short(judge.assessment(id), members)
+        {
+            return None;
+        }
+        let (event, alarm) = (HeldEvent { place, ..event.clone() }, *alarm);
+        self.tell(id, alarm, members);
+        Some(event)
+    }
+
+    /// Keeps what still holds once the cursor has been moved to the judge's slice, whose groups it has.
+    pub fn move_to(&mut self, judge: &Judge, is_forward: bool) {
+        let alarm_there = |id: &IncidentId, alarm: Alarm| {
+            let Some(group) = id.group() else {
+                // An open alert is assessed again and again.
+                let ruling = judge.assessed.get(id)?.ruling.as_ref();
+                return ruling.is_some_and(|it| !it.closed).then_some(alarm);
+            };
+            let calls = IncidentKind::from(judge.before.groups.get(&group)?.kind).is_alert();
+            match alarm {
+                Alarm::Quiet => (!calls).then_some(alarm),
+                _ if calls => Some(Alarm::Calling),
+                Alarm::Calling => is_forward.then_some(Alarm::Resting(judge.slice)),
+                _ => (alarm.rests_since() <= Some(judge.slice)).then_some(alarm),
+            }
+        };
+        let keeps = |id: &IncidentId, alarm: &mut Alarm| {
+            alarm_there(id, *alarm).map(|there| *alarm = there).is_some()
+        };
+        self.told.retain(|id, told| keeps(id, &mut told.alarm));
+        self.held.retain(|id, held| held.event.slice <= judge.slice && keeps(id, &mut held.alarm));
+        if !is_forward {
+            // The members that it was told of may be those of a later raising.
+            for (id, told) in self.told.iter_mut().filter(|it| !it.1.members.is_empty()) {
+                told.members = members_in(judge.before, id);
+            }
+        }
     }
 }

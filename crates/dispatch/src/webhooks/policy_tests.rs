@@ -2,7 +2,8 @@ use convoy_core::Kind::{Convoy, Crowd, Stationary};
 use convoy_core::TripEventType::{RouteEnded, RouteStarted};
 use convoy_core::{Event, GroupChange, Roster, Settings, Slice, SliceEvents};
 
-use super::policy::{Filter, Judge, Memory, members_in};
+use super::memory::Memory;
+use super::policy::{Filter, Judge, members_in};
 use crate::board::incident::IncidentKind;
 use crate::rules::mutes::Mute;
 use crate::testing::*;
@@ -15,9 +16,17 @@ fn play(filter: Filter, mutes: Vec<Mute>, story: Vec<(Option<Event>, f64)>) -> V
     for (slice, (event, lon)) in (1..).zip(story) {
         let (settings, before, assessed) =
             (&Settings::default(), &roster.clone(), &Default::default());
-        let judge = Judge { filter: &filter, rules: &rules, settings, slice, assessed, before };
+        let judge = Judge {
+            filter: &filter,
+            rules: &rules,
+            settings,
+            slice,
+            heeds_members: true,
+            assessed,
+            before,
+        };
         let events = SliceEvents { slice, events: Vec::from_iter(event) };
-        let notices = memory.take(&judge, &events);
+        let notices = memory.take(&judge, &events, None);
         roster.apply(&events.events);
         assert!(notices.iter().all(|notice| !notice.vehicles.is_empty()));
         sent.extend(notices.iter().map(|notice| (slice, notice.slice)));
@@ -116,6 +125,19 @@ fn a_convoy_that_has_parked_in_a_muted_depot_notifies_again_when_it_leaves() {
 }
 
 #[test]
+fn a_convoy_that_others_take_over_one_by_one_is_sent_again() {
+    let swap = |(joins, leaves)| {
+        let change = GroupChange::Changed { joined: vec![joins], left: vec![leaves], was: Convoy };
+        event("a", Convoy, ROAD, change)
+    };
+    let swaps = five("p").into_iter().zip(five("a")).map(swap);
+    let story =
+        [starts("a", Convoy, ROAD)].into_iter().chain(swaps).chain([ends("a", Convoy, ROAD)]);
+    let sent = play(Filter::default(), Vec::new(), story.map(here).collect());
+    assert_eq!(sent, [(1, 1), (4, 4), (7, 7)], "once most of its members are new");
+}
+
+#[test]
 fn route_alerts_follow_the_same_rules() {
     let story = || vec![here(trip(RouteStarted, ROAD)), here(trip(RouteEnded, ROAD))];
     assert_eq!(play(every_kind(), Vec::new(), story()), [(1, 1), (2, 2)]);
@@ -133,15 +155,25 @@ fn a_crowd_that_leaves_a_muted_depot_notifies_and_does_so_again_as_a_convoy() {
     assert_eq!(play(every_kind(), vec![mute(0..99, Vec::new())], story), [(2, 1), (3, 3), (4, 4)]);
 }
 
+/// A convoy starts and parks in the depot. After so many slices there, the rest of the story follows.
+fn parked_for(slices: usize, rest: &[Event]) -> Vec<(Option<Event>, f64)> {
+    let parks = [starts("a", Convoy, DEPOT), turns("a", Convoy, Stationary, DEPOT)].map(here);
+    let rest = rest.iter().cloned().map(here);
+    parks.into_iter().chain(vec![(None, DEPOT); slices]).chain(rest).collect()
+}
+
 #[test]
-fn the_end_of_a_mute_fires_nothing_for_a_convoy_that_has_parked() {
-    let story = vec![
-        here(starts("a", Convoy, DEPOT)),
-        here(turns("a", Convoy, Stationary, DEPOT)),
-        (None, DEPOT),
-        here(ends("a", Stationary, DEPOT)),
-    ];
-    assert_eq!(play(every_kind(), vec![mute(0..3, Vec::new())], story), [(4, 4)]);
+fn the_end_of_a_mute_releases_a_convoy_that_has_parked_unless_its_alert_has_lapsed() {
+    let (muted, end) = (|until| vec![mute(0..until, Vec::new())], [ends("a", Stationary, DEPOT)]);
+    assert_eq!(play(Filter::default(), muted(3), parked_for(1, &end)), [(3, 1), (4, 4)]);
+    assert_eq!(play(Filter::default(), muted(390), parked_for(400, &end)), []);
+}
+
+#[test]
+fn a_convoy_that_is_released_while_it_stands_is_sent_again_when_it_sets_off_an_hour_later() {
+    let story = parked_for(400, &[turns("a", Stationary, Convoy, ROAD), ends("a", Convoy, ROAD)]);
+    let sent = play(Filter::default(), vec![mute(0..9, five("a"))], story);
+    assert_eq!(sent, [(9, 1), (403, 403), (404, 404)]);
 }
 
 #[test]

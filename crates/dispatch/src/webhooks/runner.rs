@@ -1,4 +1,7 @@
 //! Follows the alert feed for one endpoint: judges each slice, and delivers what passes.
+//!
+//! An endpoint that is behind visits every slice in which it could have been sent something, so what
+//! it gets does not depend on its lag.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
@@ -9,18 +12,19 @@ use convoy_service::wire::Cursor;
 use convoy_service::{Charter, Result, ServiceError};
 use tokio::time::sleep;
 
-use super::assessed::Assessed;
+use super::assessed::{Assessed, Depth};
 use super::delivery::Delivery;
 use super::endpoints::{self, Endpoint};
-use super::message::Writer;
-use super::policy::{Held, Judge, Memory, Notice, members_in};
+use super::memory::{HeldEvent, Memory};
+use super::message::{Message, Writer};
+use super::policy::{Judge, Notice, members_in};
 use super::rosters::Rosters;
-use super::state::State;
+use super::state::{State, order};
 use crate::Dispatch;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::locate::{self, WITNESSES};
 use crate::rules::Rules;
-use crate::store::Stored;
+use crate::store::{self, Stored};
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long the latest slice's messages wait for their priorities and facts, and how long the
@@ -29,13 +33,16 @@ const RANKING_WAIT: Duration = Duration::from_millis(250);
 const TRIAGE_WAIT: Duration = Duration::from_secs(2);
 const RESTART_GAP: Duration = Duration::from_millis(200);
 
+/// Returns once the endpoint has been changed.
 pub async fn run(dispatch: Arc<Dispatch>, rosters: Arc<Rosters>, endpoint: Stored<Endpoint>) {
-    let (name, endpoint) = (endpoint.name, Arc::new(endpoint.value));
+    let (name, version, endpoint) = (endpoint.name, endpoint.version, Arc::new(endpoint.value));
     loop {
-        let outcome =
-            async { Runner::load(&dispatch, &rosters, &name, &endpoint).await?.follow().await };
-        if let Err(error) = outcome.await {
-            tracing::debug!(webhook = name, %error, "resuming from the saved cursor");
+        let outcome = async {
+            Runner::load(&dispatch, &rosters, &name, &endpoint).await?.follow(version).await
+        };
+        match outcome.await {
+            Ok(()) => return,
+            Err(error) => tracing::debug!(webhook = name, %error, "resuming from the saved cursor"),
         }
         sleep(RESTART_GAP).await;
     }
@@ -66,13 +73,15 @@ impl<'a> Runner<'a> {
             parallel: endpoints::parallel(service, name).await?.into(),
         };
         let state = State::load(service, name).await?;
-        let charter = service.charter()?;
-        let assessed = Assessed::new(charter.settings, state.progress.after.through());
+        let (charter, through) = (service.charter()?, state.progress.after.through());
+        let assessed = Assessed::load(service, charter.settings, through).await?;
         Ok(Self { dispatch, rosters, endpoint, charter, assessed, delivery, state, roster: None })
     }
 
-    async fn follow(mut self) -> Result<()> {
-        let service = &*self.dispatch.service;
+    /// Goes on for as long as the endpoint has this version.
+    async fn follow(mut self, version: u64) -> Result<()> {
+        let (service, key) =
+            (&*self.dispatch.service, [endpoints::PREFIX, self.state.name].concat());
         loop {
             let after = self.state.progress.after.through();
             let page = match service.feed(Some(after), FEED_WAIT).await {
@@ -86,16 +95,62 @@ impl<'a> Runner<'a> {
                 continue;
             }
             let rules = self.dispatch.rules.current(service).await?;
-            let mut slices = page.slices;
-            if slices.last().is_none_or(|last| last.slice < page.through) {
-                slices.push(Arc::new(SliceEvents { slice: page.through, events: Vec::new() }));
+            // The cursor and the zones' names may have changed together with the endpoint, so this
+            // comes after both have been read.
+            if store::get::<()>(service, &key).await?.is_none_or(|it| it.version != version) {
+                return Ok(());
             }
-            for events in slices {
-                let is_latest = events.slice >= page.published;
-                self.take(&rules, events, is_latest).await?;
+            self.follow_move(&rules).await?;
+            let mut slices = page.slices.into_iter().peekable();
+            while self.state.progress.after.through() < page.through {
+                let slice =
+                    self.next_slice(slices.peek().map_or(page.through, |it| it.slice)).await?;
+                let events = slices.next_if(|events| events.slice == slice);
+                let events =
+                    events.unwrap_or_else(|| Arc::new(SliceEvents { slice, events: Vec::new() }));
+                self.take(&rules, events, slice >= page.published).await?;
+                self.state.save_if_due().await?;
             }
             self.state.save().await?;
         }
+    }
+
+    /// The first slice in which a message may be due, if none before `limit` has events.
+    async fn next_slice(&mut self, limit: Slice) -> Result<Slice> {
+        let next = self.state.progress.after.through() + 1;
+        if next == limit || !self.state.memory().held.is_empty() {
+            return Ok(next);
+        }
+        let assessed = self.assessed.next_slice(&*self.dispatch.service).await?;
+        Ok(assessed.unwrap_or(limit).clamp(next, limit))
+    }
+
+    /// Brings the memory to the cursor, if an admin has moved that back or into another slice.
+    async fn follow_move(&mut self, rules: &Rules) -> Result<()> {
+        let (from, to) = (self.state.progress.remembered(), self.state.progress.after);
+        let (slice, is_forward) = (to.through(), order(from) <= order(to));
+        if is_forward && from.through() == slice {
+            return Ok(());
+        }
+        let mut memory = self.state.memory().clone();
+        if memory != Memory::default() {
+            // The slice before the oldest that is retained may have no groups to read.
+            let before = &match self.roster(slice).await {
+                Err(ServiceError::NotFound(_)) => Arc::default(),
+                roster => roster?,
+            };
+            let (filter, assessed) = (&self.endpoint.filter, &self.assessed.latest);
+            memory.move_to(
+                &Judge::new(&self.charter, (filter, rules), slice, assessed, before),
+                is_forward,
+            );
+        }
+        if is_forward {
+            // What triage has raised up to there is skipped too.
+            self.triaged(rules, slice, &mut memory).await?;
+        }
+        self.state.advance(&memory, Cursor::after_slice(slice));
+        Ok(())
     }
 
     async fn skip_expired(&mut self) -> Result<()> {
@@ -108,7 +163,7 @@ impl<'a> Runner<'a> {
         tracing::warn!(webhook, lost_slices, "retention deleted undelivered alerts");
         self.state.progress.lost_slices += lost_slices;
         self.roster = None;
-        self.state.advance(Memory::default(), Cursor::after_slice(oldest)).await?;
+        self.state.advance(&Memory::default(), Cursor::after_slice(oldest));
         self.state.save().await
     }
 
@@ -134,19 +189,15 @@ impl<'a> Runner<'a> {
             self.roster = self.groups_before(events.slice, &events.events).await?;
         }
         let before = self.roster.clone().unwrap_or_default();
-        let (settings, assessed) = (self.charter.settings, self.assessed.latest.clone());
+        let (charter, assessed) = (self.charter.clone(), self.assessed.latest.clone());
         let (mut memory, lane) = (self.state.memory().clone(), &self.dispatch.lane);
         let (endpoint, rules, judged) = (self.endpoint.clone(), rules.clone(), events.clone());
+        let remembered = self.state.progress.remembered();
+        let after = remembered.index.filter(|_| remembered.slice == events.slice);
         let decide = move || {
-            let judge = Judge {
-                filter: &endpoint.filter,
-                rules: &rules,
-                settings: &settings,
-                slice: judged.slice,
-                assessed: &assessed,
-                before: &before,
-            };
-            (memory.take(&judge, &judged), memory)
+            let judge =
+                Judge::new(&charter, (&endpoint.filter, &rules), judged.slice, &assessed, &before);
+            (memory.take(&judge, &judged, after), memory)
         };
         let decided = lane.run(decide).await;
         if let Some(roster) = self.roster.take() {
@@ -167,30 +218,36 @@ impl<'a> Runner<'a> {
         if is_latest && !events.events.is_empty() {
             triage.wait(RANKING_WAIT, |done| done.new >= slice).await;
         }
-        self.assessed.reach(service, slice).await?;
-        let (notices, mut memory) = self.judge(rules, &events).await?;
-        let after = &mut self.state.progress.after;
-        if after.slice < slice {
-            // The slices between had no events.
-            *after = Cursor::after_slice(slice - 1);
+        self.assessed.reach(service, slice, Depth::First).await?;
+        let (mut notices, mut memory) = self.judge(rules, &events).await?;
+        let progress = &mut self.state.progress;
+        if progress.after.slice < slice {
+            // The slices between had nothing to send.
+            progress.reach(Cursor::after_slice(slice - 1));
         }
-        let (delivered, writer) = (
-            after.index,
-            Writer { charter: &self.charter, rules, assessed: &self.assessed.latest },
-        );
-        let due = notices.into_iter().filter(|it| Some(it.index) > delivered);
-        let mut messages = due.map(|it| writer.of_event(&events.events[it.index as usize], &it));
+        let skipped = notices.partition_point(|it| Some(it.index) <= progress.after.index);
+        let learnt = Vec::from_iter(notices.drain(..skipped).flat_map(|it| it.learnt));
+        if let Some(first) = notices.first_mut() {
+            first.learnt.splice(..0, learnt);
+        }
+        let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
+        let mut messages =
+            notices.into_iter().map(|it| writer.of_event(&events.events[it.index as usize], it));
         self.delivery.deliver(&mut self.state, &mut messages).await?;
+        if let Some(last) = events.events.len().checked_sub(1) {
+            self.state.advance(&memory, Cursor { slice, index: Some(last as u32) });
+        }
         if is_latest {
             triage.wait(TRIAGE_WAIT, |done| done.all >= slice).await;
-            self.assessed.reach(service, slice).await?;
         }
+        self.assessed.reach(service, slice, Depth::All).await?;
         if !memory.held.is_empty() {
             self.release(rules, slice, &mut memory).await?;
         }
-        self.deliver_triaged(rules, slice, &mut memory).await?;
-        self.assessed.forget(slice);
-        self.state.advance(memory, Cursor::after_slice(slice)).await
+        let messages = self.triaged(rules, slice, &mut memory).await?;
+        self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await?;
+        self.state.advance(&memory, Cursor::after_slice(slice));
+        Ok(())
     }
 
     /// The groups of the slice that has just been judged.
@@ -201,27 +258,33 @@ impl<'a> Runner<'a> {
         Ok(self.roster.clone().unwrap_or_default())
     }
 
-    /// Delivers the alerts that have no event in the feed.
-    async fn deliver_triaged(
+    /// The messages of the alerts that have no event in the feed.
+    async fn triaged(
         &mut self,
         rules: &Rules,
         slice: Slice,
         memory: &mut Memory,
-    ) -> Result<()> {
-        let assessed = self.assessed.latest.clone();
+    ) -> Result<Vec<Message>> {
+        let (assessed, overtaken) =
+            (self.assessed.latest.clone(), std::mem::take(&mut self.assessed.overtaken));
         let has_concern = assessed.values().any(|it| it.concern.is_some());
         let roster = if has_concern { self.roster(slice).await? } else { Arc::default() };
-        let (filter, settings) = (&self.endpoint.filter, &self.charter.settings);
-        let judge = Judge { filter, rules, settings, slice, assessed: &assessed, before: &roster };
+        let filter = &self.endpoint.filter;
+        let judge = Judge::new(&self.charter, (filter, rules), slice, &assessed, &roster);
         let writer = Writer { charter: &self.charter, rules, assessed: &assessed };
         let wants =
             |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
         let (mut messages, mut rosters) = (Vec::new(), BTreeMap::from([(slice, roster.clone())]));
-        for (id, assessment) in assessed.iter() {
+        let mut add = |mut message: Message, memory: &Memory| {
+            message.receipt.learnt.push(memory.entry(&message.incident));
+            messages.push(message);
+        };
+        for assessment in overtaken.iter().chain(assessed.values()) {
+            let id = &assessment.incident;
             if let Some(silence) = assessment.silence {
                 let members = std::slice::from_ref(&id.vehicle);
                 if wants(None) && memory.hear(&judge, assessment, IncidentKind::Silent, members) {
-                    messages.push(writer.of_silence(assessment, silence));
+                    add(writer.of_silence(assessment, silence), memory);
                 }
                 continue;
             }
@@ -240,10 +303,10 @@ impl<'a> Runner<'a> {
                     );
                 }
                 let then = rosters[&assessment.raised].groups.get(&id).unwrap_or(group);
-                messages.extend(writer.of_concern(assessment, then));
+                writer.of_concern(assessment, then).into_iter().for_each(|it| add(it, memory));
             }
         }
-        self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await
+        Ok(messages)
     }
 
     async fn release(&mut self, rules: &Rules, slice: Slice, memory: &mut Memory) -> Result<()> {
@@ -251,18 +314,22 @@ impl<'a> Runner<'a> {
         let roster = self.roster(slice).await?;
         let held: Vec<_> =
             memory.held.keys().map(|id| (id.clone(), members_in(&roster, id))).collect();
-        let witnesses = held.iter().map(|(_, all)| all.iter().take(WITNESSES).cloned().collect());
+        let (filter, assessed) = (&self.endpoint.filter, &*self.assessed.latest);
+        let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, &roster);
+        let witnesses = held.iter().map(|(id, members)| {
+            let count =
+                if judge.must_locate(id, &memory.held[id], members) { WITNESSES } else { 0 };
+            members.iter().take(count).cloned().collect()
+        });
         let witnesses: Vec<Vec<Vehicle>> = witnesses.collect();
         let places = locate::places(service, &settings, slice, &witnesses).await;
-        let (filter, assessed) = (&self.endpoint.filter, &*self.assessed.latest);
-        let judge = Judge { filter, rules, settings: &settings, slice, assessed, before: &roster };
         let released = held.iter().zip(places);
         let mut released: Vec<_> = released
             .filter_map(|((id, members), place)| memory.release(&judge, id, members, place))
             .collect();
         released.sort_by_key(|held| (held.slice, held.index));
         for of_slice in released.chunk_by(|a, b| a.slice == b.slice) {
-            match self.deliver_held(rules, of_slice).await {
+            match self.deliver_held(rules, of_slice, memory).await {
                 Err(ServiceError::NotFound(_)) => self.state.progress.lost_slices += 1,
                 delivered => delivered?,
             }
@@ -271,7 +338,12 @@ impl<'a> Runner<'a> {
     }
 
     /// Delivers held events of one slice as they were then, with the members that they had then.
-    async fn deliver_held(&mut self, rules: &Rules, released: &[Held]) -> Result<()> {
+    async fn deliver_held(
+        &mut self,
+        rules: &Rules,
+        released: &[HeldEvent],
+        memory: &Memory,
+    ) -> Result<()> {
         let (service, slice) = (&*self.dispatch.service, released[0].slice);
         let page = service.feed(Some(slice - 1), Duration::ZERO).await?;
         let events = page.slices.first().filter(|events| events.slice == slice);
@@ -281,14 +353,13 @@ impl<'a> Runner<'a> {
             events.ok_or_else(|| ServiceError::Unavailable("the feed is behind".into()))?;
         let before = &self.groups_before(slice, &events).await?.unwrap_or_default();
         let (charter, assessed) = (&*self.charter, &*self.assessed.latest);
-        let (filter, settings) = (&self.endpoint.filter, &charter.settings);
-        let judge = Judge { filter, rules, settings, slice, assessed, before };
+        let judge = Judge::new(charter, (&self.endpoint.filter, rules), slice, assessed, before);
         let wanted = released.iter().zip(&events).filter(|it| judge.wants_type(it.1));
         let messages = wanted.map(|(held, event)| {
-            let vehicles = judge.members(&IncidentId::of(event), event);
-            let notice =
-                Notice { slice, index: held.index, vehicles, released_at: Some(held.place) };
-            Writer { charter, rules, assessed }.of_event(event, &notice)
+            let (id, index) = (IncidentId::of(event), held.index);
+            let (vehicles, learnt) = (judge.members(&id, event), vec![memory.entry(&id)]);
+            let notice = Notice { slice, index, vehicles, released_at: Some(held.place), learnt };
+            Writer { charter, rules, assessed }.of_event(event, notice)
         });
         let mut messages = Vec::from_iter(messages).into_iter();
         self.delivery.deliver(&mut self.state, &mut messages).await

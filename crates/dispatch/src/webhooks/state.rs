@@ -1,22 +1,22 @@
 //! What is saved of an endpoint's delivery, so that another coordinator can carry on.
 //!
-//! The saved cursor may lie inside a slice, but the saved memory is that of the last whole slice. A
-//! successor judges the slice again and skips what lies behind the cursor. Every save is a
-//! compare-and-set, so a deposed coordinator stops at its next one.
+//! The cursor is saved together with the memory up to it, so a successor judges no delivered event
+//! again. Every save is a compare-and-set, so a deposed coordinator stops at its next one.
 //!
-//! Each open alert that the endpoint was told of has a record of its own. So there is no limit to
-//! their number, and a slice writes only those that it changed.
+//! Each open alert that the endpoint was told of has a record of its own, and so has each held event
+//! past the first few thousand. So there is no limit to their number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use convoy_core::Slice;
 use convoy_service::wire::Cursor;
-use convoy_service::{RecordChange, Result, Service, ServiceError};
+use convoy_service::{RecordChange, Result, SECOND_VERSION, Service, ServiceError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::policy::{Held, Memory};
+use super::memory::{Entry, Held, HeldEvent, Memory, Told};
 use crate::board::alarm::Alarm;
 use crate::board::incident::IncidentId;
 use crate::store::{self, Stored};
@@ -24,8 +24,10 @@ use crate::store::{self, Stored};
 pub const PROGRESS_PREFIX: &str = "webhook-progress/";
 const MEMORY_PREFIX: &str = "webhook-memory/";
 const SAVE_GAP: Duration = Duration::from_secs(1);
-/// With the longest names, these and the held events stay within the size of one change.
-const RECORDS_A_CHANGE: usize = 5_000;
+/// So many held events share one record, where release 0.4.0 looks for them.
+const KEPT_MAX: usize = 4_000;
+/// Together with that record, this stays within the size of one change.
+const BYTES_A_CHANGE: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
@@ -33,26 +35,103 @@ pub struct Progress {
     pub delivered: u64,
     pub problem: Option<String>,
     pub lost_slices: i64,
+    /// How far the memory has come. It differs from `after` once an admin has moved that. Release
+    /// 0.4.0 recorded none, and kept the memory of the last whole slice.
+    remembered: Option<Cursor>,
+    /// The held events whose messages were in flight at the `problem`.
+    pub releasing: Vec<Cursor>,
+    /// The held events that an admin does not want sent.
+    pub skipped: Vec<Cursor>,
+}
+
+/// Sorts cursors as the feed does.
+pub fn order(cursor: Cursor) -> (Slice, Option<u32>) {
+    (cursor.through(), cursor.index)
 }
 
 impl Progress {
+    fn new(after: Cursor) -> Self {
+        let (problem, remembered, releasing, skipped) = Default::default();
+        Self { after, delivered: 0, problem, lost_slices: 0, remembered, releasing, skipped }
+    }
+
     pub fn lag_slices(&self, published: Slice) -> i64 {
         (published - self.after.through()).max(0)
     }
+
+    pub fn remembered(&self) -> Cursor {
+        self.remembered.unwrap_or(Cursor::after_slice(self.after.through()))
+    }
+
+    /// Notes that all up to a cursor is delivered, and in the memory.
+    pub fn reach(&mut self, cursor: Cursor) {
+        self.after = std::cmp::max_by_key(self.after, cursor, |it| order(*it));
+        self.remembered = Some(cursor);
+    }
+
+    /// Returns whether there was one.
+    pub fn clear_problem(&mut self) -> bool {
+        self.releasing.clear();
+        self.problem.take().is_some()
+    }
+
+    /// After an admin has set `after`.
+    fn moved(mut self, after: Cursor) -> Self {
+        // A released message has its event's cursor, which the endpoint has long passed.
+        if let Some(position) = self.releasing.iter().position(|it| *it == after) {
+            self.skipped.extend(&self.releasing[..=position]);
+            self.clear_problem();
+            return self;
+        }
+        let is_forward = order(after) > order(self.after);
+        let skipped = [&self.skipped[..], &self.releasing].concat();
+        let skipped = if is_forward { skipped } else { Vec::new() };
+        Self { remembered: Some(self.remembered()), skipped, ..Self::new(after) }
+    }
 }
 
-/// An endpoint's held events. Up to 0.3.0 this record also had the alerts that it was told of, and
-/// those of them that were to be raised anew.
+/// An endpoint's first held events. Up to 0.3.0 this record also had the alerts that it was told of,
+/// and those of them that were to be raised anew.
 #[derive(Default, Serialize, Deserialize)]
 struct Kept {
     told: BTreeSet<IncidentId>,
     parked: BTreeSet<IncidentId>,
-    held: BTreeMap<IncidentId, Held>,
+    held: BTreeMap<IncidentId, HeldEvent>,
+    /// Those of the held events, in the same order. Release 0.4.0 recorded none.
+    alarms: Vec<Alarm>,
 }
 
-/// An incident's ID follows, and the value is its alarm. No name holds a tab.
+/// An incident's ID follows. No name holds a tab.
 fn told_prefix(name: &str) -> String {
     format!("told/{name}\t")
+}
+
+fn held_prefix(name: &str) -> String {
+    format!("held/{name}\t")
+}
+
+async fn read_by_id<T: DeserializeOwned>(
+    service: &dyn Service,
+    prefix: &str,
+) -> Result<BTreeMap<IncidentId, T>> {
+    let parse = |Stored { name, value, .. }: Stored<T>| {
+        Ok((name.parse().map_err(|why: &str| ServiceError::Unavailable(why.into()))?, value))
+    };
+    store::all(service, prefix).await?.into_iter().map(parse).collect()
+}
+
+/// The records to write, and those to remove, that turn one map into another.
+fn difference<T: PartialEq + Serialize>(
+    prefix: &str,
+    old: &BTreeMap<IncidentId, T>,
+    new: &BTreeMap<IncidentId, T>,
+) -> [Vec<RecordChange>; 2] {
+    let changed = new.iter().filter(|(id, value)| old.get(id) != Some(value));
+    let gone = old.keys().filter(|id| !new.contains_key(id));
+    [
+        changed.map(|(id, value)| store::put(format!("{prefix}{id}"), value)).collect(),
+        gone.map(|id| store::remove(format!("{prefix}{id}"))).collect(),
+    ]
 }
 
 /// The changes that move an endpoint to a cursor, or with `None` forget it.
@@ -63,21 +142,23 @@ pub async fn restart(
 ) -> Result<Vec<RecordChange>> {
     let key = format!("{PROGRESS_PREFIX}{name}");
     let old = store::get::<Progress>(service, &key).await?;
-    let if_version = Some(old.as_ref().map_or(0, |old| old.version));
-    let progress = match after {
-        Some(after) => {
-            store::put(key, &Progress { after, delivered: 0, problem: None, lost_slices: 0 })
+    let version = old.as_ref().map_or(0, |old| old.version);
+    if let Some((old, after)) = old.zip(after) {
+        let (through, moved) = (old.value.after.through(), old.value.moved(after));
+        // A coordinator of release 0.4.0 cannot carry the memory to another slice.
+        if moved.after.through() == through || service.charter()?.version() >= SECOND_VERSION {
+            return Ok(vec![store::swap(key, version, &moved)]);
         }
-        None => store::remove(key),
-    };
-    let mut changes = vec![RecordChange { if_version, ..progress }];
-    // The memory still holds after a move within a slice, such as past one refused message.
-    if old.map(|old| old.value.after.through()) != after.map(Cursor::through) {
-        let prefix = told_prefix(name);
-        let told = store::all::<Alarm>(service, &prefix).await?;
-        changes.extend(told.iter().map(|it| store::remove(format!("{prefix}{}", it.name))));
-        changes.push(store::remove(format!("{MEMORY_PREFIX}{name}")));
     }
+    let mut changes = vec![match after {
+        Some(after) => store::swap(key, version, &Progress::new(after)),
+        None => RecordChange { if_version: Some(version), ..store::remove(key) },
+    }];
+    for prefix in [told_prefix(name), held_prefix(name)] {
+        let all = store::all::<()>(service, &prefix).await?;
+        changes.extend(all.iter().map(|it| store::remove(format!("{prefix}{}", it.name))));
+    }
+    changes.push(store::remove(format!("{MEMORY_PREFIX}{name}")));
     Ok(changes)
 }
 
@@ -85,82 +166,103 @@ pub struct State<'a> {
     service: &'a dyn Service,
     pub name: &'a str,
     pub progress: Progress,
-    /// As saved, and as of `progress.after.through()`.
     memory: Memory,
-    version: u64,
+    /// Whether the memory may differ from what is saved.
+    has_learnt: bool,
+    saved: Stored<Progress>,
+    /// The part of the saved memory that has a record for each incident.
+    saved_apart: Memory,
     saved_at: Instant,
 }
 
 impl<'a> State<'a> {
     pub async fn load(service: &'a dyn Service, name: &'a str) -> Result<Self> {
-        let progress = store::get(service, &format!("{PROGRESS_PREFIX}{name}")).await?;
-        let Stored { version, value: progress, .. } =
-            progress.ok_or_else(|| ServiceError::NotFound("it was deleted".into()))?;
-        let (_, kept): (_, Kept) =
+        let saved = store::get::<Progress>(service, &format!("{PROGRESS_PREFIX}{name}")).await?;
+        let saved = saved.ok_or_else(|| ServiceError::NotFound("it was deleted".into()))?;
+        let (_, Kept { told, parked, held, alarms }) =
             store::get_or_default(service, &format!("{MEMORY_PREFIX}{name}")).await?;
-        let mut memory = Memory { held: kept.held.clone(), ..Memory::default() };
-        for told in store::all::<Alarm>(service, &told_prefix(name)).await? {
-            let id: IncidentId =
-                told.name.parse().map_err(|why: &str| ServiceError::Unavailable(why.into()))?;
-            memory.told.insert(id, told.value);
+        let saved_apart = Memory {
+            told: read_by_id(service, &told_prefix(name)).await?,
+            held: read_by_id(service, &held_prefix(name)).await?,
+        };
+        let (mut memory, has_learnt) = (saved_apart.clone(), !told.is_empty());
+        for (number, (id, event)) in held.into_iter().enumerate() {
+            let unknown = if event.is_alert { Alarm::Calling } else { Alarm::Quiet };
+            let alarm = alarms.get(number).copied().unwrap_or(unknown);
+            memory.held.insert(id, Held { event, alarm });
         }
-        let mut state = Self { service, name, progress, memory, version, saved_at: Instant::now() };
-        if !kept.told.is_empty() {
-            let alarm =
-                |id| if kept.parked.contains(id) { Alarm::Resting(0) } else { Alarm::Calling };
-            let told = kept.told.iter().map(|id| (id.clone(), alarm(id))).collect();
-            state.commit(Memory { told, held: kept.held }, state.progress.after).await?;
+        for id in told {
+            let alarm = if parked.contains(&id) { Alarm::Resting(0) } else { Alarm::Calling };
+            memory.told.insert(id, Told { alarm, members: Vec::new() });
         }
-        Ok(state)
+        let (progress, saved_at) = (saved.value.clone(), Instant::now());
+        Ok(Self { service, name, progress, memory, has_learnt, saved, saved_apart, saved_at })
     }
 
     pub fn memory(&self) -> &Memory {
         &self.memory
     }
 
+    pub fn learn(&mut self, entries: Vec<Entry>) {
+        self.has_learnt |= !entries.is_empty();
+        entries.into_iter().for_each(|entry| self.memory.set(entry));
+    }
+
     /// Moves to a cursor, with the memory as of there. Everything before it must be delivered.
-    pub async fn advance(&mut self, memory: Memory, after: Cursor) -> Result<()> {
-        if memory != self.memory {
-            return self.commit(memory, after).await;
+    pub fn advance(&mut self, memory: &Memory, cursor: Cursor) {
+        if *memory != self.memory {
+            (self.memory, self.has_learnt) = (memory.clone(), true);
         }
-        self.progress.after = after;
-        Ok(())
+        self.progress.reach(cursor);
+        self.progress.clear_problem();
+        self.progress
+            .skipped
+            .retain(|it| memory.held.values().any(|held| held.event.cursor() == *it));
     }
 
-    /// Many records take several changes, and only the last moves past the slice. A successor that
-    /// finds some of them written judges the slice again, with the same memory as its result.
-    async fn commit(&mut self, memory: Memory, after: Cursor) -> Result<()> {
-        let prefix = told_prefix(self.name);
-        let ended = self.memory.told.keys().filter(|id| !memory.told.contains_key(id));
-        let changed =
-            memory.told.iter().filter(|(id, alarm)| self.memory.told.get(id) != Some(alarm));
-        let mut changes: Vec<_> = ended.map(|id| store::remove(format!("{prefix}{id}"))).collect();
-        changes.extend(changed.map(|(id, alarm)| store::put(format!("{prefix}{id}"), alarm)));
-        while changes.len() > RECORDS_A_CHANGE {
-            self.save_with(changes.split_off(changes.len() - RECORDS_A_CHANGE)).await?;
-        }
-        let held = Kept { held: memory.held.clone(), ..Kept::default() };
-        changes.push(store::put(format!("{MEMORY_PREFIX}{}", self.name), &held));
-        (self.memory, self.progress.after) = (memory, after);
-        self.save_with(changes).await
-    }
-
+    /// Many records take several changes, and only the last moves the cursor. A successor that finds
+    /// some of them written judges some delivered events again.
     pub async fn save(&mut self) -> Result<()> {
-        self.save_with(Vec::new()).await
+        if !self.has_learnt {
+            return self.commit(Vec::new(), self.progress.clone()).await;
+        }
+        let (mut kept, mut apart) = (Kept::default(), self.memory.clone());
+        while kept.held.len() < KEPT_MAX
+            && let Some((id, Held { event, alarm })) = apart.held.pop_first()
+        {
+            kept.held.insert(id, event);
+            kept.alarms.push(alarm);
+        }
+        let old = &self.saved_apart;
+        let [told, ended] = difference(&told_prefix(self.name), &old.told, &apart.told);
+        let [held, let_go] = difference(&held_prefix(self.name), &old.held, &apart.held);
+        let kept = store::put(format!("{MEMORY_PREFIX}{}", self.name), &kept);
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        for change in [told, held, vec![kept], ended, let_go].into_iter().flatten() {
+            if bytes > BYTES_A_CHANGE {
+                self.commit(std::mem::take(&mut changes), self.saved.value.clone()).await?;
+                bytes = 0;
+            }
+            bytes += change.key.len() + change.value.as_ref().map_or(0, |it| it.len());
+            changes.push(change);
+        }
+        self.commit(changes, self.progress.clone()).await?;
+        (self.saved_apart, self.has_learnt) = (apart, false);
+        Ok(())
     }
 
     pub async fn save_if_due(&mut self) -> Result<()> {
         if self.saved_at.elapsed() < SAVE_GAP { Ok(()) } else { self.save().await }
     }
 
-    async fn save_with(&mut self, mut changes: Vec<RecordChange>) -> Result<()> {
+    async fn commit(&mut self, mut changes: Vec<RecordChange>, progress: Progress) -> Result<()> {
         let key = format!("{PROGRESS_PREFIX}{}", self.name);
-        changes.push(store::swap(&key, self.version, &self.progress));
+        changes.push(store::swap(&key, self.saved.version, &progress));
         self.service.change_records(changes).await?;
         // The store does not say which version it gave, and somebody may have written since.
         let saved = store::get::<Progress>(self.service, &key).await?;
-        let saved = saved.filter(|it| it.value == self.progress);
-        self.version = saved.ok_or_else(|| ServiceError::Rejected("it was moved".into()))?.version;
+        let saved = saved.filter(|it| it.value == progress);
+        self.saved = saved.ok_or_else(|| ServiceError::Rejected("it was moved".into()))?;
         self.saved_at = Instant::now();
         Ok(())
     }

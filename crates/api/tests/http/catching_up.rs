@@ -1,0 +1,305 @@
+//! What a webhook is sent depends neither on its lag, nor on restarts, nor on later changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::{HeaderMap, StatusCode};
+use convoy_core::{Ending, Event, GroupChange, GroupEvent, Kind, Slice};
+use convoy_service::{SECOND_VERSION, VersionChange};
+use parking_lot::Mutex;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fake::{FIRST, Node, started};
+use crate::zones::square;
+use crate::{json, status};
+
+#[derive(Default)]
+struct Inbox {
+    /// Each `webhook-id` once, with its message.
+    taken: Vec<(String, Value)>,
+    /// It refuses new messages once it has so many.
+    room: usize,
+    /// It always refuses the start of this incident.
+    unwanted: Option<String>,
+}
+
+struct Endpoint<'a> {
+    node: &'a Node,
+    name: String,
+    inbox: Arc<Mutex<Inbox>>,
+}
+
+async fn receiver(room: usize) -> (String, Arc<Mutex<Inbox>>) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let inbox = Arc::new(Mutex::new(Inbox { room, ..Inbox::default() }));
+    let shared = inbox.clone();
+    let take = async move |headers: HeaderMap, Json(message): Json<Value>| {
+        let (mut inbox, id) = (shared.lock(), headers["webhook-id"].to_str().unwrap().to_owned());
+        if inbox.taken.iter().all(|it| it.0 != id) {
+            if inbox.taken.len() >= inbox.room || Some(summary(&message)) == inbox.unwanted {
+                return StatusCode::SERVICE_UNAVAILABLE;
+            }
+            inbox.taken.push((id, message));
+        }
+        StatusCode::OK
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(take)).into_future());
+    (url, inbox)
+}
+
+/// The type, and the first vehicle.
+fn summary(message: &Value) -> String {
+    let [kind, vehicle] = [&message["type"], &message["data"]["vehicles"][0]].map(Value::as_str);
+    format!("{} {}", kind.unwrap(), vehicle.unwrap())
+}
+
+impl<'a> Endpoint<'a> {
+    async fn new(node: &'a Node, name: &str, filter: &Value, room: usize) -> Self {
+        let (url, inbox) = receiver(room).await;
+        let put = node.request(Method::PUT, &format!("/v1/webhooks/{name}"));
+        json(put.json(&json!({ "url": url, "filter": filter })), 200).await;
+        Self { node, name: name.into(), inbox }
+    }
+
+    async fn patch(&self, change: Value) {
+        let patch = self.node.request(Method::PATCH, &format!("/v1/webhooks/{}", self.name));
+        json(patch.json(&change), 200).await;
+    }
+
+    async fn listed(&self) -> Value {
+        let all = json(self.node.get("/v1/webhooks"), 200).await["webhooks"].take();
+        all.as_array().unwrap().iter().find(|it| it["name"] == *self.name).unwrap().clone()
+    }
+
+    async fn wait_for(&self, test: impl Fn(&Value) -> bool) {
+        let passed = async {
+            while !test(&self.listed().await) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), passed).await.expect("the endpoint is stuck")
+    }
+
+    async fn catch_up(&self) {
+        self.wait_for(|it| it["lag_slices"] == 0).await
+    }
+
+    async fn fail(&self) {
+        self.wait_for(|it| it["problem"].is_string()).await
+    }
+
+    fn heard(&self) -> Vec<String> {
+        self.inbox.lock().taken.iter().map(|it| summary(&it.1)).collect()
+    }
+
+    /// All that does not depend on how quick triage was.
+    fn facts(&self) -> Vec<String> {
+        let facts = |(id, message): &(String, Value)| {
+            let mut data = message["data"].clone();
+            data.as_object_mut().unwrap().remove("released");
+            format!("{id} {data}")
+        };
+        sorted(self.inbox.lock().taken.iter().map(facts).collect())
+    }
+}
+
+fn sorted<T: Ord>(mut all: Vec<T>) -> Vec<T> {
+    all.sort();
+    all
+}
+
+fn start(born: Slice, name: &str) -> Event {
+    started(FIRST + born, name, Kind::Convoy)
+}
+
+fn change(born: Slice, name: &str, kind: Kind, change: GroupChange) -> Event {
+    let Event::Group(start) = start(born, name) else { unreachable!() };
+    Event::Group(GroupEvent { kind, change, ..start })
+}
+
+/// It ends as a standing group, which only an endpoint that remembers it is sent.
+fn end(born: Slice, name: &str) -> Event {
+    change(born, name, Kind::Stationary, GroupChange::Ended(Ending::Dispersed))
+}
+
+async fn open() -> Node {
+    let node = Node::open().await;
+    node.fake.script.lock().versions.push(VersionChange { from_slice: 0, version: SECOND_VERSION });
+    node.watch("first0", true).await;
+    node
+}
+
+async fn mute(node: &Node, name: &str, duration_s: u32) {
+    let vehicles = Vec::from_iter((0..5).map(|member| format!("{name}{member}")));
+    let mute = json!({ "vehicles": vehicles, "duration_s": duration_s });
+    json(node.request(Method::POST, "/v1/mutes").json(&mute), 200).await;
+}
+
+#[tokio::test]
+async fn an_endpoint_that_was_down_restarted_and_failed_over_gets_the_same_as_one_that_never_was() {
+    let node = open().await;
+    node.drive("truck", (0..=3).chain(20..99));
+    node.watch("truck", true).await;
+    node.watch("theft0", true).await;
+    node.draw("port", square(true)).await;
+    mute(&node, "muted", 270).await;
+    let filters = [
+        json!({}),
+        json!({ "tags": ["watched"] }),
+        json!({ "min_priority": 50 }),
+        json!({ "zones": ["port"] }),
+    ];
+    let mut pairs = Vec::new();
+    for (number, filter) in filters.iter().enumerate() {
+        let steady = Endpoint::new(&node, &format!("steady{number}"), filter, usize::MAX).await;
+        pairs.push((steady, Endpoint::new(&node, &format!("flaky{number}"), filter, 0).await));
+    }
+    for slice in 0..50 {
+        let events = match slice {
+            0 => vec![start(0, "first")],
+            2 => vec![start(2, "muted"), start(2, "rising"), start(2, "theft")],
+            6 => vec![end(2, "theft")],
+            24 => vec![end(2, "muted")],
+            30 => vec![end(2, "rising")],
+            _ => Vec::new(),
+        };
+        node.step(events).await;
+        for (steady, _) in &pairs {
+            steady.catch_up().await;
+        }
+        if slice == 27 {
+            node.watch("rising0", true).await;
+        }
+    }
+    for vehicle in ["first0", "truck", "theft0", "rising0"] {
+        node.watch(vehicle, false).await;
+    }
+    node.draw("port", square(false)).await;
+
+    let groups = |names: &[&str]| {
+        let both = names
+            .iter()
+            .flat_map(|it| [format!("group.started {it}0"), format!("group.ended {it}0")]);
+        Vec::from_iter(both.chain(["group.started first0".into()]))
+    };
+    let silence = ["silence.started truck", "silence.ended truck"].map(String::from).to_vec();
+    let all = groups(&["muted", "rising", "theft"]);
+    let watched = [groups(&["rising", "theft"]), silence.clone()].concat();
+    let expected = [[all.clone(), silence].concat(), watched.clone(), watched, all];
+    for ((steady, _), expected) in pairs.iter().zip(expected) {
+        assert_eq!(sorted(steady.heard()), sorted(expected), "{}", steady.name);
+    }
+
+    // The receivers take one more message after each restart or failover.
+    for room in 1..=9 {
+        node.depose().await;
+        pairs.iter().for_each(|(_, flaky)| flaky.inbox.lock().room = room);
+        node.elect();
+        for (steady, flaky) in &pairs {
+            if room % 4 == 0 {
+                flaky.patch(json!({ "parallel": 1 })).await;
+            }
+            let due = room.min(steady.heard().len());
+            flaky.wait_for(|it| it["lag_slices"] == 0 || flaky.heard().len() == due).await;
+        }
+    }
+    for (steady, flaky) in &pairs {
+        flaky.catch_up().await;
+        assert_eq!(flaky.facts(), steady.facts(), "{}", flaky.name);
+    }
+}
+
+#[tokio::test]
+async fn a_new_filter_does_not_judge_again_what_has_been_held_or_delivered() {
+    let node = open().await;
+    let owners = "vehicle,owner\na0,x\nb0,y\nc0,y\nc1,x";
+    json(node.post("/v1/tags", "text/csv", owners), 200).await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "tags": ["owner:y"] }), 1).await;
+    node.step(["a", "b", "c"].map(|name| start(0, name)).into()).await;
+    pager.fail().await;
+    node.depose().await;
+    pager.patch(json!({ "filter": { "tags": ["owner:x"] } })).await;
+    pager.inbox.lock().room = usize::MAX;
+    node.elect();
+    node.step(vec![end(0, "b")]).await;
+    pager.catch_up().await;
+    let expected = ["group.started b0", "group.started c0", "group.started a0", "group.ended b0"];
+    assert_eq!(pager.heard(), expected);
+}
+
+#[tokio::test]
+async fn a_change_holds_from_the_next_slice_however_soon_that_comes() {
+    let node = open().await;
+    node.draw("old", square(true)).await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "zones": ["old"] }), usize::MAX).await;
+    node.step(vec![start(0, "a")]).await;
+    pager.catch_up().await;
+    node.rename("old", "new").await;
+    node.step(vec![start(1, "b")]).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started a0", "group.started b0"]);
+
+    let (url, inbox) = receiver(usize::MAX).await;
+    pager.patch(json!({ "url": url, "after": (FIRST - 1).to_string() })).await;
+    node.step(vec![start(2, "c")]).await;
+    pager.catch_up().await;
+    assert_eq!((pager.heard().len(), inbox.lock().taken.len()), (2, 3));
+}
+
+#[tokio::test]
+async fn a_released_message_can_be_skipped() {
+    let node = open().await;
+    mute(&node, "bad", 90).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    pager.inbox.lock().unwanted = Some("group.started bad0".into());
+    node.step(vec![start(0, "bad")]).await;
+    node.step_to(5).await;
+    node.step(vec![start(6, "later")]).await;
+    pager.fail().await;
+    pager.patch(json!({ "after": format!("{FIRST}.0") })).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started later0"]);
+}
+
+#[tokio::test]
+async fn a_failure_is_no_longer_shown_once_its_message_is_not_due() {
+    let node = open().await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), 0).await;
+    node.step(vec![start(0, "a")]).await;
+    pager.fail().await;
+    pager.patch(json!({ "filter": { "kinds": ["route"] } })).await;
+    pager.catch_up().await;
+    assert_eq!(pager.listed().await["problem"], Value::Null);
+}
+
+#[tokio::test]
+async fn any_number_of_events_are_held_and_stay_so_when_the_cursor_moves() {
+    let node = open().await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "tags": ["watched"] }), 1).await;
+    let many = (0..4_100).map(|number| start(0, &format!("c{number:04}-")));
+    node.step(many.chain([start(0, "first")]).collect()).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started first0"]);
+
+    node.watch("bad0", true).await;
+    node.step(vec![start(1, "bad")]).await;
+    node.step(vec![end(0, "c4098-")]).await;
+    pager.fail().await;
+    node.depose().await;
+    pager.patch(json!({ "after": (FIRST + 2).to_string() })).await;
+    pager.inbox.lock().room = usize::MAX;
+    node.elect();
+    node.watch("c4098-0", true).await;
+    node.watch("c4099-0", true).await;
+    node.step_to(5).await;
+    node.step(vec![end(0, "first")]).await;
+    pager.catch_up().await;
+    let expected = ["group.started first0", "group.started c4099-0", "group.ended first0"];
+    assert_eq!(pager.heard(), expected);
+
+    assert_eq!(status(node.request(Method::DELETE, "/v1/webhooks/pager")).await, 204);
+    assert!(node.fake.script.lock().records.keys().all(|key| !key.contains("pager")));
+}

@@ -1,0 +1,69 @@
+//! What an endpoint must remember of open incidents. Standing groups need nothing.
+
+use std::collections::BTreeMap;
+
+use convoy_core::{Point, Slice, Vehicle};
+use convoy_service::wire::Cursor;
+use serde::{Deserialize, Serialize};
+
+use crate::board::alarm::Alarm;
+use crate::board::incident::IncidentId;
+
+/// An alert that the endpoint has been told of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Told {
+    pub alarm: Alarm,
+    /// A convoy's members at that time. Release 0.4.0 recorded none.
+    pub members: Vec<Vehicle>,
+}
+
+/// A raising event that has been withheld.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldEvent {
+    pub slice: Slice,
+    pub index: u32,
+    pub is_alert: bool,
+    pub raised_at: Point,
+    /// Where the incident was last seen.
+    pub place: Point,
+}
+
+impl HeldEvent {
+    pub fn cursor(&self) -> Cursor {
+        Cursor { slice: self.slice, index: Some(self.index) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    pub event: HeldEvent,
+    /// How the incident has fared since.
+    pub alarm: Alarm,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Memory {
+    pub told: BTreeMap<IncidentId, Told>,
+    pub held: BTreeMap<IncidentId, Held>,
+}
+
+/// All that a memory has of one incident.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    id: IncidentId,
+    told: Option<Told>,
+    held: Option<Held>,
+}
+
+impl Memory {
+    pub fn entry(&self, id: &IncidentId) -> Entry {
+        Entry { id: id.clone(), told: self.told.get(id).cloned(), held: self.held.get(id).cloned() }
+    }
+
+    pub fn set(&mut self, Entry { id, told, held }: Entry) {
+        self.told.remove(&id);
+        self.held.remove(&id);
+        self.told.extend(told.map(|told| (id.clone(), told)));
+        self.held.extend(held.map(|held| (id, held)));
+    }
+}
