@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::http::StatusCode;
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, scope};
+use convoy_service::ServiceError;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -142,14 +143,23 @@ pub async fn post(
     let file = upload.bytes.clone();
     let read = dispatch.bulk.run(move || read(&file, &stem)).await;
     let (shapes, skipped) = read.map_err(ApiError::bad_request)?;
-    let rules = dispatch.rules.current(service).await?;
-    let taken = some(shapes.keys().filter(|name| rules.zone(name).is_some()));
-    if !taken.is_empty() && query.replace != Some(true) {
+    let may_replace = query.replace == Some(true);
+    let check = |rules: &Rules| {
+        let taken = some(shapes.keys().filter(|name| rules.zone(name).is_some()));
         let why = format!("These zones exist already: {taken}; replace=true replaces them");
-        return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, why));
-    }
+        if taken.is_empty() || may_replace { Ok(()) } else { Err(why) }
+    };
     let now_ms = service.now_ms();
     let logged = Change::new(caller.name, now_ms, "zones.imported", "").with(some(shapes.keys()));
-    super::change(&dispatch, logged, |rules: &Rules| zones::save(rules, &shapes, now_ms)).await?;
+    let plan = |rules: &Rules| {
+        check(rules).map_err(ServiceError::Rejected)?;
+        zones::save(rules, &shapes, now_ms)
+    };
+    let outcome = super::change(&dispatch, logged, plan).await;
+    if let Err(ServiceError::Rejected(_)) = outcome {
+        let rules = dispatch.rules.current(service).await?;
+        check(&rules).map_err(|why| ApiError::new(StatusCode::PRECONDITION_FAILED, why))?;
+    }
+    outcome?;
     Ok(Json(ZonesImported { saved: shapes.len(), skipped }))
 }
