@@ -70,3 +70,14 @@ async fn rules_that_change_while_they_are_read_are_read_again() {
     let (zones, ()) = tokio::join!(json(node.get("/v1/zones"), 200), rename);
     assert_eq!(zones["features"][0]["properties"]["name"], "new", "its mutes have that name");
 }
+
+#[tokio::test]
+async fn the_list_knows_a_zone_that_another_node_has_just_saved() {
+    let (node, other) = (Node::open().await, Node::open().await);
+    other.draw("depot", square(true)).await;
+    json(node.get("/v1/incidents"), 200).await;
+    let records = other.fake.script.lock().records.clone();
+    node.restore(records).await;
+    json(node.get("/v1/incidents?zone=depot"), 200).await;
+    assert_eq!(status(node.get("/v1/incidents?zone=port")).await, 404);
+}

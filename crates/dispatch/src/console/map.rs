@@ -160,6 +160,7 @@ pub async fn get(
         traffic = dispatch.lane.run(move || Traffic::of(&closer, view)).await;
     }
     let filter = incidents::filter(query.kind, query.zone, query.vehicle, query.tag);
+    incidents::learn_zone(&dispatch, &filter).await?;
     let in_view = move |point| view.place(point).is_some();
     let marks =
         dispatch.board.read(move |board| board.marks(&filter, in_view, MARKS_MAX)).await??;

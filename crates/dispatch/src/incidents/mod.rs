@@ -57,6 +57,15 @@ pub fn filter(
     Filter { kinds, zone, vehicle, tag, ..Filter::default() }
 }
 
+/// Has the board catch up if it lacks a filter's zone, which another node may have just saved.
+pub async fn learn_zone(dispatch: &Dispatch, filter: &Filter) -> Result<(), ApiError> {
+    let Some(name) = filter.zone.clone() else { return Ok(()) };
+    if dispatch.board.read(move |board| board.rules.zone(&name).is_none()).await? {
+        crate::board::catch_up(dispatch).await?;
+    }
+    Ok(())
+}
+
 /// List the open incidents, the unhandled alerts, and the alerts of the last hour
 #[utoipa::path(get, path = "/v1/incidents", operation_id = "incidents", tag = "incidents",
     params(ListQuery),
@@ -71,6 +80,7 @@ pub async fn list(
 ) -> Result<Json<Arc<Page>>, ApiError> {
     let (offset, limit) = (query.offset.unwrap_or(0), page_limit(query.limit, 100, 1000)?);
     let filter = filter(query.kind, query.zone, query.vehicle, query.tag);
+    learn_zone(&dispatch, &filter).await?;
     dispatch.triage.want();
     let section = query.section.unwrap_or_default();
     let listing = Listing { filter, section, offset, limit };
