@@ -44,6 +44,7 @@ pub struct Meters {
     pub isolation: Mutex<Option<String>>,
     pub lost_files: Mutex<Vec<LostFile>>,
     pub webhooks: Mutex<Vec<convoy_service::WebhookStatus>>,
+    pub triage_stopped: Mutex<Option<String>>,
     pub certificate_expiry_ms: Mutex<Option<i64>>,
 }
 

@@ -42,6 +42,7 @@ impl Service for Node {
     fn report(&self, report: Report) {
         match report {
             Report::Webhooks(webhooks) => *self.meters.webhooks.lock() = webhooks,
+            Report::TriageStopped(cause) => *self.meters.triage_stopped.lock() = cause,
             Report::CertificateExpiry(ms) => *self.meters.certificate_expiry_ms.lock() = Some(ms),
         }
     }

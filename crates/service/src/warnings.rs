@@ -12,6 +12,9 @@ const CERTIFICATE_NOTICE_DAYS: i64 = 21;
 
 /// Ends a node's problem that names work which can wait.
 pub const WAITS_FOR_ROOM: &str = "waits for room on the disk";
+/// Starts the problem that [`Report::TriageStopped`] makes.
+pub const TRIAGE_STOPPED: &str =
+    "triage has stopped, so alerts are not ranked, and no silence or gathering is raised";
 
 /// How far a webhook has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -30,6 +33,8 @@ pub enum Report {
     Webhooks(Vec<WebhookStatus>),
     /// When the first of the node's certificates expires, in real time.
     CertificateExpiry(convoy_core::Millis),
+    /// Why triage has stopped, if it has.
+    TriageStopped(Option<String>),
 }
 
 impl ClusterStatus {
@@ -52,6 +57,7 @@ impl ClusterStatus {
             let waits = node.health.problems.iter().filter(|it| it.ends_with(WAITS_FOR_ROOM));
             waits.map(|problem| format!("{}: {problem}", node.address))
         });
-        webhooks.chain(certificates).chain(cramped).collect()
+        let triage = self.problems.iter().filter(|it| it.starts_with(TRIAGE_STOPPED)).cloned();
+        webhooks.chain(certificates).chain(cramped).chain(triage).collect()
     }
 }

@@ -34,6 +34,7 @@ pub struct Script {
     pub orders: Vec<Order>,
     pub is_follower: bool,
     pub role_calls: usize,
+    pub triage_stopped: Option<String>,
     pub records: BTreeMap<String, Record>,
     records_version: u64,
     pub ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
@@ -167,6 +168,12 @@ impl Service for Fake {
             disk_days_left,
             certificate_left_s: Some(1 << 25),
             ..Health::default()
+        }
+    }
+
+    fn report(&self, report: Report) {
+        if let Report::TriageStopped(cause) = report {
+            self.script.lock().triage_stopped = cause;
         }
     }
 

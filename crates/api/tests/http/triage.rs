@@ -127,3 +127,17 @@ async fn a_silence_that_cannot_be_recorded_at_once_is_not_lost() {
     node.fake.script.lock().refuses_appends = false;
     assert_eq!(node.silences().await, expected);
 }
+
+#[tokio::test]
+async fn the_status_says_so_for_as_long_as_triage_has_stopped() {
+    let (node, _) = with_truck().await;
+    let is_stopped = || node.fake.script.lock().triage_stopped.is_some();
+    node.fake.script.lock().refuses_appends = true;
+    for _ in 0..10 {
+        node.close(Vec::new()).await;
+    }
+    tokio::time::pause();
+    tokio::time::timeout(Duration::from_secs(60), until(is_stopped)).await.unwrap();
+    node.fake.script.lock().refuses_appends = false;
+    tokio::time::timeout(Duration::from_secs(60), until(|| !is_stopped())).await.unwrap();
+}

@@ -25,7 +25,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Millis, Slice};
-use convoy_service::{Result, Service};
+use convoy_service::{Report, Result, Service, ServiceError};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,6 +43,9 @@ const USED_GAP: Duration = Duration::from_secs(3_600);
 const IDLE_GAP: Duration = Duration::from_secs(1);
 const SLICE_WAIT: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(200);
+/// Triage has stopped if it has left this many slices, and finished no round for [`STOPPED_AFTER`].
+const STOPPED_SLICES: Slice = 3;
+const STOPPED_AFTER: Duration = Duration::from_secs(20);
 
 /// The latest slices after which triage has ranked the new alerts, and has done all the rest.
 #[derive(Clone, Copy, Default)]
@@ -91,23 +95,65 @@ async fn is_wanted(service: &dyn Service) -> Result<bool> {
         || !webhooks::endpoints::all(service).await?.is_empty())
 }
 
-/// Run by the coordinator.
-pub async fn run(dispatch: &Arc<Dispatch>) {
-    loop {
-        if let Err(error) = while_wanted(dispatch).await {
-            tracing::debug!(%error, "starting triage again");
-        }
-        sleep(RETRY_GAP).await;
+/// How triage is doing, while it is wanted.
+struct Pulse {
+    /// When it began, or last finished a round.
+    at: Instant,
+    /// Why it has failed since.
+    cause: Option<String>,
+}
+
+impl Pulse {
+    fn now() -> Option<Self> {
+        Some(Self { at: Instant::now(), cause: None })
     }
 }
 
-async fn while_wanted(dispatch: &Arc<Dispatch>) -> Result<()> {
+/// Run by the coordinator.
+pub async fn run(dispatch: &Arc<Dispatch>) {
+    let pulse = Mutex::new(None);
+    let work = async {
+        loop {
+            if let Err(error) = while_wanted(dispatch, &pulse).await {
+                note_failure(&pulse, error).await;
+            }
+        }
+    };
+    tokio::join!(work, report(dispatch, &pulse));
+}
+
+async fn note_failure(pulse: &Mutex<Option<Pulse>>, error: ServiceError) {
+    tracing::debug!(%error, "triage failed");
+    if let Some(pulse) = &mut *pulse.lock() {
+        pulse.cause = Some(error.to_string());
+    }
+    sleep(RETRY_GAP).await;
+}
+
+/// Has the status say so while triage has stopped.
+async fn report(dispatch: &Dispatch, pulse: &Mutex<Option<Pulse>>) {
+    loop {
+        let cause = (pulse.lock().as_ref().filter(|it| it.at.elapsed() > STOPPED_AFTER))
+            .map(|it| it.cause.clone().unwrap_or_else(|| "it waits for an answer".into()));
+        let done = dispatch.triage.done.borrow().all;
+        let is_behind = cause.is_some()
+            && dispatch.service.published().await.is_ok_and(|it| it - done >= STOPPED_SLICES);
+        dispatch.service.report(Report::TriageStopped(cause.filter(|_| is_behind)));
+        sleep(IDLE_GAP).await;
+    }
+}
+
+async fn while_wanted(dispatch: &Arc<Dispatch>, pulse: &Mutex<Option<Pulse>>) -> Result<()> {
     let service = &*dispatch.service;
     if !is_wanted(service).await? {
+        *pulse.lock() = None;
         // Saving tags or a webhook counts as a use.
         while !is_used(service).await? {
             sleep(IDLE_GAP).await;
         }
+    }
+    if pulse.lock().is_none() {
+        *pulse.lock() = Pulse::now();
     }
     let (mut triage, mut checked) = (Triage::load(dispatch).await?, Instant::now());
     loop {
@@ -116,12 +162,12 @@ async fn while_wanted(dispatch: &Arc<Dispatch>) -> Result<()> {
             let beat = dispatch.board.beat(SLICE_WAIT, |beat| beat.published > done).await?;
             if beat.published > done {
                 triage.round().await?;
+                *pulse.lock() = Pulse::now();
             }
             Result::Ok(())
         };
         if let Err(error) = round.await {
-            tracing::debug!(%error, "a round of triage failed");
-            sleep(RETRY_GAP).await;
+            note_failure(pulse, error).await;
         }
         if checked.elapsed() > USED_GAP {
             checked = Instant::now();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_replica::{GroupId, NodeId};
 use convoy_service::{
-    CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus, Service,
+    CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus, Service, TRIAGE_STOPPED,
 };
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,8 @@ impl Call for ReadStatus {
             webhooks: node.meters.webhooks.lock().clone(),
             slices: history.slices.iter().cloned().collect(),
         };
+        let triage = node.meters.triage_stopped.lock().clone();
+        status.problems.extend(triage.map(|why| format!("{TRIAGE_STOPPED}: {why}")));
         let warnings = status.warnings();
         status.problems.retain(|problem| !warnings.contains(problem));
         status.problems.extend(warnings);
