@@ -6,7 +6,9 @@ use serde::de::DeserializeOwned;
 /// A slice's change to a shard's trips.
 pub(crate) const OUTCOME: u8 = 2;
 pub(crate) const TRIPS: u8 = 3;
+/// Knowledge that has learned by the first rules alone, and any other.
 pub(crate) const KNOWLEDGE: u8 = 4;
+pub(crate) const SECOND_KNOWLEDGE: u8 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {

@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::conditions::{self, Conditions, Stretch, Votes};
 use crate::format::{self, FormatError};
 use crate::former::{self, Format2Knowledge};
-use crate::look::log2;
-use crate::model::Model;
+use crate::model::{Model, Part};
+use crate::novelty::Novelty;
 use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Trail};
 
@@ -23,16 +23,6 @@ const VOTES_MAX: usize = 1 << 16;
 /// How much of the model's memory is saved in one part.
 const PART_BYTES: usize = 8 << 20;
 
-/// In a fleet of middling novelty, a vehicle leaves a thin company once in so many scorable looks.
-const MIDDLING_LOOKS: f32 = 400.0;
-/// A fleet is taken to be middling with the weight of so many strays, so that one changes little.
-const PRIOR_STRAYS: f32 = 3.0;
-/// Each doubling of that rate asks so many more bits of an alert. Each halving asks one less, to a limit.
-const NOVELTY_WEIGHT: f32 = 3.0;
-const NOVELTY_BITS_MIN: f32 = -1.5;
-/// The rate follows about so many of the latest looks, and at least so many slices.
-const NOVELTY_LOOKS: f32 = 5_000.0;
-const NOVELTY_SLICES: f32 = 60.0;
 /// What a declared destination takes, with the copy of it that a checkpoint may hold.
 const DESTINATION_BYTES: usize = 64;
 
@@ -81,6 +71,8 @@ pub struct Lesson {
 pub(crate) struct LessonAnnex {
     /// Those that it was made by, and is learned by.
     pub rules: Rules,
+    /// Those of the scorable trips that are from an origin with habits.
+    pub habitual_looks: u64,
 }
 
 /// What a look has to tell.
@@ -95,7 +87,7 @@ pub(crate) struct Report {
 impl Lesson {
     /// One that teaches nothing yet.
     pub fn new(rules: Rules) -> Self {
-        Self { annex: LessonAnnex { rules }, ..Self::default() }
+        Self { annex: LessonAnnex { rules, ..LessonAnnex::default() }, ..Self::default() }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -118,6 +110,7 @@ impl Lesson {
             lesson.votes.append(&mut part.votes);
             lesson.census = lesson.census.plus(&part.census);
             lesson.annex.rules = lesson.annex.rules.max(part.annex.rules);
+            lesson.annex.habitual_looks += part.annex.habitual_looks;
         }
         lesson.settle();
         lesson
@@ -178,14 +171,24 @@ pub struct Knowledge {
     pub(crate) conditions: Arc<Conditions>,
     /// The latest count in each slice of the round.
     censuses: Vec<Census>,
-    /// How many vehicles have lately left a thin company, and in how many scorable looks.
-    strays: [f32; 2],
+    novelty: Novelty,
+    /// [`Self::save_head`] adds it, unless the rules are the first.
+    #[serde(skip)]
+    annex: KnowledgeAnnex,
     /// While an earlier release's model is being loaded, the memory that it took.
     #[serde(skip)]
     former_bytes: usize,
     /// Whether no trip is handed in before its end, as when trips are sought to seed another model.
     #[serde(skip)]
     pub waits_for_ends: bool,
+}
+
+/// What the knowledge has gained since the first rules.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct KnowledgeAnnex {
+    /// The newest that it has learned by.
+    rules: Rules,
+    habitual_novelty: Novelty,
 }
 
 impl Knowledge {
@@ -201,7 +204,8 @@ impl Knowledge {
             model,
             conditions,
             censuses,
-            strays: [0.0; 2],
+            novelty: Novelty::default(),
+            annex: KnowledgeAnnex::default(),
             former_bytes: 0,
             waits_for_ends: false,
         }
@@ -244,31 +248,32 @@ impl Knowledge {
         self.censuses.iter().fold(Census::default(), Census::plus)
     }
 
-    /// How much more surprise an alert needs, since this fleet often takes new roads just now.
-    pub(crate) fn novelty_bits(&self) -> f32 {
-        let [strays, looks] = self.strays;
-        let bits = log2((strays + PRIOR_STRAYS) / (looks / MIDDLING_LOOKS + PRIOR_STRAYS));
-        (bits * NOVELTY_WEIGHT).max(bits).max(NOVELTY_BITS_MIN)
+    /// How much more surprise an alert needs if its trip's origin has no habits, and if it has. The
+    /// regularity of the rest of the fleet may lower the second, but nothing there raises it.
+    pub(crate) fn novelty_bits(&self) -> [f32; 2] {
+        let (loose, habitual) = (self.novelty, self.annex.habitual_novelty);
+        [loose.bits(), habitual.bits().min(habitual.plus(loose).bits())]
     }
 
     fn count_strays(&mut self, lesson: &Lesson) {
-        let strays = lesson.votes.iter().filter(|(stretch, _)| *stretch == Stretch::STRAYS);
-        let more = [
-            strays.map(|(_, votes)| votes.heads).sum::<u32>() as f32,
-            lesson.census.scorable as f32,
-        ];
-        let kept = 1.0 - (more[1] / NOVELTY_LOOKS).min(1.0 / NOVELTY_SLICES);
-        self.strays = [0, 1].map(|at| self.strays[at] * kept + more[at]);
+        let strays = |is_habitual| {
+            let votes = lesson.votes.iter().filter(|(at, _)| *at == Stretch::strays(is_habitual));
+            votes.map(|(_, votes)| votes.heads).sum()
+        };
+        let habitual = lesson.annex.habitual_looks;
+        self.novelty.count(strays(false), lesson.census.scorable - habitual);
+        self.annex.habitual_novelty.count(strays(true), habitual);
     }
 
     /// Takes a slice's lesson. Slices come in order; those in which every shard was idle may be
     /// left out.
     pub fn learn(&mut self, slice: Slice, lesson: &Lesson) {
         let (rules, round_slices) = (lesson.annex.rules, round_slices(&self.settings));
+        self.annex.rules = self.annex.rules.max(rules);
         self.censuses[slice.rem_euclid(round_slices) as usize] = lesson.census;
         if !lesson.votes.is_empty() {
             let (now_ms, round) = (self.settings.end_of(slice), slice.div_euclid(round_slices));
-            Arc::make_mut(&mut self.conditions).learn(&lesson.votes, now_ms, round);
+            Arc::make_mut(&mut self.conditions).learn(&lesson.votes, now_ms, round, rules);
         }
         self.count_strays(lesson);
         lesson.journeys.iter().for_each(|journey| self.learn_journey(slice, rules, journey));
@@ -276,6 +281,7 @@ impl Knowledge {
     }
 
     fn learn_journey(&mut self, slice: Slice, rules: Rules, journey: &Journey) {
+        self.annex.rules = self.annex.rules.max(rules);
         let (bytes_max, model) = (self.model_bytes_max(), Arc::make_mut(&mut self.model));
         model.age(self.settings.end_of(slice));
         model.learn(journey, rules);
@@ -303,15 +309,28 @@ impl Knowledge {
 
     /// All but the parts.
     pub fn save_head(&self) -> Vec<u8> {
-        format::encode(format::KNOWLEDGE, &(self, self.parts()))
+        match self.annex.rules {
+            Rules::First => format::encode(format::KNOWLEDGE, &(self, self.parts())),
+            Rules::Second => {
+                format::encode(format::SECOND_KNOWLEDGE, &(self, &self.annex, self.parts()))
+            }
+        }
     }
 
     pub fn save_part(&self, number: usize) -> Vec<u8> {
-        format::encode(format::KNOWLEDGE, &self.model.part(number, self.parts()))
+        let part = self.model.part(number, self.parts());
+        match self.annex.rules {
+            Rules::First => format::encode(format::KNOWLEDGE, &part.tiles),
+            Rules::Second => format::encode(format::SECOND_KNOWLEDGE, &part),
+        }
     }
 
     /// Returns knowledge that is not whole until so many parts have been loaded into it.
     pub fn load_head(bytes: &[u8]) -> Result<(Self, usize), FormatError> {
+        if bytes.first() == Some(&format::SECOND_KNOWLEDGE) {
+            let (knowledge, annex, parts) = format::decode(format::SECOND_KNOWLEDGE, bytes)?;
+            return Ok((Self { annex, ..knowledge }, parts));
+        }
         if bytes.first() != Some(&former::KNOWLEDGE) {
             return format::decode(format::KNOWLEDGE, bytes);
         }
@@ -323,8 +342,13 @@ impl Knowledge {
 
     pub fn load_part(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
         let model = Arc::make_mut(&mut self.model);
-        if self.former_bytes == 0 {
-            model.add_part(format::decode(format::KNOWLEDGE, bytes)?);
+        if !self.annex.rules.are_first() {
+            model.add_part(format::decode(format::SECOND_KNOWLEDGE, bytes)?);
+        } else if self.former_bytes == 0 {
+            model.add_part(Part {
+                tiles: format::decode(format::KNOWLEDGE, bytes)?,
+                pairs: Vec::new(),
+            });
         } else {
             // The cluster has no bound yet, and the node is known to have held so much.
             let places: former::Part = format::decode(former::KNOWLEDGE, bytes)?;

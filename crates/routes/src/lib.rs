@@ -21,6 +21,7 @@ mod knowledge;
 pub mod local;
 mod look;
 mod model;
+mod novelty;
 mod plane;
 mod quota;
 mod rules;

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::knowledge::Census;
 use crate::model::Model;
+use crate::rules::Rules;
 
 /// Up to this size, a fleet records whatever may teach the model anything.
 const SMALL_FLEET: u64 = 1 << 17;
@@ -33,6 +34,7 @@ pub(crate) struct Quota {
     /// Whether a trip that starts now may be scored.
     pub scores: bool,
     slice: Slice,
+    rules: Rules,
     turn: i64,
 }
 
@@ -41,7 +43,7 @@ fn draw(of: &[u8], seed: i64) -> u64 {
 }
 
 impl Quota {
-    pub fn new(census: Census, slice: Slice, now_ms: Millis) -> Self {
+    pub fn new(census: Census, slice: Slice, rules: Rules, now_ms: Millis) -> Self {
         let fleet = census.vehicles.max(WHOLE_FLEET);
         let recorders = (WHOLE_FLEET * WHOLE_FLEET / fleet).max(RECORDERS_MIN);
         Self {
@@ -49,6 +51,7 @@ impl Quota {
             odds: (recorders << 32) / fleet,
             scores: census.scorable < SCORED_MAX,
             slice,
+            rules,
             turn: now_ms / TURN_MS,
         }
     }
@@ -61,7 +64,7 @@ impl Quota {
         if self.is_small {
             return true;
         }
-        let (flows, trips) = model.starts(from);
+        let (flows, trips) = model.starts(from, self.rules);
         let district = [from.lat_e7, from.lon_e7].map(|e7| (e7 >> DISTRICT_SHIFT).to_le_bytes());
         let has_turn = draw(district.as_flattened(), self.turn) < self.odds;
         let trickles = trips > 0 && draw(&vehicle.to_le_bytes(), self.slice) < self.odds / TRICKLE;
@@ -76,7 +79,7 @@ mod tests {
 
     /// How many of a fleet's vehicles would record, judged by a sample from all over the map.
     fn recorders(vehicles: u64) -> u64 {
-        let quota = Quota::new(Census { vehicles, ..Census::default() }, 0, 0);
+        let quota = Quota::new(Census { vehicles, ..Census::default() }, 0, Rules::NEWEST, 0);
         let from = |n: i32| Point { lat_e7: n / 300 * 300_000, lon_e7: n % 300 * 300_000 };
         let sample =
             (0..100_000).filter(|&n| quota.records(n as u64, from(n), &Model::default(), true));

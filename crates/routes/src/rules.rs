@@ -25,6 +25,12 @@ impl Rules {
     pub(crate) fn are_first(self) -> bool {
         self == Self::First
     }
+
+    /// How many of the flows that did one thing in one cell a look reads. A trunk road has one for
+    /// nearly every trip, and a jam on it has thousands of looks.
+    pub(crate) fn flows_max(self) -> usize {
+        if self.are_first() { usize::MAX } else { 128 }
+    }
 }
 
 /// The rules of every slice.

@@ -142,13 +142,22 @@ pub(crate) struct Journey {
     pub ends: Ends,
 }
 
-/// How a journey's trail began and ended, in two bits.
+/// How a journey's trail began and ended, in two bits. A third says that it was reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ends(u8);
 
 impl Ends {
     pub fn new(resumed: bool, stayed: bool) -> Self {
         Self(u8::from(resumed) << 1 | u8::from(stayed))
+    }
+
+    pub fn with_report(self, was_reported: bool) -> Self {
+        Self(self.0 | u8::from(was_reported) << 2)
+    }
+
+    /// Whether it was reported for leaving its route.
+    pub fn was_reported(self) -> bool {
+        self.0 & 4 != 0
     }
 
     /// Whether it goes on from an earlier piece of the same trip.

@@ -13,6 +13,8 @@ use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::rules::Rules;
+
 /// The sides of a stretch's square, and of one that marks a way round.
 const MARK_E7: i32 = CELL_E7 / 2;
 const CELL_E7: i32 = (700.0 / METRES_PER_E7) as i32;
@@ -20,6 +22,8 @@ const CELL_E7: i32 = (700.0 / METRES_PER_E7) as i32;
 const BYPASS: u64 = 1 << 49;
 /// The lead that makes a trouble everyone's: a vehicle's own vote, and two more.
 const SHARED_LEAD: i32 = 3;
+/// But until one of them has been reported, it takes so many: a few may be in it together.
+const UNREPORTED_LEAD: i32 = 5;
 /// The lead is capped, so that a few ordinary passes clear a road again.
 const LEAD_MAX: i32 = 8;
 /// So many vehicles standing on one stretch are a queue.
@@ -48,8 +52,10 @@ fn square(point: Point, side_e7: i32) -> u64 {
 }
 
 impl Stretch {
-    /// No road: its heads count the vehicles that have left their company, anywhere.
-    pub const STRAYS: Self = Self { square: 1 << 50, origin: 0 };
+    /// No road: its heads count the vehicles that have left their company anywhere, habitual or not.
+    pub fn strays(is_habitual: bool) -> Self {
+        Self { square: 1 << 50 | u64::from(is_habitual), origin: 0 }
+    }
 
     pub fn new(point: Point, heading: u8) -> Self {
         Self { square: square(point, CELL_E7) | u64::from(heading), origin: 0 }
@@ -66,6 +72,18 @@ pub(crate) enum Trouble {
     Slow,
     Fast,
     Avoided,
+    /// It is reported apart, but shares its lead with slowness.
+    Standing,
+}
+
+impl Trouble {
+    fn lead(self) -> usize {
+        (if self == Self::Standing { Self::Slow } else { self }) as usize
+    }
+
+    fn bit(self) -> u8 {
+        1 << self as u8
+    }
 }
 
 /// What witnesses said of one stretch in one slice.
@@ -75,8 +93,8 @@ pub(crate) struct Votes {
     pub lead: [i32; 3],
     /// The vehicles that stand on a stretch, or that are counted in an area.
     pub heads: u32,
-    /// Earlier releases stored a speed here.
-    pub unused: u8,
+    /// The troubles for which a witness has been reported, a bit for each. Release 0.3.0 stored a speed here.
+    pub reported: u8,
 }
 
 impl Votes {
@@ -84,6 +102,10 @@ impl Votes {
         let mut votes = Self::default();
         votes.lead[trouble as usize] = count;
         votes
+    }
+
+    pub fn of_report(trouble: Trouble) -> Self {
+        Self { reported: trouble.bit(), ..Self::default() }
     }
 }
 
@@ -94,6 +116,7 @@ pub(crate) fn tally(votes: &mut Vec<(Stretch, Votes)>) {
         if stretch == kept {
             sum.lead = [0, 1, 2].map(|at| sum.lead[at] + more.lead[at]);
             sum.heads += more.heads;
+            sum.reported |= more.reported;
         }
         stretch == kept
     });
@@ -102,7 +125,7 @@ pub(crate) fn tally(votes: &mut Vec<(Stretch, Votes)>) {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Condition {
     lead: [u8; 3],
-    unused: u8,
+    reported: u8,
     /// The vehicles counted in the latest two rounds of looks.
     heads: [u16; 2],
     round: i64,
@@ -144,11 +167,18 @@ impl Conditions {
         self.stretches.get(&stretch).filter(|condition| condition.is_remembered(now_ms))
     }
 
-    /// Whether enough vehicles have had the trouble there for it to be no news.
+    /// Whether several vehicles have had the trouble there.
     pub fn is_shared(&self, stretch: Stretch, trouble: Trouble, now_ms: Millis) -> bool {
-        let lead =
-            self.get(stretch, now_ms).map_or(0, |condition| condition.lead[trouble as usize]);
-        i32::from(lead) >= SHARED_LEAD
+        self.get(stretch, now_ms)
+            .is_some_and(|it| i32::from(it.lead[trouble.lead()]) >= SHARED_LEAD)
+    }
+
+    /// Whether the trouble there is no news: one of those who had it was reported, or they are many.
+    pub fn is_old_news(&self, stretch: Stretch, trouble: Trouble, now_ms: Millis) -> bool {
+        self.get(stretch, now_ms).is_some_and(|it| {
+            it.reported & trouble.bit() != 0
+                || i32::from(it.lead[trouble.lead()]) >= UNREPORTED_LEAD
+        })
     }
 
     /// By how many the vehicles that have avoided a stretch lead those that have passed.
@@ -161,7 +191,7 @@ impl Conditions {
     }
 
     /// Takes a slice's tallied votes. In one round, every vehicle is looked at once.
-    pub fn learn(&mut self, votes: &[(Stretch, Votes)], now_ms: Millis, round: i64) {
+    pub fn learn(&mut self, votes: &[(Stretch, Votes)], now_ms: Millis, round: i64, rules: Rules) {
         self.stretches.retain(|_, condition| {
             condition.is_remembered(now_ms)
                 && (condition.lead != [0; 3] || round - condition.round <= 1)
@@ -169,12 +199,12 @@ impl Conditions {
         self.turn_tides(now_ms, round);
         for (stretch, votes) in votes {
             for stretch in std::iter::once(*stretch).chain(tide::wider(*stretch)) {
-                self.add(stretch, votes, now_ms, round);
+                self.add(stretch, votes, now_ms, round, rules);
             }
         }
     }
 
-    fn add(&mut self, stretch: Stretch, votes: &Votes, now_ms: Millis, round: i64) {
+    fn add(&mut self, stretch: Stretch, votes: &Votes, now_ms: Millis, round: i64, rules: Rules) {
         let is_for = votes.heads > 0 || votes.lead.iter().any(|&lead| lead > 0);
         // Marked ways leave room for the rest.
         let room = if stretch.square & BYPASS != 0 { STRETCHES_MAX / 2 } else { STRETCHES_MAX };
@@ -185,6 +215,13 @@ impl Conditions {
         for (lead, more) in condition.lead.iter_mut().zip(votes.lead).filter(|(_, more)| *more != 0)
         {
             *lead = (i32::from(*lead) + more).clamp(0, LEAD_MAX) as u8;
+        }
+        if !rules.are_first() {
+            // A report stands for as long as its trouble does.
+            let troubles = [Trouble::Slow, Trouble::Fast, Trouble::Avoided, Trouble::Standing];
+            let lasting = troubles.into_iter().filter(|it| condition.lead[it.lead()] > 0);
+            condition.reported =
+                (condition.reported | votes.reported) & lasting.map(Trouble::bit).sum::<u8>();
         }
         if is_for {
             condition.heard_ms = now_ms;

@@ -4,7 +4,7 @@ use convoy_core::{TripEvent, TripEventType, Vehicle};
 
 use super::Look;
 use super::company::Verdict;
-use crate::trips::state::{Run, flag};
+use crate::trips::state::{Run, flag, note};
 
 /// Why an episode ended.
 #[derive(Clone, Copy)]
@@ -47,7 +47,8 @@ fn minutes(seconds: f32) -> String {
 impl Look<'_> {
     fn trips_like_it(&self, verdict: Verdict) -> String {
         let bound = if self.destination.is_some() { " to its declared destination" } else { "" };
-        format!("{} trips that came its way{bound}", verdict.trips)
+        let over = if verdict.is_sample { "over " } else { "" };
+        format!("{over}{} trips that came its way{bound}", verdict.trips)
     }
 
     pub(super) fn raise_route(&mut self, verdict: Verdict, is_switch: bool) {
@@ -58,6 +59,7 @@ impl Look<'_> {
         let explanation =
             format!("{off} from where it left the route of {trips}, on a road {road}");
         self.state.set(flag::ROUTE_ALERT, true);
+        self.state.note(note::REPORTED, !self.scene.rules.are_first());
         self.emit(
             TripEventType::RouteStarted,
             if is_switch { "switch" } else { "detour" },

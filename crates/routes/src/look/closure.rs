@@ -1,7 +1,7 @@
 //! Has the vehicle left its route because the road is closed?
 //!
-//! Three vehicles that avoid a stretch close it, whichever way they go round. A quiet road has no
-//! three to spare, so if nobody has got through since, one is enough for a vehicle that goes round
+//! Three vehicles that avoid a stretch close it, whichever way they go round, once one of them has been
+//! reported. Five need no report. A quiet road has no three to spare, so if nobody has got through since, one is enough for a vehicle that goes round
 //! by the very way for which that one was reported, in either direction. Only reported vehicles
 //! mark their way, so such an excuse always leads back to an alert. An excused vehicle stays a
 //! suspect: it is reported after all if it halts, leaves the marked way or stays away too long, or
@@ -40,6 +40,13 @@ impl Look<'_> {
     pub(super) fn testify_avoided(&mut self) {
         for stretch in self.stretches(self.state.fork().0, 1.0) {
             self.vote(stretch, Votes::of(Trouble::Avoided, 1));
+        }
+    }
+
+    /// Lets those who avoid the same road know that it has been reported.
+    pub(super) fn vote_avoidance_reported(&mut self) {
+        for stretch in self.stretches(self.state.fork().0, 1.0) {
+            self.vote_report(stretch, Trouble::Avoided);
         }
     }
 
@@ -83,7 +90,9 @@ impl Look<'_> {
         // Traffic may clip a stretch without being seen on it, so one alone does not close a road.
         let others =
             |stretch| conditions.avoiders(stretch, now_ms).saturating_sub(has_voted.into());
-        let closed = avoided.iter().filter(|&&stretch| others(stretch) >= 2);
+        let closed = avoided.iter().filter(|&&stretch| {
+            others(stretch) >= 2 && self.is_old_news(stretch, Trouble::Avoided)
+        });
         let is_closed = closed.count() >= avoided.len().clamp(1, 2);
         let has_witness = avoided.iter().any(|&stretch| others(stretch) >= 1);
         let is_excused = self.state.streak <= EXCUSED_LOOKS_MAX

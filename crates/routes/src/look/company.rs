@@ -8,14 +8,13 @@
 //! many say much, and the fleet speaks where the origin cannot. Surprise is that chance, in bits.
 
 use convoy_core::Point;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, kind};
+use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, Posting, gallop, kind};
 use crate::plane;
+use crate::rules::Rules;
 
-/// Ranks, from the sharpest.
+/// The sharpest rank and the bluntest. Between them are the trips that passed its origin.
 const STARTED: usize = 0;
-const PASSED_ORIGIN: usize = 1;
 const CAME_ALONG: usize = 2;
 
 /// Trips from elsewhere part ways sooner or later, so a rank of them counts as at most so many.
@@ -28,6 +27,7 @@ const LONE_TRIP: f32 = 0.25;
 const ODD_BITS: f32 = 2.0;
 
 /// What is known of a vehicle's way.
+#[derive(Clone, Copy)]
 pub(super) struct Way {
     pub origin: Point,
     /// Where it was a kilometre or two before.
@@ -39,14 +39,19 @@ pub(super) struct Way {
 
 #[derive(Clone, Copy, Default)]
 struct Member {
+    flow: Flow,
     at_fork: u8,
     /// Its trips at the origin's start, by the origin, and on the way, by rank.
     before: [u8; 3],
     arrives: u8,
     /// Its trips that ended just after the fork, in halves.
     ended: u8,
+    /// Its trips that fell silent on the vehicle's path.
+    faded: u8,
     /// Its trips that did what is being judged.
     alike: u8,
+    /// Its trips there that were reported for their route.
+    reported: u8,
 }
 
 impl Member {
@@ -63,8 +68,14 @@ impl Member {
 
 pub(super) struct Company<'a> {
     model: &'a Model,
-    members: FxHashMap<Flow, Member>,
-    fork: Point,
+    rules: Rules,
+    way: Way,
+    /// In order of flow.
+    members: Vec<Member>,
+    is_sample: bool,
+    /// What [`Self::excuse_ends`] and [`Self::excuse_fades`] were given.
+    ends_before: Option<Point>,
+    path: Vec<Point>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,6 +84,10 @@ pub(super) struct Verdict {
     pub bits: f32,
     /// How many trips it rests on.
     pub trips: u32,
+    /// Whether there are more than those.
+    pub is_sample: bool,
+    /// The most of them that share a habit of its own origin. The first rules count none.
+    pub habit_trips: u32,
     /// Whether any of the fleet has the habit of doing it, in company or not.
     pub is_known: bool,
     /// The flow that did it and is the best to follow, with its trips.
@@ -92,38 +107,89 @@ pub(crate) fn log2(value: f32) -> f32 {
     (value.to_bits() >> 23) as f32 - 127.0 + fraction * (1.0 + 0.346 * (1.0 - fraction))
 }
 
+/// Calls `each` with the members that a list has, and their trips there.
+fn meet(mut members: &mut [Member], mut list: &[Posting], mut each: impl FnMut(&mut Member, u8)) {
+    while let Some((member, &posting)) = members.first_mut().zip(list.first()) {
+        let flow = member.flow;
+        if flow == posting.flow() {
+            each(member, posting.trips());
+        }
+        list = &list[gallop(list, |it| it.flow() < flow)..];
+        list = &list[usize::from(flow == posting.flow())..];
+        let Some(next) = list.first() else { return };
+        let passed = gallop(members, |it| it.flow < next.flow());
+        members = &mut members[passed..];
+    }
+}
+
 impl<'a> Company<'a> {
-    pub fn of(model: &'a Model, way: &Way) -> Self {
-        let (fork, headings) = way.fork;
-        let mut company =
-            Self { model, members: FxHashMap::with_capacity_and_hasher(28, FxBuildHasher), fork };
-        model.postings(fork, if headings == 0 { 1 << kind::START } else { headings }, |posting| {
-            let member = company.members.entry(posting.flow()).or_default();
-            member.at_fork = member.at_fork.max(posting.trips());
-        });
-        if company.members.is_empty() {
-            return company;
-        }
-        company.mark(way.origin, 1 << kind::START, |it| &mut it.before[STARTED]);
-        company.mark(way.origin, kind::DRIVING, |it| &mut it.before[PASSED_ORIGIN]);
-        company.mark(way.passed, kind::DRIVING, |it| &mut it.before[CAME_ALONG]);
-        if let Some(to) = way.destination {
-            company
-                .mark(to, kind::DRIVING | 1 << kind::STAY | 1 << kind::FADE, |it| &mut it.arrives);
-            company.members.retain(|_, member| member.arrives > 0);
-        }
+    pub fn of(model: &'a Model, rules: Rules, way: Way) -> Self {
+        let mut company = Self {
+            model,
+            rules,
+            way,
+            members: Vec::new(),
+            is_sample: false,
+            ends_before: None,
+            path: Vec::new(),
+        };
+        company.gather(None);
         company
     }
 
-    /// Notes how many of each member's trips did one of some things by a point. Returns how many
-    /// of all the fleet's did.
-    fn mark(&mut self, point: Point, kinds: u8, count: impl Fn(&mut Member) -> &mut u8) -> u32 {
-        let mut all = 0;
-        self.model.postings(point, kinds, |posting| {
-            all += u32::from(posting.trips());
-            if let Some(count) = self.members.get_mut(&posting.flow()).map(&count) {
-                *count = posting.trips().max(*count);
+    /// Finds its members. Where too many flows came by the fork, it takes a sample of those, and of the
+    /// flows at each other place that matters, so that the few from one origin or to one exit all count.
+    fn gather(&mut self, judged: Option<(Point, u8)>) {
+        let (Way { origin, passed, fork: (fork, headings), destination }, most) =
+            (self.way, self.rules.flows_max());
+        let at_fork = (fork, if headings == 0 { 1 << kind::START } else { headings });
+        let before = [(origin, 1 << kind::START), (origin, kind::DRIVING), (passed, kind::DRIVING)];
+        let bound_for =
+            destination.map(|to| (to, kind::DRIVING | 1 << kind::STAY | 1 << kind::FADE));
+        let mut flows = Vec::with_capacity(32);
+        self.model.lists(at_fork.0, at_fork.1, |list| {
+            self.is_sample |= list.len() > most;
+            flows.extend(list.iter().take(most).map(|it| it.flow()));
+        });
+        if self.is_sample {
+            for (point, kinds) in before.into_iter().chain(bound_for).chain(judged) {
+                self.model.postings(point, kinds, most, |it| flows.push(it.flow()));
             }
+        }
+        flows.sort();
+        flows.dedup();
+        self.members =
+            Vec::from_iter(flows.into_iter().map(|flow| Member { flow, ..Member::default() }));
+        self.mark(at_fork, |it| &mut it.at_fork);
+        self.members.retain(|member| member.at_fork > 0);
+        if self.members.is_empty() {
+            return;
+        }
+        for (rank, place) in before.into_iter().enumerate() {
+            self.mark(place, |it| &mut it.before[rank]);
+        }
+        if let Some(place) = bound_for {
+            self.mark(place, |it| &mut it.arrives);
+            self.members.retain(|member| member.arrives > 0);
+        }
+        if let Some(to) = self.ends_before {
+            self.excuse_ends(to);
+        }
+        let path = std::mem::take(&mut self.path);
+        self.excuse_fades(path);
+    }
+
+    /// Notes how many of each member's trips did one of some things by a point. Returns how many
+    /// of all the fleet's did, or enough for a habit.
+    fn mark(&mut self, (point, kinds): (Point, u8), count: impl Fn(&mut Member) -> &mut u8) -> u32 {
+        let mut all = 0;
+        self.model.lists(point, kinds, |list| {
+            all +=
+                list.iter().take(HABIT_TRIPS.into()).map(|it| u32::from(it.trips())).sum::<u32>();
+            meet(&mut self.members, list, |member, trips| {
+                let count = count(member);
+                *count = trips.max(*count);
+            });
         });
         all
     }
@@ -131,25 +197,39 @@ impl<'a> Company<'a> {
     /// Takes less notice of the trips that ended between the fork and a point. Where a tracker only fell
     /// silent, nothing is known of where its vehicle went next.
     pub fn excuse_ends(&mut self, to: Point) {
-        let share = (1.5 * CELL_M / self.fork.distance_m(to) as f32).min(1.0);
-        for point in
-            [0.0, share, (2.0 * share).min(1.0)].map(|it| plane::towards(self.fork, to, it))
-        {
+        self.ends_before = Some(to);
+        let (model, members, fork) = (self.model, &mut self.members, self.way.fork.0);
+        let share = (1.5 * CELL_M / fork.distance_m(to) as f32).min(1.0);
+        for point in [0.0, share, (2.0 * share).min(1.0)].map(|it| plane::towards(fork, to, it)) {
             for (kind, halves) in [(kind::STAY, 1), (kind::FADE, 2)] {
-                self.model.postings(point, 1 << kind, |posting| {
-                    self.members.entry(posting.flow()).and_modify(|member| {
-                        member.ended = member.ended.max(halves * posting.trips());
-                    });
+                model.lists(point, 1 << kind, |list| {
+                    meet(members, list, |it, trips| it.ended = it.ended.max(halves * trips));
                 });
             }
         }
     }
 
+    /// Takes no notice of the trips that faded on the vehicle's own path from the fork, as the pieces of
+    /// trips that are still under way do. Those of one flow may end in many cells.
+    pub fn excuse_fades(&mut self, path: Vec<Point>) {
+        self.model.lists_along(&path, 1 << kind::FADE, |list| {
+            meet(&mut self.members, list, |it, trips| it.faded = it.faded.saturating_add(trips));
+        });
+        self.path = path;
+    }
+
     /// Judges doing one of some things by a point.
     pub fn judge(&mut self, point: Point, kinds: u8) -> Verdict {
-        self.members.values_mut().for_each(|member| member.alike = 0);
-        let is_known = self.mark(point, kinds, |it| &mut it.alike) >= HABIT_TRIPS.into();
-        Verdict { at: point, ..self.weigh(is_known) }
+        if self.is_sample {
+            self.gather(Some((point, kinds)));
+        }
+        self.members.iter_mut().for_each(|member| (member.alike, member.reported) = (0, 0));
+        let mut all = self.mark((point, kinds), |it| &mut it.alike);
+        if kinds & kind::DRIVING != 0 && self.members.iter().any(|it| it.alike == HABIT_TRIPS - 1) {
+            all =
+                all.saturating_sub(self.mark((point, 1 << kind::REPORTED), |it| &mut it.reported));
+        }
+        Verdict { at: point, ..self.weigh(all >= HABIT_TRIPS.into()) }
     }
 
     /// Judges being at a real fix, which unlike a reckoned position must lie on their very street.
@@ -158,17 +238,29 @@ impl<'a> Company<'a> {
     }
 
     fn weigh(&self, is_known: bool) -> Verdict {
-        // In sixteenths of a trip, so that the sums do not depend on the table's order.
-        let (mut counts, mut best) = ([[0u32; 2]; 3], None);
-        for (&flow, member) in &self.members {
+        // In sixteenths of a trip.
+        let (mut counts, mut habit_trips, mut best) = ([[0u32; 2]; 3], 0, None);
+        for member in &self.members {
             let ((rank, trips), at_fork) = (member.voice(), 2 * u32::from(member.at_fork));
-            let going_on = at_fork.saturating_sub(member.ended.into());
-            let alike = 16 * u32::from(member.alike.min(trips));
+            let going_on =
+                at_fork.saturating_sub(u32::from(member.ended).max(2 * u32::from(member.faded)));
+            // Two trips that were both reported are no better a precedent than one.
+            let is_doubtful = member.alike == HABIT_TRIPS - 1 && member.reported >= member.alike;
+            let alike = 16 * u32::from((member.alike - u8::from(is_doubtful)).min(trips));
+            if rank == STARTED && member.at_fork >= HABIT_TRIPS && !self.rules.are_first() {
+                habit_trips = habit_trips.max(member.at_fork.into());
+            }
             counts[rank][0] += alike;
             counts[rank][1] += alike.max(16 * u32::from(trips) * going_on / at_fork);
             if member.alike > 0 {
                 let is_habit = member.alike >= HABIT_TRIPS;
-                best = best.max(Some((trips > 0, is_habit, CAME_ALONG - rank, member.alike, flow)));
+                best = best.max(Some((
+                    trips > 0,
+                    is_habit,
+                    CAME_ALONG - rank,
+                    member.alike,
+                    member.flow,
+                )));
             }
         }
         let trips = (counts.iter().map(|[_, all]| all).sum::<u32>() + 8) / 16;
@@ -185,9 +277,11 @@ impl<'a> Company<'a> {
             chance = (alike.min(all) + chance) / (all + 1.0);
         }
         Verdict {
-            at: self.fork,
+            at: self.way.fork.0,
             bits: -log2(chance),
             trips,
+            is_sample: self.is_sample,
+            habit_trips,
             is_known,
             guide: best.map(|(.., trips, flow)| (flow, trips)),
         }

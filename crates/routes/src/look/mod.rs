@@ -20,14 +20,14 @@ use convoy_detect::track;
 use self::alert::Ending;
 pub(crate) use self::company::log2;
 pub(crate) use self::tracker::Sighting;
-use crate::conditions::{Conditions, Stretch, Votes, tide};
+use crate::conditions::{Conditions, Stretch, Trouble, Votes, tide};
 use crate::knowledge::{Knowledge, Report, round_slices};
 use crate::model::{HABIT_TRIPS, Model, heading, headings, kind};
 use crate::plane;
 use crate::quota::Quota;
 use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Mark, Step, Trail};
-use crate::trips::state::{State, flag};
+use crate::trips::state::{State, flag, note};
 use crate::trips::{Batch, Episodes, Fleet, Note};
 
 /// A parked vehicle has left once it is this far away. Parked trackers drift.
@@ -38,6 +38,8 @@ const MOVE_M: f32 = 100.0;
 const PAUSE_S: u16 = 60;
 /// A stop this long ends a trip, or is a halt.
 const STOP_S: u16 = 240;
+/// A halt excuses others only after this long, when those that came with it have had their alerts.
+const HALT_KNOWN_S: u16 = STOP_S + 120;
 /// Even a halt or a queue ends the trip after this long.
 const HALT_S_MAX: u16 = 3_600;
 const SILENCE_S: u16 = 300;
@@ -67,7 +69,8 @@ pub(crate) struct Scene<'a> {
     /// One look in so many at a vehicle that is on time counts it, for all of them.
     sample_looks: u32,
     quota: Quota,
-    novelty_bits: f32,
+    /// Among the vehicles from an origin without habits, and among the others.
+    novelty_bits: [f32; 2],
     waits_for_ends: bool,
     batch: &'a Batch,
     /// The length of the view that the latest look asked for, if it did.
@@ -94,7 +97,7 @@ impl<'a> Scene<'a> {
             model: knowledge.model(),
             conditions: &knowledge.conditions,
             sample_looks: tide::sample_looks(knowledge.census().travelling),
-            quota: Quota::new(knowledge.census(), slice, settings.end_of(slice)),
+            quota: Quota::new(knowledge.census(), slice, rules, settings.end_of(slice)),
             novelty_bits: knowledge.novelty_bits(),
             waits_for_ends: knowledge.waits_for_ends,
             batch,
@@ -156,6 +159,8 @@ struct Move {
     length_m: f32,
     /// The time that it took, counting only the start of a long stop.
     span_s: u16,
+    /// And that time in full.
+    whole_s: u16,
     /// The stretches that it started and ended on.
     stretches: [Stretch; 2],
     /// The headings of the move before, and of this one.
@@ -214,7 +219,7 @@ impl<'a> Look<'a> {
             if is_silent {
                 self.end_trip(Ending::Silent);
             } else {
-                let is_scorable = self.has_company() && self.state.is_scorable();
+                let is_scorable = self.has_company() && self.state.is(note::SCORABLE);
                 self.report.lesson.census.travelling += 1;
                 self.report.lesson.census.scorable += u64::from(is_scorable);
             }
@@ -238,13 +243,25 @@ impl<'a> Look<'a> {
             self.state.still_s = self.state.still_s.saturating_add(self.scene.look_s + missed_s);
             return self.stand(self.state.still_s);
         }
+        if self.state.has(flag::HALT_ALERT) {
+            self.tell_of_halt();
+        }
         let still_s = std::mem::take(&mut self.state.still_s);
         let (from, left) = (self.state.anchor(), self.stretch());
         let headings = [self.state.headings(), headings(offset)];
         self.state.set_anchor(to);
         self.state.set_headings(heading(offset), headings[1]);
         let span_s = still_s.min(pace::STILL_S_MAX) + missed_s + self.scene.look_s;
-        let step = Move { from, to, length_m, span_s, stretches: [left, self.stretch()], headings };
+        let whole_s = still_s.saturating_add(missed_s + self.scene.look_s);
+        let step = Move {
+            from,
+            to,
+            length_m,
+            span_s,
+            whole_s,
+            stretches: [left, self.stretch()],
+            headings,
+        };
         if self.state.has(flag::HALT_ALERT) {
             self.end_pace_alert(Ending::Moving);
         }
@@ -284,10 +301,12 @@ impl<'a> Look<'a> {
             return;
         }
         self.state.set(flag::SCORED, scene.quota.scores);
+        let has_habits = !scene.rules.are_first() && scene.model.has_habits(anchor, scene.rules);
+        self.state.note(note::HABITUAL, has_habits);
         if !scene.quota.records(self.hash, anchor, scene.model, has_rested) {
             return;
         }
-        let is_familiar = scene.model.starts(anchor).1 >= FAMILIAR_TRIPS;
+        let is_familiar = scene.model.starts(anchor, scene.rules).1 >= FAMILIAR_TRIPS;
         self.state.set(flag::PIECEWISE, !is_familiar && !scene.waits_for_ends);
         let fixes = self.fixes_so_far();
         let at_anchor = fixes.iter().rfind(|fix| fix.point.distance_m(anchor) < f64::from(MOVE_M));
@@ -315,7 +334,12 @@ impl<'a> Look<'a> {
             let held_up = self.state.has(flag::HELD_UP);
             let is_resumed =
                 self.state.has(flag::PIECEWISE) && trail.first.point != self.state.origin;
-            let ends = Ends::new(is_resumed, self.state.still_s >= PAUSE_S);
+            let ends = Ends::new(is_resumed, self.state.still_s >= PAUSE_S)
+                .with_report(self.state.is(note::REPORTED));
+            self.state.note(
+                note::REPORTED,
+                self.state.is(note::REPORTED) && self.state.has(flag::ROUTE_ALERT),
+            );
             self.report.lesson.journeys.push(Journey { vehicle: self.hash, trail, held_up, ends });
             self.drop_trail();
         }
@@ -330,6 +354,9 @@ impl<'a> Look<'a> {
             return self.end_trip(Ending::Parked);
         }
         if self.state.has(flag::HALT_ALERT) {
+            if stopped_s >= HALT_KNOWN_S {
+                self.tell_of_halt();
+            }
             return;
         }
         let (model, anchor) = (self.scene.model, self.state.anchor());
@@ -351,12 +378,22 @@ impl<'a> Look<'a> {
         if stopped_s < STOP_S || is_queueing {
             return;
         }
-        if !self.is_news(verdict.bits + HALT_BITS) {
+        let retreat_bits = if self.scene.rules.are_first() { 0.0 } else { self.retreat_bits() };
+        if !self.is_news(verdict, HALT_BITS + retreat_bits) {
             self.end_trip(if verdict.is_known { Ending::Arrived } else { Ending::Parked });
         } else if !self.fixes().is_empty() {
-            // The model still hears of the stop, so that one that recurs becomes usual.
-            self.finish_trail();
+            if self.scene.rules.are_first() {
+                self.finish_trail();
+            }
             self.raise_halt(stopped_s, verdict);
+        }
+    }
+
+    /// Lets a reported halt excuse others. The model hears of it, so that one that recurs becomes usual.
+    fn tell_of_halt(&mut self) {
+        if !self.scene.rules.are_first() {
+            self.finish_trail();
+            self.vote_report(self.stretch(), Trouble::Standing);
         }
     }
 
@@ -394,6 +431,19 @@ impl<'a> Look<'a> {
 
     fn vote(&mut self, stretch: Stretch, votes: Votes) {
         self.report.lesson.votes.push((stretch, votes));
+    }
+
+    /// Lets others in the same trouble on a stretch know that it has been reported.
+    fn vote_report(&mut self, stretch: Stretch, trouble: Trouble) {
+        if !self.scene.rules.are_first() {
+            self.vote(stretch, Votes::of_report(trouble));
+        }
+    }
+
+    /// Whether vehicles that share a trouble on a stretch may excuse each other.
+    fn is_old_news(&self, stretch: Stretch, trouble: Trouble) -> bool {
+        let scene = self.scene;
+        scene.rules.are_first() || scene.conditions.is_old_news(stretch, trouble, scene.now_ms)
     }
 
     /// The vehicle's sound fixes, which may run past the slice's end.

@@ -29,6 +29,8 @@ const WITNESS_DEVIATIONS: f32 = 1.5;
 const TIDE_MARGIN: f32 = 1.15;
 /// A move is credited with at most this multiple of its time, as where others often wait.
 const CREDIT_MAX: f32 = 2.5;
+/// Less of a gain over a view's fixes may be noise.
+const CREEP_M_MIN: f64 = 25.0;
 
 impl Run {
     /// How far it is slower than drivers commonly are or, if negative, quicker.
@@ -144,23 +146,36 @@ impl Look<'_> {
         let (run, is_slow) = (self.state.run, trouble == Trouble::Slow);
         self.testify(step.stretches[1], trouble);
         if self.state.has(flag::PACE_ALERT) {
+            self.vote_report(step.stretches[1], trouble);
             // However long the alert lasts, a few usual minutes end it.
             let most_s = RECOVERY_S[usize::from(is_slow)];
             self.state.run = run.scaled((most_s / run.excess_s().abs()).min(1.0));
-        } else if step.stretches.iter().any(|&stretch| self.is_shared(stretch, trouble)) {
+        } else if step.stretches.iter().any(|&stretch| self.excuses(stretch, trouble)) {
             self.state.set(flag::HELD_UP, self.state.has(flag::HELD_UP) || is_slow);
             self.state.run = run.scaled((WITNESS_S / run.excess_s().abs()).min(1.0));
         } else if let [least_s, most_s] = run.range_s()
             && !(least_s..=most_s).contains(&f32::from(run.took_s))
         {
-            // Reckoning from a standing tracker's noise looks like crawling.
-            match self.fixes() {
-                [first, .., last] if first.point.distance_m(last.point) >= f64::from(MOVE_M) => {
-                    self.raise_pace(is_slow)
-                }
-                _ => self.state.run = Run::default(),
+            if self.has_really_moved(step) {
+                self.vote_report(step.stretches[1], trouble);
+                self.raise_pace(is_slow);
+            } else {
+                self.state.run = Run::default();
             }
         }
+    }
+
+    /// Reckoning from a standing tracker's noise looks like crawling. But the fixes of a vehicle that
+    /// creeps lead the way of its move, at about its speed.
+    fn has_really_moved(&self, step: &Move) -> bool {
+        let [first, .., last] = self.fixes() else { return false };
+        let gained_m = step.from.distance_m(last.point) - step.from.distance_m(first.point);
+        let due_m = f64::from(step.length_m) * (last.time_ms - first.time_ms) as f64
+            / (1e3 * f64::from(step.whole_s));
+        let creeps = step.from.distance_m(last.point) >= f64::from(MOVE_M)
+            && gained_m >= CREEP_M_MIN.max(due_m / 2.0);
+        first.point.distance_m(last.point) >= f64::from(MOVE_M)
+            || creeps && !self.scene.rules.are_first()
     }
 
     /// Has the vehicle counted for the tide of its area: always if it is late, and else now and then.
@@ -184,7 +199,16 @@ impl Look<'_> {
                 && scene.conditions.has_queue(stretch, scene.now_ms, scene.round)
     }
 
-    /// Counts the vehicle as standing on its stretch. Returns whether that is a jam. Only a vehicle
+    /// Whether what others meet on a stretch makes its own trouble there no news.
+    fn excuses(&self, stretch: Stretch, trouble: Trouble) -> bool {
+        let scene = self.scene;
+        scene.conditions.is_shared(stretch, trouble, scene.now_ms)
+            && self.is_old_news(stretch, trouble)
+            || trouble != Trouble::Fast
+                && scene.conditions.has_queue(stretch, scene.now_ms, scene.round)
+    }
+
+    /// Counts the vehicle as standing on its stretch. Returns whether a jam excuses it. Only a vehicle
     /// with company can start a count: nobody else's stop needs an excuse.
     pub(super) fn queue(&mut self, may_start: bool) -> bool {
         let stretch = self.stretch();
@@ -196,6 +220,8 @@ impl Look<'_> {
         }
         let is_jam = self.is_shared(stretch, Trouble::Slow);
         self.state.set(flag::HELD_UP, self.state.has(flag::HELD_UP) || is_jam);
-        is_jam
+        // Those who stand with a vehicle that is off its route may have left it together.
+        self.excuses(stretch, Trouble::Standing)
+            && (self.scene.rules.are_first() || !self.state.has(flag::ROUTE_ALERT))
     }
 }

@@ -12,9 +12,10 @@ use super::company::{Company, Verdict, Way};
 use super::pace::DRIVER_FACTOR;
 use super::{Look, Move, PAUSE_S};
 use crate::conditions::{Stretch, Votes};
-use crate::model::{CELL_M, Flow, HABIT_TRIPS, Road, STRETCH_M, Usual, headings, kind};
+use crate::model::{CELL_M, Flow, HABIT_TRIPS, Road, STRETCH_M, Usual, headings, kind, opposite};
+use crate::novelty::Novelty;
 use crate::plane;
-use crate::trips::state::flag;
+use crate::trips::state::{flag, note};
 
 /// The evidence that raises an alert, in a fleet of middling novelty: a chance of about 1 in 90.
 const NEWS_BITS: f32 = 6.5;
@@ -68,6 +69,7 @@ impl<'a> Look<'a> {
                 |(flow, trips)| self.scene.model.find(flow, trips, step.to, step.headings[1]);
             if let Some(road) = guide.and_then(find) {
                 self.pass(step.to);
+                let road = road.filter(|_| self.scene.rules.are_first());
                 return road.and_then(Road::usual).or_else(|| self.usual(step));
             }
             self.state.set_fork(step.from, step.headings[0]);
@@ -80,6 +82,7 @@ impl<'a> Look<'a> {
                 step,
                 Verdict { trips: HABIT_TRIPS.into(), guide, ..Verdict::default() },
             );
+            self.state.note(note::ASTRAY, false);
             return self.usual(step);
         }
         self.ask_company(step, was_hidden).then(|| self.usual(step))?
@@ -91,6 +94,9 @@ impl<'a> Look<'a> {
         let mut verdict = company.judge(step.to, step.headings[1]);
         if verdict.is_odd() {
             company.excuse_ends(step.to);
+            if !self.scene.rules.are_first() && !self.state.has(flag::ROUTE_ALERT) {
+                company.excuse_fades(self.path_from_fork(step));
+            }
             verdict = company.judge(step.to, step.headings[1]);
         }
         if self.state.has(flag::ROUTE_ALERT) {
@@ -103,7 +109,17 @@ impl<'a> Look<'a> {
             && fork.distance_m(step.to) > SUSPECT_M_MAX
             && (are_first || self.state.streak >= SUSPECT_LOOKS_MIN);
         let is_clear = !verdict.is_odd() && self.state.uncharted_m < UNCHARTED_M[0];
+        // Its company may all have ended, as the pieces of trips that are still under way do.
+        let is_alone = verdict.trips == 0 && !are_first;
+        if is_alone {
+            self.state.uncharted_m = 0;
+        }
+        if has_gone_its_way && !is_clear && self.state.has(flag::STRAYED) && verdict.habit_trips > 0
+        {
+            self.state.note(note::ASTRAY, true);
+        }
         if is_clear
+            || is_alone
             || has_gone_its_way
             || was_hidden
                 && self.state.streak == 0
@@ -113,7 +129,7 @@ impl<'a> Look<'a> {
             self.take_guide(step, verdict);
             return true;
         }
-        let behind = (fork_headings << 2 | fork_headings >> 2) & kind::DRIVING;
+        let behind = opposite(fork_headings);
         let nearer_m = match step.headings[1] & !behind {
             0 => f64::from(step.length_m),
             _ => fork.distance_m(step.from) - fork.distance_m(step.to),
@@ -122,6 +138,18 @@ impl<'a> Look<'a> {
         self.state.streak = self.state.streak.saturating_add(1);
         self.suspect(&mut company);
         false
+    }
+
+    /// Its way since the fork, by real fixes once it has been a suspect for a look.
+    fn path_from_fork(&self, step: &Move) -> Vec<Point> {
+        let mut path = vec![self.state.fork().0];
+        if self.state.streak > 0 {
+            let (scene, looks) = (self.scene, i64::from(self.state.streak));
+            let since_ms = scene.now_ms - looks * i64::from(scene.look_s) * 1_000;
+            path.extend(track_since(self.fixes_so_far(), since_ms, LEG_M));
+        }
+        path.push(step.to);
+        path
     }
 
     /// Whether a move out of sight left it time to call where its company does, and so to end its trip.
@@ -166,7 +194,7 @@ impl<'a> Look<'a> {
     fn own_flow(&self, step: &Move) -> Option<(Flow, u8)> {
         let (model, mut best) = (self.scene.model, None);
         let drives = |flow, point, kinds| model.find(flow, HABIT_TRIPS, point, kinds).is_some();
-        model.postings(self.state.origin, 1 << kind::START, |it| {
+        model.postings(self.state.origin, 1 << kind::START, self.scene.rules.flows_max(), |it| {
             if best.is_none_or(|(_, trips)| trips < it.trips())
                 && it.trips() >= HABIT_TRIPS
                 && drives(it.flow(), step.to, step.headings[1])
@@ -179,7 +207,12 @@ impl<'a> Look<'a> {
     }
 
     fn usual(&self, step: &Move) -> Option<Usual> {
-        self.scene.model.usual(step.to, step.headings[1])
+        let scene = self.scene;
+        if scene.rules.are_first() {
+            return scene.model.usual(step.to, step.headings[1]);
+        }
+        let took_s = f32::from(step.span_s) * STRETCH_M / step.length_m;
+        scene.model.usual_for(step.to, plane::spot(step.from, step.to), scene.now_ms, took_s)
     }
 
     /// Notes that it has come to a point by a usual road.
@@ -195,12 +228,12 @@ impl<'a> Look<'a> {
     }
 
     pub(super) fn company(&self) -> Company<'a> {
-        Company::of(self.scene.model, &self.way())
+        Company::of(self.scene.model, self.scene.rules, self.way())
     }
 
     fn take_guide(&mut self, step: &Move, verdict: Verdict) {
         self.state.set_guide(verdict.guide);
-        self.state.set_scorable(verdict.trips >= SCORABLE_TRIPS);
+        self.state.note(note::SCORABLE, verdict.trips >= SCORABLE_TRIPS);
         if self.state.excused != 0 {
             self.warn_oncoming(step.to);
         }
@@ -235,17 +268,33 @@ impl<'a> Look<'a> {
 
     /// What its way since the fork adds to the surprise of leaving a company of so many trips.
     fn more_bits(&self, trips: u32) -> f32 {
-        // A new road mostly leads onward, and a detour has to come back.
-        let retreat = f32::from(self.state.retreat_m) / RETREAT_M;
         let uncharted = f32::from(self.state.uncharted_m) / f32::from(UNCHARTED_M[2]);
-        retreat.min(1.0) * RETREAT_BITS
-            + uncharted.min(1.0) * UNCHARTED_BITS.min(2.0 * trips as f32)
+        self.retreat_bits() + uncharted.min(1.0) * UNCHARTED_BITS.min(2.0 * trips as f32)
+    }
+
+    /// A new road mostly leads onward, and a detour has to come back. A usual way home may wind as it likes.
+    pub(super) fn retreat_bits(&self) -> f32 {
+        if self.state.retreat_m > 0 && !self.scene.rules.are_first() && self.is_on_way_home() {
+            return 0.0;
+        }
+        (f32::from(self.state.retreat_m) / RETREAT_M).min(1.0) * RETREAT_BITS
+    }
+
+    /// Whether trips that end at its origin have the habit of driving where it is, in the other direction.
+    fn is_on_way_home(&self) -> bool {
+        let (model, ends, mut trips) = (self.scene.model, 1 << kind::STAY | 1 << kind::FADE, 0);
+        let (at, behind) = (self.state.anchor(), opposite(self.state.headings()));
+        model.postings(self.state.origin, ends, self.scene.rules.flows_max(), |it| {
+            let some = it.trips().min(HABIT_TRIPS);
+            trips += model.find(it.flow(), some, at, behind).map_or(0, |_| u32::from(some));
+        });
+        trips >= HABIT_TRIPS.into()
     }
 
     fn suspect(&mut self, company: &mut Company) {
         let (has_strayed, most) =
             (self.state.has(flag::STRAYED), company.judge(self.position(), 0));
-        if has_strayed && !self.is_news(most.bits + self.more_bits(most.trips)) {
+        if has_strayed && !self.is_news(most, self.more_bits(most.trips)) {
             return;
         }
         let is_odd = |it: &Verdict| it.is_odd() || self.state.uncharted_m >= UNCHARTED_M[1];
@@ -253,7 +302,7 @@ impl<'a> Look<'a> {
         if !has_strayed {
             self.state.set(flag::STRAYED, true);
             self.vote(
-                Stretch::STRAYS,
+                Stretch::strays(self.state.is(note::HABITUAL)),
                 Votes {
                     heads: (verdict.bits < NOVEL_BITS_MAX
                         && verdict.trips >= SCORABLE_TRIPS
@@ -264,7 +313,7 @@ impl<'a> Look<'a> {
             );
             self.testify_avoided();
         }
-        if !self.is_news(verdict.bits + self.more_bits(verdict.trips)) {
+        if !self.is_news(verdict, self.more_bits(verdict.trips)) {
             return;
         }
         let is_switch =
@@ -274,13 +323,17 @@ impl<'a> Look<'a> {
         }
         if !self.is_excused(has_strayed) {
             self.raise_route(verdict, is_switch);
+            self.vote_avoidance_reported();
         }
         self.mark_way();
     }
 
-    /// The one decision: whether so much surprise is worth an alert, in a fleet as regular as this one.
-    pub(super) fn is_news(&self, bits: f32) -> bool {
-        let novelty_bits = self.scene.novelty_bits;
+    /// The one decision: whether a verdict and some more surprise are worth an alert, among vehicles as
+    /// regular as this one.
+    pub(super) fn is_news(&self, verdict: Verdict, more_bits: f32) -> bool {
+        let (bits, among) = (verdict.bits + more_bits, usize::from(self.state.is(note::HABITUAL)));
+        let novelty_bits =
+            self.scene.novelty_bits[among].min(Novelty::bits_max(verdict.habit_trips));
         match self.destination {
             // Most of a fleet's novelty is new destinations.
             Some(_) => bits + DECLARED_BITS >= NEWS_BITS + novelty_bits / 3.0,
@@ -310,10 +363,25 @@ impl<'a> Look<'a> {
             self.state.set_fork(self.state.anchor(), self.state.headings());
         }
         let (anchor, stops) = (self.state.anchor(), 1 << kind::STAY | 1 << kind::START);
-        let verdict = self.company().judge(anchor, stops);
+        let judge = |way| {
+            let mut company = Company::of(self.scene.model, self.scene.rules, way);
+            if !self.scene.rules.are_first() {
+                // Trips that fell silent here may have stopped, with their trackers switched off.
+                company.excuse_fades(vec![anchor; 2]);
+            }
+            company.judge(anchor, stops)
+        };
+        let verdict = judge(self.way());
         // By whatever way it came, it may stop where trips from its origin do.
         let way = Way { fork: (self.state.origin, 0), destination: None, ..self.way() };
-        let alike = Company::of(self.scene.model, &way).judge(anchor, stops);
-        if alike.guide.is_some() && alike.bits < verdict.bits { alike } else { verdict }
+        let alike = judge(way);
+        // Falling in with other trips does not make it less odd to stop where nobody does.
+        let is_astray =
+            self.state.is(note::ASTRAY) && !verdict.is_known && alike.bits > verdict.bits;
+        if is_astray || alike.guide.is_some() && alike.bits < verdict.bits {
+            alike
+        } else {
+            verdict
+        }
     }
 }

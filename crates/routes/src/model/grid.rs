@@ -93,6 +93,14 @@ pub(crate) fn heading([east, north]: Spot) -> u8 {
     if east.abs() >= north.abs() { 2 * u8::from(east < 0.0) } else { 1 + 2 * u8::from(north < 0.0) }
 }
 
+/// Where a line through a place within a cell crosses the cell's middle, sideways to a heading, in 256ths
+/// of a cell. That tells parallel streets apart.
+pub(crate) fn across(within: [i32; 2], direction: Spot, heading: u8) -> i16 {
+    let [along, aside] = if heading.is_multiple_of(2) { [0, 1] } else { [1, 0] };
+    let slope = (direction[aside] / direction[along]).clamp(-3.0, 3.0);
+    (within[aside] as f32 - slope * (within[along] - 128) as f32) as i16
+}
+
 /// The headings that the road of a move may have, a bit for each.
 pub(crate) fn headings([east, north]: Spot) -> u8 {
     let least = SIDEWAYS_SHARE * east.abs().max(north.abs());
@@ -100,6 +108,11 @@ pub(crate) fn headings([east, north]: Spot) -> u8 {
         .zip([east, north, -east, -north])
         .map(|(bit, metres)| u8::from(metres >= least) << bit)
         .sum()
+}
+
+/// The opposites of a set of headings.
+pub(crate) fn opposite(headings: u8) -> u8 {
+    (headings << 2 | headings >> 2) & 15
 }
 
 #[cfg(test)]

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Model;
-use super::grid::{CELL_M, Cell, TileId, heading, patch};
+use super::grid::{CELL_M, Cell, TileId, across, heading, patch};
+use super::pair::Passage;
 use super::tile::{FLOW_BITS, Flow, Visit, kind, slot};
 use crate::plane::{self, Spot};
 use crate::rules::Rules;
@@ -25,6 +26,7 @@ const LEG_M_MAX: f32 = 2_500.0;
 struct Sample {
     cell: Cell,
     visit: Visit,
+    across: i16,
     /// From the trip's start.
     spot: Spot,
     along_m: f32,
@@ -47,8 +49,9 @@ fn samples(marks: &[Mark]) -> Vec<Sample> {
                 visit: Visit {
                     slot: slot(cell.index, heading(offset)),
                     patches: patch(within),
-                    took_s: None,
+                    passage: None,
                 },
+                across: across(within.map(i32::from), offset, heading(offset)),
                 spot: plane::between(start, end, share),
                 along_m: gone_m + share * length_m,
                 time_s: from_s + share * (to_s - from_s),
@@ -57,6 +60,10 @@ fn samples(marks: &[Mark]) -> Vec<Sample> {
         (start, gone_m) = (end, gone_m + length_m);
     }
     samples
+}
+
+fn without_road(cell: Cell, kind: u8) -> (TileId, Visit) {
+    (cell.tile, Visit { slot: slot(cell.index, kind), patches: 0, passage: None })
 }
 
 /// What a trip did in each cell, once, in order of tile.
@@ -76,16 +83,21 @@ fn visits(marks: &[Mark], ends: Ends, is_timed: bool, rules: Rules) -> Vec<(Tile
         let is_open_road =
             to.along_m >= YARD_M + STRETCH_M / 2.0 && to.along_m <= length_m - YARD_M / 2.0;
         let took_s = (to.time_s - from.time_s) * STRETCH_M / chord_m.max(STRETCH_M / 4.0);
-        let took_s = (is_timed && is_open_road).then_some(took_s);
+        let time_ms = marks[0].time_ms + (to.time_s * 1e3) as i64;
+        let passage =
+            (is_timed && is_open_road).then_some(Passage { across: to.across, time_ms, took_s });
         let patches = run.iter().fold(0, |all, sample| all | sample.visit.patches);
-        visits.push((to.cell.tile, Visit { took_s, patches, ..to.visit }));
+        visits.push((to.cell.tile, Visit { passage, patches, ..to.visit }));
+        if ends.was_reported() {
+            visits.push(without_road(to.cell, kind::REPORTED));
+        }
     }
     let start = (!ends.resumed()).then_some((marks[0], kind::START));
     let end = (marks[marks.len() - 1], if ends.stayed() { kind::STAY } else { kind::FADE });
     for (cell, kind) in
         start.into_iter().chain([end]).map(|(mark, kind)| (Cell::of(mark.point), kind))
     {
-        visits.push((cell.tile, Visit { slot: slot(cell.index, kind), patches: 0, took_s: None }));
+        visits.push(without_road(cell, kind));
     }
     visits.sort_by_key(|(tile, visit)| (*tile, visit.slot));
     visits.dedup_by(|(tile, again), (first_tile, first)| {
@@ -122,7 +134,12 @@ impl Model {
         for visits in by_tile() {
             let tile = Arc::make_mut(self.tiles.entry(visits[0].0).or_default());
             self.bytes -= if tile.postings.is_empty() { 0 } else { tile.bytes() };
-            visits.iter().for_each(|(_, visit)| tile.add(*visit, flow, trips));
+            for &(_, visit) in visits {
+                if !rules.are_first() {
+                    tile.sort(visit);
+                }
+                tile.add(visit, flow, trips);
+            }
             self.bytes += tile.bytes();
         }
     }

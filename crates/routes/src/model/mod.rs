@@ -10,6 +10,7 @@
 
 mod grid;
 mod learn;
+mod pair;
 mod paths;
 mod tile;
 
@@ -21,11 +22,15 @@ use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::grid::{CELL_M, heading, headings};
-use self::grid::{Cell, TileId, patch};
+pub(crate) use self::grid::{CELL_M, heading, headings, opposite};
+use self::grid::{Cell, TileId, across, patch};
 pub(crate) use self::learn::{STRETCH_M, YARD_M};
-pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Road, Usual, kind};
+use self::pair::{Pair, Passage};
+pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Road, Usual, gallop, kind};
 use self::tile::{Tile, slot};
+use crate::format;
+use crate::plane::{self, Spot};
+use crate::rules::Rules;
 
 /// So many trips make a way or a stop a habit.
 pub(crate) const HABIT_TRIPS: u8 = 3;
@@ -34,6 +39,9 @@ const DAY_MS: Millis = 86_400_000;
 const HALF_LIFE_DAYS: i64 = 28;
 /// A full model looks for rare postings in one part in so many of its flows at a time.
 const EVICTION_PARTS: u32 = 8;
+
+/// A street through any of these places beside a point may be the point's, in 256ths of a cell.
+const NEARBY: [[i32; 2]; 4] = [[32, 32], [-32, -32], [32, -32], [-32, 32]];
 
 /// Serialising it leaves out its tiles, which are saved in [parts](Model::part).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,8 +57,18 @@ pub struct Model {
     pub(crate) former_places: Arc<BTreeMap<u32, Point>>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Part(Vec<(TileId, Arc<Tile>)>);
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub tiles: Tiles,
+    /// For each of those, unless none can have any.
+    pub pairs: Vec<Pairs>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tiles(Vec<(TileId, Arc<Tile>)>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pairs(#[serde(with = "format::plain")] Vec<Pair>);
 
 /// The kinds in a set.
 #[inline]
@@ -76,22 +94,60 @@ impl Model {
     /// One of `count` shares of its tiles.
     pub(crate) fn part(&self, number: usize, count: usize) -> Part {
         let tiles = self.tiles.iter().filter(|(id, _)| **id as usize % count == number);
-        Part(tiles.map(|(id, tile)| (*id, tile.clone())).collect())
+        let each =
+            |(id, tile): (&TileId, &Arc<Tile>)| ((*id, tile.clone()), Pairs(tile.pairs.clone()));
+        let (tiles, pairs) = tiles.map(each).unzip();
+        Part { tiles: Tiles(tiles), pairs }
     }
 
-    pub(crate) fn add_part(&mut self, Part(tiles): Part) {
+    pub(crate) fn add_part(&mut self, Part { tiles: Tiles(mut tiles), pairs }: Part) {
+        for ((_, tile), Pairs(pairs)) in tiles.iter_mut().zip(pairs) {
+            Arc::make_mut(tile).pairs = pairs;
+        }
         self.bytes += tiles.iter().map(|(_, tile)| tile.bytes()).sum::<usize>();
         self.tiles.extend(tiles);
     }
 
-    /// Calls `each` with the postings round a point for a set of kinds. A flow may come several times.
     #[inline]
-    pub(crate) fn postings(&self, point: Point, kinds: u8, mut each: impl FnMut(Posting)) {
-        for cell in Cell::around(point) {
+    fn lists_in(&self, cells: &[Cell], kinds: u8, mut each: impl FnMut(&[Posting])) {
+        for cell in cells {
             if let Some(tile) = self.tiles.get(&cell.tile).filter(|_| kinds != 0) {
-                tile.list(cell.index, kinds, &mut each);
+                tile.lists(cell.index, kinds, &mut each);
             }
         }
+    }
+
+    /// Calls `each` with the lists of postings round a point for a set of kinds, each in order of flow.
+    #[inline]
+    pub(crate) fn lists(&self, point: Point, kinds: u8, each: impl FnMut(&[Posting])) {
+        self.lists_in(&Cell::around(point), kinds, each);
+    }
+
+    /// The same for all points of a path, but for the ends of very long legs. No cell comes twice.
+    pub(crate) fn lists_along(&self, path: &[Point], kinds: u8, each: impl FnMut(&[Posting])) {
+        const LEG_STEPS_MAX: usize = 32;
+        let points = path.windows(2).flat_map(|leg| {
+            let steps = (leg[0].distance_m(leg[1]) as f32 / (CELL_M / 2.0)) as u32 + 1;
+            let point = move |step| plane::towards(leg[0], leg[1], step as f32 / steps as f32);
+            (0..=steps).take(LEG_STEPS_MAX).map(point)
+        });
+        let mut cells = Vec::from_iter(points.flat_map(Cell::around));
+        cells.sort_unstable();
+        cells.dedup();
+        self.lists_in(&cells, kinds, each);
+    }
+
+    /// Calls `each` with the postings of [`Self::lists`], at most so many of each. Flows are hashes, so
+    /// that is a fair sample. A flow may come several times.
+    #[inline]
+    pub(crate) fn postings(
+        &self,
+        point: Point,
+        kinds: u8,
+        most: usize,
+        mut each: impl FnMut(Posting),
+    ) {
+        self.lists(point, kinds, |list| list.iter().take(most).copied().for_each(&mut each));
     }
 
     /// The first thing that is found in the slots of a set of kinds round a point.
@@ -129,19 +185,58 @@ impl Model {
         self.search(point, headings, |tile, slot| tile.road(slot)?.usual())
     }
 
+    /// The usual time for a vehicle that has come to a point in a direction, and took so long for a stretch.
+    ///
+    /// Its own street is the one that runs through its patch, and of those the one nearest its heading.
+    pub(crate) fn usual_for(
+        &self,
+        point: Point,
+        direction: Spot,
+        time_ms: Millis,
+        took_s: f32,
+    ) -> Option<Usual> {
+        let nearest = heading(direction);
+        let headings =
+            std::iter::once(nearest).chain(kinds_in(headings(direction) & !(1 << nearest)));
+        let headings = Vec::from_iter(headings);
+        let on_street = |by: [i32; 2]| {
+            let (cell, within) = Cell::beside(point, by);
+            let tile = self.tiles.get(&cell.tile)?;
+            headings.iter().find_map(|&heading| {
+                let slot = slot(cell.index, heading);
+                let road = tile.road(slot).filter(|road| road.patches & patch(within) != 0)?;
+                let across =
+                    across([0, 1].map(|at| i32::from(within[at]) - by[at]), direction, heading);
+                let passage = Passage { across, time_ms, took_s };
+                Some(tile.pair(slot).and_then(|pair| pair.usual(passage)).or_else(|| road.usual()))
+            })
+        };
+        std::iter::once([0; 2]).chain(NEARBY).find_map(on_street)?
+    }
+
     /// How many flows start by a point, and how many trips.
-    pub(crate) fn starts(&self, point: Point) -> (u32, u32) {
+    pub(crate) fn starts(&self, point: Point, rules: Rules) -> (u32, u32) {
         let (mut flows, mut trips) = (0, 0);
-        self.postings(point, 1 << kind::START, |it| {
+        self.postings(point, 1 << kind::START, rules.flows_max(), |it| {
             (flows, trips) = (flows + 1, trips + u32::from(it.trips()))
         });
         (flows, trips)
     }
 
+    /// Whether a point has had some trips, and three in four went where it is a habit to go from there.
+    pub(crate) fn has_habits(&self, origin: Point, rules: Rules) -> bool {
+        let (mut habitual, mut all) = (0, 0);
+        self.postings(origin, 1 << kind::START, rules.flows_max(), |it| {
+            all += u32::from(it.trips());
+            habitual += if it.trips() >= HABIT_TRIPS { u32::from(it.trips()) } else { 0 };
+        });
+        habitual >= 2 * u32::from(HABIT_TRIPS) && 4 * habitual >= 3 * all
+    }
+
     /// Whether any trip has driven within 30 to 90 m of a point, with one of some headings or against it.
     pub(crate) fn is_street(&self, point: Point, headings: u8) -> bool {
-        let headings = (headings | headings << 2 | headings >> 2) & kind::DRIVING;
-        [[32, 32], [-32, -32], [32, -32], [-32, 32]].into_iter().any(|by| {
+        let headings = headings | opposite(headings);
+        NEARBY.into_iter().any(|by| {
             let (cell, within) = Cell::beside(point, by);
             let Some(tile) = self.tiles.get(&cell.tile) else { return false };
             let mut roads = kinds_in(headings).filter_map(|it| tile.road(slot(cell.index, it)));
@@ -159,7 +254,7 @@ impl Model {
         let tiles = cells.filter_map(|cell| Some((&**self.tiles.get(&cell.tile)?, cell.index)));
         let tiles =
             Vec::from_iter(tiles.inspect(|(tile, _)| prefetch_slice(std::slice::from_ref(*tile))));
-        for (Tile { postings, roads }, index) in tiles {
+        for (Tile { postings, roads, .. }, index) in tiles {
             prefetch_slice(roads);
             // A binary search starts in the middle, and ends about where the cell's share lies.
             for sixteenths in [8, 4, 12, usize::from(index), usize::from(index) + 1] {

@@ -61,7 +61,7 @@ impl Model {
     /// The flows round a point, busiest first, each with its trips.
     fn flows(&self, point: Point, kinds: u8) -> Vec<(Flow, u8)> {
         let mut flows = BTreeMap::<_, u8>::new();
-        self.postings(point, kinds, |posting| {
+        self.postings(point, kinds, usize::MAX, |posting| {
             let trips = flows.entry(posting.flow()).or_default();
             *trips = posting.trips().max(*trips);
         });

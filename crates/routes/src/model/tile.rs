@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use super::pair::{Pair, Passage};
 use crate::format;
 
 /// The trips from one tile to another, known by a hash. It is never 0, and need only differ from
@@ -21,8 +22,8 @@ const TIMED_TRIPS_MIN: u8 = 4;
 const TAUGHT_FACTOR_MAX: f32 = 3.0;
 /// The unit of a road's times.
 const UNIT_S: f32 = 1.0 / 16.0;
-/// About what the allocator and the model's table add to a tile.
-const SLACK_BYTES: usize = 64;
+/// About what a tile takes without its lists, with what the allocator and the model's table add.
+const TILE_BYTES: usize = 112;
 
 /// What trips did in a cell. Kinds 0 to 3 are to drive through with that heading.
 pub(crate) mod kind {
@@ -31,6 +32,8 @@ pub(crate) mod kind {
     pub const STAY: u8 = 5;
     /// To end there in silence.
     pub const FADE: u8 = 6;
+    /// To drive through, with any heading, on a trip that was reported for its route.
+    pub const REPORTED: u8 = 7;
     /// The set of every heading, a bit for each.
     pub const DRIVING: u8 = 15;
 }
@@ -88,6 +91,22 @@ pub(crate) struct Usual {
 }
 
 impl Road {
+    pub(super) fn slot(&self) -> u8 {
+        self.slot
+    }
+
+    pub(super) fn timed_trips(&self) -> u8 {
+        self.timed_trips
+    }
+
+    pub(super) fn mean_s(&self) -> f32 {
+        self.times().mean_s
+    }
+
+    pub(super) fn untimed(&self) -> Self {
+        Self { slot: self.slot, ..Self::zeroed() }
+    }
+
     fn times(&self) -> Usual {
         let [mean_s, deviation_s] = [self.mean, self.deviation].map(|it| f32::from(it) * UNIT_S);
         Usual { mean_s, variance_s2: deviation_s * deviation_s }
@@ -100,7 +119,7 @@ impl Road {
         (self.timed_trips >= TIMED_TRIPS_MIN).then_some(Usual { variance_s2, ..usual })
     }
 
-    fn time(&mut self, took_s: f32, trips: u8) {
+    pub(super) fn time(&mut self, took_s: f32, trips: u8) {
         let Usual { mean_s, variance_s2 } = self.times();
         let took_s = if self.timed_trips == 0 {
             took_s
@@ -121,16 +140,30 @@ impl Road {
 pub(super) struct Visit {
     pub slot: u8,
     pub patches: u16,
-    pub took_s: Option<f32>,
+    /// Unless its time is not to be learned.
+    pub passage: Option<Passage>,
 }
 
-/// Both lists are sorted.
+/// The lists are sorted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Tile {
     #[serde(with = "format::plain")]
     pub postings: Vec<Posting>,
     #[serde(with = "format::plain")]
     pub roads: Vec<Road>,
+    /// A [`Part`](super::Part) saves them apart.
+    #[serde(skip)]
+    pub pairs: Vec<Pair>,
+}
+
+/// [`slice::partition_point`], in a time that grows with the answer and not with the list.
+#[inline]
+pub(crate) fn gallop<T>(list: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let mut reach = 1;
+    while list.get(reach - 1).is_some_and(&is_before) {
+        reach *= 2;
+    }
+    reach / 2 + list[reach / 2..list.len().min(reach - 1)].partition_point(is_before)
 }
 
 /// A million lists that doubled would waste a third of their room.
@@ -144,9 +177,9 @@ fn insert<T>(list: &mut Vec<T>, at: usize, item: T) {
 impl Tile {
     /// About the memory that it takes. It is the same on every node.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>()
-            + SLACK_BYTES
-            + (size_of_val(&*self.postings) + size_of_val(&*self.roads)) * 9 / 8
+        let lists =
+            size_of_val(&*self.postings) + size_of_val(&*self.roads) + size_of_val(&*self.pairs);
+        TILE_BYTES + lists * 9 / 8
     }
 
     #[inline]
@@ -160,17 +193,17 @@ impl Tile {
         self.find(slot, flow).map_or(0, |at| self.postings[at].trips())
     }
 
-    /// Calls `each` with a cell's postings of some kinds.
+    /// Calls `each` with a cell's postings of each of some kinds, in order of flow.
     #[inline]
-    pub fn list(&self, index: u8, kinds: u8, mut each: impl FnMut(Posting)) {
+    pub fn lists(&self, index: u8, kinds: u8, mut each: impl FnMut(&[Posting])) {
         let (first, last) =
             (slot(index, kinds.trailing_zeros() as u8), slot(index, kinds.ilog2() as u8));
-        for &posting in &self.postings[self.postings.partition_point(|it| it.slot() < first)..] {
-            if posting.slot() > last {
-                return;
-            }
-            if kinds >> (posting.slot() & 7) & 1 == 1 {
-                each(posting);
+        let mut rest = &self.postings[self.postings.partition_point(|it| it.slot() < first)..];
+        while let Some(slot) = rest.first().map(|it| it.slot()).filter(|&slot| slot <= last) {
+            let list;
+            (list, rest) = rest.split_at(gallop(rest, |it| it.slot() == slot));
+            if kinds >> (slot & 7) & 1 == 1 {
+                each(list);
             }
         }
     }
@@ -180,8 +213,30 @@ impl Tile {
         self.roads.binary_search_by_key(&slot, |road| road.slot).ok().map(|at| &self.roads[at])
     }
 
+    #[inline]
+    pub fn pair(&self, slot: u8) -> Option<&Pair> {
+        self.pairs.binary_search_by_key(&slot, Pair::slot).ok().map(|at| &self.pairs[at])
+    }
+
+    /// Sorts a visit's time into its road's pair, if that has or needs one. It comes before [`Self::add`].
+    pub fn sort(&mut self, Visit { slot, passage, .. }: Visit) {
+        let Some(passage) = passage else { return };
+        match self.pairs.binary_search_by_key(&slot, Pair::slot) {
+            Ok(at) => self.pairs[at].add(passage),
+            Err(at) => {
+                if let Some(mut pair) =
+                    self.road(slot).and_then(|&road| Pair::begun_by(road, passage))
+                {
+                    pair.add(passage);
+                    self.pairs.reserve_exact(1);
+                    self.pairs.insert(at, pair);
+                }
+            }
+        }
+    }
+
     /// Learns a visit that so many trips of a flow made.
-    pub fn add(&mut self, Visit { slot, patches, took_s }: Visit, flow: Flow, trips: u8) {
+    pub fn add(&mut self, Visit { slot, patches, passage }: Visit, flow: Flow, trips: u8) {
         let at = self.find(slot, flow).unwrap_or_else(|at| {
             insert(&mut self.postings, at, Posting::new(slot, flow));
             at
@@ -195,7 +250,7 @@ impl Tile {
                     at
                 });
             self.roads[at].patches |= patches;
-            took_s.inspect(|&took_s| self.roads[at].time(took_s, trips));
+            passage.inspect(|it| self.roads[at].time(it.took_s, trips));
         }
     }
 
@@ -208,6 +263,8 @@ impl Tile {
             posting.trips() > 0
         });
         self.roads.retain(|road| driven >> road.slot & 1 == 1);
+        self.pairs.retain(|pair| driven >> pair.slot() & 1 == 1);
+        self.pairs.shrink_to_fit();
         self.postings.shrink_to_fit();
         self.roads.shrink_to_fit();
     }

@@ -14,8 +14,6 @@ type Lanes = [u16; LANES];
 pub(crate) const FORMER_LANES: usize = 22;
 /// Tells a state from one that an earlier release left.
 const CURRENT: u16 = 1 << 15;
-/// When it took its guide, its company was large enough for a detour to be reported.
-const SCORABLE: u16 = 1 << 8;
 
 /// A point within 360 km of the anchor: the low halves of its coordinates, in the anchor's units.
 type Nearby = [u16; 2];
@@ -38,7 +36,7 @@ pub(crate) struct Run {
 pub(crate) struct State {
     /// The low halves of the anchor, where the vehicle last moved to.
     low: Nearby,
-    /// The headings of its last move and, from bit 4, those at its fork. Then [`SCORABLE`].
+    /// The headings of its last move and, from bit 4, those at its fork. Then its [`note`]s.
     headings: u16,
     pub flags: u16,
     /// The flow that it follows, or 0. Above that, how many of its trips must have gone the same way.
@@ -97,6 +95,18 @@ pub(crate) mod flag {
     pub const JITTERS: u16 = 1 << 14;
     pub const PINS: u16 = 1 << 15;
     pub const PACE_ALERT: u16 = SLOW_ALERT | FAST_ALERT | HALT_ALERT;
+}
+
+/// What else is known of a trip, in the high bits of its headings.
+pub(crate) mod note {
+    /// When it took its guide, its company was large enough for a detour to be reported.
+    pub const SCORABLE: u16 = 1 << 8;
+    /// When it set out, most trips from its origin kept to habits.
+    pub const HABITUAL: u16 = 1 << 9;
+    /// It has left those habits unreported, and found other company.
+    pub const ASTRAY: u16 = 1 << 10;
+    /// It has been reported for its route since its trail began.
+    pub const REPORTED: u16 = 1 << 11;
 }
 
 fn nearby(point: Point) -> Nearby {
@@ -177,12 +187,12 @@ impl State {
         self.headings = self.headings & !15 | u16::from(all);
     }
 
-    pub fn is_scorable(&self) -> bool {
-        self.headings & SCORABLE != 0
+    pub fn is(&self, note: u16) -> bool {
+        self.headings & note != 0
     }
 
-    pub fn set_scorable(&mut self, is: bool) {
-        self.headings = self.headings & !SCORABLE | if is { SCORABLE } else { 0 };
+    pub fn note(&mut self, note: u16, is: bool) {
+        self.headings = self.headings & !note | if is { note } else { 0 };
     }
 
     pub fn guide(&self) -> Option<(Flow, u8)> {

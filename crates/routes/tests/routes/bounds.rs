@@ -110,3 +110,34 @@ fn no_pace_alert_gives_a_time_within_its_own_usual_range() {
         assert!(!(least..=most).contains(&took), "{}", event.explanation);
     }
 }
+
+/// So many trips between far places have shared the first 5 km of the depot's road.
+fn world_on_a_trunk_road(trips: i32) -> World {
+    let mut world = World::with_history();
+    for number in 0..trips {
+        let aside_m = |step: i32| 1e3 * f64::from(step - 100);
+        let far = [[-20e3, aside_m(number % 200)], [40e3, aside_m(number / 200)]];
+        let way = [far[0], [-1e3, 0.0], [1e3, 0.0], [3e3, 0.0], [5e3, 0.0], far[1]];
+        let trip = (0..).step_by(167_000).zip(way.map(|spot| world.point(spot))).collect();
+        world.scorer.add_input(0, RouteInput::PastTrip(trip));
+    }
+    world
+}
+
+/// A look's work follows the size of the company that it weighs, which its alert gives.
+#[test]
+fn a_look_reads_a_sample_of_a_trunk_roads_flows_and_still_finds_its_own() {
+    let mut world = world_on_a_trunk_road(20_000);
+    world.send("halt", Drive::new().via(&[[2e3, 0.0]]).wait(600.0).via(ROAD));
+    world.send("detour", Drive::new().via(DETOUR));
+    let mut events = world.events();
+    events.retain(|(_, event)| {
+        event.type_name().ends_with("started") && !event.vehicle.starts_with('t')
+    });
+    assert_eq!(events.len(), 2, "{events:?}");
+    for (_, event) in events {
+        assert_eq!(event.vehicle, event.reason);
+        let trips = event.explanation.split(" trips").next().unwrap().rsplit(' ').next().unwrap();
+        assert!(trips.parse::<u32>().unwrap() < 1_000, "{}", event.explanation);
+    }
+}

@@ -144,3 +144,36 @@ fn a_hijacker_cannot_hide_behind_another_trucks_detour() {
     let lingers = follows.via(&[DETOUR[2], DETOUR[1]].repeat(6)).via(&DETOUR[2..]);
     assert_eq!(alerts_after_a_detour(lingers, 600.0), ["x route.started detour"]);
 }
+
+/// The alerts when some trucks make one drive nose to tail, with nobody else on the road.
+fn alerts_of_a_column(trucks: usize, drive: &Drive) -> Vec<String> {
+    let mut world = World::with_history();
+    world.now_s += 1_200.0;
+    for truck in 0..trucks {
+        world.send(&format!("x{truck}"), drive.clone());
+        world.now_s += 2.0 - HEADWAY_S;
+    }
+    world.alerts()
+}
+
+#[test]
+fn three_or_four_trucks_that_are_stopped_together_are_each_reported() {
+    for way in [&[[4e3, 0.0]][..], &[[3e3, 0.0], [3e3, -4e3]]] {
+        for trucks in [3, 4] {
+            let alerts = alerts_of_a_column(trucks, &Drive::new().via(way).wait(900.0));
+            let halts = alerts.iter().filter(|line| line.ends_with("halt"));
+            assert_eq!(halts.count(), trucks, "{alerts:?}");
+        }
+    }
+}
+
+#[test]
+fn three_or_four_trucks_do_not_excuse_each_others_detour_or_pace_without_an_alert() {
+    let crawl = Drive::new().via(&[[3e3, 0.0]]).at_speed(3.0, &[[5e3, 0.0]]).via(ROAD);
+    for (drive, reason) in [(Drive::new().via(DETOUR), "detour"), (crawl, "slow")] {
+        for trucks in [3, 4] {
+            let alerts = alerts_of_a_column(trucks, &drive);
+            assert!(alerts.iter().any(|line| line.ends_with(reason)), "{trucks} trucks: {reason}");
+        }
+    }
+}

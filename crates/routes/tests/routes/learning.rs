@@ -1,9 +1,11 @@
 //! What the model takes for normal.
 
 use convoy_routes::{Census, Lesson};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::run;
-use crate::world::{DETOUR, Drive, ROAD, World, alerts_of_x};
+use crate::world::{DETOUR, Drive, HEADWAY_S, ROAD, SPEED_MPS, World, alerts_of_x};
 
 const DAY_S: f64 = 86_400.0;
 const STOP: [f64; 2] = [2e3, 0.0];
@@ -48,7 +50,10 @@ fn a_detour_is_normal_only_once_it_is_a_habit() {
         world.now_s += 3_600.0;
     }
     let alerts = world.alerts();
-    assert_eq!(alerts, ["first", "second"].map(|name| format!("{name} route.started detour")));
+    assert_eq!(
+        alerts,
+        ["first", "second", "third"].map(|name| format!("{name} route.started detour"))
+    );
 }
 
 #[test]
@@ -134,6 +139,125 @@ fn a_fleet_that_often_takes_new_roads_needs_more_evidence() {
             alerts
         );
     }
+}
+
+/// Each van drives by a shortest way to any corner of a grid far from the depot, stops, and so on.
+fn send_vans(world: &mut World, vans: usize, trips: usize) {
+    let (now_s, mut rng) = (std::mem::take(&mut world.now_s), StdRng::seed_from_u64(2));
+    for van in 0..vans {
+        let mut corner =
+            || [100e3, 0.0].map(|least| least + 500.0 * f64::from(rng.random_range(0..12)));
+        let mut here = corner();
+        let mut drive = Drive::from(here);
+        for _ in 0..trips {
+            let to = corner();
+            drive = drive.via(&[[to[0], here[1] + 1.0], to]).wait(400.0);
+            here = to;
+        }
+        world.send(&format!("van{van}"), drive);
+    }
+    world.now_s = now_s;
+}
+
+#[test]
+fn vans_that_go_anywhere_do_not_silence_a_depot_with_few_trips_or_many() {
+    for trips in [15, 100] {
+        let mut world = World::new();
+        world.interval_s = 15.0;
+        world.now_s = 14_000.0 - HEADWAY_S * trips as f64;
+        world.traffic(trips, ROAD);
+        world.now_s += 1_500.0;
+        send_vans(&mut world, 30, 20);
+        world.send("x1", Drive::new().via(&[[3e3, 0.0], [3e3, -4e3]]));
+        world.send("x2", Drive::new().via(&[[5e3, 0.0]]));
+        let (mut trucks, vans): (Vec<_>, Vec<_>) =
+            world.alerts().into_iter().partition(|line| line.starts_with('x'));
+        trucks.sort();
+        let expected = ["x1 pace.started halt", "x1 route.started detour", "x2 pace.started halt"];
+        assert_eq!(trucks, expected, "after {trips} trips");
+        assert!(vans.len() <= 6, "one in a hundred of the vans' trips, at most: {vans:?}");
+    }
+}
+
+#[test]
+fn trucks_in_a_column_on_a_new_road_do_not_leave_each_others_route() {
+    for (trucks, headway_s) in [(40, 2.0), (60, 5.0), (25, 20.0)] {
+        let mut world = World::new();
+        world.interval_s = 10.0;
+        for truck in 0..trucks {
+            let drive = Drive::from([-40.0 * f64::from(truck), 0.0]);
+            world.send_many(1, &drive.at_speed(20.0, &[[30e3, 0.0], [30e3, 10e3]]));
+            world.now_s += headway_s - HEADWAY_S;
+        }
+        assert_eq!(world.alerts(), [""; 0], "{trucks} trucks");
+    }
+}
+
+#[test]
+fn a_road_with_hairpins_is_learned_whole() {
+    let bends = (0..5).map(|bend| 2e3 + 200.0 * f64::from(bend));
+    let bends = bends.flat_map(|x| [[x, 0.0], [x, 900.0], [x + 100.0, 900.0], [x + 100.0, 0.0]]);
+    let mut world = World::new();
+    world.traffic(60, &Vec::from_iter(bends.chain([[7e3, 0.0]])));
+    assert_eq!(world.alerts(), [""; 0]);
+}
+
+#[test]
+fn a_pace_that_is_usual_at_one_hour_is_an_alert_at_another() {
+    let (mut world, slow) = (World::new(), Drive::new().at_speed(0.55 * SPEED_MPS, ROAD));
+    world.now_s = 8.0 * 3_600.0;
+    world.send_many(8, &slow);
+    world.now_s = 12.0 * 3_600.0;
+    world.traffic(30, ROAD);
+    for (name, hour) in [("morning", 8.2), ("noon", 12.2)] {
+        world.now_s = DAY_S + hour * 3_600.0;
+        world.send(name, slow.clone());
+    }
+    let mut alerts = world.alerts();
+    alerts.retain(|line| !line.starts_with('t'));
+    assert_eq!(alerts, ["noon pace.started slow"]);
+}
+
+#[test]
+fn a_motorway_and_the_street_beside_it_each_have_their_own_pace() {
+    for (aside_m, one_in) in [(60.0, 10), (60.0, 2), (-45.0, 3), (150.0, 5), (260.0, 3)] {
+        let motorway = |speed_mps| Drive::new().at_speed(speed_mps, &[[14e3, 0.0]]);
+        let street = [[0.0, aside_m], [9e3, aside_m], [9e3, 3e3]];
+        let street = |speed_mps| Drive::from([0.0, 3e3]).at_speed(speed_mps, &street);
+        let mut world = World::new();
+        for trip in 0..80 {
+            world.send_many(1, &if trip % one_in == 0 { motorway(24.0) } else { street(12.0) });
+        }
+        let street_beside =
+            Drive::from([0.0, 3e3]).via(&[[0.0, aside_m]]).at_speed(24.0, &[[9e3, aside_m]]);
+        let slow = Drive::new().at_speed(12.0, &[[9e3, 0.0]]).at_speed(24.0, &[[14e3, 0.0]]);
+        for (name, drive) in [
+            ("motorway", motorway(24.0)),
+            ("street", street(12.0)),
+            ("fast", street_beside.via(&[[9e3, 3e3]])),
+            ("slow", slow),
+        ] {
+            world.now_s += 1_800.0;
+            world.send(name, drive);
+        }
+        let mut alerts = world.alerts();
+        alerts.retain(|line| !line.starts_with('t'));
+        let expected = ["fast pace.started fast", "slow pace.started slow"];
+        assert_eq!(
+            alerts, expected,
+            "{aside_m} m aside, with one trip in {one_in} on the motorway"
+        );
+    }
+}
+
+#[test]
+fn leaving_by_another_depots_road_does_not_excuse_a_halt_where_nobody_stops() {
+    let mut world = World::new();
+    world.traffic(25, ROAD);
+    world.send_many(20, &Drive::from([3e3, 5e3]).via(&[[3e3, -9e3]]));
+    world.now_s += 3_600.0;
+    let drive = Drive::new().via(&[[3e3, 0.0], [3e3, -6e3]]);
+    assert_eq!(alerts_of_x(world, drive).last().unwrap(), "x pace.started halt");
 }
 
 #[test]

@@ -162,3 +162,11 @@ fn with_routes_off_there_are_no_trips() {
     assert_eq!(world.alerts(), [""; 0]);
     assert_eq!(world.scorer.knowledge.model().places(), 0);
 }
+
+#[test]
+fn creeping_is_slow_though_it_is_neither_a_halt_nor_a_drive() {
+    let drive = Drive::new().via(&[[3e3, 0.0]]).at_speed(0.6, &[[4e3, 0.0]]).via(ROAD);
+    let mut world = World::with_history();
+    world.send("x", drive);
+    assert_eq!(world.alerts(), ["x pace.started slow"]);
+}

@@ -89,9 +89,7 @@ fn trips_that_only_fell_silent_do_not_make_history_thin() {
         fixes.truncate(fixes.len() - 72);
     }
     world.now_s += 7_200.0;
-    // None of them was seen to stop at the customer.
-    let expected = [DETOURED[0], "x pace.started halt"];
-    assert_eq!(alerts_of_x(world, Drive::new().via(OTHER_ROAD)), expected);
+    assert_eq!(alerts_of_x(world, Drive::new().via(OTHER_ROAD)), DETOURED);
 }
 
 #[test]

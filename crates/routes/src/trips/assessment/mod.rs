@@ -12,7 +12,7 @@ use bytemuck::Zeroable;
 use convoy_core::prefetch::prefetch_slice;
 use convoy_core::{Point, Slice, TripEvent};
 
-use super::state::{State, flag, write_number};
+use super::state::{State, flag, note, write_number};
 use super::{Batch, Entry, Fleet, Note, Outcome, Trips, deal, has_lapsed};
 use crate::conditions::{Stretch, Votes};
 use crate::format;
@@ -48,6 +48,7 @@ struct Looked {
     state: Option<State>,
     travelling: bool,
     scorable: bool,
+    habitual: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +68,7 @@ pub struct Assessment {
     notes: Vec<(u32, Note)>,
     /// Its count of vehicles leaves out the newcomers.
     census: Census,
+    habitual_looks: u64,
     /// Whether it began as another copy's brief, and so can give only the events.
     is_brief: bool,
 }
@@ -319,14 +321,16 @@ impl Assessment {
             (due.viewed, due.records) = (viewed, records.then_some(index as u32));
         }
         let counted = std::mem::take(&mut report.lesson.census);
-        let now =
-            Looked { state, travelling: counted.travelling > 0, scorable: counted.scorable > 0 };
+        let (travelling, scorable) = (counted.travelling > 0, counted.scorable > 0);
+        let habitual = scorable && state.is_some_and(|state| state.is(note::HABITUAL));
+        let now = Looked { state, travelling, scorable, habitual };
         let before = std::mem::replace(&mut self.looked[index], now);
         let recount =
             |count: &mut u64, was: bool, is: bool| *count = *count + u64::from(is) - u64::from(was);
         recount(&mut self.census.vehicles, before.state.is_some(), now.state.is_some());
         recount(&mut self.census.travelling, before.travelling, now.travelling);
         recount(&mut self.census.scorable, before.scorable, now.scorable);
+        recount(&mut self.habitual_looks, before.habitual, now.habitual);
         if notes.len() + report.events.len() + report.lesson.votes.len() > 0 {
             self.notes.extend(notes.drain(..).map(|note| (index as u32, note)));
             self.events.extend(report.events.drain(..).map(|event| (hash, event)));
@@ -351,6 +355,7 @@ impl Assessment {
         lesson.journeys = self.journeys.clone();
         let vehicles = self.census.vehicles + self.newcomers.len() as u64;
         lesson.census = Census { vehicles, ..self.census };
+        lesson.annex.habitual_looks = self.habitual_looks;
         lesson.settle();
         lesson
     }
