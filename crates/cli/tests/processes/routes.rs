@@ -165,7 +165,8 @@ fn a_cluster_without_routes_refuses_destinations_and_past_trips() {
     let (site, runtime) = (Site::new(), Runtime::new().unwrap());
     let nodes = site.up("--nodes 1 --no-routes");
     let client = ConnectArgs::of_urls([&nodes[0].url]).connect().unwrap();
-    let declared = RouteInput::Destination { vehicle: "a".into(), to: Some(Point::default()) };
+    let declared =
+        RouteInput::Destination { vehicle: "a".into(), to: Some(Point::from_degrees(1.0, 1.0)) };
     for inputs in [vec![declared], scattered_trips(0..1)] {
         let refusal = runtime.block_on(client.add_route_inputs(&inputs)).unwrap_err();
         assert!(refusal.to_string().contains("--no-routes"), "{refusal}");
