@@ -32,11 +32,27 @@ fn is_near(settings: &Settings, now_ms: Millis, published: Slice) -> bool {
     slice > published && ahead_ms - settings.close_of(slice) < near_ms
 }
 
-/// Whether ingest should pause for a slice that closed so long ago, given when some node last had
-/// work in hand. A slice that waits for a dead machine keeps no node at work, and pauses nothing.
-pub fn is_overdue(since_close: Duration, busy_at: Option<Instant>) -> bool {
-    since_close.as_millis() % ROUND.as_millis() >= GRACE.as_millis()
-        && busy_at.is_some_and(|at| at.elapsed() < BUSY_FOR)
+/// The coordinator's account of whether ingest should pause.
+#[derive(Default)]
+pub struct Overdue {
+    /// When some node last had work that would go faster without ingest.
+    busy_at: Option<Instant>,
+    /// Since when the next slice to publish has been overdue, whichever slice that was.
+    since: Option<Instant>,
+}
+
+impl Overdue {
+    /// Takes one node's word, and says whether ingest should pause for a slice that closed so long
+    /// ago. A slice that waits for a dead machine keeps no node at work, and pauses nothing.
+    pub fn should_pause(&mut self, is_busy: bool, since_close: Duration) -> bool {
+        let now = Instant::now();
+        self.busy_at = is_busy.then_some(now).or(self.busy_at);
+        self.since = (since_close >= GRACE).then(|| self.since.unwrap_or(now));
+        let is_its_turn = |since: Instant| {
+            (GRACE + (now - since)).as_millis() % ROUND.as_millis() >= GRACE.as_millis()
+        };
+        self.since.is_some_and(is_its_turn) && self.busy_at.is_some_and(|at| now - at < BUSY_FOR)
+    }
 }
 
 impl Node {
@@ -89,12 +105,12 @@ mod tests {
         assert_eq!((60_000..70_000).filter(|&ms| is_near(&settings, ms, 0)).count(), 2_000);
     }
 
-    /// The seconds, of the first 20 after a close, in which ingest pauses for that slice.
-    async fn paused(is_busy: impl Fn(u64) -> bool) -> Vec<u64> {
-        let (mut busy_at, mut seconds) = (None, Vec::new());
+    /// The seconds, of the first 20, in which ingest pauses for a slice that is so many seconds late.
+    async fn paused(is_busy: impl Fn(u64) -> bool, late_s: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (mut overdue, mut seconds) = (Overdue::default(), Vec::new());
         for second in 0..20 {
-            busy_at = is_busy(second).then(Instant::now).or(busy_at);
-            seconds.extend(is_overdue(Duration::from_secs(second), busy_at).then_some(second));
+            let since_close = Duration::from_secs(late_s(second));
+            seconds.extend(overdue.should_pause(is_busy(second), since_close).then_some(second));
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         seconds
@@ -102,8 +118,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn ingest_gives_way_only_to_work_and_never_for_good() {
-        assert!(paused(|second| second < 2).await.is_empty());
-        assert_eq!(paused(|second| second < 5).await, [3, 4, 5]);
-        assert_eq!(paused(|_| true).await, Vec::from_iter((3..10).chain(13..20)));
+        assert!(paused(|second| second < 2, |second| second).await.is_empty());
+        assert_eq!(paused(|second| second < 5, |second| second).await, [3, 4, 5]);
+        assert_eq!(paused(|_| true, |second| second).await, Vec::from_iter((3..10).chain(13..20)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ingest_has_its_turns_while_one_slice_after_another_is_equally_late() {
+        assert_eq!(paused(|_| true, |_| 5).await, Vec::from_iter((0..7).chain(10..17)));
     }
 }

@@ -22,7 +22,6 @@ use convoy_core::{FixBatch, Verdict};
 use convoy_service::Admission;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use self::queue::{Batch, Outcome};
 use crate::Node;
@@ -33,8 +32,7 @@ use crate::rpc::{Call, Result, unavailable};
 pub struct Ingest {
     gateway: OnceLock<Arc<gateway::Gateway>>,
     leader: leader::Leader,
-    /// On the coordinator: when some node last had work that would go faster without ingest.
-    busy_at: Mutex<Option<Instant>>,
+    overdue: Mutex<close::Overdue>,
 }
 
 impl Ingest {
@@ -45,9 +43,7 @@ impl Ingest {
 
     /// Takes one node's word, and says whether ingest should pause for a slice that closed so long ago.
     pub fn should_pause(&self, is_busy: bool, since_close: Duration) -> bool {
-        let mut busy_at = self.busy_at.lock();
-        *busy_at = is_busy.then(Instant::now).or(*busy_at);
-        close::is_overdue(since_close, *busy_at)
+        self.overdue.lock().should_pause(is_busy, since_close)
     }
 }
 

@@ -90,7 +90,7 @@ impl Admission {
         self.0.lock().window.held() == 0
     }
 
-    /// Lets nothing go to the shards for so long, or until the next such call.
+    /// Lets only a trickle go to the shards for so long, or until the next such call.
     pub fn pause_for(&self, span: Duration) {
         self.change(|state, now| state.window.pause(now + span, now));
     }

@@ -206,9 +206,17 @@ async fn a_paused_window_refuses_and_opens_by_itself() {
     let model = Model::new(200_000);
     model.pause_for(4 * SECOND);
     let paused = model.offer(100_000, 3).await;
-    assert!(paused.saved == 0 && paused.refused_unread > 0, "{paused:?}");
+    assert!(paused.saved <= GATEWAYS * REQUEST_FIXES && paused.refused_unread > 0, "{paused:?}");
     model.offer(100_000, 3).await;
     assert!(model.offer(100_000, 1).await.saved >= 100_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_light_load_goes_on_through_a_pause() {
+    let model = Model::new(200_000);
+    model.pause_for(8 * SECOND);
+    let seen = model.offer_of(&[Sender { request_fixes: 1, ..sender("", 10) }], 7).await;
+    assert!(seen.saved >= 68 && seen.refused_unread + seen.refused_read == 0, "{seen:?}");
 }
 
 /// As when the parsers get no processor.

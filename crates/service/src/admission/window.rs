@@ -20,6 +20,9 @@ const BACKLOG_SHORT: Duration = Duration::from_millis(500);
 const RATE_SPAN: Duration = Duration::from_secs(2);
 /// How long the backlog stays short after a sender has hung up, and after each refusal since.
 const HANG_UP_SPAN: Duration = Duration::from_secs(3);
+/// A pause that has lasted [`FLIGHT`] lets the least pace through, divided by this. So little takes
+/// next to nothing from detection, and a light load is never stalled for no gain.
+const TRICKLE_DIVISOR: f64 = 16.0;
 /// A close that is further away makes no request more urgent than another.
 const HORIZON: Duration = Duration::from_secs(5);
 
@@ -57,6 +60,8 @@ pub struct Window {
     reckoned: Instant,
     short_until: Instant,
     paused_until: Instant,
+    /// When the next request may be sent in spite of a pause.
+    trickle_at: Instant,
 }
 
 impl Window {
@@ -72,6 +77,7 @@ impl Window {
             reckoned: now,
             short_until: now,
             paused_until: now,
+            trickle_at: now,
         }
     }
 
@@ -84,9 +90,12 @@ impl Window {
         now < self.paused_until
     }
 
-    /// Sends nothing until then, or until the next such call.
+    /// Sends only a trickle until then, or until the next such call.
     pub fn pause(&mut self, until: Instant, now: Instant) {
         self.fade(now);
+        if !self.is_paused(now) {
+            self.trickle_at = now + FLIGHT;
+        }
         self.paused_until = until;
     }
 
@@ -150,9 +159,14 @@ impl Window {
     /// Lets one more request be sent, or be read, if there is room.
     pub fn grant(&mut self, now: Instant) -> Option<Id> {
         self.fade(now);
-        let may_send = !self.is_paused(now) && self.flight.used() < self.worth(FLIGHT);
+        let is_held = self.is_paused(now) && now < self.trickle_at;
+        let may_send = !is_held && self.flight.used() < self.worth(FLIGHT);
         if may_send && let Some((_, id)) = self.flight.pop() {
             let request = self.requests.get_mut(&id).expect("it was queued");
+            let share_s =
+                TRICKLE_DIVISOR * request.fixes as f64 / self.bounds.fixes_per_s_min as f64;
+            self.trickle_at =
+                (self.trickle_at + FLIGHT).max(now) - FLIGHT + Duration::from_secs_f64(share_s);
             request.stage = Stage::InFlight;
             self.flight.charge(request.flow, 0, request.fixes);
             return Some(id);
