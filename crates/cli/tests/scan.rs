@@ -39,14 +39,14 @@ fn the_last_slice_ends_by_the_latest_fix_unless_it_is_given() {
     let file = standing(&[(START_S, START_S + 180)]);
     assert_eq!(slices(scan(file.path(), &[])), [17]);
     assert!(slices(scan(file.path(), &["--last-slice", "178000016"])).is_empty());
-    assert_eq!(slices(scan(file.path(), &["--last-slice", "179000000"])), [17, 24]);
+    assert_eq!(slices(scan(file.path(), &["--last-slice", "179000000"])), [17, 29]);
 }
 
 #[test]
 fn a_year_of_silence_is_skipped() {
     let later_s = START_S + 31_000_000;
     let file = standing(&[(START_S, START_S + 180), (later_s, later_s + 180)]);
-    assert_eq!(slices(scan(file.path(), &[])), [17, 24, 3_100_017]);
+    assert_eq!(slices(scan(file.path(), &[])), [17, 29, 3_100_017]);
 }
 
 #[test]
@@ -101,4 +101,28 @@ fn row_order_does_not_matter() {
     let events = lines(scan(&case("dirty-fixes.csv"), &[]));
     assert!(!events.is_empty());
     assert_eq!(lines(scan(reversed.path(), &[])), events);
+}
+
+/// Thirty convoys of five turn every 100 s. Each tracker reports every 5 to 30 s, up to 45 s late.
+#[test]
+fn a_convoy_keeps_its_id_round_corners() {
+    let mut rows = String::from("vehicle,time,lat,lon,received\n");
+    for (convoy, member) in (0..30).flat_map(|convoy| (0..5).map(move |member| (convoy, member))) {
+        let tracker = 5 * convoy + member;
+        for time in (tracker % 5..900).step_by(5 + tracker as usize * 7 % 26) {
+            let along_m = 22 * (time + 3 * convoy) + 12 * member;
+            let (legs, rest_m) = (along_m / 2_200, along_m % 2_200);
+            let east_m = (legs + 1) / 2 * 2_200 + rest_m * (1 - legs % 2);
+            let north_m = legs / 2 * 2_200 + rest_m * (legs % 2) + 20_000 * convoy;
+            let [lat, lon] = [north_m, east_m].map(|metres| 1.0 + metres as f64 / 111_000.0);
+            let late = (tracker * 31 + time * time / 7) % 45;
+            let time = 1_780_000_000_i64 + time;
+            rows += &format!("c{convoy}-{member},{time},{lat:.7},{lon:.7},{}\n", time + late);
+        }
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, rows).unwrap();
+    let events = lines(scan(file.path(), &["--no-routes"]));
+    let ids = events.iter().filter(|event| event["type"] == "group.started").count();
+    assert!((30..=34).contains(&ids), "30 convoys have {ids} IDs");
 }

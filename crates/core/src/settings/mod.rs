@@ -77,7 +77,7 @@ impl Default for Settings {
             routes: true,
             route_memory_mib: 0,
             rejudge_slices: 2,
-            linger_slices: 3,
+            linger_slices: 8,
             warning_slices: 4,
         }
     }
@@ -124,6 +124,23 @@ impl Settings {
     /// The same settings with the rule of releases up to 0.3.0, which their clusters keep.
     pub fn with_first_rule(self) -> Self {
         Self { rejudge_slices: 0, linger_slices: 0, warning_slices: 0, ..self }
+    }
+
+    /// What a node with these settings takes them to be, in a cluster that was `founded` with those.
+    /// A cluster keeps the defaults of the release that founded it, and no flag need say so.
+    pub fn with_defaults_of(mut self, founded: &Self) -> Self {
+        let rule = |it: &Self| [it.rejudge_slices, it.linger_slices, it.warning_slices];
+        let today = Self::default();
+        let of_0_4 = Self { linger_slices: 3, ..today };
+        if [rule(&today), rule(&of_0_4)].contains(&rule(&self)) && rule(founded) == [0; 3] {
+            return self.with_first_rule();
+        }
+        if [self.linger_slices, founded.linger_slices]
+            == [today.linger_slices, of_0_4.linger_slices]
+        {
+            self.linger_slices = founded.linger_slices;
+        }
+        self
     }
 
     /// The memory that route alerts may take.
@@ -192,5 +209,25 @@ impl Settings {
     #[inline]
     pub fn closed_at(&self, time_ms: Millis) -> Slice {
         self.slice_of(time_ms - self.lateness_ms) - 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Settings;
+
+    #[test]
+    fn a_node_needs_no_flag_for_the_defaults_of_the_release_that_founded_its_cluster() {
+        let with = |[rejudge_slices, linger_slices, warning_slices]: [u32; 3]| Settings {
+            rejudge_slices,
+            linger_slices,
+            warning_slices,
+            ..Settings::default()
+        };
+        let fits = |node, founded| with(node).with_defaults_of(&with(founded)) == with(founded);
+        assert!(fits([2, 8, 4], [2, 3, 4]) && fits([0, 8, 4], [0, 3, 4]));
+        assert!(fits([2, 8, 4], [0, 0, 0]) && fits([2, 3, 4], [0, 0, 0]));
+        assert!(!fits([2, 8, 4], [2, 5, 4]) && !fits([2, 3, 4], [2, 8, 4]));
+        assert!(!fits([2, 8, 4], [0, 3, 4]) && !fits([2, 5, 4], [0, 0, 0]));
     }
 }

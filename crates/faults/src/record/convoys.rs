@@ -69,10 +69,10 @@ impl Driven {
 fn events(convoy: i64) -> [Value; 3] {
     let (first, leader) = (convoy * LEAVE_EVERY_MS / SLICE_MS, name(convoy, 0));
     let vehicles: Vec<_> = (0..MEMBERS).map(|member| name(convoy, member)).collect();
-    // It parts in slice 24, or dead reckoning carries it through slice 26. It lingers for three more.
+    // It parts in slice 24, or dead reckoning carries it through slice 26. It lingers for eight more.
     let (end, reason) = match script(convoy) {
-        Script::Disperse => (first + 27, "dispersed"),
-        Script::FallSilent | Script::Straggle => (first + 30, "silent"),
+        Script::Disperse => (first + 32, "dispersed"),
+        Script::FallSilent | Script::Straggle => (first + 35, "silent"),
     };
     let (warned, started) = (first + 13, first + 17);
     let (warning, id) = (format!("forming-{warned}-{leader}"), format!("{started}-{leader}"));
@@ -118,7 +118,7 @@ fn rows(convoy: i64, age_ms: Millis) -> Vec<Row> {
 pub fn apply(recorder: &Recorder) -> bool {
     let assumed = json!({
         "slice_ms": SLICE_MS, "lateness_ms": 45_000, "duration_ms": 180_000, "radius_m": 60,
-        "group_size": MEMBERS, "rejudge_slices": 2, "linger_slices": 3, "warning_slices": 4,
+        "group_size": MEMBERS, "rejudge_slices": 2, "linger_slices": 8, "warning_slices": 4,
     });
     let mut assumed = assumed.as_object().into_iter().flatten();
     assumed.all(|(name, value)| recorder.settings_json[name].as_f64() == value.as_f64())

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use convoy_core::Settings;
 use convoy_net::Address;
 use convoy_replica::{NodeId, Store};
 use futures::future::join_all;
@@ -132,12 +131,8 @@ pub async fn remember(node: &Node, view: &View) -> std::io::Result<()> {
 }
 
 fn check_same_rules(ours: &Founding, theirs: &Founding) -> anyhow::Result<()> {
-    // A cluster of an earlier release keeps its rule, and no flag need say so.
-    let rule = |it: &Settings| [it.rejudge_slices, it.linger_slices, it.warning_slices];
-    let ours = &mut ours.clone();
-    if [rule(&ours.settings), rule(&theirs.settings)] == [rule(&Settings::default()), [0; 3]] {
-        ours.settings = ours.settings.with_first_rule();
-    }
+    let settings = ours.settings.with_defaults_of(&theirs.settings);
+    let ours = &Founding { settings, ..ours.clone() };
     let describe = |founding: &Founding| -> Vec<String> {
         let text = format!("{:?}", founding.settings);
         let fields = text.trim_start_matches("Settings { ").trim_end_matches(" }").split(", ");

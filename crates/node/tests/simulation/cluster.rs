@@ -142,7 +142,13 @@ impl Cluster {
 
     pub async fn start(&self, index: usize) {
         let server = &self.servers[index];
-        let settings = Settings { lateness_ms: 15_000, duration_ms: 80_000, ..Settings::default() };
+        // The longest lingering with which so short a duration is still shared between reducers.
+        let settings = Settings {
+            lateness_ms: 15_000,
+            duration_ms: 80_000,
+            linger_slices: 3,
+            ..Settings::default()
+        };
         let config = NodeConfig {
             address: server.address.clone(),
             url: String::new(),
