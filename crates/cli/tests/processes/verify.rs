@@ -28,7 +28,8 @@ fn proxy(runtime: &Runtime, node: &str, path: &'static str, truth: &str, lie: &s
 #[test]
 fn verify_passes_the_truth_and_names_a_lie() {
     let site = Site::new();
-    let url = site.up("--nodes 1 --clock-speed 25 --duration-ms 30000").remove(0).url;
+    let url =
+        site.up("--nodes 1 --clock-speed 25 --duration-ms 30000 --linger-slices 3").remove(0).url;
     let connect = ConnectArgs::of_urls([&url]);
     site.run(&format!("sim --url {url} --vehicles 500 --duration-s 250"));
     let ended = status(&connect);
