@@ -5,6 +5,7 @@
 //! on its PID file as its standard output. So a held lock means that it is running, and a PID that
 //! the system has since given to another process is never trusted.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::net::TcpListener;
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use convoy_client::{Client, ConnectArgs};
 use convoy_net::host_of;
+use convoy_node::memory_needed;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Common, HTTP_PORT, NodeOptions, Own, PEER_PORT};
@@ -64,13 +66,38 @@ impl Layout {
         );
         let common = &mut self.common;
         if common.seeds.is_none() {
-            let count = if nodes < SEEDS { 1 } else { SEEDS };
-            let seeds = (0..count).map(|i| common.address_of(common.listen_at(peer_port + i)));
-            common.seeds = Some(seeds.collect::<Result<_>>()?);
             common.founding_nodes.get_or_insert(nodes.into());
+            self.common.seeds = Some(self.first_nodes(if nodes < SEEDS { 1 } else { SEEDS })?);
         }
+        let common = &mut self.common;
         common.keys = common.keys.as_deref().map(std::path::absolute).transpose()?;
         common.check()
+    }
+
+    fn first_nodes(&self, count: u16) -> Result<Vec<String>> {
+        let (common, first) = (&self.common, self.peer_port.context("no peer port is set")?);
+        (first..first + count).map(|port| common.address_of(common.listen_at(port))).collect()
+    }
+
+    /// Gives a cluster that has outgrown its first node three seeds, so that it survives that node's
+    /// disk. Nodes that count as one machine could not found a cluster, and keep their one seed.
+    pub fn add_seeds(&mut self) -> Result<()> {
+        let is_spread = self.nodes >= Some(SEEDS) && self.common.machine.is_none();
+        if is_spread && self.common.seeds == Some(self.first_nodes(1)?) {
+            self.common.founding_nodes.get_or_insert(1);
+            self.common.seeds = Some(self.first_nodes(SEEDS)?);
+        }
+        Ok(())
+    }
+
+    /// Each node's memory, unless it is given. The founding has fixed how much the routes may take,
+    /// so the share of a cluster that has grown must still hold that.
+    fn memory_share(&self, nodes: u16) -> u64 {
+        let common = &self.common;
+        let among = |nodes: u64| (common.memory_bytes() / nodes.max(1)).max(MEMORY_BYTES_MIN);
+        let founders = common.founding_nodes.map_or(nodes.into(), |count| count as u64);
+        let needed = memory_needed(&common.settings.unwrap_or_default(), among(founders));
+        among(nodes.into()).max(needed.min(common.memory_bytes()))
     }
 
     fn host(&self) -> &str {
@@ -84,8 +111,7 @@ impl Layout {
             unreachable!("the layout is settled");
         };
         let mut common = self.common.clone();
-        let memory_share = (common.memory_bytes() / u64::from(nodes)).max(MEMORY_BYTES_MIN);
-        common.memory.get_or_insert(ByteSize(memory_share));
+        common.memory.get_or_insert(ByteSize(self.memory_share(nodes)));
         common.cores.get_or_insert(common.cores().div_ceil(nodes.into()));
         // In a cluster that spans machines, copies must not end up together on this one.
         let is_local = |seed: &String| host_of(seed) == self.host();
@@ -116,6 +142,23 @@ pub struct Files {
 impl Files {
     pub fn of(folder: &Path, index: u16) -> Self {
         Self { data: folder.join(format!("node-{index}")) }
+    }
+
+    /// Every node that has a file in the folder.
+    pub fn all(folder: &Path) -> Result<Vec<Self>> {
+        let mut indexes = BTreeSet::new();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.strip_prefix("node-"));
+            indexes.extend(number.and_then(|number| number.parse::<u16>().ok()));
+        }
+        Ok(indexes.into_iter().map(|index| Self::of(folder, index)).collect())
+    }
+
+    /// Whether a process has the node's data open.
+    pub fn is_in_use(&self) -> bool {
+        let lock = File::open(self.data.join("lock"));
+        lock.is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
     pub fn with_extension(&self, extension: &str) -> PathBuf {
@@ -286,6 +329,8 @@ impl LocalCluster {
 
 #[cfg(test)]
 mod tests {
+    use convoy_core::ROUTE_MEMORY_MIB_USUAL;
+
     use super::*;
 
     fn options(text: &str) -> Result<Vec<NodeOptions>> {
@@ -296,7 +341,7 @@ mod tests {
 
     fn machines(options: &[NodeOptions]) -> usize {
         let names = options.iter().map(|node| node.common.machine().unwrap());
-        names.collect::<std::collections::BTreeSet<_>>().len()
+        names.collect::<BTreeSet<_>>().len()
     }
 
     #[test]
@@ -315,6 +360,25 @@ mod tests {
         let nodes = options(text).unwrap();
         assert_eq!(machines(&nodes), 1);
         assert_eq!(nodes[4].address().unwrap(), "b:7754");
+    }
+
+    #[test]
+    fn a_cluster_that_grows_to_three_nodes_gets_three_seeds() {
+        let mut layout: Layout = toml::from_str("nodes = 1").unwrap();
+        layout.settle().unwrap();
+        let seeds = [2, 3, 4].map(|nodes| {
+            layout.nodes = Some(nodes);
+            layout.add_seeds().unwrap();
+            layout.common.seeds.as_ref().unwrap().len()
+        });
+        assert_eq!((seeds, layout.common.founding_nodes), ([1, 3, 3], Some(1)));
+    }
+
+    #[test]
+    fn a_grown_cluster_has_the_memory_that_its_founding_asks_for() {
+        let memory = |text| options(text).unwrap()[0].common.memory_bytes();
+        let route_mib = ((memory("nodes = 1") / 4) >> 20).min(ROUTE_MEMORY_MIB_USUAL.into());
+        assert!(memory("nodes = 1000\nfounding_nodes = 1") >= (2 * route_mib) << 20);
     }
 
     #[test]

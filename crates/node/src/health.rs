@@ -148,7 +148,8 @@ impl Node {
     /// Why this node should store no more fixes.
     pub(crate) fn pressure(&self) -> Option<&'static str> {
         let gauges = self.meters.readings.lock().gauges;
-        disk_pressure(&gauges).or_else(|| self.memory_pressure())
+        let rival = self.callers.lock().has_rival().then_some("another cluster claims this node");
+        rival.or(disk_pressure(&gauges)).or_else(|| self.memory_pressure())
     }
 
     fn clock_offset_ms(&self) -> i64 {
@@ -174,6 +175,7 @@ impl Node {
     /// What keeps this node from being ready.
     fn obstacles(&self) -> Vec<String> {
         let mut obstacles = crate::cluster::losses::obstacles(self);
+        obstacles.extend(self.callers.lock().obstacle());
         obstacles.extend(self.meters.isolation.lock().clone());
         let (Ok(view), Ok(_)) = (self.view(), self.known_charter()) else {
             obstacles.push("the cluster has not formed yet".into());

@@ -35,3 +35,4 @@ pub use config::{Env, Founding, Gauges, NodeConfig};
 pub use convoy_history::Limits as HistoryLimits;
 pub use history::remote::RemoteStore;
 pub use node::Node;
+pub use routes::memory::memory_needed;

@@ -20,7 +20,9 @@ use crate::cluster::holdover::{self, Holdover};
 use crate::cluster::hosting::Copies;
 use crate::cluster::peers::Peers;
 use crate::cluster::topology::View;
-use crate::cluster::{backup, founding, heartbeat, hosting, leadership, peers, steward};
+use crate::cluster::{
+    backup, founding, heartbeat, hosting, invitations, leadership, peers, steward,
+};
 use crate::health::Meters;
 use crate::ingest::{self, Ingest};
 use crate::read::feed::Tail;
@@ -49,7 +51,7 @@ pub struct Node {
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
     pub(crate) holdover: Mutex<Holdover>,
-    pub(crate) callers: Mutex<founding::Callers>,
+    pub(crate) callers: Mutex<invitations::Callers>,
     pub(crate) ingest: Ingest,
     pub(crate) mailbox: Mailbox,
     pub(crate) hedge: Hedge,
@@ -120,6 +122,7 @@ impl Node {
         node.spawn(memory::watch(node.clone()));
         node.spawn(health::watch(node.clone()));
         node.spawn(health::time_disk(node.clone()));
+        node.spawn(invitations::run(node.clone()));
         node.spawn(founding::enter(node.clone()).then({
             let node = node.clone();
             async move |()| node.start_duties()
@@ -135,7 +138,6 @@ impl Node {
         self.spawn(heartbeat::run(self.clone()));
         self.spawn(leadership::run(self.clone()));
         self.spawn(holdover::run(self.clone()));
-        self.spawn(founding::invite_the_silent(self.clone()));
         self.spawn(crate::control::retention::run(self.clone()));
         self.spawn(steward::run(self.clone()));
         self.spawn(coordinator::run(self.clone()));

@@ -127,7 +127,7 @@ calls! {
     9 => cluster::hosting::AskEpoch,
     10 => ingest::Append,
     18 => cluster::holdover::AskTime,
-    19 => cluster::founding::Invite,
+    19 => cluster::invitations::Invite,
     20 => slice::survey::Survey,
     21 => slice::task::Task,
     22 => slice::post::Deliver,
@@ -163,6 +163,8 @@ calls! {
     90 => crate::history::erasure::FindBound,
     91 => crate::history::erasure::EraseBefore,
     92 => crate::history::lease::Lease,
+    74 => crate::history::compaction::Erase,
+    80 => cluster::invitations::Claim,
 }
 
 fn refuse(cause: &str) -> Bytes {
@@ -198,13 +200,16 @@ impl Handler for Node {
         {
             return encode(&Result::<()>::Err(Fault::TooOld(needed))).into();
         }
+        if cluster != NO_CLUSTER && self.cluster_id().is_none() {
+            self.callers.lock().is_wanted = true;
+        }
         let for_strangers = [
             cluster::founding::Hello::TAG,
-            cluster::founding::Invite::TAG,
+            cluster::invitations::Invite::TAG,
+            cluster::invitations::Claim::TAG,
             cluster::restore::AskOrigin::TAG,
         ];
         if !for_strangers.contains(&tag) && Some(cluster) != self.cluster_id() {
-            self.callers.lock().latest = Some(Instant::now());
             return encode(&Result::<()>::Err(Fault::Elsewhere(None))).into();
         }
         if tag == RELAY_TAG {

@@ -60,10 +60,8 @@ async fn wait_until_whole(client: Client, seconds: u32) -> anyhow::Result<Cluste
     let mut said = String::new();
     loop {
         let cause = match ask_all(&client).await {
-            Ok(status) => match unfinished(&status) {
-                Some(cause) => cause,
-                None => return Ok(status),
-            },
+            Ok(Ok(status)) => return Ok(status),
+            Ok(Err(cause)) => cause,
             Err(error) if error.is_retryable() => error.to_string(),
             Err(error) => return Err(error.into()),
         };
@@ -77,12 +75,27 @@ async fn wait_until_whole(client: Client, seconds: u32) -> anyhow::Result<Cluste
     }
 }
 
-/// The nodes speak for themselves, since the coordinator may not have noticed a restart yet.
-async fn ask_all(client: &Client) -> Result<ClusterStatus, ClientError> {
+/// The status of a whole cluster, or why it is not whole. The nodes speak for themselves, since the
+/// coordinator may not have noticed a restart yet.
+async fn ask_all(client: &Client) -> Result<Result<ClusterStatus, String>, ClientError> {
     for node in 0..client.node_count() {
         client.check_ready(node).await?;
     }
-    client.status().await
+    let status = client.status().await?;
+    if let Some(cause) = unfinished(&status) {
+        return Ok(Err(cause));
+    }
+    // Two restores of one backup have the same charter, but not the same coordinator.
+    let name = |it: &ClusterStatus| format!("{} under {}", it.charter.cluster, it.coordinator);
+    let is_member = |url: &str| status.nodes.iter().any(|member| member.url == url);
+    for node in (0..client.node_count()).filter(|&node| !is_member(client.url(node))) {
+        let (ours, theirs) = (name(&status), name(&client.only(node).status().await?));
+        if theirs != ours {
+            let url = client.url(node);
+            return Ok(Err(format!("{url} is in another cluster: {theirs}, not {ours}")));
+        }
+    }
+    Ok(Ok(status))
 }
 
 /// Why it is not yet safe to stop another node, if it is not.

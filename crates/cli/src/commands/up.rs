@@ -59,6 +59,7 @@ pub fn run(args: Args) -> Result<()> {
     layout.settle()?;
     if let Some(before) = &before {
         check_change(before, &layout, &folder)?;
+        layout.add_seeds()?;
     }
     let mut cluster = LocalCluster::new(&layout, &folder, Life::Detached)?;
     cluster.check_ports()?;
@@ -113,8 +114,7 @@ fn take_turn(folder: &Path) -> Result<File> {
 /// Every running node, also those beyond the present `--nodes`.
 fn running(folder: &Path) -> Result<Vec<Pid>> {
     let mut pids = Vec::new();
-    let all = (0..).map(|index| Files::of(folder, index));
-    for files in all.take_while(|files| files.with_extension("pid").exists()) {
+    for files in Files::all(folder)?.iter().filter(|it| it.with_extension("pid").exists()) {
         pids.extend(files.pid()?.and_then(|pid| Pid::from_raw(pid.try_into().ok()?)));
     }
     Ok(pids)
@@ -133,6 +133,10 @@ fn stop(folder: &Path) -> Result<()> {
         }
     }
     ensure!(running(folder)?.is_empty(), "some nodes are still running");
+    for files in Files::all(folder)? {
+        let data = files.data.display();
+        ensure!(!files.is_in_use(), "a node still runs in {data}, and its PID file is gone");
+    }
     eprintln!("Stopped {count} nodes");
     Ok(())
 }

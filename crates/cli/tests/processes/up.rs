@@ -81,6 +81,24 @@ fn one_node_is_a_cluster_too() {
 }
 
 #[test]
+fn stop_finds_the_nodes_after_one_whose_files_are_gone() {
+    let site = Site::new();
+    let nodes = site.up("--nodes 3");
+    signal(nodes[0].pid, Signal::KILL);
+    fs::remove_file(site.path("cluster/node-0.pid")).unwrap();
+    eventually("the node ends", || is_free(site.port));
+    site.run("up --stop --data cluster");
+    assert!((site.port..site.port + 3).all(is_free));
+}
+
+#[test]
+fn urls_of_two_clusters_are_not_whole() {
+    let sites = [Site::new(), Site::new()];
+    let urls = sites.each_ref().map(|site| site.up("--nodes 1").remove(0).url).join(",");
+    sites[0].refuse(&format!("status --url {urls} --wait 0"), "is in another cluster");
+}
+
+#[test]
 fn a_taken_port_starts_nothing() {
     let site = Site::new();
     let taken = TcpListener::bind(("127.0.0.1", site.port + 2)).unwrap();

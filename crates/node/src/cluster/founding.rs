@@ -5,8 +5,11 @@
 //! each work out the same founding from their IDs. A seed that is empty because its data was
 //! damaged stops instead, since a new cluster would hide the loss.
 //!
-//! A lone seed has nobody to ask, although its cluster may have grown since. So it founds only
-//! once no cluster has called it for a moment, and a coordinator invites the nodes that it misses.
+//! The cluster may have outgrown its seeds. So they found only after listening for its
+//! [invitations](super::invitations), and never once it has called one of them.
+//!
+//! A node whose folder has the only copy of a log faces the same doubt, since the folder may be from
+//! before the cluster grew. It starts no copy until every seed and member has said what it knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,29 +19,22 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use convoy_net::Address;
 use convoy_replica::{NodeId, Store};
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, sleep_until};
 
+use super::invitations::LISTENING;
 use super::topology::{Member, Placement, Standing, Topology, View};
-use super::version;
+use super::{restore, version};
 use crate::codec::encode;
-use crate::rpc::{Call, Result};
+use crate::rpc::{Call, Result, unavailable};
 use crate::{Founding, Node, NodeConfig};
 
 /// The note that holds the view. Its name carries the format's version.
 pub(super) const VIEW_NOTE: &str = "view-2";
 
-/// How long a lone seed waits for calls from a cluster. Fellow holders call far more often.
-const LISTENING: Duration = Duration::from_secs(1);
-
-/// What a node that has no cluster has heard from others.
-#[derive(Default)]
-pub struct Callers {
-    /// When a call that was meant for a member last came.
-    pub latest: Option<Instant>,
-    inviter: Option<Address>,
-}
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello;
@@ -56,6 +52,10 @@ impl Call for Hello {
     type Reply = Greeting;
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Greeting> {
+        // Such a node must pass neither for an empty seed nor for one that has a cluster to join.
+        if restore::is_pending(node) || (node.view().is_err() && node.callers.lock().is_wanted) {
+            return Err(unavailable("it is looking for its cluster"));
+        }
         Ok(Greeting {
             id: node.id,
             member: node.config.member(),
@@ -63,40 +63,6 @@ impl Call for Hello {
             founding: node.config.founding.clone(),
             view: node.view().ok(),
         })
-    }
-}
-
-/// Tells a lone seed whom to ask about its cluster.
-#[derive(Serialize, Deserialize)]
-pub struct Invite(Address);
-
-impl Call for Invite {
-    type Reply = ();
-
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        if node.config.seeds == [node.config.address.clone()] {
-            node.callers.lock().inviter = Some(self.0);
-        }
-        Ok(())
-    }
-}
-
-/// While this node is the coordinator, invites the holders that it does not hear. Those
-/// that have a cluster take no notice.
-pub async fn invite_the_silent(node: Arc<Node>) {
-    let invite = Invite(node.config.address.clone());
-    while let Ok(view) = node.view() {
-        if node.leading_control().is_ok() {
-            let reports = node.fresh_reports();
-            let silent = view.topology.nodes.iter().filter(|(id, member)| {
-                member.standing != Standing::Replaced
-                    && !reports.contains_key(id)
-                    && view.topology.held_by(**id).next().is_some()
-            });
-            let calls = silent.map(|(_, member)| node.call(&member.address, &invite, Bytes::new()));
-            timeout(LISTENING, join_all(calls)).await.ok();
-        }
-        sleep(LISTENING / 2).await;
     }
 }
 
@@ -148,6 +114,7 @@ fn check_same_rules(ours: &Founding, theirs: &Founding) -> anyhow::Result<()> {
 
 /// Returns once the node has a view, and a folder that it may use.
 pub async fn enter(node: Arc<Node>) {
+    let is_recalled = node.view().is_ok();
     while node.view().is_err() {
         let outcome = match ask_seeds(&node).await {
             Ok(Some(view)) => remember(&node, &view).await.map(|()| view).map_err(Into::into),
@@ -165,31 +132,102 @@ pub async fn enter(node: Arc<Node>) {
             }
         }
     }
-    node.host.set_cluster(node.cluster_id().expect("it has a view"));
-    if let Err(error) = super::restore::check(&node).await {
+    if let Err(error) = restore::check(&node).await {
         node.fail(error);
         std::future::pending().await
+    }
+    if is_recalled {
+        rule_out_growth(&node).await;
+    }
+    node.host.set_cluster(node.cluster_id().expect("it has a view"));
+}
+
+/// Asks each address for its greeting.
+pub(super) async fn greet<'a>(
+    node: &Node,
+    addresses: impl IntoIterator<Item = &'a Address>,
+) -> Vec<(&'a Address, Option<Greeting>)> {
+    let ask = |at: &'a Address| node.call(at, &Hello, Bytes::new()).map(move |it| (at, it.ok()));
+    join_all(Vec::from_iter(addresses.into_iter().map(ask))).await
+}
+
+/// Returns once no seed, member or caller can know of more copies than this node does.
+async fn rule_out_growth(node: &Node) {
+    let is_alone = |view: &Arc<View>| view.topology.groups.iter().any(|it| it.holders == [node.id]);
+    let mut heard = BTreeSet::from([node.config.address.clone()]);
+    while let Some(view) = node.view().ok().filter(is_alone) {
+        sleep_until(node.started + LISTENING).await;
+        let members = view.topology.nodes.values().filter(|it| it.standing != Standing::Replaced);
+        let mut awaited = BTreeSet::from_iter(members.map(|member| member.address.clone()));
+        awaited.extend(node.config.seeds.iter().cloned());
+        awaited.extend(node.callers.lock().inviter.clone());
+        awaited.retain(|address| !heard.contains(address));
+        if awaited.is_empty() || node.host.is_disk_trusted() {
+            return;
+        }
+        *node.meters.isolation.lock() = Some(format!(
+            "restarted with the only copy, and waiting to hear from {}, since the cluster may have \
+             grown (if one is lost for good, see `convoy admin trust-disk`)",
+            Vec::from_iter(awaited.iter().cloned()).join(", ")
+        ));
+        for (address, greeting) in greet(node, &awaited).await {
+            let Some(greeting) = greeting else { continue };
+            heard.insert(address.clone());
+            if let Some(theirs) = greeting.view.filter(|theirs| theirs.cluster == view.cluster) {
+                node.learn(&theirs.topology);
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// The newest view among some greetings, or else the nodes whose clusters differ.
+pub(super) fn common_view(
+    greetings: &[Greeting],
+) -> std::result::Result<Option<&Arc<View>>, String> {
+    let views = greetings.iter().filter_map(|it| Some((&it.member.address, it.view.as_ref()?)));
+    let Some((at, newest)) = views.clone().max_by_key(|(_, view)| view.topology.version) else {
+        return Ok(None);
+    };
+    match views.clone().find(|(_, view)| view.cluster != newest.cluster) {
+        Some((other, _)) => Err(format!("{at} and {other} are in different clusters")),
+        None => Ok(Some(newest)),
     }
 }
 
 async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
     let config = &node.config;
-    let inviter = node.callers.lock().inviter.take();
-    let asked = config.seeds.iter().chain(&inviter);
-    let calls = asked.map(|seed| node.call(seed, &Hello, Bytes::new()));
-    let greetings: Vec<Greeting> = join_all(calls).await.into_iter().flatten().collect();
-    let views = greetings.iter().filter_map(|greeting| greeting.view.as_ref());
-    if let Some(view) = views.max_by_key(|view| view.topology.version) {
-        version::check(view)?;
-        check_same_rules(&config.founding, &view.founding)?;
-        return Ok(Some(View::clone(view)));
+    let wait = |why: String| {
+        *node.meters.isolation.lock() = Some(why);
+        Ok(None)
+    };
+    let has_listened = node.started.elapsed() >= LISTENING;
+    let answers = greet(node, &config.seeds).await.into_iter();
+    let mut greetings = Vec::from_iter(answers.filter_map(|(_, greeting)| greeting));
+    let inviter = node.callers.lock().inviter.clone();
+    if greetings.iter().all(|greeting| greeting.view.is_none()) {
+        greetings.extend(greet(node, &inviter).await.into_iter().filter_map(|(_, it)| it));
+    }
+    match common_view(&greetings) {
+        Ok(None) => {}
+        Ok(Some(view)) => {
+            version::check(view)?;
+            check_same_rules(&config.founding, &view.founding)?;
+            return Ok(Some(View::clone(view)));
+        }
+        Err(split) => return wait(format!("waiting for the seeds: {split}")),
+    }
+    if node.callers.lock().is_wanted {
+        return wait(
+            "a cluster has called this node, which is waiting to join it. To found another, stop \
+             all of that one's nodes and restart this one"
+                .into(),
+        );
     }
     let agrees = |seed: &&Greeting| seed.seeds == config.seeds && seed.founding == config.founding;
     let agreeing: Vec<_> = greetings.iter().filter(agrees).collect();
-    let quiet_since = node.callers.lock().latest.unwrap_or(node.started);
-    if config.seeds == [config.address.clone()] && quiet_since.elapsed() < LISTENING {
-        *node.meters.isolation.lock() = Some("listening for a cluster that knows it".into());
-        return Ok(None);
+    if agreeing.len() == config.seeds.len() && !has_listened {
+        return wait("listening for a cluster that knows it".into());
     }
     if agreeing.len() == config.seeds.len() && agreeing.iter().any(|seed| seed.id == node.id) {
         if let Some(folder) = node.host.store().set_aside().await?.first() {
@@ -200,13 +238,12 @@ async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
         }
         return found(&agreeing, &config.founding).map(Some);
     }
-    *node.meters.isolation.lock() = Some(format!(
+    wait(format!(
         "waiting for the seeds: of {}, {} answer, and {} have the same seeds and settings",
         config.seeds.len(),
         greetings.len(),
         agreeing.len()
-    ));
-    Ok(None)
+    ))
 }
 
 fn found(seeds: &[&Greeting], founding: &Founding) -> anyhow::Result<View> {

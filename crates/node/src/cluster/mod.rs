@@ -17,6 +17,7 @@ pub mod founding;
 pub mod heartbeat;
 pub mod holdover;
 pub mod hosting;
+pub mod invitations;
 pub mod lag;
 pub mod leadership;
 pub mod losses;

@@ -144,6 +144,20 @@ pub fn repair(topology: &mut Topology, usable: &BTreeSet<NodeId>, lost: &BTreeSe
     }
 }
 
+/// Gives a draining node's new disk those copies of its old one that no other machine could take.
+pub fn refill(topology: &mut Topology, up: &BTreeSet<NodeId>) {
+    for group in 0..topology.groups.len() {
+        for old in topology.groups[group].wanted.clone() {
+            let heir = topology.node_at(&topology.nodes[&old].address);
+            if let Some(new) =
+                heir.filter(|new| up.contains(new) && fits(topology, group, old, *new))
+            {
+                topology.groups[group].replace(old, new);
+            }
+        }
+    }
+}
+
 /// Raises each group that has a single copy to three, if there are machines for them. It never
 /// stops at two, which would need both machines for every write.
 pub fn replicate(topology: &mut Topology, usable: &BTreeSet<NodeId>) {
@@ -178,7 +192,9 @@ pub fn balance(topology: &mut Topology, usable: &BTreeSet<NodeId>) -> bool {
     for &(new, least) in &by_load {
         for &(old, _) in by_load.iter().rev().take_while(|(_, load)| *load >= least + 2) {
             let movable = (1..=topology.shard_count()).filter(|&group| {
-                topology.groups[group].wanted.contains(&old) && fits(topology, group, old, new)
+                // An only copy stays, or each further machine would be one more that can lose data.
+                let wanted = &topology.groups[group].wanted;
+                wanted.len() > 1 && wanted.contains(&old) && fits(topology, group, old, new)
             });
             // The new holder takes the old one's rank, so the choice also moves a lead or does not.
             let moves_lead = leads(topology, old) >= leads(topology, new) + 2;
@@ -311,6 +327,14 @@ mod tests {
         assert_apart(&topology);
         assert!(topology.groups.iter().all(|placement| placement.holders[0] == 0));
         assert_eq!([0, 4].map(|id| leads(&topology, id)).map(|count| count >= 3), [true; 2]);
+    }
+
+    #[test]
+    fn a_second_node_takes_no_only_copy() {
+        let groups = vec![Placement::new(vec![0]); 13];
+        let mut topology = Topology { groups, ..Topology::default() };
+        (0..2).for_each(|id| topology.admit(id, member(id, id)));
+        assert!(!balance(&mut topology, &(0..2).collect()));
     }
 
     proptest! {

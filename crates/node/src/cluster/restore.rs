@@ -7,8 +7,9 @@
 //! A folder that has run since an earlier restore has that mark too. So each draws a ticket when it
 //! is first opened, and a node that has started vouches only for the tickets that it saw.
 //!
-//! A backup also has a cluster ID of its own, so that a restored cluster is deaf to the nodes that
-//! it knows nothing of, such as one that joined later.
+//! Every restore is a history of its own, with a cluster ID of its own. So it is deaf to the nodes of
+//! any other, such as one that joined later, and deletes none of their objects. The first of the
+//! restored holders draws the ID, and the others take it from a node that vouches for them.
 
 use std::io;
 use std::sync::Arc;
@@ -20,8 +21,9 @@ use convoy_replica::Cut;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::founding::VIEW_NOTE;
+use super::founding::{VIEW_NOTE, common_view, greet, remember};
 use super::topology::View;
 use crate::Node;
 use crate::codec::{decode, encode};
@@ -49,7 +51,7 @@ struct Mark {
     companions: Option<Vec<u64>>,
 }
 
-/// Marks a node's part of a backup.
+/// Marks a node's part of a backup. Its cluster ID is that of no running cluster.
 pub fn mark(cut: &mut Cut, backup: Backup, view: &View) {
     cut.set_note(VIEW_NOTE, encode(&View { cluster: backup.id, ..view.clone() }));
     cut.set_note(NOTE, encode(&Mark { backup, ticket: None, companions: None }));
@@ -57,6 +59,11 @@ pub fn mark(cut: &mut Cut, backup: Backup, view: &View) {
 
 fn read_mark(node: &Node) -> Option<Mark> {
     node.host.store().note(NOTE).map(|note| decode(&note))
+}
+
+/// Whether the folder has been restored, and has yet to pass the check.
+pub(super) fn is_pending(node: &Node) -> bool {
+    read_mark(node).is_some_and(|mark| mark.companions.is_none())
 }
 
 /// Asks where a node's folder comes from. It is answered across clusters.
@@ -106,9 +113,9 @@ pub async fn check(node: &Node) -> io::Result<()> {
     let (store, ticket) = (node.host.store(), *mark.ticket.get_or_insert(node.env.fresh_id));
     store.set_note(NOTE, encode(&mark)).await?;
     let backup = &mark.backup;
-    let companions = loop {
+    let (cluster, companions) = loop {
         let obstacle = match ask_holders(node, backup, ticket).await {
-            Ok(companions) => break companions,
+            Ok(outcome) => break outcome,
             Err(obstacle) => format!("restored from the backup {}, but {obstacle}", backup.name),
         };
         if node.meters.isolation.lock().replace(obstacle.clone()).as_ref() != Some(&obstacle) {
@@ -116,35 +123,60 @@ pub async fn check(node: &Node) -> io::Result<()> {
         }
         sleep(RETRY_PAUSE).await;
     };
-    tracing::info!(backup = backup.name, "restored");
+    let view = View { cluster, ..View::clone(&*node.view().map_err(io::Error::other)?) };
+    remember(node, &view).await?;
+    node.view.send_replace(Some(Arc::new(view)));
+    tracing::info!(backup = backup.name, cluster = format!("{cluster:016x}"), "restored");
     store.set_note(NOTE, encode(&Mark { companions: Some(companions), ..mark })).await
 }
 
-/// The tickets of the other folders, or what is wrong with them.
+/// The ID of the cluster that these nodes are in.
+async fn cluster_of(node: &Node, addresses: &[Address]) -> std::result::Result<u64, String> {
+    let answers = greet(node, addresses).await.into_iter();
+    let greetings = Vec::from_iter(answers.filter_map(|(_, greeting)| greeting));
+    let silent = || format!("waiting to hear from {}", addresses.join(", "));
+    Ok(common_view(&greetings)?.ok_or_else(silent)?.cluster)
+}
+
+/// The restored cluster's ID and the tickets of the other folders, or what is wrong with them.
 async fn ask_holders(
     node: &Node,
     backup: &Backup,
     ticket: u64,
-) -> std::result::Result<Vec<u64>, String> {
-    let (mut tickets, mut strays, mut silent) = (Vec::new(), Vec::new(), Vec::new());
-    if !backup.holders.contains(&node.config.address) {
-        return Ok(tickets);
-    }
+) -> std::result::Result<(u64, Vec<u64>), String> {
     let ask = |at: Address| async move {
         (node.call(&at, &AskOrigin { ticket }, Bytes::new()).await, at)
     };
     let mut answers = stream::iter(backup.holders.clone()).map(ask).buffered(ASKED_AT_ONCE);
+    let (mut tickets, mut strays) = (Vec::new(), Vec::new());
+    let [mut waiting, mut companions, mut running, mut silent]: [Vec<Address>; 4] = <_>::default();
     while let Some((origin, at)) = answers.next().await {
         match origin {
-            Ok(Origin::Companion) => return Ok(tickets),
+            Ok(Origin::Companion) => companions.push(at),
             Ok(Origin::Empty) => {}
-            Ok(Origin::Restored { id, ticket, .. }) if id == backup.id => tickets.push(ticket),
+            Ok(Origin::Restored { id, ticket, .. }) if id == backup.id => {
+                tickets.push(ticket);
+                waiting.push(at);
+            }
             Ok(Origin::Restored { name, .. }) => {
                 strays.push(format!("{at} has a folder from another backup, {name}"));
             }
-            Ok(Origin::Used) => strays.push(format!("{at} was not restored with this node")),
+            Ok(Origin::Used) => {
+                strays.push(format!("{at} was not restored with this node"));
+                running.push(at);
+            }
             Err(_) => silent.push(at),
         }
+    }
+    if !companions.is_empty() {
+        return Ok((cluster_of(node, &companions[..1]).await?, tickets));
+    }
+    if !backup.holders.contains(&node.config.address) {
+        // Nobody vouches for a folder without copies. It joins what most of the holders run.
+        if !waiting.is_empty() || running.len() <= silent.len() {
+            return Err("waiting for the nodes that hold the copies".into());
+        }
+        return Ok((cluster_of(node, &running).await?, Vec::new()));
     }
     if !strays.is_empty() {
         let advice = "Restore every node from one backup; to mend one node, empty its folder";
@@ -154,5 +186,8 @@ async fn ask_holders(
         let advice = "if one is lost for good, see `convoy admin trust-disk`";
         return Err(format!("waiting to hear from {} ({advice})", silent.join(", ")));
     }
-    Ok(tickets)
+    match waiting.first().filter(|first| **first != node.config.address) {
+        Some(first) => Err(format!("waiting for {first} to begin the restore")),
+        None => Ok((xxh3_64(&encode(&(backup.id, node.env.fresh_id))), tickets)),
+    }
 }

@@ -57,6 +57,7 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
     let lost = next.nodes.keys().filter(|id| !active(id) || heard(*id).elapsed() > REPLACE_AFTER);
     let lost: BTreeSet<_> = lost.copied().collect();
     placement::repair(&mut next, &usable, &lost);
+    placement::refill(&mut next, &reports.keys().copied().collect());
 
     if next.charter.is_some() {
         let promised = reports.iter().map(|(id, it)| (*id, it.versions.promised)).collect();

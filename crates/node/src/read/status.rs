@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
@@ -13,11 +15,15 @@ use convoy_service::{
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::clock::since_close;
 use crate::cluster::heartbeat::Heartbeat;
 use crate::cluster::topology::{CONTROL, Standing, Topology};
 use crate::history::Report;
 use crate::rpc::{Call, Result, unavailable};
 use crate::slice::layout::Layout;
+
+/// The promised time from a close to its alerts.
+const ALERT_TIME_MAX: Duration = Duration::from_secs(10);
 
 type Fresh = BTreeMap<NodeId, Arc<Heartbeat>>;
 
@@ -48,6 +54,10 @@ impl Call for ReadStatus {
         let lag_slices = (charter.settings.closed_at(now_ms) - published).max(0);
         let history = node.history.lock();
         let mut problems = problems(&nodes, &replicas);
+        problems.extend(node.callers.lock().strays());
+        if since_close(&charter, published + 1, now_ms) > ALERT_TIME_MAX {
+            problems.push(format!("alerts are late: {lag_slices} closed slices are unpublished"));
+        }
         if published > charter.settings.closed_at(now_ms) + 1 {
             let until = rfc3339(charter.settings.end_of(published));
             problems.push(format!(
@@ -168,15 +178,21 @@ fn problems(nodes: &[NodeStatus], replicas: &[ReplicaSetStatus]) -> Vec<String> 
             node.health.problems.iter().map(|problem| format!("{}: {problem}", node.address)),
         );
     }
-    let mut count = |what: &str, test: fn(&&ReplicaSetStatus) -> bool| {
-        let affected = replicas.iter().filter(test).count();
+    let machines = BTreeMap::from_iter(nodes.iter().map(|node| (&node.address, &node.machine)));
+    let is_crowded = |set: &ReplicaSetStatus| {
+        let mut seen = BTreeSet::new();
+        !set.wanted.iter().filter_map(|at| machines.get(at)).all(|machine| seen.insert(machine))
+    };
+    let mut count = |what: &str, test: &dyn Fn(&ReplicaSetStatus) -> bool| {
+        let affected = replicas.iter().filter(|set| test(set)).count();
         problems.extend(
             (affected > 0).then(|| format!("{affected} of {} replica sets {what}", replicas.len())),
         );
     };
-    count("have no leader", |set| set.leader.is_none());
-    count("are still copying history", |set| set.history.missing_bytes > 0);
-    count("lack a current copy", |set| set.wanted.iter().any(|node| !set.current.contains(node)));
+    count("have no leader", &|set| set.leader.is_none());
+    count("are still copying history", &|set| set.history.missing_bytes > 0);
+    count("have two copies on one machine, for want of a third machine", &is_crowded);
+    count("lack a current copy", &|set| set.wanted.iter().any(|node| !set.current.contains(node)));
     problems
 }
 

@@ -29,9 +29,19 @@ pub fn choose(
     if let Some(charter) = topology.charter.as_mut().filter(|it| it.settings.route_memory_mib == 0)
         && let Some(bytes) = smallest.flatten()
     {
-        let mib = ((bytes / USUAL_PARTS) >> 20).clamp(1, ROUTE_MEMORY_MIB_USUAL.into());
-        Arc::make_mut(charter).settings.route_memory_mib = mib as u32;
+        Arc::make_mut(charter).settings.route_memory_mib = usual_mib(bytes);
     }
+}
+
+fn usual_mib(smallest_bytes: u64) -> u32 {
+    ((smallest_bytes / USUAL_PARTS) >> 20).clamp(1, ROUTE_MEMORY_MIB_USUAL.into()) as u32
+}
+
+/// The least memory for a node of a cluster whose smallest founder had so much.
+pub fn memory_needed(settings: &Settings, founder_bytes: u64) -> u64 {
+    let given = Some(settings.route_memory_mib).filter(|&mib| mib > 0);
+    let route_mib = given.unwrap_or_else(|| usual_mib(founder_bytes));
+    if settings.routes { (PARTS_MIN * u64::from(route_mib)) << 20 } else { 0 }
 }
 
 /// Fails if a node with so much memory cannot hold what the settings allow.

@@ -1,5 +1,6 @@
 //! Simulated machines, each running one node or several.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -40,7 +41,9 @@ pub struct Cluster {
     pub net: SimNet,
     pub servers: Vec<Server>,
     pub machines: usize,
-    seeds: usize,
+    /// The servers that nodes are given as seeds when they start.
+    pub seeds: Mutex<Range<usize>>,
+    founding_nodes: usize,
     history_limits: HistoryLimits,
     remote: Option<RemoteStore>,
     annexes: usize,
@@ -81,7 +84,15 @@ impl Cluster {
 
     /// Founds a cluster on the first machine alone. The others are not started.
     pub async fn found_alone(seed: u64, machines: usize) -> Arc<Self> {
-        Self { seeds: 1, ..Self::new(seed, machines, 1, usize::MAX) }.found_on(1).await
+        let seeds = Mutex::new(0..1);
+        Self { seeds, founding_nodes: 1, ..Self::new(seed, machines, 1, usize::MAX) }
+            .found_on(1)
+            .await
+    }
+
+    /// A cluster that waits for all its machines before it places the shards. None is started.
+    pub fn unfounded(seed: u64, machines: usize) -> Arc<Self> {
+        Arc::new(Self { founding_nodes: machines, ..Self::new(seed, machines, 1, usize::MAX) })
     }
 
     pub async fn found_with_history(
@@ -107,7 +118,8 @@ impl Cluster {
             node: Mutex::default(),
         };
         Self {
-            seeds: 3,
+            seeds: Mutex::new(0..3),
+            founding_nodes: 3,
             history_limits: HistoryLimits::default(),
             remote: None,
             net: SimNet::new(seed),
@@ -154,10 +166,13 @@ impl Cluster {
             url: String::new(),
             machine: server.machine.to_string(),
             cores: 2,
-            seeds: self.servers[..self.seeds].iter().map(|seed| seed.address.clone()).collect(),
+            seeds: self.servers[self.seeds.lock().clone()]
+                .iter()
+                .map(|seed| seed.address.clone())
+                .collect(),
             founding: Founding {
                 settings,
-                nodes: self.seeds,
+                nodes: self.founding_nodes,
                 shards: Some(SHARDS),
                 annexes: Some(self.annexes),
                 clock_speed: CLOCK_SPEED,

@@ -13,18 +13,18 @@ use crate::runner::run_all;
 use crate::traffic::Clients;
 use crate::{promises, seconds};
 
-async fn under_traffic(seed: u64, machines: usize) -> (Arc<Cluster>, Clients) {
+pub async fn under_traffic(seed: u64, machines: usize) -> (Arc<Cluster>, Clients) {
     let cluster = Cluster::found(seed, machines).await;
     let clients = Clients::start(&cluster, seed);
     sleep(seconds(40.0)).await;
     (cluster, clients)
 }
 
-fn says(cluster: &Cluster, server: usize, words: &str) -> bool {
+pub fn says(cluster: &Cluster, server: usize, words: &str) -> bool {
     cluster.node(server).unwrap().health().problems.iter().any(|problem| problem.contains(words))
 }
 
-async fn export(cluster: &Cluster, from_ms: i64) -> convoy_service::Result<usize> {
+pub async fn export(cluster: &Cluster, from_ms: i64) -> convoy_service::Result<usize> {
     let batches = cluster.node(0).unwrap().export(from_ms, TIME_END_MS).await?;
     batches.try_fold(0, async |sum, batch| Ok(sum + batch.fixes.len())).await
 }

@@ -25,6 +25,7 @@ mod roamers;
 mod runner;
 mod slowness;
 mod stories;
+mod timelines;
 mod traffic;
 
 use std::sync::Arc;

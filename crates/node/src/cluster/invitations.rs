@@ -1,0 +1,160 @@
+//! How a cluster makes itself known at the addresses that it takes for its own.
+//!
+//! Seeds that are all empty cannot tell a first start from a cluster that has outgrown them. So a
+//! cluster keeps calling its silent members and seeds, and a node that it has called founds nothing.
+//!
+//! If the calls come too late, there are two clusters. The coordinator's [`Claim`] then shows that
+//! to both, and the younger takes no more fixes. It still answers readers, so that what it has
+//! saved can be exported.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_core::Millis;
+use convoy_net::Address;
+use convoy_service::SECOND_VERSION;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::topology::{CONTROL, Standing, View};
+use crate::Node;
+use crate::rpc::{Call, Result};
+
+/// How long a node that may be the last to know listens for a cluster's calls.
+pub(super) const LISTENING: Duration = Duration::from_secs(1);
+const INTERVAL: Duration = Duration::from_millis(250);
+/// How long the coordinator reports an address at which it found another cluster.
+const REPORTED_FOR: Duration = Duration::from_secs(3);
+
+/// What a node has heard of clusters that it is not in.
+#[derive(Default)]
+pub struct Callers {
+    /// Whether a member of some cluster has called since the start, while this node had none.
+    pub is_wanted: bool,
+    /// The latest to invite this node.
+    pub(super) inviter: Option<Address>,
+    /// The coordinator of an older cluster that has claimed this address.
+    rival: Option<Address>,
+    /// Where this node's own claims have met another cluster, and when.
+    strays: BTreeMap<Address, Instant>,
+    /// Whom a call is on its way to.
+    calling: BTreeSet<Address>,
+}
+
+impl Callers {
+    pub fn has_rival(&self) -> bool {
+        self.rival.is_some()
+    }
+
+    /// What keeps this node from being ready.
+    pub fn obstacle(&self) -> Option<String> {
+        Some(format!(
+            "there are two clusters, and the one that {} coordinates came first: export what this \
+             node has saved, then stop it and empty its folder",
+            self.rival.as_ref()?
+        ))
+    }
+
+    /// For the coordinator's status.
+    pub fn strays(&self) -> impl Iterator<Item = String> {
+        let recent = self.strays.iter().filter(|(_, at)| at.elapsed() < REPORTED_FOR);
+        recent.map(|(address, _)| format!("{address} is a member or seed, but in another cluster"))
+    }
+}
+
+/// Tells a node whom to ask about its cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Invite(Address);
+
+impl Call for Invite {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        node.callers.lock().inviter = Some(self.0);
+        Ok(())
+    }
+}
+
+/// A coordinator's invitation. It is answered across clusters, with whether the node is in another.
+#[derive(Serialize, Deserialize)]
+pub struct Claim {
+    coordinator: Address,
+    cluster: u64,
+    founded_ms: Millis,
+}
+
+impl Call for Claim {
+    type Reply = bool;
+
+    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<bool> {
+        Invite(self.coordinator.clone()).serve(node, body).await?;
+        let Some(view) = node.view().ok().filter(|view| view.cluster != self.cluster) else {
+            return Ok(false);
+        };
+        // Two restores of one backup are of the same age, and nothing says which is meant.
+        let is_older = founded_ms(&view).is_some_and(|ours_ms| ours_ms < self.founded_ms);
+        if !is_older
+            && !super::restore::is_pending(node)
+            && node.callers.lock().rival.replace(self.coordinator.clone()).is_none()
+        {
+            tracing::error!(self.coordinator, "another cluster claims this node's address");
+        }
+        Ok(true)
+    }
+}
+
+fn founded_ms(view: &View) -> Option<Millis> {
+    view.topology.charter.as_ref().map(|charter| charter.clock_origin_ms)
+}
+
+/// The coordinator calls the members and seeds that it does not hear. While there is none, the control
+/// log's holders call each other and the seeds, since an emptied node's answer may be needed to elect it.
+fn silent(node: &Node, view: &View) -> BTreeSet<Address> {
+    let topology = &view.topology;
+    let control = node.replica(CONTROL).map(|control| control.state()).unwrap_or_default();
+    let mut silent = BTreeSet::from_iter(node.config.seeds.iter().cloned());
+    if control.leading {
+        let members = topology.nodes.values().filter(|it| it.standing != Standing::Replaced);
+        silent.extend(members.map(|member| member.address.clone()));
+        for report in node.fresh_reports().values() {
+            silent.remove(&report.member.address);
+        }
+    } else if control.leader.is_none() && topology.groups[0].holders.contains(&node.id) {
+        silent.extend(topology.holders(CONTROL).into_iter().map(|(_, address)| address));
+    } else {
+        silent.clear();
+    }
+    silent.remove(&node.config.address);
+    silent
+}
+
+async fn invite(node: Arc<Node>, view: Arc<View>, address: Address) {
+    let coordinator = node.config.address.clone();
+    let may_claim =
+        node.leading_control().is_ok() && view.topology.version_in_force() >= Some(SECOND_VERSION);
+    if let Some(founded_ms) = founded_ms(&view).filter(|_| may_claim) {
+        let claim = Claim { coordinator, cluster: view.cluster, founded_ms };
+        if let Ok(true) = node.call(&address, &claim, Bytes::new()).await {
+            node.callers.lock().strays.insert(address.clone(), Instant::now());
+        }
+    } else {
+        node.call(&address, &Invite(coordinator), Bytes::new()).await.ok();
+    }
+    node.callers.lock().calling.remove(&address);
+}
+
+/// Keeps one call to each silent address under way at most, so that none waits for another.
+pub async fn run(node: Arc<Node>) {
+    loop {
+        if let Ok(view) = node.view() {
+            for address in silent(&node, &view) {
+                if node.callers.lock().calling.insert(address.clone()) {
+                    node.spawn(invite(node.clone(), view.clone(), address));
+                }
+            }
+        }
+        sleep(INTERVAL).await;
+    }
+}

@@ -1,0 +1,181 @@
+//! One cluster has one history, whatever its seeds' disks hold and however often it is restored.
+
+use std::sync::Arc;
+
+use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_replica::sim::DiskImage;
+use convoy_service::{Order, Service};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::losses::{back_up, export, restart_from, says, under_traffic};
+use crate::runner::run_all;
+use crate::traffic::Clients;
+use crate::{promises, seconds};
+
+/// Whether a server answers `saved` to a new position.
+async fn saves(cluster: &Cluster, server: usize) -> bool {
+    let node = cluster.node(server).unwrap();
+    let mut batch = FixBatch::default();
+    batch.push(b"truck", &Fix::new(node.now_ms(), Point { lat_e7: 1, lon_e7: 1 })).unwrap();
+    node.ingest("", batch).await.verdicts == [Verdict::Saved]
+}
+
+/// A cluster that one seed has founded, and that seed's disk from before the others joined.
+async fn grown(seed: u64, machines: usize) -> (Arc<Cluster>, DiskImage) {
+    let cluster = Cluster::found_alone(seed, machines).await;
+    let old = cluster.servers[0].disk.image();
+    for server in 1..machines {
+        cluster.start(server).await;
+    }
+    cluster.until("there are three copies", Cluster::is_redundant).await;
+    cluster.heal().await;
+    (cluster, old)
+}
+
+#[test]
+fn an_emptied_seed_joins_although_its_copies_have_gone_elsewhere() {
+    run_all(0..4, async |seed| {
+        let (cluster, _) = grown(seed, 4).await;
+        cluster.crash(0);
+        sleep(seconds(80.0)).await;
+        cluster.servers[0].disk.wipe();
+        cluster.start(0).await;
+        sleep(seconds(5.0)).await;
+        assert_eq!(*cluster.node(0).unwrap().charter().unwrap(), *cluster.charter());
+    });
+}
+
+#[test]
+fn an_emptied_seed_joins_a_cluster_that_has_no_coordinator() {
+    run_all(0..4, async |seed| {
+        let (cluster, _) = grown(seed, 3).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        cluster.servers[0].disk.wipe();
+        for server in (0..3).rev() {
+            cluster.start(server).await;
+        }
+        cluster.heal().await;
+        assert_eq!(*cluster.node(0).unwrap().charter().unwrap(), *cluster.charter());
+    });
+}
+
+#[test]
+fn a_cluster_that_was_founded_unheard_stops_when_the_older_one_finds_it() {
+    run_all(0..4, async |seed| {
+        let (cluster, _) = grown(seed, 4).await;
+        let away = cluster.servers[0].address.clone();
+        cluster.node(1).unwrap().order(Order::Drain { node: away }).await.unwrap();
+        cluster.heal().await;
+        (0..4).for_each(|server| cluster.crash(server));
+        cluster.servers[0].disk.wipe();
+        cluster.start(0).await;
+        cluster.heal().await;
+        assert!(saves(&cluster, 0).await);
+
+        for server in 1..4 {
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        assert!(says(&cluster, 0, "there are two clusters") && !saves(&cluster, 0).await);
+        assert_eq!(export(&cluster, 0).await, Ok(1));
+        let problems = cluster.node(1).unwrap().status().await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains("in another cluster")), "{problems:?}");
+        assert!(saves(&cluster, 1).await);
+    });
+}
+
+#[test]
+fn a_seed_on_its_one_copy_disk_waits_for_the_other_seeds() {
+    run_all(0..6, async |seed| {
+        let (cluster, old) = grown(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        sleep(seconds(20.0)).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        *cluster.seeds.lock() = 0..3;
+        cluster.servers[0].disk.roll_back(&old);
+        cluster.start(0).await;
+        sleep(seconds(10.0)).await;
+        assert_eq!(cluster.coordinator(), None);
+        assert!(says(&cluster, 0, "the cluster may have grown"));
+        for server in 1..3 {
+            cluster.start(server).await;
+            sleep(seconds(seed as f64)).await;
+        }
+        promises::check(&cluster, clients).await
+    });
+}
+
+/// Takes a backup of three of the machines, and then has the others join.
+async fn backed_up_before_growing(seed: u64, machines: usize) -> (Arc<Cluster>, Vec<DiskImage>) {
+    let (cluster, clients) = under_traffic(seed, machines).await;
+    clients.stop().await;
+    for late in 3..machines {
+        let node = cluster.servers[late].address.clone();
+        cluster.node(0).unwrap().order(Order::Drain { node: node.clone() }).await.unwrap();
+        sleep(seconds(20.0)).await;
+        cluster.stop(late).await;
+        sleep(seconds(3.0)).await;
+        cluster.node(0).unwrap().order(Order::Remove { node }).await.unwrap();
+        cluster.servers[late].disk.wipe();
+        cluster.servers[late].disk.mount().create_folder("backups/early/data").unwrap();
+    }
+    let images = back_up(&cluster, "early").await;
+    (cluster, images)
+}
+
+#[test]
+fn seeds_that_joined_after_the_backup_join_its_restore() {
+    run_all(0..3, async |seed| {
+        let (cluster, images) = backed_up_before_growing(seed, 6).await;
+        *cluster.seeds.lock() = 3..6;
+        restart_from(&cluster, &images).await;
+        cluster.until("all have joined", |status| status.nodes.len() == 6).await;
+        assert_eq!(*cluster.node(4).unwrap().charter().unwrap(), *cluster.charter());
+    });
+}
+
+#[test]
+fn a_node_of_an_earlier_restore_of_the_same_backup_is_a_stranger() {
+    run_all(0..3, async |seed| {
+        let (cluster, images) = backed_up_before_growing(seed, 4).await;
+        let saved = export(&cluster, 0).await;
+        restart_from(&cluster, &images).await;
+        cluster.until("the fourth has joined", |status| status.nodes.len() == 4).await;
+        let clients = Clients::start(&cluster, seed + 100);
+        sleep(seconds(60.0)).await;
+        clients.stop().await;
+
+        let left_over = cluster.servers[3].disk.image();
+        restart_from(&cluster, images[..3].iter().chain([&left_over])).await;
+        assert_eq!(cluster.heal().await.nodes.len(), 3);
+        assert_eq!(export(&cluster, 0).await, saved);
+        assert!(!cluster.node(3).unwrap().health().ready);
+    });
+}
+
+#[test]
+fn a_restored_folder_without_copies_joins_the_restore() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        let node = cluster.servers[seed as usize].address.clone();
+        cluster.node(0).unwrap().order(Order::Drain { node }).await.unwrap();
+        sleep(seconds(20.0)).await;
+        restart_from(&cluster, &back_up(&cluster, "drained").await).await;
+        assert_eq!(cluster.heal().await.nodes.len(), 4);
+    });
+}
+
+#[test]
+fn a_node_that_cannot_drain_gets_its_copies_back_on_a_new_disk() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let node = cluster.servers[2].address.clone();
+        cluster.node(0).unwrap().order(Order::Drain { node }).await.unwrap();
+        cluster.crash(2);
+        cluster.servers[2].disk.wipe();
+        cluster.start(2).await;
+        sleep(seconds(5.0)).await;
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+    });
+}
