@@ -74,6 +74,6 @@ opened, and a node that has started vouches only for the tickets that it saw. An
 `trust-disk` skips a silent machine, so a restore can still do without one archive. The mark is a note in the
 identity file, so the folder's format did not change.
 
-Not caught: a node that joined after the first of two restores of one backup, and is not emptied for the second.
+That missed a node that joined after the first of two restores of one backup, so [each restore now draws its own ID](bugs/F3-drill-deletes-objects.md).
 Backups from 0.2.0 have no mark. Restoring one node by itself into a running cluster used to work by accident, as
 a rolled-back disk, and is now refused.

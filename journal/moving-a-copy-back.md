@@ -26,8 +26,7 @@ and stopped the shard rather than go on without them. The flaw is in 0.2.0 too. 
 | **The leader gives a newcomer no vote until that node has saved, and acted on, the placement that wants it** | Built. A node acts on topologies in order, so no older one is left to act on. It costs one round of calls for each move. |
 
 The leader also waits if a voter has a later placement than its own, since it might then call back a node that is rightly about to delete.
-That is not airtight: it does not wait for a voter that gives no answer. To lose data that way, the leader and the newcomer must both
-have missed a move, the voter that it brought in must be down, and a disk must then be lost.
+It does not wait for a voter that gives no answer, so [it asks the coordinator too](bugs/K2-move-by-a-stale-placement.md).
 
 ## The test, and a status that lied
 

@@ -18,13 +18,13 @@ plus one restarted node stops the group until the dead one returns, or an operat
 
 | case | what happens |
 |---|---|
-| Another node answers at a voter's address | It counts as a voter with nothing, so a replaced disk blocks nobody. A majority must still be the original disks. |
+| Another node answers at a voter's address | It counts as a voter with nothing, so a replaced disk blocks nobody. A majority must still be the original disks, the address must be its own, and the holders that it names must answer too. |
 | The disk is from before a change of members | The survey follows the membership in the longest log reported, and also asks whoever has called. |
 | A voter has discarded the group | It remembers how far its log went, and counts only if someone reports a log that long. |
 | Founding is repeated | Founders write the same first entry and then recover like anyone else. We do not call the library's `initialize`, which starts an election at once. |
 | A follower's log went backwards | The leader is allowed to start over with it. The follower's floor covers the time until it is full again. |
 | The longest log is lost before others have it | Reports cover only what is synced, and a replica with no leader surveys again, which is as safe as restarting. |
-| The only voter restarts | It waits 300 ms first. If the group has grown since the copy was made, the real leader calls in that time. |
+| The only voter restarts | It first hears every seed and member, in case [the group has grown](bugs/F7-seed-on-its-one-copy-disk.md) since the copy was made. |
 
 ## Two deadlocks that random faults found
 
@@ -76,15 +76,11 @@ It checks that no command applied anywhere is ever lost or replaced, and that re
 ## What is not covered
 
 - A group of one voter cannot notice its own rollback. Nor can a disk from when the group had one
-  voter, if no member of the real group calls within 300 ms.
+  voter, if it is its own only seed and no member of the real group reaches it.
 - Two disks that lose data at once are survived only if a remaining one holds every acknowledged
   entry.
 - With five voters, a vote cast just before a rollback could be counted in an election that is still
   open after the replica has recovered from the old leader. Another voter would have to get that
   candidate's request more than a lease after confirming the old leader. We reasoned this out and
   have not seen it. With three voters, the confirming majority is everyone else, so it cannot happen.
-- The old membership above still comes back if the new disk does not hold the group, the sleeper has not
-  discarded its copy, and no newer member calls first.
-- Release 0.3.0 let a leader log its own removal. If a group of one or two voters was stopped before
-  anyone else had that entry, the others need that node's vote, and it refuses their shorter logs.
-- Two nodes that swap addresses each look to their peers like a replaced disk.
+- The old membership above still comes back if [the new disk learns its topology from the other two](bugs/F8-former-members-revive.md).

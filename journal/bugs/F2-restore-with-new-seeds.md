@@ -17,4 +17,5 @@ and both statuses say so. The runbook now starts such nodes last.
 
 **Test.** `simulation/timelines.rs`: `seeds_that_joined_after_the_backup_join_its_restore`.
 
-**Cost.** Founding a cluster of three seeds takes up to a second longer.
+**Cost.** Founding a cluster of three seeds takes up to a second longer. That shifted the simulation's timing, and showed
+that a coordinator with slices of under 2.4 s would hand over while a slice's alerts were still due. It now waits for them.

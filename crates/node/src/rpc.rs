@@ -163,8 +163,8 @@ calls! {
     90 => crate::history::erasure::FindBound,
     91 => crate::history::erasure::EraseBefore,
     92 => crate::history::lease::Lease,
-    74 => crate::history::compaction::Erase,
     80 => cluster::invitations::Claim,
+    81 => cluster::hosting::AskLatestEpoch,
 }
 
 fn refuse(cause: &str) -> Bytes {

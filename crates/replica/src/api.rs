@@ -85,7 +85,7 @@ pub struct ReplicaState {
     pub joint: bool,
     /// Has restarted, and may not vote until it knows what its disk might have forgotten.
     pub recovering: bool,
-    /// Has recovered, has caught up since it started, and holds every file.
+    /// Has recovered, has caught up since it started or last fell behind, and holds every file.
     pub current: bool,
     /// How many log entries have been applied.
     pub applied: u64,

@@ -20,7 +20,7 @@ pub struct Host {
     pub(crate) cluster: AtomicU64,
     pub(crate) engine: Arc<Engine>,
     pub(crate) shunned: Mutex<BTreeSet<Address>>,
-    address: Address,
+    pub(crate) address: Address,
     trusted: Arc<AtomicBool>,
     /// Held while a group is being started or stopped.
     turns: Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>,
@@ -55,7 +55,7 @@ impl Host {
 
     /// Says which cluster this node is of, before any replica starts. Others' calls are refused.
     pub fn set_cluster(&self, cluster: u64) {
-        self.cluster.store(cluster, Ordering::Relaxed);
+        self.cluster.store(cluster, Ordering::Release);
     }
 
     /// The groups that have a log or a checkpoint on this disk.
@@ -73,6 +73,18 @@ impl Host {
         group: GroupId,
         machine: Arc<dyn Machine>,
         founders: Option<Members>,
+    ) -> io::Result<Arc<Replica>> {
+        self.start_aged(group, machine, founders, false).await
+    }
+
+    /// Like [`Self::start`]. With `is_younger`, the caller knows that the group did not yet exist when
+    /// this process started. A founder has then forgotten nothing, and needs only a majority.
+    pub async fn start_aged(
+        &self,
+        group: GroupId,
+        machine: Arc<dyn Machine>,
+        founders: Option<Members>,
+        is_younger: bool,
     ) -> io::Result<Arc<Replica>> {
         let _turn = self.turn(group).await;
         self.store.failure.check()?;
@@ -94,7 +106,9 @@ impl Host {
             let unless_started = stop.clone().drop_guard();
             let context =
                 Context::open(&self.engine, caller.clone(), self.trusted.clone(), stop).await?;
-            match Replica::start(context.clone(), machine.clone(), founders.clone()).await {
+            match Replica::start(context.clone(), machine.clone(), founders.clone(), is_younger)
+                .await
+            {
                 Ok(replica) => {
                     self.engine.replicas.lock().insert(group, replica.clone());
                     unless_started.disarm();
@@ -128,11 +142,10 @@ impl Host {
         self.store.close().await;
     }
 
-    /// Says who holds each stored group now, so that a damaged file is sought there. A copy that has
-    /// been away may know only of voters that have since left.
-    pub fn set_holders(&self, holders_of: impl Fn(GroupId) -> Option<Members>) {
-        let holders = |group| Some((group, holders_of(group)?));
-        *self.store.holders.lock() = self.stored_groups().into_iter().filter_map(holders).collect();
+    /// Says who holds each group now. A copy that has been away may know only of voters that have
+    /// since left, so damaged files and newer members are sought there.
+    pub fn set_holders(&self, holders: BTreeMap<GroupId, Members>) {
+        *self.store.holders.lock() = holders;
     }
 
     /// Lets restarted replicas vote without hearing from all their peers, until the next restart.

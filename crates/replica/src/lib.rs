@@ -19,6 +19,7 @@
 mod api;
 mod applier;
 mod backup;
+mod catching_up;
 mod disk;
 mod engine;
 mod entry;

@@ -11,8 +11,10 @@
 //! greatest term reported, and from then on backs no log shorter than the longest that a voter
 //! reported. What only others hold was never committed, and they cannot stand to pass it on.
 //!
-//! An address where another node answers counts as a voter with nothing. A voter that has discarded
-//! a longer log than any reported does not count: there is a newer membership to be found.
+//! A voter that has discarded a longer log than any reported does not count: there is a newer
+//! membership to be found. An address that another node has taken over counts as a voter with
+//! nothing. But the lost disk may have known of a newer membership, so the nodes that its successor
+//! takes for the group's holders must answer too. So must those that a sole voter's own node names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,7 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::entry::LogId;
 use crate::store::Knowledge;
-use crate::wire::{CallError, Refusal, Request};
+use crate::wire::{CallError, Caller, Refusal, Request};
 use crate::{Members, NodeId, Replica};
 
 const CALLERS_MAX: usize = 16;
@@ -40,6 +42,14 @@ pub(crate) enum Report {
     Leads(Knowledge),
     /// From another node that has the address. It may know of a newer membership.
     Replaced(Knowledge),
+}
+
+/// What a node says of itself when it is asked in another's place.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Successor {
+    pub address: Address,
+    /// Who holds the group, as far as it has been told.
+    pub holders: Members,
 }
 
 /// The most that this replica may have promised before it started.
@@ -64,8 +74,9 @@ impl Callers {
     }
 }
 
-/// The floor that the reports establish, or else the voters whose word is still needed.
-fn conclude(reports: &BTreeMap<NodeId, Report>) -> Result<Floor, Members> {
+/// The floor that the reports establish, or else the nodes whose word is still needed. `witnesses`
+/// must answer, whether or not they are known to be voters.
+fn conclude(reports: &BTreeMap<NodeId, Report>, witnesses: &Members) -> Result<Floor, Members> {
     let mut floor = Floor::default();
     let (mut longest, mut newest) = (LogId::default(), None);
     for (node, report) in reports {
@@ -93,12 +104,34 @@ fn conclude(reports: &BTreeMap<NodeId, Report>) -> Result<Floor, Members> {
         nodes.iter().all(|node| knows(node) || replaced(node))
             && nodes.iter().filter(|node| knows(node)).count() > nodes.len() / 2
     };
-    if membership.configs.iter().all(complete) {
+    let is_heard = |node| knows(node) || replaced(node);
+    if membership.configs.iter().all(complete) && witnesses.keys().all(is_heard) {
         return Ok(floor);
     }
     let mut awaited = membership.voters();
+    awaited.extend(witnesses.clone());
     awaited.retain(|node, _| !knows(node));
     Err(awaited)
+}
+
+/// A voter's report, and the holders that its successor names, if it has one.
+async fn ask_voter(caller: &Caller, voter: (NodeId, &str)) -> Option<(Report, Members)> {
+    let report = match caller.ask(voter, Request::Survey).await {
+        Ok(report @ Report::Replaced(_)) => report,
+        Ok(report) => return Some((report, Members::new())),
+        // Another cluster has the address.
+        Err(CallError::Refused(Refusal::OtherNode)) => {
+            return Some((Report::Replaced(Knowledge::default()), Members::new()));
+        }
+        Err(_) => return None,
+    };
+    match caller.ask(voter, Request::Successor).await {
+        // A name that leads to some other member says nothing about the voter's disk.
+        Ok(Successor { address, holders }) => (address == voter.1).then_some((report, holders)),
+        // Release 0.4.0 does not know the question.
+        Err(CallError::Refused(Refusal::Unreadable)) => Some((report, Members::new())),
+        Err(_) => None,
+    }
 }
 
 impl Replica {
@@ -112,8 +145,12 @@ impl Replica {
     }
 
     /// Recovers, and then keeps the floor within reach.
-    pub(crate) async fn recover(&self, founded_now: bool) {
+    pub(crate) async fn recover(&self, founded_now: bool, is_younger: bool) {
         let context = &self.context;
+        if founded_now && is_younger {
+            self.group.lock().recover(Floor::default(), Instant::now());
+            return context.wake.notify_one();
+        }
         let alone = self.state().voters.keys().eq([&context.caller.node]);
         if alone && !founded_now {
             // If the group has grown since this disk was copied, its leader will call meanwhile,
@@ -159,15 +196,14 @@ impl Replica {
     async fn survey(&self) -> Result<Floor, Members> {
         let caller = &self.context.caller;
         let ask = |node, address: Address| async move {
-            match caller.ask((node, &address), Request::Survey).await {
-                Ok(report) => Some((node, report)),
-                Err(CallError::Refused(Refusal::OtherNode)) => {
-                    Some((node, Report::Replaced(Knowledge::default())))
-                }
-                Err(_) => None,
-            }
+            let (report, holders) = ask_voter(caller, (node, &address)).await?;
+            Some((node, report, holders))
         };
         let own = self.context.store.knowledge(caller.group);
+        let mut witnesses = Members::new();
+        if own.membership.voters().len() == 1 {
+            witnesses = self.context.store.told_holders(caller.group);
+        }
         let mut reports = BTreeMap::from([(caller.node, Report::Knows(own))]);
         let mut asked = BTreeSet::from([caller.node]);
         let mut answers = FuturesUnordered::new();
@@ -176,7 +212,7 @@ impl Replica {
             answers.push(ask(node, address));
         }
         loop {
-            let awaited = match conclude(&reports) {
+            let awaited = match conclude(&reports, &witnesses) {
                 // Being the only voter proves nothing while a caller may know better.
                 Ok(_) if reports.len() == 1 && !answers.is_empty() => Members::new(),
                 Ok(floor) => return Ok(floor),
@@ -188,7 +224,10 @@ impl Replica {
             let Some(answer) = answers.next().await else {
                 return Err(awaited);
             };
-            reports.extend(answer);
+            if let Some((node, report, holders)) = answer {
+                reports.insert(node, report);
+                witnesses.extend(holders);
+            }
         }
     }
 }
@@ -214,6 +253,6 @@ mod tests {
         };
         let mut reports = BTreeMap::from([(0, report(8, &[[1, 2, 3]]))]);
         reports.extend((1..4).map(|node| (node, report(7, &[[0, 1, 2], [1, 2, 3]]))));
-        assert_eq!(conclude(&reports).unwrap().last.index, 7);
+        assert_eq!(conclude(&reports, &Members::new()).unwrap().last.index, 7);
     }
 }

@@ -4,7 +4,6 @@ use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +14,7 @@ use tokio_util::task::TaskTracker;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::applier::{Applier, Install, save_checkpoints};
+use crate::catching_up::CatchingUp;
 use crate::engine::Engine;
 use crate::entry::{Entry, LogId, Membership, Payload};
 use crate::group::Group;
@@ -33,8 +33,6 @@ const UNSYNCED_BYTES_MAX: usize = 256 << 20;
 /// Commands up to this size have a queue of their own, so bulk cannot crowd them out.
 const SMALL_BYTES_MAX: usize = 256;
 const SMALL_PROPOSALS_MAX: usize = 16_384;
-/// A replica has caught up once it has applied all that was committed this long ago.
-const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a replica's parts share.
 pub(crate) struct Context {
@@ -101,14 +99,6 @@ impl Context {
     }
 }
 
-/// How far a replica has caught up since it started.
-#[derive(Default)]
-struct CatchingUp {
-    /// A commit index of the leader's, and when it was learnt.
-    goal: Option<(u64, Instant)>,
-    is_done: bool,
-}
-
 pub struct Replica {
     pub(crate) context: Arc<Context>,
     pub(crate) group: Mutex<Group>,
@@ -131,6 +121,7 @@ impl Replica {
         context: Arc<Context>,
         machine: Arc<dyn Machine>,
         founders: Option<Members>,
+        is_younger: bool,
     ) -> io::Result<Arc<Self>> {
         let Context { group, store, caller, timing, .. } = &*context;
         store.fit_log_to_checkpoint(*group);
@@ -164,7 +155,7 @@ impl Replica {
         replica.publish(&mut replica.group.lock(), Instant::now());
         replica.keep_running(applier.run(to_install));
         replica.keep_running(save_checkpoints(replica.clone(), jobs));
-        context.tasks.spawn(replica.clone().run(founded_now));
+        context.tasks.spawn(replica.clone().run(founded_now, is_younger));
         context.tasks.close();
         Ok(replica)
     }
@@ -175,8 +166,10 @@ impl Replica {
         self.context.spawn(async move { task.await.unwrap_or_else(|error| context.fail(error)) });
     }
 
-    async fn run(self: Arc<Self>, founded_now: bool) {
-        let work = async { futures::join!(self.recover(founded_now), self.context.files.scrub()) };
+    async fn run(self: Arc<Self>, founded_now: bool, is_younger: bool) {
+        let work = async {
+            futures::join!(self.recover(founded_now, is_younger), self.context.files.scrub())
+        };
         self.context.stop.run_until_cancelled(work).await;
         self.states.send_replace(ReplicaState { applied: 0, ..self.state() });
     }
@@ -299,6 +292,13 @@ impl Replica {
         self.group.lock().keeps_up(follower, Instant::now())
     }
 
+    /// The voters that have applied what this replica had a few seconds ago, as far as they have told it.
+    /// Only a leader is told.
+    pub fn voters_abreast(&self) -> Vec<NodeId> {
+        let group = self.group.lock();
+        group.voters_at(self.catching_up.lock().applied_earlier())
+    }
+
     /// Passes the lead to another voter, and briefly waits for that to happen. It does nothing
     /// unless this replica leads and `to` is current and keeps up.
     pub async fn hand_over(&self, to: NodeId) {
@@ -362,7 +362,8 @@ impl Replica {
         if group.committed() > group.applied.index {
             self.committed.notify_one();
         }
-        group.current = self.has_caught_up(group, now) && self.context.files.is_complete();
+        group.current =
+            self.catching_up.lock().review(group, now) && self.context.files.is_complete();
         let state = ReplicaState {
             leader: group.leader(now),
             leading: group.is_leading(now),
@@ -382,18 +383,5 @@ impl Replica {
             *known = state;
             changed
         });
-    }
-
-    fn has_caught_up(&self, group: &Group, now: Instant) -> bool {
-        let CatchingUp { goal, is_done } = &mut *self.catching_up.lock();
-        if let (false, Some(floor)) = (*is_done, group.floor) {
-            if goal.is_none_or(|(_, learnt)| now > learnt + CAUGHT_UP_WITHIN) {
-                *goal = Some((group.cluster_committed(), now)).filter(|(index, _)| *index > 0);
-            }
-            let applied = group.applied;
-            *is_done =
-                goal.is_some_and(|(index, _)| applied.index >= index && applied >= floor.last);
-        }
-        *is_done
     }
 }

@@ -1,7 +1,7 @@
 //! The receiving side of the calls in `wire`.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::Acquire;
 
 use bytes::Bytes;
 use convoy_net::Address;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::disk::offload;
 use crate::group::Message;
 use crate::manifest::{Blob, Manifest};
-use crate::recovery::Report;
+use crate::recovery::{Report, Successor};
 use crate::wire::{self, CHUNK_BYTES, Call, Progress, Refusal, Request};
 use crate::{GroupId, Host, NodeId, Replica};
 
@@ -41,8 +41,14 @@ impl Host {
 
     fn accept(&self, head: &[u8]) -> Result<Call, Refusal> {
         let call = wire::decode_call(head)?;
-        let is_kin = call.cluster == self.cluster.load(Relaxed);
-        if call.to != self.store.node_id() && !(is_kin && matches!(call.request, Request::Survey)) {
+        let cluster = self.cluster.load(Acquire);
+        let is_kin = call.cluster == cluster;
+        // Until it has found its cluster, this node cannot say what became of another.
+        if !is_kin && cluster == 0 {
+            return Err(Refusal::NotRunning);
+        }
+        let is_for_anyone = matches!(call.request, Request::Survey | Request::Successor);
+        if call.to != self.store.node_id() && !(is_kin && is_for_anyone) {
             return Err(Refusal::OtherNode);
         }
         if self.stop.is_cancelled() || !is_kin {
@@ -82,6 +88,10 @@ impl Host {
             Request::Survey if to != self.store.node_id() => {
                 answer(Report::Replaced(self.store.knowledge(group)))
             }
+            Request::Successor => answer(Successor {
+                address: self.address.clone(),
+                holders: self.store.told_holders(group),
+            }),
             Request::Survey => answer(self.report(group, &from).await?),
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),
             request => {
@@ -138,7 +148,7 @@ impl Replica {
                 self.installs.send(install).await.map_err(|_| Refusal::NotRunning)?;
                 answer(installed.await.map_err(|_| Refusal::NotRunning)?)
             }
-            Request::Messages(..) | Request::Survey | Request::Chunk(..) => {
+            Request::Messages(..) | Request::Survey | Request::Chunk(..) | Request::Successor => {
                 unreachable!("the host answers these")
             }
         }

@@ -32,6 +32,8 @@ use crate::{Disk, GroupId, Members, NodeId};
 
 pub(crate) const DATA: &str = "data";
 pub(crate) const IDENTITY: &str = "identity";
+/// Marks a folder that is being made, so that the lack of an identity does not pass for damage.
+const UNFINISHED: &str = "unfinished";
 const DAMAGED: &str = "damaged-";
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,12 +82,18 @@ impl Store {
         let failure = Failure::default();
         let (identity, wal, manifests) = match load(&disk, &failure) {
             Err(error) if is_damage(&error) => {
-                if !disk.list(DATA)?.is_empty() {
+                let names = disk.list(DATA)?;
+                let has = |name| names.iter().any(|it| it == name);
+                if has(UNFINISHED) && !has(IDENTITY) {
+                    disk.remove(crate::wal::FOLDER)?;
+                } else if !names.is_empty() {
                     let folder = format!("{DAMAGED}{fresh_id}");
                     tracing::error!(%error, folder, "data set aside; starting as a new node");
                     disk.rename(DATA, &folder)?;
                 }
                 disk.create_folder(DATA)?;
+                disk.create(&format!("{DATA}/{UNFINISHED}"))?;
+                disk.sync_folder(DATA)?;
                 let wal = Wal::create(disk.clone(), fresh_id, failure.clone())?;
                 let identity = Identity { node: fresh_id, notes: BTreeMap::new() };
                 sealed::save(&*disk, DATA, IDENTITY, &identity)?;
@@ -93,6 +101,8 @@ impl Store {
             }
             other => other?,
         };
+        disk.remove(&format!("{DATA}/{UNFINISHED}"))?;
+        disk.sync_folder(DATA)?;
         Ok(Self {
             disk,
             failure,
@@ -172,6 +182,10 @@ impl Store {
         let stored =
             |group: &GroupId| self.wal.head(*group).last > 0 || self.manifest(*group).is_some();
         self.wal.groups().into_iter().filter(stored).collect()
+    }
+
+    pub(crate) fn told_holders(&self, group: GroupId) -> Members {
+        self.holders.lock().get(&group).cloned().unwrap_or_default()
     }
 
     pub(crate) fn folder(&self, group: GroupId) -> String {
@@ -292,6 +306,13 @@ fn load(disk: &Arc<dyn Disk>, failure: &Failure) -> io::Result<(Identity, Arc<Wa
         let manifest = Manifest::load(&**disk, &group_folder(group, head.life))?;
         if manifest.as_ref().map_or(0, Manifest::index) < head.purged.index {
             return Err(damage(format!("the checkpoint of group {group} is missing")));
+        }
+        // Only a leader's snapshot is ahead of the log, and a sole voter gets none.
+        if let Some(Manifest { meta, .. }) = &manifest
+            && meta.membership.voters().keys().eq([&identity.node])
+            && meta.last.index > head.last.max(head.forgotten.index)
+        {
+            return Err(damage(format!("the log of group {group} ends before its checkpoint")));
         }
         manifests.extend(manifest.map(|manifest| (group, Arc::new(manifest))));
     }

@@ -43,6 +43,8 @@ pub(crate) enum Request {
     Survey,
     /// Answered with a blob's bytes from an offset, even for a group that is not running.
     Chunk(Blob, u64),
+    /// Answered with a [`crate::recovery::Successor`] by whichever node of the cluster gets it.
+    Successor,
 }
 
 #[derive(Serialize, Deserialize)]

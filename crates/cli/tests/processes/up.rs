@@ -99,6 +99,18 @@ fn urls_of_two_clusters_are_not_whole() {
 }
 
 #[test]
+fn two_copies_on_one_machine_are_not_whole() {
+    let site = Site::new();
+    let urls = connect(&site.up("--nodes 3")).urls.join(",");
+    site.run("up --stop --data cluster");
+    site.up("--machine one-rack");
+    eventually("status names it", || {
+        let problems = status(&ConnectArgs::of_urls(urls.split(','))).problems;
+        problems.iter().any(|problem| problem.contains("two copies on one machine"))
+    });
+}
+
+#[test]
 fn a_taken_port_starts_nothing() {
     let site = Site::new();
     let taken = TcpListener::bind(("127.0.0.1", site.port + 2)).unwrap();

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, sleep_until};
 
 use super::invitations::LISTENING;
-use super::topology::{Member, Placement, Standing, Topology, View};
+use super::topology::{CONTROL, Member, Placement, Standing, Topology, View};
 use super::{restore, version};
 use crate::codec::encode;
 use crate::rpc::{Call, Result, unavailable};
@@ -41,7 +41,7 @@ pub struct Hello;
 
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
-    id: NodeId,
+    pub id: NodeId,
     member: Member,
     seeds: Vec<Address>,
     founding: Founding,
@@ -139,7 +139,9 @@ pub async fn enter(node: Arc<Node>) {
     if is_recalled {
         rule_out_growth(&node).await;
     }
-    node.host.set_cluster(node.cluster_id().expect("it has a view"));
+    let view = node.view().expect("it has a view");
+    super::hosting::name_holders(&node, &view.topology);
+    node.host.set_cluster(view.cluster);
 }
 
 /// Asks each address for its greeting.
@@ -236,6 +238,7 @@ async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
                  Restore a backup, or move that folder away to found an empty cluster"
             );
         }
+        node.copies.lock().younger_from = Some(CONTROL);
         return found(&agreeing, &config.founding).map(Some);
     }
     wait(format!(
@@ -267,7 +270,11 @@ impl Node {
     /// Takes a committed topology, if it is newer than the one known.
     pub(crate) fn learn(&self, topology: &Topology) {
         self.view.send_if_modified(|view| match view {
-            Some(view) if view.topology.version < topology.version => {
+            // No cluster goes back to one copy: that is a seed which leads alone on an old folder.
+            Some(view)
+                if view.topology.version < topology.version
+                    && (view.topology.has_one_copy() || !topology.has_one_copy()) =>
+            {
                 Arc::make_mut(view).topology = topology.clone();
                 true
             }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::founding::Hello;
-use super::topology::{CONTROL, Member, Topology, View};
+use super::topology::{CONTROL, Member, Topology, View, group_of};
 use super::version::{self, Versions};
 use crate::Node;
 use crate::clock::{Reading, since_close};
@@ -40,7 +40,7 @@ pub struct Heartbeat {
 pub struct CopyReport {
     /// Whether it has caught up, and is a voter with no change of voters under way.
     pub current: bool,
-    /// From a leader.
+    /// From a leader: those of its voters that keep up.
     pub voters: Option<Vec<NodeId>>,
     /// From a leader whose voters are the wanted ones: the epoch that wants them.
     pub settled_epoch: Option<u64>,
@@ -87,6 +87,10 @@ impl Call for Heartbeat {
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<News> {
         let control = node.leading_control()?;
+        if node.known_charter().is_err() {
+            // The node will take the news for proof that no shard exists yet.
+            control.replica.read_barrier().await?;
+        }
         let (view, state) = (node.view()?, control.replica.state());
         let topology = &view.topology;
         let postmark = Postmark { term: state.term, uptime: node.started.elapsed() };
@@ -128,17 +132,27 @@ impl Node {
         slow.map(|(_, beat)| beat.member.address.clone()).collect()
     }
 
-    /// The heartbeats of the nodes that the coordinator takes to be up.
+    /// Every recent heartbeat, the latest last. Several nodes may give the same address.
+    pub(super) fn recent_reports(&self) -> Vec<Arc<Heartbeat>> {
+        let Ok(view) = self.view() else { return Vec::new() };
+        let reports = self.reports.lock();
+        let mut recent = Vec::from_iter(reports.values());
+        recent.retain(|(at, _)| at.elapsed() < age_max(&view));
+        recent.sort_by_key(|(at, _)| *at);
+        recent.into_iter().map(|(_, beat)| beat.clone()).collect()
+    }
+
+    /// The heartbeats of the nodes that the coordinator takes to be up: the members, and those that
+    /// ask to join at a free address.
     pub(crate) fn fresh_reports(&self) -> BTreeMap<NodeId, Arc<Heartbeat>> {
         let Ok(view) = self.view() else { return BTreeMap::new() };
-        let age_max = age_max(&view);
-        let reports = self.reports.lock();
-        let mut fresh: Vec<_> = reports.values().filter(|(at, _)| at.elapsed() < age_max).collect();
-        // At each address, the node that was heard last is the one that counts.
-        fresh.sort_by_key(|(at, _)| *at);
-        let latest: BTreeMap<_, _> =
-            fresh.iter().map(|(_, beat)| (&beat.member.address, beat)).collect();
-        latest.into_values().map(|beat| (beat.id, beat.clone())).collect()
+        let (members, mut by_address) = (view.topology.by_address(), BTreeMap::new());
+        for beat in self.recent_reports() {
+            if members.get(&beat.member.address).is_none_or(|id| *id == beat.id) {
+                by_address.insert(beat.member.address.clone(), beat);
+            }
+        }
+        by_address.into_values().map(|beat| (beat.id, beat)).collect()
     }
 }
 
@@ -153,7 +167,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         let progress = shard.map(|shard| *shard.machine.progress.borrow());
         let report = CopyReport {
             current: state.current && !state.joint && state.voters.contains_key(&node.id),
-            voters: state.leading.then(|| state.voters.keys().copied().collect()),
+            voters: state.leading.then(|| replica.voters_abreast()),
             settled_epoch: (state.leading && in_place && is_confirmed).then_some(placement.epoch),
             history: node.histories.of(group).map(|it| it.report()).unwrap_or_default(),
             sealed: progress.map(|progress| progress.sealed),
@@ -185,6 +199,9 @@ pub async fn run(node: Arc<Node>) {
         let (heartbeat, asked) = (compose(&node, &view, postmark), Instant::now());
         match node.call_group(CONTROL, &heartbeat, Bytes::new(), Duration::from_secs(1)).await {
             Ok(news) => {
+                if news.topology.as_ref().unwrap_or(&view.topology).charter.is_none() {
+                    node.copies.lock().younger_from.get_or_insert(group_of(0));
+                }
                 news.topology.inspect(|topology| node.learn(topology));
                 if let Some(reading) = news.wall_ms.and_then(|now| Reading::new(now, asked)) {
                     *node.coordinator_clock.lock() = Some(reading);

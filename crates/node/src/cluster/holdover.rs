@@ -16,7 +16,9 @@ use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_core::time::rfc3339;
 use convoy_replica::Members;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -33,6 +35,12 @@ const STOP_MS_MAX: Millis = 7 * 24 * 3_600_000;
 /// The note that holds a time at which the node ran. Its name carries the format's version.
 const NOTE: &str = "time-1";
 const NOTE_EVERY_MS: Millis = 3_600_000;
+const POLL_GAP: Duration = Duration::from_millis(50);
+
+/// Whether a note need not be written again. One from the future would put the next start in doubt.
+fn is_recent(noted_ms: Millis, now_ms: Millis) -> bool {
+    (-STEP_MS_MAX..=NOTE_EVERY_MS).contains(&(now_ms - noted_ms))
+}
 
 /// The real time, less the steady clock of the node that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,12 +87,26 @@ impl Node {
         Some(clocks_ms)
     }
 
-    /// Takes the operator's word that these voters' clocks are right.
-    pub(crate) fn trust_clocks(&self, voters: &Members) -> Result<()> {
+    /// Takes the operator's word that these voters' clocks are right. It returns once a majority of
+    /// them have that on disk, so that any later coordinator hears of it.
+    pub(crate) async fn trust_clocks(&self, voters: &Members) -> Result<()> {
         let clocks_ms = self.clocks_ms(voters);
         let now_ms = *clocks_ms.ok_or_else(|| unavailable("no majority of clocks agree"))?.start();
         tracing::warn!(now = rfc3339(now_ms), "trusting the clocks on the operator's order");
         self.set_anchor(Anchor::at(now_ms));
+        let has_noted = async |address: &String| loop {
+            let known = self.call(address, &AskTime, Bytes::new()).await.ok();
+            if known.and_then(|it| it.noted_ms).is_some_and(|noted_ms| is_recent(noted_ms, now_ms))
+            {
+                return;
+            }
+            sleep(POLL_GAP).await;
+        };
+        let noted = FuturesUnordered::from_iter(voters.values().map(has_noted));
+        let majority = noted.take(voters.len() / 2 + 1).count();
+        timeout(PATIENCE, majority)
+            .await
+            .map_err(|_| unavailable("too few nodes have stored it"))?;
         Ok(())
     }
 
@@ -132,7 +154,7 @@ pub async fn run(node: Arc<Node>) {
             node.holdover.lock().doubt = None;
         }
         if let Some(Anchor { latest_ms, .. }) = node.anchor()
-            && node.noted_ms().is_none_or(|noted_ms| (latest_ms - noted_ms).abs() > NOTE_EVERY_MS)
+            && node.noted_ms().is_none_or(|noted_ms| !is_recent(noted_ms, latest_ms))
         {
             // An error is the node's failure, and is reported as that.
             node.host.store().set_note(NOTE, encode(&latest_ms)).await.ok();

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::founding::remember;
-use super::topology::{CONTROL, View};
+use super::topology::{CONTROL, Topology, View};
 use crate::Node;
 use crate::chunks::{Proposer, Reassembled};
 use crate::control::alerts::Keeper;
@@ -39,6 +39,8 @@ pub struct Copies {
     /// By group, the term and the epoch in which this node had the wanted voters, and a majority
     /// then confirmed its lead. A leader that wakes from a pause knows only of older voters.
     pub(super) confirmed: BTreeMap<GroupId, (u64, u64)>,
+    /// The first group that is known not to have existed when this node started.
+    pub(super) younger_from: Option<GroupId>,
 }
 
 /// Asks which placement of a group a node has acted on. No earlier one can cost it its copy.
@@ -50,6 +52,20 @@ impl Call for AskEpoch {
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<u64> {
         node.copies.lock().epochs.get(self.0 as usize).copied().ok_or(Fault::Elsewhere(None))
+    }
+}
+
+/// Asks the coordinator which placement of a group is the latest.
+#[derive(Serialize, Deserialize)]
+pub struct AskLatestEpoch(pub GroupId);
+
+impl Call for AskLatestEpoch {
+    type Reply = u64;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<u64> {
+        node.leading_control()?.replica.read_barrier().await?;
+        let epoch = node.view()?.topology.groups.get(self.0 as usize).map(|it| it.epoch);
+        epoch.ok_or(Fault::Elsewhere(None))
     }
 }
 
@@ -114,19 +130,20 @@ pub fn require_current(replica: &Replica) -> Result<()> {
 }
 
 pub async fn run(node: Arc<Node>) {
-    tokio::join!(name_holders(&node), keep_conforming(&node));
+    tokio::join!(keep_naming_holders(&node), keep_conforming(&node));
+}
+
+pub(super) fn name_holders(node: &Node, topology: &Topology) {
+    let holders = |group| (group, Members::from_iter(topology.holders(group)));
+    node.host.set_holders((0..topology.groups.len() as GroupId).map(holders).collect());
 }
 
 /// This cannot be a step of conforming, which may be waiting for a file from one of these holders.
-async fn name_holders(node: &Node) {
+async fn keep_naming_holders(node: &Node) {
     let mut views = node.view.subscribe();
     loop {
         let Some(view) = views.borrow_and_update().clone() else { return };
-        let topology = &view.topology;
-        node.host.set_holders(|group| {
-            ((group as usize) < topology.groups.len())
-                .then(|| topology.holders(group).into_iter().collect())
-        });
+        name_holders(node, &view.topology);
         views.changed().await.ok();
     }
 }
@@ -199,7 +216,8 @@ async fn replicate(
 ) -> io::Result<Arc<Replica>> {
     let history = History::new(node, group, machine);
     let machine = Reassembled::new(WithHistory::new(node, history.clone()));
-    let replica = node.host.start(group, machine, founders).await?;
+    let is_younger = node.copies.lock().younger_from.is_some_and(|first| group >= first);
+    let replica = node.host.start_aged(group, machine, founders, is_younger).await?;
     node.histories.add(history.clone());
     let serve = history.run(node.clone(), replica.clone());
     node.spawn(stop.clone().run_until_cancelled_owned(serve).map(drop));

@@ -17,9 +17,12 @@ use convoy_net::Address;
 use convoy_service::SECOND_VERSION;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::founding::Hello;
 use super::topology::{CONTROL, Standing, View};
 use crate::Node;
+use crate::codec::encode;
 use crate::rpc::{Call, Result};
 
 /// How long a node that may be the last to know listens for a cluster's calls.
@@ -35,7 +38,7 @@ pub struct Callers {
     pub is_wanted: bool,
     /// The latest to invite this node.
     pub(super) inviter: Option<Address>,
-    /// The coordinator of an older cluster that has claimed this address.
+    /// A member of an older cluster that has claimed this address.
     rival: Option<Address>,
     /// Where this node's own claims have met another cluster, and when.
     strays: BTreeMap<Address, Instant>,
@@ -51,7 +54,7 @@ impl Callers {
     /// What keeps this node from being ready.
     pub fn obstacle(&self) -> Option<String> {
         Some(format!(
-            "there are two clusters, and the one that {} coordinates came first: export what this \
+            "there are two clusters, and that of {} came first: export what this \
              node has saved, then stop it and empty its folder",
             self.rival.as_ref()?
         ))
@@ -72,6 +75,9 @@ impl Call for Invite {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+        if node.leading_control().is_ok() && node.view()?.topology.has_one_copy() {
+            node.spawn(part_if_outgrown(node.clone(), self.0.clone()));
+        }
         node.callers.lock().inviter = Some(self.0);
         Ok(())
     }
@@ -143,6 +149,24 @@ async fn invite(node: Arc<Node>, view: Arc<View>, address: Address) {
         node.call(&address, &Invite(coordinator), Bytes::new()).await.ok();
     }
     node.callers.lock().calling.remove(&address);
+}
+
+/// A seed may have led alone on a folder from before its cluster grew, if nothing told it of the
+/// others. Its logs then differ from theirs under the same terms, and must never mix with them. So
+/// when they call, it becomes a cluster of its own, and the younger one.
+async fn part_if_outgrown(node: Arc<Node>, inviter: Address) {
+    let greeting = node.call(&inviter, &Hello, Bytes::new()).await;
+    let (Some(theirs), Ok(ours)) = (greeting.ok().and_then(|it| it.view), node.view()) else {
+        return;
+    };
+    let has_grown = theirs.cluster == ours.cluster && !theirs.topology.has_one_copy();
+    if has_grown && ours.topology.has_one_copy() && node.leading_control().is_ok() {
+        tracing::error!(inviter, "this folder is from before the cluster grew, and has led alone");
+        node.callers.lock().rival = Some(inviter);
+        let cluster = xxh3_64(&encode(&(ours.cluster, node.env.fresh_id)));
+        node.host.set_cluster(cluster);
+        node.view.send_replace(Some(Arc::new(View { cluster, ..View::clone(&ours) })));
+    }
 }
 
 /// Keeps one call to each silent address under way at most, so that none waits for another.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_replica::{GroupId, Members, NodeId, Replica};
-use convoy_service::Service;
+use convoy_service::{SECOND_VERSION, Service};
 use futures::future::join_all;
 
-use super::hosting::AskEpoch;
-use super::topology::{Placement, Standing};
+use super::hosting::{AskEpoch, AskLatestEpoch};
+use super::topology::{CONTROL, Placement, Standing};
 use crate::Node;
 use crate::clock::real_span;
 
@@ -46,7 +46,9 @@ impl Node {
         let since_ms = now_ms - settings.close_of(settings.closed_at(now_ms));
         let brief = real_span(settings.slice_ms, charter.clock_speed) < 12 * INTERVAL;
         let is_out = self.meters.published.load(Relaxed) >= settings.closed_at(now_ms);
-        brief || (is_out && (6..8).contains(&(10 * since_ms / settings.slice_ms)))
+        // Only the coordinator hears of so brief a slice's alerts in time to wait for them.
+        (brief && (is_out || !self.is_coordinator()))
+            || (is_out && (6..8).contains(&(10 * since_ms / settings.slice_ms)))
     }
 }
 
@@ -97,7 +99,7 @@ fn better_leader(node: &Node, placement: &Placement, replica: &Replica) -> Optio
     placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)
 }
 
-/// Whether each newcomer has acted on this placement, and no voter is known to have a later one.
+/// Whether each newcomer has acted on this placement, and there is no later one.
 /// A node that an earlier placement left out may still run its old copy, and be about to delete it.
 async fn is_agreed(
     node: &Node,
@@ -111,7 +113,12 @@ async fn is_agreed(
         let theirs = node.call(address, &AskEpoch(group), Bytes::new()).await.ok();
         if voters.contains_key(id) { theirs <= Some(epoch) } else { theirs == Some(epoch) }
     });
-    join_all(answers).await.into_iter().all(|agrees| agrees)
+    // All who answer may have missed a later placement together.
+    let is_latest = async || {
+        node.known_charter().map_or(true, |charter| charter.version() < SECOND_VERSION)
+            || node.ask(CONTROL, &AskLatestEpoch(group)).await.is_ok_and(|latest| latest == epoch)
+    };
+    join_all(answers).await.into_iter().all(|agrees| agrees) && is_latest().await
 }
 
 /// Whenever this replica leads, makes the group's voters the wanted ones.
@@ -128,6 +135,10 @@ pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>)
             continue;
         }
         if !in_place && !is_agreed(&node, group, placement.epoch, &state.voters, &wanted).await {
+            continue;
+        }
+        // Another leader may have made a later move meanwhile.
+        if replica.state().term != state.term {
             continue;
         }
         let outdated = views.wait_for(|view| {

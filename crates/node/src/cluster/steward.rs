@@ -9,9 +9,11 @@ use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_replica::NodeId;
 use convoy_service::{Charter, ClusterVersion, Order, ServiceError, VersionChange};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::founding::Hello;
 use super::heartbeat::{self, Heartbeat};
 use super::topology::{CONTROL, Standing, Topology, View};
 use super::{placement, reconfigure, version};
@@ -23,14 +25,20 @@ use crate::rpc::{Call, Fault, Result, unavailable};
 /// How long a node may be silent before its copies are made again elsewhere.
 const REPLACE_AFTER: Duration = Duration::from_secs(60);
 const ORDER_TRIES_MAX: usize = 8;
+/// How long the coordinator waits for the answer at an address that a new node claims.
+const GREETING_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// When each machine that has a node up came back, or was first heard by this coordinator.
+type Returns = BTreeMap<String, Instant>;
 
 pub async fn run(node: Arc<Node>) {
-    let mut in_office_since = Instant::now();
+    let (mut in_office_since, mut returns) = (Instant::now(), Returns::new());
     while let Ok(view) = node.view() {
         match node.leading_control() {
             Err(_) => in_office_since = Instant::now(),
             Ok(control) => {
-                let next = review(&node, &control, &view, in_office_since);
+                let heirs = find_heirs(&node, &view.topology).await;
+                let next = review(&node, &control, &view, heirs, (in_office_since, &mut returns));
                 if next != view.topology {
                     control.change_topology(next).await.ok();
                 }
@@ -40,10 +48,34 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
+/// The nodes that give a member's address as theirs, and do answer there. A machine that has been
+/// replaced under its name can still call out, and must not displace its successor.
+async fn find_heirs(node: &Node, topology: &Topology) -> Vec<Arc<Heartbeat>> {
+    let members = topology.by_address();
+    let mut claims = node.recent_reports();
+    claims.retain(|it| members.get(&it.member.address).is_some_and(|id| *id != it.id));
+    let checks = claims.into_iter().map(async |claim| {
+        let hello = node.call(&claim.member.address, &Hello, Bytes::new());
+        let greeting = timeout(GREETING_TIME_MAX, hello).await.ok()?.ok()?;
+        (greeting.id == claim.id).then_some(claim)
+    });
+    join_all(checks).await.into_iter().flatten().collect()
+}
+
 /// The topology as it should be now.
-fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Instant) -> Topology {
+fn review(
+    node: &Node,
+    control: &ControlCopy,
+    view: &View,
+    heirs: Vec<Arc<Heartbeat>>,
+    (in_office_since, returns): (Instant, &mut Returns),
+) -> Topology {
     let mut next = view.topology.clone();
     let mut reports = node.fresh_reports();
+    for heir in heirs {
+        reports.retain(|_, report| report.member.address != heir.member.address);
+        reports.insert(heir.id, heir);
+    }
     // One may date from just before the version was raised.
     reports.retain(|_, report| Some(report.versions.newest) >= next.version_in_force());
     admit_nodes(&mut next, &reports);
@@ -51,10 +83,17 @@ fn review(node: &Node, control: &ControlCopy, view: &View, in_office_since: Inst
     let active =
         |id: &NodeId| next.nodes.get(id).is_some_and(|node| node.standing == Standing::Active);
     let usable: BTreeSet<_> = reports.keys().copied().filter(active).collect();
-    let heard = |id| {
-        node.reports.lock().get(id).map_or(in_office_since, |(at, _)| in_office_since.max(*at))
+    // A machine's nodes return one by one, and the first must not be given the others' copies.
+    let up = BTreeSet::from_iter(reports.values().map(|report| &report.member.machine));
+    *returns = Returns::from_iter(up.into_iter().map(|machine| {
+        (machine.clone(), returns.get(machine).copied().unwrap_or_else(Instant::now))
+    }));
+    let heard = |id: &NodeId| {
+        let own = node.reports.lock().get(id).map(|(at, _)| *at);
+        let machine = returns.get(&next.nodes[id].machine).copied();
+        own.into_iter().chain(machine).fold(in_office_since, Instant::max)
     };
-    let lost = next.nodes.keys().filter(|id| !active(id) || heard(*id).elapsed() > REPLACE_AFTER);
+    let lost = next.nodes.keys().filter(|id| !active(id) || heard(id).elapsed() > REPLACE_AFTER);
     let lost: BTreeSet<_> = lost.copied().collect();
     placement::repair(&mut next, &usable, &lost);
     placement::refill(&mut next, &reports.keys().copied().collect());
@@ -103,6 +142,13 @@ fn charter(view: &View, wall_ms: Millis, version: ClusterVersion) -> Charter {
 
 fn admit_nodes(topology: &mut Topology, reports: &BTreeMap<NodeId, Arc<Heartbeat>>) {
     for report in reports.values() {
+        // A node that joins holds nothing. This one knows of a growth that the topology does not.
+        if topology.has_one_copy()
+            && !topology.nodes.contains_key(&report.id)
+            && report.copies.contains_key(&CONTROL)
+        {
+            continue;
+        }
         let unchanged = topology.nodes.get(&report.id).is_some_and(|known| {
             known.standing != Standing::Replaced
                 && (&known.url, &known.machine, known.cores)
@@ -165,11 +211,12 @@ impl Call for Command {
         if next.version != self.version {
             return Ok(Some(next.version));
         }
-        if let Order::TrustClock = self.order {
-            node.trust_clocks(&control.replica.state().voters)?;
-            return control.tally(node, Duration::ZERO, true).await.map(|()| None);
-        }
-        let outcome = if let Some(periods) = Periods::of(&self.order, self.version)? {
+        let outcome = if let Order::TrustClock = self.order {
+            node.trust_clocks(&control.replica.state().voters).await?;
+            control.tally(node, Duration::ZERO, true).await?;
+            // This changes only the version, so that a late copy of the call is refused.
+            control.change_topology(next).await
+        } else if let Some(periods) = Periods::of(&self.order, self.version)? {
             control.propose(&crate::control::Command::Retain(periods), &[]).await
         } else if let Order::Set { values, from_slice } = &self.order {
             reconfigure::set((node, &control), &mut next, values, *from_slice)?;

@@ -126,6 +126,11 @@ impl Topology {
         self.groups.len() - 1 - self.annexes
     }
 
+    /// Whether the control log has yet to get its three copies.
+    pub fn has_one_copy(&self) -> bool {
+        self.groups[CONTROL as usize].wanted.len() == 1
+    }
+
     pub fn annex_groups(&self) -> Range<GroupId> {
         group_of(self.shard_count())..self.groups.len() as GroupId
     }
@@ -157,6 +162,12 @@ impl Topology {
     pub fn node_at(&self, address: &str) -> Option<NodeId> {
         let mut present = self.nodes.iter().filter(|(_, node)| node.standing != Standing::Replaced);
         present.find(|(_, node)| node.address == address).map(|(id, _)| *id)
+    }
+
+    /// The same, for every address.
+    pub fn by_address(&self) -> BTreeMap<&Address, NodeId> {
+        let present = self.nodes.iter().filter(|(_, node)| node.standing != Standing::Replaced);
+        present.map(|(id, node)| (&node.address, *id)).collect()
     }
 
     /// Adds a node, or updates what it says of itself. It replaces any other at its address.

@@ -1,7 +1,6 @@
 //! The cluster's status, which the coordinator puts together from the heartbeats.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;

@@ -24,7 +24,7 @@ use super::survey::Findings;
 use super::suspicion::Suspicion;
 use super::{rehearsal, survey};
 use crate::Node;
-use crate::clock::{since_close, until_close};
+use crate::clock::{real_span, since_close, until_close};
 use crate::cluster::topology::{Topology, group_of};
 use crate::codec::encode;
 use crate::control::{Command, ControlCopy, annex};
@@ -127,7 +127,9 @@ impl Coordinator<'_> {
     }
 
     fn until_close(&self, slice: Slice) -> Duration {
-        until_close(&self.charter, slice, self.now_ms())
+        // Pauses come out of this, and a clock may be far behind for a moment.
+        let a_slice = real_span(self.charter.settings.slice_ms, self.charter.clock_speed);
+        until_close(&self.charter, slice, self.now_ms()).min(self.head_start + a_slice)
     }
 
     /// Runs the next slice to its end, or skips empty ones.

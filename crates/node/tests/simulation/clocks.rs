@@ -1,4 +1,4 @@
-//! Most of the clocks, or all, are far ahead.
+//! Clocks that are far off: most of them ahead, or one behind at a restart.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -146,5 +146,43 @@ fn status_says_when_slices_have_closed_ahead_of_the_clocks() {
         let says_so = |problem: &String| problem.contains("positions are late until");
         cluster.until("it says so", |status| status.problems.iter().any(says_so)).await;
         assert_eq!(exported(&cluster).await, 40);
+    });
+}
+
+/// Until it has heard the other clocks, a new coordinator goes by its own. That one is put right before
+/// it would have to hand over.
+#[test]
+fn a_coordinator_that_starts_with_a_slow_clock_does_not_sleep_by_it() {
+    run_all(0..48, async |seed| {
+        let (cluster, slow) = (Cluster::found(seed, 3).await, seed as usize % 3);
+        let clients = Clients::start(&cluster, seed);
+        sleep(seconds(20.0 + 0.1 * seed as f64)).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        set_clocks(&cluster, slow..slow + 1, -3_600_000);
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        while cluster.coordinator().is_none() {
+            sleep(seconds(0.002)).await;
+        }
+        sleep(seconds(0.02)).await;
+        set_clocks(&cluster, slow..slow + 1, 0);
+        assert!(cluster.heal().await.lag_slices <= 1);
+        promises::check(&cluster, clients).await
+    });
+}
+
+#[test]
+fn an_answered_order_to_trust_the_clocks_survives_a_power_cut() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        restart(&cluster, 0..3, 40 * DAY_MS).await;
+        sleep(seconds(10.0)).await;
+        cluster.until("it tells the operator", doubts_the_clocks).await;
+        cluster.node(0).unwrap().order(Order::TrustClock).await.unwrap();
+        let coordinator = cluster.coordinator().unwrap();
+        let victims = if seed % 2 == 0 { 0..3 } else { coordinator..coordinator + 1 };
+        restart(&cluster, victims, 40 * DAY_MS).await;
+        cluster.heal().await;
     });
 }

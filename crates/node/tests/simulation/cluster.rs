@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use convoy_core::{Millis, Settings};
 use convoy_node::{Compute, Env, Founding, Gauges, HistoryLimits, Node, NodeConfig, RemoteStore};
-use convoy_replica::sim::{SimDisk, SimNet};
+use convoy_replica::sim::{DiskImage, SimDisk, SimNet};
 use convoy_service::{Charter, ClusterStatus, Service, ServiceError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -90,6 +90,10 @@ impl Cluster {
             .await
     }
 
+    pub async fn found_without_last(seed: u64, machines: usize) -> Arc<Self> {
+        Self::new(seed, machines, 1, usize::MAX).found_on(machines - 1).await
+    }
+
     /// A cluster that waits for all its machines before it places the shards. None is started.
     pub fn unfounded(seed: u64, machines: usize) -> Arc<Self> {
         Arc::new(Self { founding_nodes: machines, ..Self::new(seed, machines, 1, usize::MAX) })
@@ -152,8 +156,8 @@ impl Cluster {
         self.charter().clock_ms(EPOCH_MS + self.began.elapsed().as_millis() as Millis)
     }
 
-    pub async fn start(&self, index: usize) {
-        let server = &self.servers[index];
+    /// A node with a server's options.
+    async fn launch(&self, server: &Server, disk: &SimDisk, calling_from: &str) -> Arc<Node> {
         // The longest lingering with which so short a duration is still shared between reducers.
         let settings = Settings {
             lateness_ms: 15_000,
@@ -186,8 +190,8 @@ impl Cluster {
         let job_delay = server.job_delay.clone();
         let compute = Compute::inline(move || *job_delay.lock());
         let env = Env {
-            disk: server.disk.mount(),
-            network: self.net.attach(&server.address),
+            disk: disk.mount(),
+            network: self.net.attach(calling_from),
             wall_ms: Arc::new(move || {
                 EPOCH_MS + began.elapsed().as_millis() as Millis + error_ms.load(Relaxed)
             }),
@@ -204,7 +208,19 @@ impl Cluster {
             history_limits: self.history_limits,
             remote: self.remote.clone(),
         };
-        let node = Node::start(config, env).await.unwrap();
+        Node::start(config, env).await.unwrap()
+    }
+
+    /// Starts a second node under a server's name, which can call out but is never called.
+    pub async fn start_unreachable(&self, index: usize, image: &DiskImage) -> Arc<Node> {
+        let disk = SimDisk::new(0);
+        disk.roll_back(image);
+        self.launch(&self.servers[index], &disk, "elsewhere:1").await
+    }
+
+    pub async fn start(&self, index: usize) {
+        let server = &self.servers[index];
+        let node = self.launch(server, &server.disk, &server.address).await;
         self.net.serve(&server.address, node.clone());
         server.doomed.store(false, Relaxed);
         let (watched, doomed) = (node.clone(), server.doomed.clone());

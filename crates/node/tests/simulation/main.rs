@@ -21,6 +21,7 @@ mod moves;
 mod pair;
 mod promises;
 mod repeats;
+mod returns;
 mod roamers;
 mod runner;
 mod slowness;
@@ -80,6 +81,15 @@ fn promises_hold_under_random_faults() {
     );
     assert!(trip_events >= summaries.len() / 2, "the runs had too few route alerts");
     assert!(events > 5 * summaries.len(), "the runs had too few events to prove anything");
+}
+
+/// Each once found a fault in how copies move. The code has changed since, so they no longer take
+/// the same course, but they keep their shapes and their faults.
+#[test]
+fn promises_hold_for_seeds_that_once_failed() {
+    for seed in [3061, 34069, 36167, 36230] {
+        runner::run_all(seed..seed + 1, random_faults);
+    }
 }
 
 /// Takes a fifth of the seeds.

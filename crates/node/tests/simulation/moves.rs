@@ -1,6 +1,6 @@
 //! Copies that move away from a node, and back before it has deleted them.
 
-use convoy_service::{ClusterStatus, Order, Service};
+use convoy_service::{ClusterStatus, Order, ReplicaSetStatus, Service};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
@@ -46,4 +46,29 @@ fn a_copy_that_is_wanted_again_is_not_deleted_once_it_votes() {
         assert!(!counting_on(&cluster.heal().await, address).is_empty());
         promises::check(&cluster, clients).await
     });
+}
+
+/// The leader and the newcomer cannot tell whether they have both missed a later placement.
+#[test]
+fn no_copy_moves_by_a_placement_that_the_coordinator_cannot_confirm() {
+    let outcomes = run_all(0..6, async |seed| {
+        let cluster = Cluster::found_without_last(seed, 5).await;
+        let _clients = Clients::start(&cluster, seed);
+        sleep(seconds(60.0)).await;
+        let newcomer = &cluster.servers[4];
+        newcomer.disk.set_delay(seconds(2.0)..=seconds(2.0));
+        cluster.start(4).await;
+        let is_moving = |set: &ReplicaSetStatus| set.wanted.contains(&newcomer.address);
+        let status = cluster.until("it is wanted", |it| it.replicas.iter().any(is_moving)).await;
+        let moving = status.replicas.iter().find(|set| is_moving(set)).unwrap();
+        // Only if the control log can lose its majority while the shard keeps its own.
+        let spare = (0..3).find(|&at| !moving.current.contains(&cluster.servers[at].address))?;
+        sleep(seconds(0.5)).await;
+        cluster.crash(spare);
+        cluster.crash((spare + 1) % 3);
+        newcomer.disk.set_delay(seconds(0.001)..=seconds(0.003));
+        sleep(seconds(20.0)).await;
+        Some(newcomer.disk.files().keys().any(|path| path.ends_with("/manifest")))
+    });
+    assert!(outcomes.contains(&Some(false)) && !outcomes.contains(&Some(true)), "{outcomes:?}");
 }

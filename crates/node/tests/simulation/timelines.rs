@@ -106,6 +106,39 @@ fn a_seed_on_its_one_copy_disk_waits_for_the_other_seeds() {
     });
 }
 
+/// Nothing tells this seed of the others, so it cannot know.
+#[test]
+fn a_lone_seed_that_has_led_on_its_old_disk_never_mixes_with_its_cluster() {
+    run_all(0..8, async |seed| {
+        let (cluster, old) = grown(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        sleep(seconds(20.0)).await;
+        clients.stop().await;
+        let saved = export(&cluster, 0).await;
+        cluster.crash(0);
+        cluster.servers[0].disk.roll_back(&old);
+        cluster.net.isolate(&cluster.servers[1].address);
+        cluster.net.isolate(&cluster.servers[2].address);
+        cluster.start(0).await;
+        sleep(seconds(60.0)).await;
+        assert!(saves(&cluster, 0).await);
+        cluster.net.heal();
+        for server in 1..1 + seed as usize % 3 {
+            cluster.crash(server);
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        assert!(says(&cluster, 0, "there are two clusters") && !saves(&cluster, 0).await);
+        assert_eq!(export(&cluster, 0).await, Ok(1));
+
+        cluster.crash(0);
+        cluster.servers[0].disk.wipe();
+        cluster.start(0).await;
+        cluster.heal().await;
+        assert_eq!(export(&cluster, 0).await, saved);
+    });
+}
+
 /// Takes a backup of three of the machines, and then has the others join.
 async fn backed_up_before_growing(seed: u64, machines: usize) -> (Arc<Cluster>, Vec<DiskImage>) {
     let (cluster, clients) = under_traffic(seed, machines).await;

@@ -34,6 +34,11 @@ impl Group {
         else {
             return;
         };
+        // Such a caller is from a past in which the group grew, and its terms mean other entries.
+        if self.is_leader() && self.voters.len() == 1 && !self.membership.nodes.contains_key(&from)
+        {
+            return;
+        }
         self.meet(from, address);
         let (kind, term) = (message.msg_type, message.term);
         let senders_last = LogId { term: message.log_term, index: message.index };
@@ -65,6 +70,11 @@ impl Group {
             }
             _ => {}
         }
+        if matches!(kind, MsgRequestPreVote | MsgRequestVote)
+            && self.last_as_member().is_some_and(|last| (last..self.last()).contains(&senders_last))
+        {
+            (message.log_term, message.index) = (self.last().term, self.last().index);
+        }
         self.step(message, now);
         if matches!(kind, MsgAppend | MsgHeartbeat) && term == self.raft.term {
             self.cluster_committed = self.cluster_committed.max(sender.committed);
@@ -73,6 +83,18 @@ impl Group {
                 false => self.election.desert(now),
             }
         }
+    }
+
+    /// If the log ends in this replica's own removal, which may not be committed: the entry before it.
+    /// No later one is committed on this replica's word, so a candidate need not have it. And a candidate
+    /// that lacks it needs this vote, while this replica cannot stand.
+    fn last_as_member(&self) -> Option<LogId> {
+        let is_removed = !self.membership.nodes.contains_key(&self.node);
+        if !is_removed || self.membership_index <= self.committed() {
+            return None;
+        }
+        let index = self.membership_index - 1;
+        Some(LogId { term: self.store.wal.term_at(self.id, index)?, index })
     }
 
     pub(super) fn meet(&mut self, node: NodeId, address: &Address) {

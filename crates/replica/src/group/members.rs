@@ -48,6 +48,14 @@ impl Group {
         self.voters.clone()
     }
 
+    /// This replica if it votes, and the voters that have said that they have applied an index.
+    pub fn voters_at(&self, index: u64) -> Vec<NodeId> {
+        let is_there = |node: &NodeId| {
+            *node == self.node || self.peers.get(node).is_some_and(|it| it.said.applied >= index)
+        };
+        self.voters.keys().copied().filter(is_there).collect()
+    }
+
     /// Whether a change of members is halfway, or is not known here to be committed.
     pub fn is_joint(&self) -> bool {
         self.membership.configs.len() > 1 || self.membership_index > self.committed()
@@ -64,6 +72,7 @@ impl Group {
         *self.raft.mut_prs() = tracker;
         self.raft.post_conf_change();
         self.voters = Arc::new(known.membership.voters());
+        self.store.wal.set_only_copy(self.id, self.voters.keys().eq([&self.node]));
         (self.membership, self.membership_index) = (known.membership, known.membership_index);
         for (node, address) in self.membership.nodes.clone() {
             self.meet(node, &address);

@@ -1,6 +1,6 @@
 //! Messages that a whole cluster is hard to coax into sending.
 
-use raft::eraftpb::MessageType::MsgTimeoutNow;
+use raft::eraftpb::MessageType::{MsgRequestVote, MsgTimeoutNow};
 
 use super::*;
 use crate::entry::Entry;
@@ -31,4 +31,32 @@ fn an_heir_stands_only_with_the_leaders_log_and_above_its_floor() {
     assert!(obeys_handover(own, own));
     assert!(!obeys_handover(own, newer), "its log is longer, but stale");
     assert!(!obeys_handover(newer, own), "its disk has forgotten entries");
+}
+
+/// Release 0.3.0 let a leader log its own removal, and the cluster may have been stopped just then.
+#[test]
+fn a_leader_that_alone_has_logged_its_removal_votes_for_its_heir() {
+    let votes_for = |heirs_last| {
+        sim::run(0, async {
+            let store = Arc::new(Store::open(SimDisk::new(0).mount(), 0).unwrap());
+            let of = |nodes: std::ops::Range<NodeId>| {
+                Membership::of(nodes.map(|node| (node, node.to_string())).collect())
+            };
+            let joint = Membership { configs: vec![[0].into(), [1].into()], ..of(0..2) };
+            let entries = (1..).zip([of(0..1), joint, of(1..2)]).map(|(index, members)| Entry {
+                id: LogId { term: 1, index },
+                payload: Payload::Membership(members),
+            });
+            store.wal.append(0, entries);
+            let now = Instant::now();
+            let mut group = Group::open(store, 0, 1, Timing::default(), now);
+            group.recover(Floor { term: 1, ..Floor::default() }, now);
+            let request = message::local(MsgRequestVote, None);
+            let request = eraftpb::Message { term: 2, log_term: 1, index: heirs_last, ..request };
+            let request = Message::new(0, Sender::default(), 1, request);
+            group.receive(&(1, "1".into()), false, request, now);
+            node_id(group.raft.vote)
+        })
+    };
+    assert_eq!([1, 2].map(votes_for), [None, Some(1)]);
 }

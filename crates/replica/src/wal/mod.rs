@@ -7,13 +7,14 @@
 //! There are two kinds of change: an entry, and a group's [`Head`], which says which of its entries
 //! count. Every segment repeats all the heads, so a segment without live entries can be dropped.
 
+mod end;
 mod frame;
 mod replay;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -124,6 +125,8 @@ struct State {
     unsynced_bytes: usize,
     writing: bool,
     closed: bool,
+    /// The groups in which this node is the only voter.
+    only_copies: BTreeSet<GroupId>,
     /// The synced entries whose commands are still in memory, oldest first.
     cached: VecDeque<(GroupId, LogId, usize)>,
     cached_bytes: usize,
@@ -204,6 +207,16 @@ impl Wal {
             length: *length,
         };
         self.writer.lock().segments.iter().map(describe).collect()
+    }
+
+    /// Says whether no other node can give back what a group's log loses here.
+    pub fn set_only_copy(&self, group: GroupId, is_only: bool) {
+        let only_copies = &mut self.state.lock().only_copies;
+        if is_only {
+            only_copies.insert(group)
+        } else {
+            only_copies.remove(&group)
+        };
     }
 
     pub fn unsynced_bytes(&self) -> usize {

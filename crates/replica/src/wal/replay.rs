@@ -2,6 +2,7 @@
 //!
 //! A frame is begun only when the one before it is synced. So a power cut can tear only the last
 //! frame, which nobody was told was safe, and a bad frame with a valid header after it is damage.
+//! So is a log that stops short of its noted [`end`].
 //!
 //! A good last frame with no header after it may exist only in the page cache: its process was
 //! killed, or its sync failed. Syncing it again does not help in the second case, so its segment
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 
 use super::frame::{Frame, Record, Segment};
 use super::writer::{SPARES, Writer};
-use super::{FOLDER, GroupLog, Head, Limits, Place, Slot, State, Wal};
+use super::{FOLDER, GroupLog, Head, Limits, Place, Slot, State, Wal, end};
 use crate::failure::Failure;
 use crate::sealed::{damage, write_whole};
 use crate::{Disk, GroupId, NodeId};
@@ -32,7 +33,8 @@ type Groups = BTreeMap<GroupId, Replayed>;
 impl Wal {
     pub fn create(disk: Arc<dyn Disk>, node: NodeId, failure: Failure) -> io::Result<Arc<Self>> {
         disk.create_folder(FOLDER)?;
-        Self::resume(disk, failure, Groups::new(), Writer::new(node, VecDeque::new()))
+        let writer = Writer::new(&*disk, node, VecDeque::new())?;
+        Self::resume(disk, failure, Groups::new(), writer)
     }
 
     pub fn open(disk: Arc<dyn Disk>, node: NodeId, failure: Failure) -> io::Result<Arc<Self>> {
@@ -53,12 +55,16 @@ impl Wal {
         if segments.is_empty() {
             return Err(damage("the log is missing"));
         }
+        if segments.back().map(|(it, length)| (it.number, *length)) < end::read(&*disk, node)? {
+            return Err(damage("the log has lost its end"));
+        }
         for (group, log) in &groups {
             if log.head.purged.index + log.slots.len() as u64 != log.head.last {
                 return Err(damage(format!("entries of group {group} are missing from the log")));
             }
         }
-        Self::resume(disk, failure, groups, Writer::new(node, segments))
+        let writer = Writer::new(&*disk, node, segments)?;
+        Self::resume(disk, failure, groups, writer)
     }
 
     /// Always begins a segment, which leaves any torn tail behind for good.

@@ -189,3 +189,23 @@ fn truncated_entries_stay_gone() {
         assert_readable(&wal, 0).await;
     });
 }
+
+#[test]
+fn an_only_copy_that_has_lost_any_of_its_end_is_damaged() {
+    for seed in 0..20 {
+        sim::run(seed, async {
+            let disk = SimDisk::new(seed);
+            append(&create(&disk), 0, 2).await.unwrap();
+            let wal = reopen(&disk).unwrap();
+            wal.set_only_copy(0, true);
+            append(&wal, 0, 1).await.unwrap();
+            append(&wal, 0, 1).await.unwrap();
+            let Written { path, length, .. } = wal.written().pop().unwrap();
+            disk.power_loss();
+            let kept = (length * seed / 19).min(length - 1) as usize;
+            let bytes = disk.mount().open(&path).unwrap().read_at(0, kept).unwrap();
+            crate::sealed::write_whole(&*disk.mount(), "draft", &path, &bytes).unwrap();
+            assert!(is_damage(&Wal::open(disk.mount(), 1, Failure::default()).err().unwrap()));
+        });
+    }
+}

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 
 use super::frame::{Frame, Record, Segment};
-use super::{Done, FOLDER, Place, Slot, State, Wal};
-use crate::{DiskFile, GroupId, NodeId};
+use super::{Done, FOLDER, Place, Slot, State, Wal, end};
+use crate::{Disk, DiskFile, GroupId, NodeId};
 
 /// How many segments' worth of dead entries is never worth copying for.
 const SLACK_SEGMENTS: u64 = 2;
@@ -33,11 +33,17 @@ pub(super) struct Writer {
     pub segments: VecDeque<(Arc<Segment>, u64)>,
     /// The files at the first so many of [`SPARES`].
     spares: Vec<Arc<dyn DiskFile>>,
+    /// The note of the log's [`end`].
+    end: Arc<dyn DiskFile>,
 }
 
 impl Writer {
-    pub fn new(node: NodeId, segments: VecDeque<(Arc<Segment>, u64)>) -> Self {
-        Self { node, segments, spares: Vec::new() }
+    pub fn new(
+        disk: &dyn Disk,
+        node: NodeId,
+        segments: VecDeque<(Arc<Segment>, u64)>,
+    ) -> io::Result<Self> {
+        Ok(Self { node, segments, spares: Vec::new(), end: end::open(disk)? })
     }
 }
 
@@ -163,9 +169,14 @@ impl Wal {
         if records.is_empty() {
             return Ok(());
         }
-        let (segment, length) = writer.segments.back_mut().expect("opening begins a segment");
+        let Writer { node, segments, end, .. } = &mut *writer;
+        let (segment, length) = segments.back_mut().expect("opening begins a segment");
         let frame = segment.write(*length, records)?;
         *length = frame.end;
+        end::write(&**end, *node, (segment.number, frame.end))?;
+        if !self.state.lock().only_copies.is_empty() {
+            end.sync()?;
+        }
         self.state.lock().place(segment, frame, self.limits.cache_bytes);
         Ok(())
     }

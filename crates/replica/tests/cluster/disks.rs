@@ -112,7 +112,7 @@ fn the_longest_log_wins_from_behind_a_spent_term() {
         for node in [b, c] {
             cluster.restart(node).await;
             cluster.process(node).host.trust_disk();
-            cluster.disks[node].fail_after(3);
+            cluster.disks[node].fail_after(4);
         }
         // Long enough for the calls held at the cut to be dropped.
         sleep(ms(8_000)).await;
@@ -242,4 +242,22 @@ fn a_clean_shutdown_frees_the_folder() {
         cluster.assert_whole(&[0]).await;
         assert!(timeout(ms(1), old.host.failed()).await.is_err());
     });
+}
+
+#[test]
+fn a_first_start_that_is_cut_short_leaves_no_damage() {
+    for changes in 0..60 {
+        convoy_replica::sim::run(0, async {
+            let disk = convoy_replica::sim::SimDisk::new(changes.into());
+            disk.fail_after(changes / 2);
+            drop(convoy_replica::Store::open(disk.mount(), 1));
+            if changes % 2 == 0 {
+                disk.kill_process()
+            } else {
+                disk.power_loss()
+            }
+            let store = convoy_replica::Store::open(disk.mount(), 2).unwrap();
+            assert_eq!(store.set_aside().await.unwrap(), [""; 0]);
+        });
+    }
 }

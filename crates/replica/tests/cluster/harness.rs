@@ -130,6 +130,12 @@ impl Cluster {
         self.siblings.iter().for_each(|sibling| sibling.processes.lock()[node] = None);
     }
 
+    /// Has the address of a node that is down lead to another.
+    pub fn misdirect(&self, from: usize, to: usize) {
+        self.net.attach(&address(from));
+        self.net.serve(&address(from), Arc::new(Served(self.process(to).host)));
+    }
+
     pub async fn restart(&self, node: usize) {
         self.crash(node);
         self.start(node).await;

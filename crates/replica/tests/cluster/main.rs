@@ -8,3 +8,4 @@ mod ledger;
 mod members;
 mod random_faults;
 mod snapshots;
+mod witnesses;

@@ -1,0 +1,25 @@
+# K9: one dead node and one restarted node stop a shard until the dead one returns
+
+State: open
+
+**Found by** the author of the recovery, as its price, and seen again by an independent tester (a model).
+
+**How it showed.** The shard has no leader, its positions get `retry`, and no alerts come. Status names the copies that wait. The
+README said that it waits only until one of the two returns.
+
+**Cause.** Every start is treated as a possible rollback, so a restarted copy needs a confirmed leader or every voter.
+
+**Fix.** There is none that keeps the promise that a rolled-back disk costs no saved fix. Take voters A, B and C, and two
+histories. In the first, C is cut off, nothing is written, B dies and A restarts. In the second, C is cut off, A and B acknowledge
+a fix, B dies, and A restarts on a copy of its disk from before that fix. A's disk, C's memory and every message are the same in
+both. Whatever lets A and C go on in the first loses the fix in the second. A mark of a clean stop does not help, since it is
+copied with the disk. Only something outside the two can tell them apart, and that is the operator's `trust-disk`.
+
+**Test.** `simulation/stories.rs`: `a_rolled_back_disk_and_a_stale_one_make_no_majority` is the second history, and fails for any
+such fix.
+
+**Cost.** The wait stays. It needs two of a log's three machines to fail.
+
+**What else was tried, and what is left.** If C had never been out of touch with the leader, it still could not know that: the
+last entry may have reached A alone. Writing to all three copies before an answer would close the gap, and let one slow machine
+stall ingest.
