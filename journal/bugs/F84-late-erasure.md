@@ -28,5 +28,5 @@ We read each call that changes something, for what a late copy would do.
 | orders | carries the topology's version. `trust-clock` does not raise that, so a copy can vouch for the clocks a second time, at its arrival. That is left as it is. |
 | `TakeCut`, `SaveCut` | can make a later backup fail with an error, and cannot mix two |
 | `Prepare`, `Suspect`, `Hold`, `Lease` | fetches, checks or keeps a file for up to a minute |
-| records and ledgers | is known by its token, among the latest 4,096 changes. One that is overtaken by more than that is made again, unless it names a version. This is reasoned, and still open. |
-| route inputs | is known by its digest, in a window of the same kind |
+| records and ledgers | is known by its token, among the latest 4,096 changes. One that was overtaken by more than that was made again, unless it named a version. Each copy now notes how far it has forgotten each sender's tokens, and a leader refuses such a call. The test is in `node/src/control/records.rs`. |
+| route inputs | is known by its digest, among the latest 4,096 requests. One that is overtaken by more than that is taken again. This is reasoned, and still open. |

@@ -20,12 +20,12 @@ const PAGE_RECORDS_MAX: usize = 10_000;
 /// How many changes are remembered, so that a repeat after a failover is not made twice.
 const TOKENS_KEPT: usize = 4096;
 
-/// The node, its clock and its count of calls: together they name one request.
+/// The node, its start and its count of calls: together they name one request.
 pub type Token = (NodeId, i64, u64);
 
 impl Node {
     pub(crate) fn token(&self) -> Token {
-        (self.id, self.wall_ms(), self.meters.calls.fetch_add(1, Relaxed))
+        (self.id, self.env.fresh_id as i64, self.meters.calls.fetch_add(1, Relaxed))
     }
 }
 
@@ -35,6 +35,9 @@ pub struct Records {
     version: u64,
     bytes: usize,
     made: VecDeque<Token>,
+    /// For each node, the latest of its tokens that this copy has seen leave `made`.
+    #[serde(skip)]
+    forgotten: BTreeMap<NodeId, (i64, u64)>,
 }
 
 fn bytes_added(changes: &[RecordChange]) -> usize {
@@ -44,6 +47,19 @@ fn bytes_added(changes: &[RecordChange]) -> usize {
 impl Records {
     pub fn has_made(&self, request: &ChangeRecords) -> bool {
         self.made.contains(&request.token)
+    }
+
+    /// Whether a request is still to be logged. One that so many others have overtaken that it may
+    /// have been made and forgotten is refused: its sender has long since been answered, or given up.
+    pub fn is_new(&self, request: &ChangeRecords) -> convoy_service::Result<bool> {
+        let (node, start, count) = request.token;
+        if self.has_made(request) {
+            Ok(false)
+        } else if self.forgotten.get(&node).is_some_and(|it| it.0 == start && it.1 >= count) {
+            Err(ServiceError::Unavailable("the change was too long under way".into()))
+        } else {
+            Ok(true)
+        }
     }
 
     /// The records whose keys start with `prefix` and sort after `after`.
@@ -95,7 +111,10 @@ impl Records {
             };
             self.bytes -= old.map_or(0, |(_, value)| key_bytes + value.len());
         }
-        self.made.truncate(TOKENS_KEPT);
+        for (node, start, count) in self.made.drain(TOKENS_KEPT.min(self.made.len())..) {
+            let known = self.forgotten.get(&node).filter(|known| known.0 == start);
+            self.forgotten.insert(node, (start, known.map_or(count, |known| known.1.max(count))));
+        }
         self.made.push_front(token);
         Ok(())
     }
@@ -146,7 +165,9 @@ impl Call for ChangeRecords {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        node.leading_control()?.propose(&Command::Records(self), &[]).await
+        let control = node.leading_control()?;
+        let is_new = control.machine.state.lock().records.is_new(&self)?;
+        if is_new { control.propose(&Command::Records(self), &[]).await } else { Ok(()) }
     }
 }
 
@@ -158,6 +179,17 @@ mod tests {
         let change =
             RecordChange { key: "zone".into(), if_version: Some(0), value: Some("x".into()) };
         ChangeRecords::numbered(request, vec![change])
+    }
+
+    #[test]
+    fn a_request_that_is_no_longer_remembered_is_not_taken_for_a_new_one() {
+        let (mut records, last) = (Records::default(), TOKENS_KEPT as u64 + 2);
+        let request = |number| ChangeRecords::numbered(number, Vec::new());
+        (1..=last).for_each(|number| records.change(request(number)).unwrap());
+        assert!(records.is_new(&request(1)).is_err());
+        assert_eq!([2, last + 1].map(|it| records.is_new(&request(it))), [Ok(false), Ok(true)]);
+        let after_restart = ChangeRecords { token: (1, 2, 1), changes: Vec::new() };
+        assert_eq!(records.is_new(&after_restart), Ok(true));
     }
 
     #[test]
