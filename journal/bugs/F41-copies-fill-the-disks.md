@@ -19,6 +19,6 @@ Something else may still fill a disk, and a start must write: it copies the log'
 
 The coordinator still places a copy without looking at free space. Such a copy votes, and lacks history until there is room.
 
-**Test.** `copying_history_waits_for_room_and_status_says_so`, in `node/tests/simulation/compaction/room.rs`. The file has a unit test beside it. The limit on a log's new copy has no test of its own.
+**Test.** `copying_history_waits_for_room_and_status_says_so`, in `node/tests/simulation/compaction/room.rs`. The file has a unit test beside it. A log's new copy has `a_new_copy_fetches_no_checkpoint_until_there_is_room_for_it`, in `replica/tests/cluster/members.rs`.
 
 **Cost.** History has fewer copies while it waits, and `status --wait` does not pass. The file takes up to 68 MiB.

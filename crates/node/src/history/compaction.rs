@@ -174,7 +174,7 @@ impl Compactor<'_> {
         // A node's logs come due together, so each looks at the disk only when its turn has come.
         let _turn = node.histories.merging.lock().await;
         let leaving = self.leaving_bytes(catalog, inputs);
-        self.history.note_cramped(job, leaving == 0 && !node.has_room_for_history(need));
+        self.history.note_cramped(job, !node.has_room_for_history(need.saturating_sub(leaving)));
         // What is on its way out takes at most half of the room, however long the job is.
         if !node.has_room_for_history(need + leaving) || node.pressure().is_some() {
             return Ok(None);
@@ -264,19 +264,24 @@ impl Compactor<'_> {
         }
         let call = Prepare { group, segments: stored };
         let ask = async |(id, address): (NodeId, String)| {
-            let has_them = id == node.id
-                || node
-                    .call(&address, &call, Bytes::new())
-                    .await
-                    .is_ok_and(|it| it == Outcome::Here);
-            has_them.then_some(id)
+            if id == node.id {
+                return Ok(id);
+            }
+            match node.call(&address, &call, Bytes::new()).await {
+                Ok(Outcome::Here) => Ok(id),
+                Ok(_) => Err(format!("{address} cannot get it")),
+                Err(fault) => Err(format!("{address}: {fault}")),
+            }
         };
         let holders = node.view()?.topology.holders(group);
         let mut answers = FuturesUnordered::from_iter(holders.into_iter().map(ask));
-        let (began, mut have) = (Instant::now(), Vec::new());
+        let (began, mut have, mut cause) = (Instant::now(), Vec::new(), None);
         let mut deadline = began + SPREAD_TIME_MAX;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            have.extend(answer);
+            match answer {
+                Ok(id) => have.push(id),
+                Err(why) => cause = Some(why),
+            }
             if self.is_enough(&have)? {
                 deadline = deadline.min(Instant::now() + began.elapsed().max(INTERVAL));
             }
@@ -284,7 +289,8 @@ impl Compactor<'_> {
         if self.is_enough(&have)? {
             Ok(())
         } else {
-            Err(unavailable("too few copies can store a new file"))
+            let cause = cause.unwrap_or_else(|| "no answer in time".into());
+            Err(unavailable(format!("too few copies can store a new file ({cause})")))
         }
     }
 

@@ -45,6 +45,7 @@ use crate::rpc::{Fault, Result};
 const GRACE: Duration = Duration::from_secs(60);
 /// What all of a node's copying and merging may write. It is half of what a small cloud disk takes.
 const BYTES_PER_S: f64 = (64 << 20) as f64;
+const REFUSAL_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// All the history on a node.
 #[derive(Default)]
@@ -55,6 +56,8 @@ pub struct Histories {
     merging: tokio::sync::Mutex<()>,
     /// What the files that are being written have yet to take of the disk.
     claimed_bytes: AtomicU64,
+    /// When there was last no room for a new copy of a log. Its leader asks again and again.
+    log_refused: Mutex<Option<Instant>>,
     /// What edits have added to the disk since the start, less what they have removed.
     growth_bytes: Arc<AtomicI64>,
 }
@@ -273,8 +276,10 @@ impl Histories {
         let copies = self.copies.lock();
         let trouble =
             copies.values().find_map(|it| it.state.lock().trouble.values().next().cloned());
-        let cramped =
+        let mut cramped =
             BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().cramped.clone()));
+        let is_refused = self.log_refused.lock().is_some_and(|at| at.elapsed() < REFUSAL_AGE_MAX);
+        cramped.extend(is_refused.then_some("a new copy of a log"));
         trouble
             .into_iter()
             .chain(cramped.iter().map(|job| format!("{job} {WAITS_FOR_ROOM}")))

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use tokio::time::Instant;
+
 use crate::health::disk_pressure;
 use crate::{Gauges, Node};
 
@@ -15,7 +17,11 @@ impl Node {
 
     /// A further copy of a log is worth half of the reserve.
     pub(super) fn has_room_for_a_log(&self, bytes: u64) -> bool {
-        self.has_room(bytes, |left| left.saturating_mul(2))
+        let has_room = self.has_room(bytes, |left| left.saturating_mul(2));
+        if !has_room {
+            *self.histories.log_refused.lock() = Some(Instant::now());
+        }
+        has_room
     }
 
     pub(super) fn disk_is_nearly_full(&self) -> bool {

@@ -1,5 +1,8 @@
 //! Changing who holds a group.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use convoy_replica::sim::Slowness;
 use tokio::time::{sleep, timeout};
 
@@ -223,5 +226,24 @@ fn a_reader_of_a_discarded_copy_does_not_stop_the_node_when_the_group_returns() 
 
         assert!(files.read(&file_name(1)).await.is_err());
         cluster.assert_whole(&[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn a_new_copy_fetches_no_checkpoint_until_there_is_room_for_it() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 4).await;
+        cluster.write(3 * COMMANDS_PER_FILE).await;
+        let has_room = Arc::new(AtomicBool::new(false));
+        let answer = has_room.clone();
+        cluster.process(3).host.store().limit_new_copies(move |_| answer.load(Relaxed));
+        let (leader, members) =
+            (cluster.replica(cluster.leader().await), cluster.members(&[0, 1, 2, 3]));
+        timeout(ms(3_000), leader.reconfigure(members)).await.ok();
+        assert_eq!(cluster.path(3, "group-"), None);
+
+        has_room.store(true, Relaxed);
+        cluster.reconfigure(&[0, 1, 2, 3]).await;
+        cluster.assert_whole(&[0, 1, 2, 3]).await;
     });
 }
