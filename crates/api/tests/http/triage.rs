@@ -27,7 +27,8 @@ impl Node {
     pub async fn step(&self, events: Vec<Event>) {
         let before = self.rounds();
         self.close(events).await;
-        until(|| self.rounds() > before).await;
+        let round = until(|| self.rounds() > before);
+        tokio::time::timeout(Duration::from_secs(120), round).await.expect("triage has stopped");
     }
 
     /// Steps through empty slices, up to one that is counted from the first.
@@ -98,7 +99,7 @@ async fn a_silence_is_raised_once_whenever_the_coordinator_changes() {
             node.close(Vec::new()).await;
         }
         node.elect();
-        node.step_to(last_seen + unseen + 8).await;
+        node.step_to(last_seen + unseen + 10).await;
         assert_eq!(node.silences().await, expected, "after {last_seen} and {unseen} slices");
     }
 }
@@ -111,9 +112,7 @@ async fn a_new_coordinator_raises_silences_although_the_old_meetings_cannot_be_r
     assert_eq!(node.fake.script.lock().ledgers[&Ledger::Meetings].len(), 1);
     node.fake.script.lock().unreadable = Some(Ledger::Meetings);
     node.elect();
-    for _ in 0..10 {
-        node.close(Vec::new()).await;
-    }
+    node.step_to(10).await;
     assert_eq!(node.silences().await, expected);
 }
 
@@ -132,8 +131,9 @@ async fn a_silence_that_cannot_be_recorded_at_once_is_not_lost() {
 async fn the_status_says_so_for_as_long_as_triage_has_stopped() {
     let (node, _) = with_truck().await;
     let is_stopped = || node.fake.script.lock().triage_stopped.is_some();
+    node.step_to(8).await;
     node.fake.script.lock().refuses_appends = true;
-    for _ in 0..10 {
+    for _ in 0..5 {
         node.close(Vec::new()).await;
     }
     tokio::time::pause();

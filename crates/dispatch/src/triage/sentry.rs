@@ -71,7 +71,7 @@ impl<'a> Sentry<'a> {
                     silence.ended = silence.ended.or(end.map(|end| (slice, end)));
                 }
             }
-            (lookout.look(settings, slice), cases)
+            (lookout.look(settings, slice, read_ms), cases)
         };
         let (found, mut cases) = self.work(look).await;
         // A predecessor may have recorded some.

@@ -62,6 +62,10 @@ pub struct Lookout {
     watches: HashMap<Vehicle, Watch>,
     /// From when the fixes of a vehicle that has no watch yet are needed, if not only the latest.
     needed_ms: Option<Millis>,
+    /// From when the fixes are needed of the silences that have not been judged.
+    unjudged_ms: Millis,
+    /// Until when vehicles get to report again, after a break in which no slice was looked at.
+    grace_ms: Option<Millis>,
 }
 
 /// Fixes that are further apart than this had a silence between them, and give no speed.
@@ -77,13 +81,18 @@ fn reach_ms(settings: &Settings) -> Millis {
 impl Lookout {
     /// One that carries on from another's [`Self::handover`].
     pub fn new(needed_ms: Millis) -> Self {
-        Self { watches: HashMap::new(), needed_ms: Some(needed_ms) }
+        Self {
+            watches: HashMap::new(),
+            needed_ms: Some(needed_ms),
+            unjudged_ms: needed_ms,
+            grace_ms: None,
+        }
     }
 
     /// From when a successor needs the fixes, if all silences up to a slice are on record.
     pub fn handover(&self, settings: &Settings, slice: Slice) -> Millis {
         let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
-        behind.fold(settings.end_of(slice) - reach_ms(settings), Millis::min)
+        behind.fold(self.unjudged_ms, Millis::min)
     }
 
     /// Follows these vehicles and no others. New ones are followed from `from_ms` on.
@@ -116,9 +125,18 @@ impl Lookout {
     }
 
     /// The silences that have come to be longer than a track can bridge, each as its first assessment.
-    /// Each is returned once, so the caller must see that it is recorded.
-    pub fn look(&mut self, settings: &Settings, slice: Slice) -> Vec<Assessment> {
+    /// Each is returned once, so the caller must see that it is recorded. `read_ms` is the end of the
+    /// latest slice that has closed.
+    pub fn look(&mut self, settings: &Settings, slice: Slice, read_ms: Millis) -> Vec<Assessment> {
         let end_ms = settings.end_of(slice);
+        // In a long break the cluster may have taken no fixes, which is no vehicle's silence.
+        let break_ms = read_ms - (self.unjudged_ms + reach_ms(settings));
+        if break_ms > settings.gap_ms_max + settings.slice_ms
+            && read_ms < *self.grace_ms.get_or_insert(read_ms + settings.gap_ms_max)
+        {
+            return Vec::new();
+        }
+        (self.unjudged_ms, self.grace_ms) = (end_ms - reach_ms(settings), None);
         let heard = self.watches.values().filter(|it| it.last_ms() >= Some(end_ms)).count();
         let mut silent = Vec::new();
         for (vehicle, watch) in &mut self.watches {
@@ -205,7 +223,7 @@ mod tests {
             vehicles.iter().cloned().zip(speeds_mps.iter().map(track)).collect()
         };
         let (mut lookout, mut handover_ms, mut found) = (Lookout::new(0), 0, Vec::new());
-        for slice in (0..60).filter(|slice| !unseen.contains(slice)) {
+        for slice in (0..70).filter(|slice| !unseen.contains(slice)) {
             if slice == unseen.end {
                 lookout = Lookout::new(handover_ms);
             }
@@ -215,7 +233,9 @@ mod tests {
             if let Some(from_ms) = lookout.behind(&settings, slice).map(|it| it.1).min() {
                 lookout.take(&settings, &saved(from_ms, slice), from_ms, end_ms);
             }
-            found.extend(lookout.look(&settings, slice).iter().map(|it| it.incident.to_string()));
+            found.extend(
+                lookout.look(&settings, slice, end_ms).iter().map(|it| it.incident.to_string()),
+            );
             handover_ms = lookout.handover(&settings, slice);
         }
         found
@@ -231,6 +251,22 @@ mod tests {
     fn a_silence_is_found_once_although_the_shards_still_have_its_last_fixes() {
         let settings = Settings { gap_ms_max: 30_000, ..Settings::default() };
         assert_eq!(found(settings, &[20.0], 0..0), ["silent-13-v0"]);
+    }
+
+    #[test]
+    fn after_a_stop_of_the_cluster_a_vehicle_gets_time_to_report_again() {
+        let (settings, vehicles) = (Settings::default(), ["back".into(), "gone".into()]);
+        let fix =
+            |tens: i64| Fix::new(tens * 10_000, Point::from_degrees(0.0, 0.002 * tens as f64));
+        let (mut lookout, mut found) = (Lookout::new(0), Vec::new());
+        for slice in (0..10).chain(100..120) {
+            let track = |again| (0..=slice).filter(move |it| *it < 10 || *it >= again).map(fix);
+            let tracks = vehicles.iter().cloned().zip([103, 999].map(|it| track(it).collect()));
+            lookout.watch(vehicles.iter(), 0);
+            lookout.take(&settings, &tracks.collect(), 0, settings.end_of(slice));
+            found.extend(lookout.look(&settings, slice, settings.end_of(slice)));
+        }
+        assert_eq!(Vec::from_iter(found.iter().map(|it| &it.incident.vehicle)), ["gone"]);
     }
 
     #[test]
