@@ -139,7 +139,7 @@ impl Lab {
         Ok(())
     }
 
-    fn block(&self, directions: Vec<Direction>) -> Result<()> {
+    pub(super) fn block(&self, directions: Vec<Direction>) -> Result<()> {
         self.change_network(|network| network.blocked = directions)
     }
 

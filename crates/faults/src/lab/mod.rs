@@ -5,6 +5,7 @@
 
 pub mod disk;
 pub mod fault;
+mod links;
 pub mod machine;
 mod proxy;
 pub mod shim;

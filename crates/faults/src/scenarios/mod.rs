@@ -5,6 +5,7 @@ mod burst;
 mod disks;
 mod full_load;
 mod history;
+mod links;
 mod many_nodes;
 mod members;
 mod routes;
@@ -94,6 +95,7 @@ pub fn all() -> Vec<Scenario> {
         }),
     ];
     all.extend(slow::all());
+    all.extend(links::all());
     all.extend([
         scenario("history", history::SHAPE, |lab| history::cuts(lab).boxed()),
         scenario("dead-for-good", Shape { nodes: 4, ..PLAIN }, |lab| members::dead(lab).boxed()),

@@ -14,13 +14,13 @@ use crate::lab::fault::{Fault, Role};
 use crate::lab::slowness::Slowness::{self, *};
 use crate::lab::{Lab, Shape};
 
-const SHAPE: Shape = Shape { is_about_time: true, ..PROXIED };
+pub(super) const SHAPE: Shape = Shape { is_about_time: true, ..PROXIED };
 /// On a real clock, since a slice has many round trips and a fast clock would multiply only their
 /// number. The groups' duration is short so that there are events.
 const SITES: Shape =
     Shape { flags: &["--cores=2", "--memory=1GiB", "--duration-ms=30000"], ..SHAPE };
 /// Longer than an alert may take, so that a cluster cannot pass by waiting for the end.
-const HOLD: Duration = Duration::from_secs(12);
+pub(super) const HOLD: Duration = Duration::from_secs(12);
 
 /// A few steps each, so that the sweeps can run side by side.
 const STEADY: &[(&str, &[Slowness])] = &[
@@ -92,7 +92,7 @@ async fn sites(lab: &mut Lab) -> Result<()> {
 }
 
 /// Like [`report`], but includes the time until the cluster is whole again.
-async fn report_recovery(lab: &mut Lab, name: String, from_ms: i64) -> Result<()> {
+pub(super) async fn report_recovery(lab: &mut Lab, name: String, from_ms: i64) -> Result<()> {
     let recovered = lab.healthy().await;
     report(lab, name, from_ms);
     recovered.map(drop)
