@@ -165,6 +165,7 @@ calls! {
     92 => crate::history::lease::Lease,
     80 => cluster::invitations::Claim,
     81 => cluster::hosting::AskLatestEpoch,
+    110 => routes::inputs::NewestDigest,
 }
 
 fn refuse(cause: &str) -> Bytes {

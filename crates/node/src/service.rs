@@ -133,7 +133,8 @@ impl Service for Node {
     }
 
     async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()> {
-        Ok(self.call_group(CONTROL, &AddInputs, AddInputs::body(self, &inputs), PATIENCE).await?)
+        let body = AddInputs::body(self, &inputs).await?;
+        Ok(self.call_group(CONTROL, &AddInputs, body, PATIENCE).await?)
     }
 
     async fn route_inputs(&self, from: Slice) -> Result<RouteInputsPage> {

@@ -11,6 +11,7 @@ use crate::format::{self, FormatError};
 use crate::former::{self, Format2Knowledge};
 use crate::model::{Model, Part};
 use crate::novelty::Novelty;
+use crate::relay::{Baton, Relay};
 use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Trail};
 
@@ -73,6 +74,7 @@ pub(crate) struct LessonAnnex {
     pub rules: Rules,
     /// Those of the scorable trips that are from an origin with habits.
     pub habitual_looks: u64,
+    baton: Option<Baton>,
 }
 
 /// What a look has to tell.
@@ -129,6 +131,17 @@ impl Lesson {
     pub fn add_past_trip(&mut self, input: &RouteInput) {
         if let RouteInput::PastTrip(points) = input {
             self.past_trips.push(points.clone());
+        }
+    }
+
+    /// Has the lesson carry the next share of the knowledge for its slice to all other copies, if any is due.
+    pub fn relay(&mut self, knowledge: &Knowledge) {
+        let due = knowledge.annex.relay.due(knowledge.model.bytes());
+        let Some((number, count)) = due.filter(|_| !self.annex.rules.are_first()) else { return };
+        let head = (number + 1 == count).then(|| knowledge.save_head());
+        self.annex.baton = Some(Baton { share: knowledge.model.share(number, count), head });
+        if knowledge.model.bytes() > knowledge.model_bytes_max() {
+            self.journeys.clear();
         }
     }
 
@@ -189,6 +202,7 @@ struct KnowledgeAnnex {
     /// The newest that it has learned by.
     rules: Rules,
     habitual_novelty: Novelty,
+    relay: Relay,
 }
 
 impl Knowledge {
@@ -217,8 +231,12 @@ impl Knowledge {
 
     /// The same under other settings, which may make it forget.
     pub fn with_settings(mut self, settings: Settings) -> Self {
-        self.settings = settings;
-        if self.model.bytes() > self.model_bytes_max() {
+        if std::mem::replace(&mut self.settings, settings) != settings
+            && self.annex.relay.is_under_way()
+        {
+            self.annex.relay = Relay::NotBegun;
+        }
+        if self.model.bytes() > self.model_bytes_max() && !self.annex.relay.is_under_way() {
             let bytes_max = self.model_bytes_max();
             Arc::make_mut(&mut self.model).fit(bytes_max);
             // What is left lies scattered over all the pages that the model had.
@@ -269,6 +287,9 @@ impl Knowledge {
     /// left out.
     pub fn learn(&mut self, slice: Slice, lesson: &Lesson) {
         let (rules, round_slices) = (lesson.annex.rules, round_slices(&self.settings));
+        if let Some(baton) = &lesson.annex.baton {
+            self.take_baton(baton);
+        }
         self.annex.rules = self.annex.rules.max(rules);
         self.censuses[slice.rem_euclid(round_slices) as usize] = lesson.census;
         if !lesson.votes.is_empty() {
@@ -285,7 +306,26 @@ impl Knowledge {
         let (bytes_max, model) = (self.model_bytes_max(), Arc::make_mut(&mut self.model));
         model.age(self.settings.end_of(slice));
         model.learn(journey, rules);
-        model.fit(bytes_max);
+        if !self.annex.relay.is_under_way() {
+            model.fit(bytes_max);
+        }
+    }
+
+    fn take_baton(&mut self, Baton { share, head }: &Baton) {
+        let Some(relay) = self.annex.relay.after(share) else { return };
+        let model = Arc::make_mut(&mut self.model);
+        model.replace(share.clone());
+        if let Some(head) = head {
+            let (mut sent, _) = Self::load_head(head).expect("a lesson is whole");
+            Arc::make_mut(&mut sent.model).take_tiles(model);
+            *self = Self { settings: self.settings, ..sent };
+        }
+        self.annex.relay = relay;
+    }
+
+    /// Whether lessons have [carried](Lesson::relay) all of one copy to the others.
+    pub fn is_relayed(&self) -> bool {
+        self.annex.relay == Relay::Done
     }
 
     /// Learns a trip as if it had ended in a slice. Its own times give only its pace.

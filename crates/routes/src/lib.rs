@@ -24,6 +24,7 @@ mod model;
 mod novelty;
 mod plane;
 mod quota;
+mod relay;
 mod rules;
 mod trail;
 mod trips;

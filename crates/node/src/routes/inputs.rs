@@ -7,23 +7,27 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{RouteInput, Slice};
-use convoy_service::{RouteInputsPage, ServiceError};
+use convoy_core::{Millis, RouteInput, Slice};
+use convoy_service::{RouteInputsPage, SECOND_VERSION, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Node;
-use crate::codec::{decode, encode, entry};
+use crate::cluster::topology::CONTROL;
+use crate::codec::{decode, encode, entry, split_entry};
 use crate::control::Command;
 use crate::control::alerts::FILE_VERSION;
+use crate::control::records::Token;
 use crate::read::pages::read_file;
-use crate::rpc::{Call, Result};
+use crate::rpc::{Call, Result, unavailable};
 
 /// What one slice takes from each queue.
 const SLICE_POINTS: usize = 32_768;
 const QUEUE_POINTS_MAX: usize = 8 * SLICE_POINTS;
 /// So many requests are remembered, so that a repeat is not taken twice.
 const DIGESTS_KEPT: usize = 4_096;
+/// A destination is dated by the slice in hand, so none is taken while that is older than this.
+const BEHIND_MS_MAX: Millis = 15 * 60_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Queue {
@@ -66,13 +70,29 @@ impl Inputs {
         self.queues.iter().map(|queue| queue.inputs.len()).sum()
     }
 
+    /// Whether a request may have been taken longer ago than is remembered, by what follows its list.
+    fn may_be_forgotten(&self, rest: &Bytes) -> bool {
+        let after_token = (!rest.is_empty()).then(|| split_entry::<Token>(rest).1);
+        match after_token.filter(|it| !it.is_empty()).map(|it| decode::<Option<u64>>(&it)) {
+            Some(Some(newest)) => !self.digests.contains(&newest),
+            Some(None) => self.digests.len() >= DIGESTS_KEPT,
+            None => false,
+        }
+    }
+
     /// Queues an encoded list of inputs, or none of it. The shards have `room` for more destinations.
-    pub fn push(&mut self, payload: &[u8], room: u64) -> convoy_service::Result<()> {
-        let (inputs, digest): (Vec<RouteInput>, _) = (decode(payload), xxh3_64(payload));
+    pub fn push(&mut self, payload: &Bytes, room: u64) -> convoy_service::Result<()> {
+        let ((inputs, rest), digest): ((Vec<RouteInput>, _), _) =
+            (split_entry(payload), xxh3_64(payload));
         let mut points = [0; 2];
         inputs.iter().for_each(|input| points[queue_of(input)] += input.points());
         if self.digests.contains(&digest) {
             return Ok(());
+        }
+        if self.may_be_forgotten(&rest) {
+            return Err(ServiceError::Unavailable(
+                "too many route inputs have overtaken these".into(),
+            ));
         }
         if points.iter().any(|&points| points > QUEUE_POINTS_MAX) {
             let why = format!("one request holds at most {QUEUE_POINTS_MAX} points");
@@ -130,10 +150,17 @@ pub struct AddInputs;
 
 impl AddInputs {
     /// The same past trips are always a repeat, but the same destination may be declared anew. So a
-    /// list with destinations is followed by a token, which only a resend of this request shares.
-    pub fn body(node: &Node, inputs: &[RouteInput]) -> Bytes {
-        let declares = inputs.iter().any(|input| queue_of(input) == 0);
-        entry(&inputs, &if declares { encode(&node.token()) } else { Vec::new() })
+    /// list with destinations is followed by a token, which only a resend of this request shares, and by
+    /// the newest digest before it. While that one is remembered, so is this request if it was taken.
+    pub async fn body(node: &Node, inputs: &[RouteInput]) -> Result<Bytes> {
+        let mut rest = Vec::new();
+        if inputs.iter().any(|input| queue_of(input) == 0) {
+            rest = encode(&node.token());
+            if node.known_charter()?.version() >= SECOND_VERSION {
+                rest.extend(encode(&node.ask(CONTROL, &NewestDigest).await?));
+            }
+        }
+        Ok(entry(&inputs, &rest))
     }
 }
 
@@ -142,12 +169,32 @@ impl Call for AddInputs {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<()> {
-        if !node.known_charter()?.settings.routes {
+        let (control, settings) = (node.leading_control()?, node.known_charter()?.settings);
+        if !settings.routes {
             // Nothing would use them, count them, or ever find a destination reached.
             let why = "route alerts are off: this cluster was founded with --no-routes";
             return Err(ServiceError::Rejected(why.into()).into());
         }
-        node.leading_control()?.propose(&Command::RouteInputs, &body).await
+        let behind_ms = node.now_ms() - settings.close_of(*control.machine.published.borrow());
+        if behind_ms > BEHIND_MS_MAX && decode::<Vec<RouteInput>>(&body).iter().any(is_declaration)
+        {
+            return Err(unavailable(
+                "the cluster is catching up, and would date a destination too early",
+            ));
+        }
+        control.propose(&Command::RouteInputs, &body).await
+    }
+}
+
+/// Asks for the digest of the latest request for inputs that was taken, if any was.
+#[derive(Serialize, Deserialize)]
+pub struct NewestDigest;
+
+impl Call for NewestDigest {
+    type Reply = Option<u64>;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<u64>> {
+        Ok(node.leading_control()?.machine.state.lock().school.inputs.digests.front().copied())
     }
 }
 
@@ -167,9 +214,7 @@ impl Call for ReadInputs {
             (inputs.filed.iter().copied().find(|&last| last >= self.0), inputs.open.clone())
         };
         let record = match file {
-            Some(last) => {
-                read_file(node, crate::cluster::topology::CONTROL, &file_name(last)).await?
-            }
+            Some(last) => read_file(node, CONTROL, &file_name(last)).await?,
             None => open,
         };
         let mut page = RouteInputsPage { inputs: Vec::new(), next: file.map(|last| last + 1) };
@@ -196,7 +241,7 @@ mod tests {
     fn destinations_beyond_the_room_are_refused_but_withdrawals_are_not() {
         let list = |numbers: std::ops::Range<u32>, to| {
             let input = |n: u32| RouteInput::Destination { vehicle: n.to_string().into(), to };
-            encode(&Vec::from_iter(numbers.map(input)))
+            Bytes::from(encode(&Vec::from_iter(numbers.map(input))))
         };
         let (mut inputs, to) = (Inputs::default(), Some(Point::default()));
         inputs.push(&list(0..60, to), 100).unwrap();
@@ -207,9 +252,27 @@ mod tests {
     }
 
     #[test]
+    fn a_destination_is_taken_once_however_many_requests_overtake_its_repeat() {
+        let declare = |inputs: &Inputs, number: u64| {
+            let input = RouteInput::Destination { vehicle: "a".into(), to: Some(Point::default()) };
+            let token: Token = (1, 0, number);
+            entry(&vec![input], &encode(&(token, inputs.digests.front())))
+        };
+        let (mut inputs, mut requests) = (Inputs::default(), Vec::new());
+        for number in 0..5_000 {
+            let request = declare(&inputs, number);
+            inputs.push(&request, u64::MAX).unwrap();
+            requests.push(request);
+        }
+        requests.iter().for_each(|request| drop(inputs.push(request, u64::MAX)));
+        assert_eq!(inputs.waiting(), 5_000);
+    }
+
+    #[test]
     fn the_same_past_trips_are_taken_once() {
-        let trips =
-            |time_ms| encode(&vec![RouteInput::PastTrip(vec![(time_ms, Point::default())])]);
+        let trips = |time_ms| {
+            Bytes::from(encode(&vec![RouteInput::PastTrip(vec![(time_ms, Point::default())])]))
+        };
         let mut inputs = Inputs::default();
         inputs.push(&trips(1), 0).unwrap();
         inputs.turn(0);

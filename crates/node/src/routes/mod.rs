@@ -17,15 +17,17 @@ pub mod school;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{Event, Point, RouteInput, Slice, Vehicle};
+use convoy_core::{Event, Point, RouteInput, Slice, TripEvent, Vehicle};
 use convoy_detect::{Segments, shard_of};
 use convoy_routes::{Assessment, Knowledge, Lesson, Rules, ShardFleet, Trips};
+use convoy_service::Charter;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::cluster::hosting::require_current;
 use crate::codec::{decode, encode};
+use crate::control::alerts::Shelf;
 use crate::rpc::{Call, Result};
 use crate::shard::State;
 use crate::slice::mailbox::superseded;
@@ -63,12 +65,14 @@ pub fn conclude(reports: &[Bytes]) -> (usize, Bytes) {
     (events.len(), encode(&events).into())
 }
 
-/// What goes with a [`report`]: the change to the shard's trips, and its part of the lesson.
+/// What goes with a [`report`]: the change to the shard's trips, and its part of the lesson. If
+/// another attempt has published the slice, the change agrees with the shard's events there.
 pub async fn outcome(
     node: &Node,
     shard: usize,
     slice: Slice,
     rules: Rules,
+    published: Option<Vec<TripEvent>>,
 ) -> Result<(Bytes, Bytes)> {
     let knowledge = node.knowledge(slice).await?;
     let outcome = move |state: &State| {
@@ -79,16 +83,52 @@ pub async fn outcome(
         if assessment.is_brief() {
             *assessment = state.trips.assess(slice, rules, &fleet, &knowledge);
         }
+        if let Some(published) = &published {
+            state.trips.abide_by(published, assessment, &knowledge);
+        }
         let change = state.trips.outcome(assessment, &fleet, &knowledge);
         Some((change.into(), assessment.lesson().to_bytes().into()))
     };
     node.shard_copy(shard)?.machine.study(outcome).await.ok_or_else(superseded)
 }
 
+/// For each shard, the route and pace events of the slice that is published and not yet settled.
+pub async fn published(node: &Node, slice: Slice, shards: usize) -> Result<Vec<Bytes>> {
+    let shelf = node.control_copy()?.machine.state.lock().alerts.shelf(slice - 1)?;
+    let Shelf::Memory(volume) = shelf else { return Err(superseded()) };
+    let deal = move || {
+        let mut dealt = vec![Vec::new(); shards];
+        let packed = volume.slices.iter().filter(|packed| packed.slice == slice);
+        for event in packed.flat_map(|packed| packed.unpack().events) {
+            if let Event::Trip(event) = event {
+                dealt[shard_of(event.vehicle.as_bytes(), shards)].push(event);
+            }
+        }
+        dealt.iter().map(|events| encode(events).into()).collect()
+    };
+    Ok(node.env.compute.run(deal).await)
+}
+
+/// Whether a cluster's model was converted from that of release 0.3.0 or 0.2.0, and so its copies may
+/// differ. Later releases name a version from the first slice on.
+fn was_converted(charter: &Charter) -> bool {
+    charter.settings.routes
+        && charter.versions.first().is_none_or(|first| first.from_slice > charter.first_slice)
+}
+
+/// The knowledge for a slice, if its lesson is to carry some of that to the other copies.
+pub async fn to_relay(node: &Node, slice: Slice) -> Result<Option<Knowledge>> {
+    if !was_converted(&*node.known_charter()?) {
+        return Ok(None);
+    }
+    Ok(Some(node.knowledge(slice).await?).filter(|knowledge| !knowledge.is_relayed()))
+}
+
 /// Merges the sources' parts, and the past trips that the slice takes with it, into its lesson.
-pub fn lesson(parts: &[Bytes], inputs: &[RouteInput]) -> Bytes {
+pub fn lesson(parts: &[Bytes], inputs: &[RouteInput], to_relay: Option<Knowledge>) -> Bytes {
     let mut lesson = Lesson::merge(parts.iter().map(|part| Lesson::from_bytes(part)));
     inputs.iter().for_each(|input| lesson.add_past_trip(input));
+    to_relay.inspect(|knowledge| lesson.relay(knowledge));
     lesson.to_bytes().into()
 }
 

@@ -240,16 +240,18 @@ impl ShardMachine {
     ) -> T {
         let mut state = self.state.clone().write_owned().await;
         let is_long = fixes.saturating_add(state.backlog.len_max()) > INLINE_FIXES_MAX;
+        let published = self.progress.clone();
         let work = move || {
             state.store_backlog();
-            (work(&mut state), state.progress())
+            let (result, progress) = (work(&mut state), state.progress());
+            // Under the lock, or this could overwrite the progress of a later change.
+            published.send_if_modified(|known| {
+                let before = std::mem::replace(known, progress);
+                (before.sealed, before.next) != (progress.sealed, progress.next)
+            });
+            result
         };
-        let (result, progress) = if is_long { self.urgent.run(work).await } else { work() };
-        self.progress.send_if_modified(|known| {
-            let before = std::mem::replace(known, progress);
-            (before.sealed, before.next) != (progress.sealed, progress.next)
-        });
-        result
+        if is_long { self.urgent.run(work).await } else { work() }
     }
 
     async fn advance(
@@ -359,5 +361,51 @@ impl Machine for ShardMachine {
         }
         self.change(usize::MAX, move |state| *state = State::new(shard, trips, archive)).await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Settings;
+
+    use super::*;
+
+    fn machine() -> ShardMachine {
+        let (settings, compute) = (Settings::default(), Compute::threads("test", 1, 0));
+        let state =
+            State::new(Shard::new(settings, 0, 1, 0), Trips::new(settings), Archive::default());
+        let charter = Charter {
+            cluster: String::new(),
+            settings,
+            first_slice: 0,
+            clock_speed: 1,
+            clock_origin_ms: 0,
+            versions: Vec::new(),
+            changes: Vec::new(),
+        };
+        ShardMachine {
+            charter: charter.into(),
+            index: 0,
+            stamp_ms: Default::default(),
+            compute: compute.clone(),
+            urgent: compute,
+            settling: Mutex::default(),
+            storing: Mutex::default(),
+            proposers: Arc::default(),
+            checkpoint_turn: Arc::default(),
+            progress: watch::Sender::new(state.progress()),
+            state: Arc::new(RwLock::new(state)),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_change_whose_caller_wakes_late_does_not_set_the_progress_back() {
+        let (machine, (go, wait)) = (machine(), std::sync::mpsc::channel());
+        let mut earlier = Box::pin(machine.change(usize::MAX, move |_| wait.recv()));
+        assert!(futures::poll!(&mut earlier).is_pending());
+        go.send(()).unwrap();
+        machine.change(0, |state| state.shard.seal(5)).await;
+        earlier.await.unwrap();
+        assert_eq!(machine.progress.borrow().sealed, 5);
     }
 }

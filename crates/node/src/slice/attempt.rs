@@ -40,6 +40,8 @@ pub struct Attempt<'a> {
     pub layout: Arc<Layout>,
     /// The declared destinations and past trips that the slice takes with it.
     inputs: Arc<Vec<RouteInput>>,
+    /// Whether the slice was published before the attempt began.
+    is_rerun: bool,
     pub progress: Progress<'a>,
 }
 
@@ -54,7 +56,9 @@ impl<'a> Attempt<'a> {
     ) -> Self {
         let close = Instant::now() + until_close;
         let progress = Progress::new(node, suspicion, run, layout.clone(), close);
-        Self { node, run, layout, inputs, progress }
+        let is_rerun =
+            node.control_copy().is_ok_and(|it| run.slice <= *it.machine.published.borrow());
+        Self { node, run, layout, inputs, is_rerun, progress }
     }
 
     pub async fn detect(&mut self) -> Result<Detected> {
@@ -125,13 +129,27 @@ impl<'a> Attempt<'a> {
             self.stitch(cells, Stage::Relabel).await?;
         }
         let destinations = routes::deal(&self.inputs, self.layout.sources.len());
+        let published = match self.is_rerun {
+            true => Some(routes::published(self.node, self.run.slice, destinations.len()).await?),
+            false => None,
+        };
         self.progress.start(&[Stage::Assign, Stage::Commit], |stage, shards| match stage {
-            Stage::Commit => encode(&(spread, pick(&destinations, shards))).into(),
+            Stage::Commit => {
+                // Release 0.4.0 neither sends nor reads what follows the destinations.
+                let published = published.as_ref().map(|all| encode(&pick(all, shards)));
+                entry(&(spread, pick(&destinations, shards)), &published.unwrap_or_default())
+            }
             _ => Bytes::new(),
         });
         self.progress.allow(spread);
         let (parts, inputs) = (self.progress.finish(Stage::Commit).await?, self.inputs.clone());
-        Ok(self.node.env.compute.run(move || routes::lesson(&contents(parts), &inputs)).await)
+        let to_relay = routes::to_relay(self.node, self.run.slice).await?;
+        Ok(self
+            .node
+            .env
+            .compute
+            .run(move || routes::lesson(&contents(parts), &inputs, to_relay))
+            .await)
     }
 }
 

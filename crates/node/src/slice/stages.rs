@@ -20,7 +20,7 @@ use super::task::{Done, Stage};
 use crate::Node;
 use crate::chunks::scale_patience;
 use crate::cluster::topology::group_of;
-use crate::codec::{decode, encode, entry};
+use crate::codec::{decode, encode, entry, split_entry};
 use crate::control::annex;
 use crate::routes::{self, TripsOutcome};
 use crate::rpc::{PATIENCE, Result};
@@ -68,10 +68,13 @@ impl Step<'_> {
             Stage::Rescatter => drop(self.each(|shard| self.rescatter(shard)).await?),
             Stage::Recluster => return self.each(|part| self.recluster(part)).await,
             Stage::Commit => {
-                let (spread, destinations): (Duration, Vec<Bytes>) = decode(&body);
-                let orders = self.indices.iter().zip(destinations);
-                return try_join_all(orders.map(|(&shard, to)| self.commit(shard, spread, to)))
-                    .await;
+                let ((spread, destinations), rest): ((Duration, Vec<Bytes>), _) =
+                    split_entry(&body);
+                let published: Vec<Bytes> =
+                    if rest.is_empty() { Vec::new() } else { decode(&rest) };
+                let orders = self.indices.iter().zip(destinations).enumerate();
+                let commit = |(at, (&shard, to))| self.commit(shard, spread, to, published.get(at));
+                return try_join_all(orders.map(commit)).await;
             }
         }
         Ok(Vec::new())
@@ -350,14 +353,21 @@ impl Step<'_> {
         Ok(self.node.mailbox.with(self.run, |desk| desk.reducers.remove(&part))?.finish())
     }
 
-    async fn commit(&self, shard: usize, spread: Duration, destinations: Bytes) -> Result<Done> {
+    async fn commit(
+        &self,
+        shard: usize,
+        spread: Duration,
+        destinations: Bytes,
+        published: Option<&Bytes>,
+    ) -> Result<Done> {
         let (node, run) = (self.node, self.run);
         let draft = node.mailbox.with(run, |desk| desk.drafts.remove(&shard))?;
         sleep(spread.mul_f64(shard as f64 / self.layout.sources.len() as f64)).await;
         let draft = self.rejudge(shard, draft).await?;
         let assignments = self.collect(Post::Assignments, shard).await?;
         let rules = Rules::of(self.layout.version);
-        let (assessed, lesson) = routes::outcome(node, shard, run.slice, rules).await?;
+        let published = published.map(|events| decode(events));
+        let (assessed, lesson) = routes::outcome(node, shard, run.slice, rules, published).await?;
         let finish =
             move || entry(&TripsOutcome { assessed, destinations }, &draft.finish(&assignments));
         let outcome = node.env.compute.run(finish).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
+use convoy_core::{Fix, FixBatch, Millis, Point, RouteInput, Verdict};
 use convoy_service::{ClusterStatus, Order, Service};
 use futures::TryStreamExt;
 use tokio::time::sleep;
@@ -113,6 +113,24 @@ fn a_weekend_resumes_by_itself_and_ages_nothing() {
         // Up to a sixteenth and a few minutes more than the period.
         let kept = exported(&cluster).await;
         assert!((700..830).contains(&kept), "{kept} fixes are kept");
+    });
+}
+
+#[test]
+fn a_destination_declared_as_the_cluster_comes_back_is_not_aged_by_its_stop() {
+    run_all(0..2, async |seed| {
+        let cluster = with_history(seed).await;
+        restart(&cluster, 0..3, DAY_MS).await;
+        let (node, to) = (cluster.node(0).unwrap(), Some(Point { lat_e7: 1, lon_e7: 1 }));
+        let declared = vec![RouteInput::Destination { vehicle: "truck".into(), to }];
+        while node.add_route_inputs(declared.clone()).await.is_err() {
+            sleep(seconds(0.01)).await;
+        }
+        let (settings, now_ms) = (cluster.charter().settings, node.now_ms());
+        cluster.heal().await;
+        sleep(seconds(10.0)).await;
+        let (from, _) = node.route_inputs(0).await.unwrap().inputs[0];
+        assert!(settings.start_of(from) > now_ms - 3_600_000);
     });
 }
 

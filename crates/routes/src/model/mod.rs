@@ -70,6 +70,15 @@ pub(crate) struct Tiles(Vec<(TileId, Arc<Tile>)>);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pairs(#[serde(with = "format::plain")] Vec<Pair>);
 
+/// One of `count` shares of a model's tiles, with all else that learning them depends on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub number: usize,
+    pub count: usize,
+    part: Part,
+    day: Option<i64>,
+}
+
 /// The kinds in a set.
 #[inline]
 fn kinds_in(mut set: u8) -> impl Iterator<Item = u8> {
@@ -106,6 +115,24 @@ impl Model {
         }
         self.bytes += tiles.iter().map(|(_, tile)| tile.bytes()).sum::<usize>();
         self.tiles.extend(tiles);
+    }
+
+    pub(crate) fn share(&self, number: usize, count: usize) -> Share {
+        Share { number, count, part: self.part(number, count), day: self.day }
+    }
+
+    /// Puts another model's share in place of its own.
+    pub(crate) fn replace(&mut self, Share { number, count, part, day }: Share) {
+        let own = self.tiles.extract_if(|id, _| *id as usize % count == number);
+        self.bytes -= own.map(|(_, tile)| tile.bytes()).sum::<usize>();
+        self.add_part(part);
+        self.day = day;
+    }
+
+    /// Moves another model's tiles into one that has none.
+    pub(crate) fn take_tiles(&mut self, from: &mut Self) {
+        (self.tiles, self.bytes) =
+            (std::mem::take(&mut from.tiles), std::mem::take(&mut from.bytes));
     }
 
     #[inline]

@@ -165,7 +165,7 @@ fn with_routes_off_there_are_no_trips() {
 
 #[test]
 fn creeping_is_slow_though_it_is_neither_a_halt_nor_a_drive() {
-    let drive = Drive::new().via(&[[3e3, 0.0]]).at_speed(0.6, &[[4e3, 0.0]]).via(ROAD);
+    let drive = Drive::new().via(&[[3e3, 0.0]]).at_speed(0.5, &[[4e3, 0.0]]).via(ROAD);
     let mut world = World::with_history();
     world.send("x", drive);
     assert_eq!(world.alerts(), ["x pace.started slow"]);

@@ -1,6 +1,9 @@
-//! The model and the trips that release 0.3.0 saved in the middle of a story.
+//! What an earlier release leaves: its model and trips, a slice that it published, and unequal copies.
 
-use convoy_routes::{Knowledge, Trips};
+use std::collections::BTreeSet;
+
+use convoy_core::{Point, RouteInput, Settings};
+use convoy_routes::{Knowledge, Lesson, Rules, Trips};
 
 use crate::run;
 use crate::world::{DETOUR, Drive, ROAD, World};
@@ -45,4 +48,92 @@ fn the_model_the_trips_and_the_open_alerts_of_release_0_3_0_carry_on() {
         ["reported rejoined", "slow arrived", "slow slow", "strays detour", "strays rejoined"]
     );
     assert!(events.iter().all(|(_, it)| it.origin.unwrap().distance_m(world.zero) < 50.0));
+}
+
+/// Two scorers follow the same trucks, and one has not learned their road. In turn, one publishes a slice
+/// and the other runs it again, so they disagree on nearly every event.
+#[test]
+fn a_slice_that_is_run_again_by_other_rules_keeps_its_published_episodes() {
+    for turn_slices in [1, 2, 7, 20] {
+        let mut world = World::with_history();
+        world.now_s += 1_800.0;
+        let from = world.now();
+        for round in 0..4 {
+            world.send(&format!("detour{round}"), Drive::new().via(DETOUR));
+            world
+                .send(&format!("slow{round}"), Drive::new().at_speed(4.0, &[[3e3, 0.0]]).via(ROAD));
+            world.send(
+                &format!("halt{round}"),
+                Drive::new().via(&[[6e3, 0.0]]).wait(500.0).via(ROAD),
+            );
+            world.now_s += 3_610.0;
+        }
+        let (untaught, mut disputes) = (Knowledge::new(Settings::default()), 0);
+        let tracks = world.tracks.iter().map(|(name, fixes)| (&name[..], &fixes[..]));
+        let events =
+            run::replay(run::in_order(tracks), &mut world.scorer, |scorer, slice, fleets| {
+                if slice < from {
+                    return scorer.score(slice, fleets);
+                }
+                let (trips, fleet) = (&mut scorer.shards[0], &fleets[0]);
+                let mut both = [&scorer.knowledge, &untaught];
+                both.rotate_left((slice / turn_slices % 2) as usize);
+                let published = trips.assess(slice, Rules::First, fleet, both[0]).events();
+                let mut again = trips.assess(slice, Rules::Second, fleet, both[1]);
+                disputes += usize::from(again.events() != published);
+                trips.abide_by(&published, &mut again, both[1]);
+                trips.advance(&trips.outcome(&again, fleet, both[1]));
+                published
+            });
+        let mut open = BTreeSet::new();
+        for (_, event) in &events {
+            let starts = event.type_name().ends_with("started");
+            let kind = (&event.vehicle, event.type_name().starts_with("route"));
+            assert!(if starts { open.insert(kind) } else { open.remove(&kind) }, "{event:?}");
+        }
+        assert!(disputes > 0 && open.is_empty(), "{disputes} disputes; never ended: {open:?}");
+    }
+}
+
+/// A lesson of long trips, each from one of 600 places.
+fn lesson_of(numbers: std::ops::Range<i32>) -> Lesson {
+    let mut lesson = Lesson::new(Rules::NEWEST);
+    for number in numbers {
+        let place = number % 600;
+        let point = |step: i32| Point {
+            lat_e7: place / 30 * 4_000_000 + step * 30_000,
+            lon_e7: place % 30 * 200_000 + step / 2 % 2 * 30_000,
+        };
+        let step_ms = 20_000 + i64::from(number % 7) * 5_000;
+        let trip = (0..100).map(|step| (i64::from(step) * step_ms, point(step))).collect();
+        lesson.add_past_trip(&RouteInput::PastTrip(trip));
+    }
+    lesson
+}
+
+#[test]
+fn unequal_copies_become_equal_while_they_learn_restart_and_take_turns_to_send() {
+    // The second bound is so tight that the copies are forgetting.
+    for route_memory_mib in [64, 4] {
+        let settings = Settings { route_memory_mib, ..Settings::default() };
+        let mut copies = [0..500, 100..700, 0..1_000].map(|numbers| {
+            let mut knowledge = Knowledge::new(settings);
+            knowledge.learn(8_600 + i64::from(numbers.start), &lesson_of(numbers));
+            knowledge
+        });
+        assert!(copies[0].model().bytes() > 2 << 20, "there must be several shares");
+        for slice in 0..12 {
+            let mut lesson = lesson_of(40 * slice..40 * slice + 40);
+            lesson.relay(&copies[slice as usize % 3]);
+            let lesson = Lesson::from_bytes(&lesson.to_bytes());
+            for copy in &mut copies {
+                let (mut loaded, parts) = Knowledge::load_head(&copy.save_head()).unwrap();
+                (0..parts).for_each(|part| loaded.load_part(&copy.save_part(part)).unwrap());
+                *copy = loaded.with_settings(settings);
+                copy.learn(9_000 + i64::from(slice), &lesson);
+            }
+        }
+        assert!(copies.iter().all(|copy| copy.is_relayed() && *copy == copies[0]));
+        assert!(copies[0].model().bytes() <= (route_memory_mib as usize) << 20);
+    }
 }

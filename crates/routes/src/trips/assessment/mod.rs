@@ -6,6 +6,7 @@
 //!
 //! No event depends on a trail. So trails grow only in the outcome: once, and after the alerts.
 
+mod abide;
 mod brief;
 
 use bytemuck::Zeroable;
@@ -175,12 +176,8 @@ impl Trips {
         stale.dedup_by_key(|(hash, _)| *hash);
         let mut pass = Pass::new(self, earlier.slice, earlier.rules, fleet, knowledge);
         let (batch, mut due) = (pass.batch, std::mem::take(&mut earlier.due));
-        let stands = |hash: u64| stale.binary_search_by_key(&hash, |(hash, _)| *hash).is_err();
-        earlier.newcomers.retain(|(hash, _)| stands(*hash));
-        earlier.events.retain(|(hash, _)| stands(*hash));
-        earlier.votes.retain(|(hash, _)| stands(*hash));
-        earlier.journeys.retain(|journey| stands(journey.vehicle));
-        earlier.notes.retain(|(index, _)| stands(batch.states[*index as usize].0));
+        earlier
+            .take_back(batch, |hash| stale.binary_search_by_key(&hash, |(hash, _)| *hash).is_ok());
         for &(hash, at) in &stale {
             let seen = at.map(|at| &mut due[at]);
             match (batch.states.binary_search_by_key(&hash, |entry| entry.0), seen) {
@@ -294,6 +291,27 @@ fn end_of(fleet: &impl Fleet, at: usize) -> Sighting {
 }
 
 impl Assessment {
+    /// Drops what the looks at some vehicles have left behind, by their hashes.
+    fn take_back(&mut self, batch: &Batch, is_void: impl Fn(u64) -> bool) {
+        self.newcomers.retain(|(hash, _)| !is_void(*hash));
+        self.events.retain(|(hash, _)| !is_void(*hash));
+        self.votes.retain(|(hash, _)| !is_void(*hash));
+        self.journeys.retain(|journey| !is_void(journey.vehicle));
+        self.notes.retain(|(index, _)| !is_void(batch.states[*index as usize].0));
+    }
+
+    /// Notes what has been made of a vehicle, in place of what was before.
+    #[inline]
+    fn count(&mut self, index: usize, now: Looked) {
+        let before = std::mem::replace(&mut self.looked[index], now);
+        let recount =
+            |count: &mut u64, was: bool, is: bool| *count = *count + u64::from(is) - u64::from(was);
+        recount(&mut self.census.vehicles, before.state.is_some(), now.state.is_some());
+        recount(&mut self.census.travelling, before.travelling, now.travelling);
+        recount(&mut self.census.scorable, before.scorable, now.scorable);
+        recount(&mut self.habitual_looks, before.habitual, now.habitual);
+    }
+
     fn welcome(&mut self, pass: &Pass, due: &mut Due) {
         self.newcomers.push((due.hash, pass.scene.first_state(due.at as usize, due.end.point)));
         due.viewed = pass.scene.take_viewed();
@@ -323,14 +341,7 @@ impl Assessment {
         let counted = std::mem::take(&mut report.lesson.census);
         let (travelling, scorable) = (counted.travelling > 0, counted.scorable > 0);
         let habitual = scorable && state.is_some_and(|state| state.is(note::HABITUAL));
-        let now = Looked { state, travelling, scorable, habitual };
-        let before = std::mem::replace(&mut self.looked[index], now);
-        let recount =
-            |count: &mut u64, was: bool, is: bool| *count = *count + u64::from(is) - u64::from(was);
-        recount(&mut self.census.vehicles, before.state.is_some(), now.state.is_some());
-        recount(&mut self.census.travelling, before.travelling, now.travelling);
-        recount(&mut self.census.scorable, before.scorable, now.scorable);
-        recount(&mut self.habitual_looks, before.habitual, now.habitual);
+        self.count(index, Looked { state, travelling, scorable, habitual });
         if notes.len() + report.events.len() + report.lesson.votes.len() > 0 {
             self.notes.extend(notes.drain(..).map(|note| (index as u32, note)));
             self.events.extend(report.events.drain(..).map(|event| (hash, event)));

@@ -1,0 +1,94 @@
+//! A slice that is run again after it was published must store the episodes that were published.
+//!
+//! The same input and rules give the same events, so there is usually nothing to do. But the release
+//! that published the slice may have had other rules, or the node another model.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use convoy_core::{TripEvent, TripEventType};
+
+use super::{Assessment, Looked};
+use crate::knowledge::Knowledge;
+use crate::trips::state::{State, flag};
+use crate::trips::{Episodes, Note, Trips, deal};
+
+type ByVehicle<'a> = BTreeMap<u64, Vec<&'a TripEvent>>;
+
+fn by_vehicle<'a>(events: impl Iterator<Item = (u64, &'a TripEvent)>) -> ByVehicle<'a> {
+    let mut all = ByVehicle::new();
+    events.for_each(|(hash, event)| all.entry(hash).or_default().push(event));
+    // A look may give them in another order than the feed does.
+    all.values_mut()
+        .for_each(|its| its.sort_by_key(|it| it.event_type >= TripEventType::PaceStarted));
+    all
+}
+
+/// Opens or closes an event's episode.
+fn enact(event: &TripEvent, state: &mut State, open: &mut Episodes) {
+    use TripEventType::{PaceStarted, RouteEnded, RouteStarted};
+    let starts = matches!(event.event_type, RouteStarted | PaceStarted);
+    if starts && !state.has(flag::TRAVELLING) {
+        (state.flags, state.streak) = (flag::TRAVELLING | flag::SCORED, 0);
+        state.set_out(event.origin.unwrap_or(state.anchor()));
+    }
+    open.vehicle = event.vehicle.clone();
+    let is_route = matches!(event.event_type, RouteStarted | RouteEnded);
+    open.since[usize::from(!is_route)] = starts.then_some(event.since);
+    if is_route {
+        if state.streak == 0 {
+            state.set_fork(state.anchor(), state.headings());
+        }
+        (state.streak, state.return_looks, state.uncharted_m) = (starts.into(), 0, 0);
+        state.set(flag::ROUTE_ALERT | flag::STRAYED, starts);
+    } else {
+        let alert = match &event.reason[..] {
+            "slow" => flag::SLOW_ALERT,
+            "fast" => flag::FAST_ALERT,
+            _ => flag::HALT_ALERT,
+        };
+        state.set(flag::PACE_ALERT, false);
+        state.set(alert, starts);
+    }
+}
+
+impl Trips {
+    /// Makes an assessment of the sealed slice agree with the events that were published for this shard.
+    /// A vehicle whose look gave others misses that look, and has only its episodes changed.
+    pub fn abide_by(
+        &self,
+        published: &[TripEvent],
+        assessment: &mut Assessment,
+        knowledge: &Knowledge,
+    ) {
+        let batch = &self.batches[self.batch_of(assessment.slice)];
+        let hash_of = |event: &TripEvent| deal(event.vehicle.as_bytes(), self.batches.len()).0;
+        let published = by_vehicle(published.iter().map(|event| (hash_of(event), event)));
+        let own = by_vehicle(assessment.events.iter().map(|(hash, event)| (*hash, event)));
+        let gist = |events: &ByVehicle, hash| {
+            let its = events.get(hash).into_iter().flatten();
+            Vec::from_iter(its.map(|it| (it.event_type, it.since, it.reason.clone())))
+        };
+        let differing = published
+            .keys()
+            .chain(own.keys())
+            .filter(|it| gist(&published, *it) != gist(&own, *it));
+        let differing = BTreeSet::from_iter(differing.copied());
+        assessment.take_back(batch, |hash| differing.contains(&hash));
+        for due in assessment.due.iter_mut().filter(|due| differing.contains(&due.hash)) {
+            due.records = None;
+        }
+        for hash in differing {
+            let Ok(index) = batch.states.binary_search_by_key(&hash, |entry| entry.0) else {
+                continue;
+            };
+            let mut state = { batch.states[index].1 }.upgraded(knowledge.model());
+            let mut open = batch.episodes.get(&hash).cloned().unwrap_or_default();
+            for &event in published.get(&hash).into_iter().flatten() {
+                enact(event, &mut state, &mut open);
+                assessment.events.push((hash, event.clone()));
+            }
+            assessment.notes.push((index as u32, Note::Episodes(open)));
+            assessment.count(index, Looked { state: Some(state), ..Looked::default() });
+        }
+    }
+}
