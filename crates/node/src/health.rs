@@ -220,9 +220,8 @@ impl Node {
         let mut problems = self.obstacles();
         let ready = problems.is_empty();
         problems.extend(self.pressure().map(String::from));
-        if self.shard_copies().iter().any(|copy| self.is_full(copy)) {
-            problems.push("it has as many vehicles as its cores can detect in time".into());
-        }
+        let full = self.shard_copies().iter().find_map(|copy| self.fleet_problem(copy));
+        problems.extend(full.map(String::from));
         if self.disk_delay() > DISK_DELAY_MAX {
             problems.push(format!("the disk is {} s behind", self.disk_delay().as_secs()));
         }

@@ -135,6 +135,7 @@ impl Node {
         self.spawn(ingest::leader::commit_fixes(self.clone()));
         self.spawn(crate::cluster::losses::run(self.clone()));
         self.spawn(peers::run(self.clone()));
+        self.spawn(ingest::newcomers::ask_fellows(self.clone()));
         self.spawn(heartbeat::run(self.clone()));
         self.spawn(leadership::run(self.clone()));
         self.spawn(holdover::run(self.clone()));

@@ -126,6 +126,7 @@ calls! {
     8 => cluster::restore::AskOrigin,
     9 => cluster::hosting::AskEpoch,
     10 => ingest::Append,
+    115 => ingest::newcomers::AskRoom,
     18 => cluster::holdover::AskTime,
     19 => cluster::invitations::Invite,
     20 => slice::survey::Survey,

@@ -254,7 +254,8 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-fn fellows(node: &Node) -> BTreeSet<Address> {
+/// The nodes that share a group with this one.
+pub fn fellows(node: &Node) -> BTreeSet<Address> {
     let Ok(view) = node.view() else { return BTreeSet::new() };
     let topology = &view.topology;
     let holders = topology.held_by(node.id).flat_map(|(group, _)| topology.holders(group));

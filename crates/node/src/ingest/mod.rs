@@ -11,7 +11,7 @@ pub mod close;
 pub mod gateway;
 mod interval;
 pub mod leader;
-mod newcomers;
+pub mod newcomers;
 mod queue;
 
 use std::sync::{Arc, OnceLock};
@@ -33,6 +33,7 @@ pub struct Ingest {
     gateway: OnceLock<Arc<gateway::Gateway>>,
     leader: leader::Leader,
     overdue: Mutex<close::Overdue>,
+    rooms: newcomers::Rooms,
 }
 
 impl Ingest {

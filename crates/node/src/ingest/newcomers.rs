@@ -1,20 +1,87 @@
 //! The limit on the fleet.
 //!
-//! Each vehicle costs time in every slice, however seldom it reports, and that cost falls due a
-//! whole lateness after its fixes are saved. No slowing of ingest can take it back. So a shard that
-//! has its share of what a node can detect in time takes fixes only from the vehicles that it holds.
+//! Each vehicle costs time in every slice, however seldom it reports, and memory on every copy of its
+//! shard. Both fall due a whole lateness after its fixes are saved, and no slowing of ingest can take
+//! them back. So a shard that has its share of what a node can detect in time, or of what its smallest
+//! copy has room for, takes fixes only from the vehicles that it holds.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
 use convoy_core::{FixBatch, Verdict};
+use convoy_net::Address;
+use convoy_service::SECOND_VERSION;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Node;
+use crate::cluster::peers::fellows;
+use crate::rpc::{Call, Result};
 use crate::shard::ShardCopy;
 
+/// What a node needs for a vehicle of one of its copies, at the peak of a slice.
+const BYTES_A_VEHICLE: u64 = 600;
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+/// Each fellow's last answer to [`AskRoom`]. That of one which is down holds until it returns.
+#[derive(Default)]
+pub struct Rooms(Mutex<BTreeMap<Address, usize>>);
+
+/// Asks how many vehicles each of a node's shards may have, for its memory's sake.
+#[derive(Serialize, Deserialize)]
+pub struct AskRoom;
+
+impl Call for AskRoom {
+    type Reply = usize;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<usize> {
+        Ok(node.room_a_shard())
+    }
+}
+
+pub async fn ask_fellows(node: Arc<Node>) {
+    loop {
+        if node.known_charter().is_ok_and(|charter| charter.version() >= SECOND_VERSION) {
+            let (fellows, rooms) = (fellows(&node), &node.ingest.rooms.0);
+            rooms.lock().retain(|address, _| fellows.contains(address));
+            let ask = async |address: Address| {
+                let room = timeout(ASK_EVERY, node.call(&address, &AskRoom, Bytes::new())).await;
+                Some((address, room.ok()?.ok()?))
+            };
+            let answers = join_all(fellows.into_iter().map(ask)).await;
+            rooms.lock().extend(answers.into_iter().flatten());
+        }
+        node.next_tick(ASK_EVERY).await;
+    }
+}
+
 impl Node {
-    /// A node is the source of one in three of the shards that it holds, or of all if it is alone.
+    fn room_a_shard(&self) -> usize {
+        let vehicles = self.config.memory_bytes_max / BYTES_A_VEHICLE;
+        usize::try_from(vehicles).unwrap_or(usize::MAX) / self.shard_copies().len().max(1)
+    }
+
+    /// What this node lacks for more vehicles in a shard. It is the source of one in three of the
+    /// shards that it holds, or of all if it is alone.
+    pub(crate) fn fleet_problem(&self, copy: &ShardCopy) -> Option<&'static str> {
+        let vehicles = copy.machine.progress.borrow().vehicles;
+        let sources = self.shard_copies().len().div_ceil(copy.replica.state().voters.len().max(1));
+        if vehicles * sources >= self.config.vehicles_max {
+            return Some("it has as many vehicles as its cores can detect in time");
+        }
+        (vehicles >= self.room_a_shard()).then_some("it has as many vehicles as its memory holds")
+    }
+
     pub(crate) fn is_full(&self, copy: &ShardCopy) -> bool {
-        let voters = copy.replica.state().voters.len().max(1);
-        let sources = self.shard_copies().len().div_ceil(voters);
-        copy.machine.progress.borrow().vehicles * sources >= self.config.vehicles_max
+        let (vehicles, voters) =
+            (copy.machine.progress.borrow().vehicles, copy.replica.state().voters);
+        let lacks_room =
+            |at| self.ingest.rooms.0.lock().get(at).is_some_and(|room| vehicles >= *room);
+        self.fleet_problem(copy).is_some() || voters.values().any(lacks_room)
     }
 }
 

@@ -28,6 +28,7 @@ pub struct Server {
     pub address: String,
     pub machine: usize,
     pub disk: SimDisk,
+    memory_bytes_max: u64,
     pub clock_error_ms: Arc<AtomicI64>,
     pub disk_nearly_full: Arc<AtomicBool>,
     /// How long each piece of work waits for a processor.
@@ -82,6 +83,13 @@ impl Cluster {
         cluster.found_on(machines.len()).await
     }
 
+    /// Founds a cluster on three machines, of which the last has only so much memory.
+    pub async fn found_with_a_small_node(seed: u64, memory_bytes_max: u64) -> Arc<Self> {
+        let mut cluster = Self::new(seed, 3, 1, usize::MAX);
+        cluster.servers[2].memory_bytes_max = memory_bytes_max;
+        cluster.found_on(3).await
+    }
+
     /// Founds a cluster on the first machine alone. The others are not started.
     pub async fn found_alone(seed: u64, machines: usize) -> Arc<Self> {
         let seeds = Mutex::new(0..1);
@@ -115,6 +123,7 @@ impl Cluster {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),
             machine: index % machines,
             doomed: Arc::default(),
+            memory_bytes_max: u64::MAX,
             disk: SimDisk::new(seed << 8 | index as u64),
             clock_error_ms: Arc::default(),
             disk_nearly_full: Arc::default(),
@@ -181,7 +190,7 @@ impl Cluster {
                 annexes: Some(self.annexes),
                 clock_speed: CLOCK_SPEED,
             },
-            memory_bytes_max: u64::MAX,
+            memory_bytes_max: server.memory_bytes_max,
             vehicles_max: VEHICLES_MAX,
             silence: convoy_net::Timing::default().silence,
         };

@@ -1,4 +1,4 @@
-//! A fleet that is larger than the nodes can detect in time.
+//! A fleet that is larger than the nodes can detect in time, or hold.
 
 use std::ops::Range;
 
@@ -40,5 +40,25 @@ fn a_full_cluster_serves_its_vehicles_and_takes_others_once_those_have_gone() {
         sleep(seconds(60.0)).await;
         assert!(!is_full());
         assert_eq!(report(&cluster, fleet..fleet + 50).await, [Verdict::Saved; 50]);
+    });
+}
+
+/// Its cores could take five times as many. The limit is the same whichever node leads a shard.
+#[test]
+fn a_cluster_takes_no_more_vehicles_than_its_smallest_memory_holds() {
+    run_all(0..2, async |seed| {
+        let (cluster, room) = (Cluster::found_with_a_small_node(seed, 7_200_000).await, 12_000);
+        sleep(seconds(3.0)).await;
+        let mut saved = 0;
+        for first in (0..2 * room).step_by(400) {
+            let verdicts = report(&cluster, first..first + 400).await;
+            saved += verdicts.iter().filter(|it| **it == Verdict::Saved).count();
+            sleep(seconds(0.05)).await;
+        }
+        assert!((room..room + 2_000).contains(&saved), "{saved} vehicles were taken");
+        assert_eq!(report(&cluster, 0..50).await, [Verdict::Saved; 50]);
+        let problems = |node| cluster.node(node).unwrap().health().problems;
+        assert_eq!(problems(2), ["it has as many vehicles as its memory holds"]);
+        assert!(problems(0).is_empty());
     });
 }
