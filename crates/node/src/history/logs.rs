@@ -23,6 +23,9 @@ pub trait Archivist: Machine {
     /// Forgets files that history has taken over. It is called as part of applying the log.
     async fn release(&self, _names: &[String]) {}
 
+    /// An erasure covers what was received before this, so nothing new may be dated so early.
+    fn note_erased(&self, _before_ms: Millis) {}
+
     /// What is earlier has expired.
     async fn keep_from_ms(&self, settings: &Settings) -> Millis;
 
@@ -77,6 +80,10 @@ impl Archivist for ShardMachine {
     async fn release(&self, names: &[String]) {
         let names = names.to_vec();
         self.change(0, move |state| state.archive.release(&names)).await;
+    }
+
+    fn note_erased(&self, before_ms: Millis) {
+        self.note_stamp(before_ms);
     }
 
     async fn keep_from_ms(&self, _: &Settings) -> Millis {

@@ -65,6 +65,7 @@ impl WithHistory {
             if is_order || retired.as_slice().iter().any(|segment| state.calls_for_sweep(segment)) {
                 state.struck = state.catalog.version;
             }
+            state.catalog.erased_before_ms.inspect(|&it| history.log.note_erased(it));
             let until = Instant::now() + GRACE;
             state.retired.extend(retired.filter(|_| is_replaced).map(|segment| (segment, until)));
             state.adopted[0].extend(adopted.iter().cloned().zip(starts_ms));
@@ -112,6 +113,7 @@ impl Machine for WithHistory {
             (catalog, saved) = (decode_stored(CATALOG_VERSION, &stored)?, rest);
         }
         self.history.log.restore(saved, files).await?;
+        catalog.erased_before_ms.inspect(|&it| self.history.log.note_erased(it));
         let state = &mut *self.history.state.lock();
         (state.catalog, state.adopted, state.checked) = (catalog.into(), Default::default(), None);
         (state.swept, state.erased_but_for_lost) = (None, 0);
