@@ -29,4 +29,4 @@ We read each call that changes something, for what a late copy would do.
 | `TakeCut`, `SaveCut` | can make a later backup fail with an error, and cannot mix two |
 | `Prepare`, `Suspect`, `Hold`, `Lease` | fetches, checks or keeps a file for up to a minute |
 | records and ledgers | is known by its token, among the latest 4,096 changes. One that was overtaken by more than that was made again, unless it named a version. Each copy now notes how far it has forgotten each sender's tokens, and a leader refuses such a call. The test is in `node/src/control/records.rs`. |
-| route inputs | is known by its digest, among the latest 4,096 requests. One that is overtaken by more than that is taken again. This is reasoned, and still open. |
+| route inputs | is known by its digest, among the latest 4,096 requests. One that is overtaken by more than that is taken again. A tester has since shown that, as F99. |

@@ -13,9 +13,9 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
-use convoy_core::{Group, GroupId, Kind, Roster, Settings, Slice};
-use convoy_service::Service;
+use convoy_core::{Group, GroupId, Kind, Millis, Roster, Settings, Slice};
 use convoy_service::wire::{Cursor, GroupsPage};
+use convoy_service::{ROSTER_AGE_MS_MAX, Service};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -53,10 +53,12 @@ pub struct GroupsQuery {
 
 /// A slice and its groups.
 type Dated = (Slice, Arc<Roster>);
+/// With the time at which the service last gave it.
+type Kept = (Arc<Dated>, Millis);
 
 /// The rosters that are being paged through, since the service may have to rebuild an old one.
 pub struct Rosters {
-    kept: Mutex<(VecDeque<Arc<Dated>>, Evicted<Dated>)>,
+    kept: Mutex<(VecDeque<Kept>, Evicted<Dated>)>,
     lane: Lane,
 }
 
@@ -72,20 +74,25 @@ impl Rosters {
         service: &dyn Service,
         slice: Option<Slice>,
     ) -> Result<Arc<Dated>, ApiError> {
-        if let Some(kept) = self.kept.lock().0.iter().find(|kept| Some(kept.0) == slice) {
+        let now_ms = service.now_ms();
+        let is_it = |(kept, at_ms): &&Kept| {
+            Some(kept.0) == slice && (now_ms - at_ms).abs() < ROSTER_AGE_MS_MAX
+        };
+        if let Some((kept, _)) = self.kept.lock().0.iter().find(is_it) {
             return Ok(kept.clone());
         }
         let found = service.groups(slice).await?;
         let (recent, evicted) = &mut *self.kept.lock();
-        if let Some(kept) = recent.iter().find(|kept| kept.0 == found.0) {
+        if let Some((kept, at_ms)) = recent.iter_mut().find(|(kept, _)| kept.0 == found.0) {
+            *at_ms = now_ms;
             return Ok(kept.clone());
         }
         if evicted.held().len() >= ROSTERS_HELD_MAX {
             return Err(ApiError::overloaded("the groups of too many slices are being read"));
         }
         let found = Arc::new(found);
-        recent.push_front(found.clone());
-        recent.drain(recent.len().min(ROSTERS_KEPT)..).for_each(|old| evicted.push(old));
+        recent.push_front((found.clone(), now_ms));
+        recent.drain(recent.len().min(ROSTERS_KEPT)..).for_each(|(old, _)| evicted.push(old));
         Ok(found)
     }
 }

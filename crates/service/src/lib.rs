@@ -96,6 +96,8 @@ pub struct Area {
     pub north_east: Point,
 }
 
+/// How long a cache may give a slice's groups without asking whether it is still retained.
+pub const ROSTER_AGE_MS_MAX: Millis = 60_000;
 /// How far from a place its neighbours may be.
 pub const NEIGHBOURS_RADIUS_M: f64 = 300.0;
 /// How many vehicles a search for neighbours or for a name lists.

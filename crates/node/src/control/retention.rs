@@ -18,7 +18,7 @@ use crate::clock::real_span;
 use crate::rpc::{Result, unavailable};
 
 /// A shorter retention would cut into what a restart or a late reader needs.
-const PERIOD_S_MIN: u64 = 600;
+pub const PERIOD_S_MIN: u64 = 600;
 /// A smaller change of the offset is noise, or a failover.
 const CHANGE_MS_MIN: Millis = 30_000;
 const STRETCHES_MAX: usize = 256;

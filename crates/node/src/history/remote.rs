@@ -19,6 +19,7 @@ use convoy_history::Segment;
 use convoy_replica::{GroupId, Replica};
 use convoy_service::Service;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore};
 use tokio::time::{Instant, sleep, timeout};
@@ -118,6 +119,7 @@ pub(super) async fn check_suspects(node: &Node, history: &History, replica: &Rep
             let all = if state.damaged.is_empty() { &[][..] } else { &state.catalog.segments };
             all.iter().filter(is_suspect).cloned().collect()
         };
+        let mut losses = Vec::new();
         let check = async {
             for segment in &suspects {
                 let is_there = has(node, history.group, segment).await?;
@@ -125,12 +127,13 @@ pub(super) async fn check_suspects(node: &Node, history: &History, replica: &Rep
                     history.state.lock().note_found(&segment.file_name());
                 } else {
                     let rest = SEEK_AGAIN_AFTER[usize::from(is_there)];
-                    history.note_lost(replica, segment, rest).await;
+                    losses.push(history.note_lost(replica, segment, rest));
                 }
             }
             Result::Ok(())
         };
         history.note_trouble(Job::RemoteCheck, check.await.err().map(|it| it.to_string()));
+        join_all(losses).await;
         node.next_tick(INTERVAL).await;
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::pages::{ReadFeed, fetch};
 use crate::Node;
+use crate::control::retention::PERIOD_S_MIN;
 use crate::rpc::{Result, unavailable};
 
 const TAIL_SLICES: usize = 4;
@@ -88,8 +89,12 @@ pub async fn follow(node: Arc<Node>) {
     }
 }
 
-/// The page after a slice, from the tail. `None` if the tail starts later.
-async fn from_tail(tail: &Tail, after: Slice, wait: Duration) -> Result<Option<FeedPage>> {
+/// The page after a slice, from the tail. `None` if the tail starts later, or if the slice is so old
+/// that only the log knows whether it is retained.
+async fn from_tail(node: &Node, after: Slice, wait: Duration) -> Result<Option<FeedPage>> {
+    let (tail, slice_ms) = (&node.tail, node.known_charter()?.settings.slice_ms);
+    let first =
+        |window: &Window| window.after.max(window.through - PERIOD_S_MIN as i64 * 1000 / slice_ms);
     let until = Instant::now() + wait + LINGER;
     {
         let mut wanted_until = tail.wanted_until.lock();
@@ -102,7 +107,7 @@ async fn from_tail(tail: &Tail, after: Slice, wait: Duration) -> Result<Option<F
         windows.wait_for(|slot| !matches!(slot, Some(Ok(window)) if window.through <= after));
     timeout(wait, news).await.ok();
     match &*windows.borrow() {
-        Some(Ok(window)) => Ok((after >= window.after).then(|| FeedPage {
+        Some(Ok(window)) => Ok((after >= first(window)).then(|| FeedPage {
             slices: window.slices.iter().filter(|events| events.slice > after).cloned().collect(),
             through: window.through.max(after),
             published: window.published,
@@ -116,7 +121,7 @@ pub async fn page(node: &Node, after: Option<Slice>, wait: Duration) -> Result<F
     node.known_charter()?;
     let call = match after {
         None => ReadFeed::Oldest,
-        Some(after) => match from_tail(&node.tail, after, wait).await? {
+        Some(after) => match from_tail(node, after, wait).await? {
             Some(page) => return Ok(page),
             None => ReadFeed::After(after),
         },

@@ -5,9 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Roster, Slice};
+use convoy_core::{Millis, Roster, Slice};
 use convoy_replica::GroupId;
-use convoy_service::ServiceError;
+use convoy_service::{ROSTER_AGE_MS_MAX, Service, ServiceError};
 use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,12 +30,19 @@ const CARRY_SLICES_MAX: Slice = 18;
 /// A fold that takes longer may be waiting for the object store.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
+struct Kept {
+    slice: Slice,
+    roster: Arc<Roster>,
+    made_ms: Millis,
+}
+
 #[derive(Default)]
 pub struct RosterCache {
     /// The rosters last asked for, so that paging through one costs one fold.
-    kept: Mutex<Vec<(Slice, Arc<Roster>)>>,
+    kept: Mutex<Vec<Kept>>,
     /// Those who ask for the same slice share a fold.
-    folding: Mutex<BTreeMap<Slice, Weak<OnceCell<Arc<Roster>>>>>,
+    folding: Mutex<BTreeMap<Slice, Weak<OnceCell<Kept>>>>,
     /// Folds of old slices take turns, to spare memory.
     turn: tokio::sync::Mutex<()>,
 }
@@ -107,31 +114,35 @@ pub async fn at(node: &Node, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>
         shared
     };
     let is_old = slice < latest - CARRY_SLICES_MAX;
-    let roster = shared.get_or_try_init(|| fold(node, slice, is_old)).await?.clone();
+    let found = shared.get_or_try_init(|| fold(node, slice, is_old)).await?;
     let mut kept = cache.kept.lock();
-    kept.retain(|(known, _)| *known != slice);
-    kept.insert(0, (slice, roster.clone()));
+    kept.retain(|it| it.slice != slice);
+    kept.insert(0, found.clone());
     kept.truncate(ROSTERS_KEPT);
-    Ok((slice, roster))
+    Ok((slice, found.roster.clone()))
 }
 
-async fn fold(node: &Node, slice: Slice, is_old: bool) -> Result<Arc<Roster>> {
+async fn fold(node: &Node, slice: Slice, is_old: bool) -> Result<Kept> {
+    let (made_ms, reach) = (node.now_ms(), slice.saturating_sub(CARRY_SLICES_MAX)..slice);
     let near = {
-        let (kept, reach) =
-            (node.rosters.kept.lock(), slice.saturating_sub(CARRY_SLICES_MAX)..=slice);
-        kept.iter().filter(|(known, _)| reach.contains(known)).max_by_key(|it| it.0).cloned()
-    };
-    let is_work = near.as_ref().is_none_or(|(known, _)| *known < slice);
-    let turn = (is_old && is_work).then(|| timeout(TURN_WAIT_MAX, node.rosters.turn.lock()));
-    let _turn = OptionFuture::from(turn).await;
-    if let Some((known, roster)) = near {
-        match carry_forward(node, known, roster, slice).await {
-            // The slices between have expired, or their file is lost.
-            Err(Fault::Service(ServiceError::NotFound(_) | ServiceError::Rejected(_))) => {}
-            outcome => return outcome,
+        let kept = node.rosters.kept.lock();
+        let is_fresh = |it: &&Kept| (made_ms - it.made_ms).abs() < ROSTER_AGE_MS_MAX;
+        if let Some(same) = kept.iter().filter(is_fresh).find(|it| it.slice == slice) {
+            return Ok(same.clone());
         }
-    }
-    rebuild(&node.shared(), slice).await.map(Arc::new)
+        kept.iter().filter(|it| reach.contains(&it.slice)).max_by_key(|it| it.slice).cloned()
+    };
+    let turn = is_old.then(|| timeout(TURN_WAIT_MAX, node.rosters.turn.lock()));
+    let _turn = OptionFuture::from(turn).await;
+    let carried = near.map(|near| carry_forward(node, near.slice, near.roster, slice));
+    let roster = match OptionFuture::from(carried).await {
+        // The slices between may have expired, or their file be lost.
+        None | Some(Err(Fault::Service(ServiceError::NotFound(_) | ServiceError::Rejected(_)))) => {
+            Arc::new(rebuild(&node.shared(), slice).await?)
+        }
+        Some(outcome) => outcome?,
+    };
+    Ok(Kept { slice, roster, made_ms })
 }
 
 async fn carry_forward(

@@ -1,18 +1,21 @@
 //! Slow stores, hung disks, slow readers and late calls.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::time::TIME_END_MS;
+use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_net::Handler;
 use convoy_node::Node;
-use convoy_service::{Append, Ledger, LedgerEntry, LedgerQuery, Order, Service};
+use convoy_service::{Append, Ledger, LedgerEntry, LedgerQuery, Order, Service, ServiceError};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{export, found, rows, sum, vehicle_of_shard_0};
+use crate::cluster::Cluster;
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -153,5 +156,58 @@ fn the_groups_of_the_oldest_slice_are_found_as_retention_moves_on() {
             oldest = moved.await.retained_from;
             node.groups(Some(oldest)).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn no_cache_outlasts_the_retention_of_alerts() {
+    run_all(0..1, async |seed| {
+        let (cluster, clients, _) = found(seed, 3).await;
+        let (node, first) = (cluster.node(0).unwrap(), cluster.charter().first_slice);
+        node.order(Order::Retain { seconds: 600 }).await.unwrap();
+        let (mut after, mut last_with_events) = (first, first);
+        let mut follow_until = async |until_ms| {
+            while cluster.now_ms() < until_ms {
+                let page = node.feed(Some(after), seconds(5.0)).await.unwrap();
+                last_with_events = page.slices.last().map_or(last_with_events, |it| it.slice);
+                after = page.through;
+            }
+            last_with_events
+        };
+        let slice = follow_until(cluster.now_ms() + 300_000).await;
+        node.groups(Some(slice)).await.unwrap();
+        let stopped = tokio::spawn(clients.stop());
+        let last = follow_until(cluster.now_ms() + 3_000_000).await;
+        stopped.await.unwrap();
+        assert!(last > first && cluster.heal().await.retained_from > last);
+        let feed = node.feed(Some(last - 1), seconds(0.0)).await.map(drop);
+        for answer in [feed, node.groups(Some(slice)).await.map(drop)] {
+            assert!(matches!(answer, Err(ServiceError::NotFound(_))), "{answer:?}");
+        }
+    });
+}
+
+#[test]
+fn an_erasure_after_the_clocks_have_stepped_back_takes_no_later_fix() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let node = cluster.node(0).unwrap();
+        let set_clocks = |error_ms| {
+            cluster.servers.iter().for_each(|it| it.clock_error_ms.store(error_ms, Relaxed));
+            sleep(seconds(1.0))
+        };
+        let save = async || {
+            let (mut batch, time_ms) = (FixBatch::default(), node.now_ms());
+            batch.push(b"truck", &Fix::new(time_ms, Point::from_degrees(50.0, 8.0))).unwrap();
+            assert_eq!(node.ingest("", batch).await.verdicts, [Verdict::Saved]);
+            time_ms
+        };
+        set_clocks(2_500).await;
+        save().await;
+        set_clocks(0).await;
+        node.order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+        let later_ms = save().await;
+        let times_ms = export(&cluster).await.unwrap().into_iter().map(|row| row.1);
+        assert_eq!(Vec::from_iter(times_ms), [later_ms]);
     });
 }
