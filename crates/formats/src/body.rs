@@ -66,6 +66,9 @@ pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<P
             first.index, first.fault
         )));
     }
+    if let Some(row) = rows.refused.iter().find(|row| row.fault.cause.ends_reading()) {
+        return Err(Error::unreadable(format!("row {}: {}", row.index, row.fault)));
+    }
     let (mut indexes, mut next) = (Vec::with_capacity(rows.batch.fixes.len()), 0);
     for row in &rows.refused {
         indexes.extend(next..row.index as u32);
@@ -88,7 +91,12 @@ fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<
         }
         (BodyFormat::Csv, _) => {
             let layout = csv::Layout::find(text, options, false)?;
-            layout.parse(&text[layout.header_bytes..], options, REFUSED_ROWS_MAX)
+            layout.parse(
+                layout.above(text),
+                &text[layout.header_bytes..],
+                options,
+                REFUSED_ROWS_MAX,
+            )
         }
         (BodyFormat::JsonLines, _) => {
             let rows = json.lines(text, REFUSED_ROWS_MAX);

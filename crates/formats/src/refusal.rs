@@ -65,6 +65,19 @@ pub(crate) enum Cause {
     TooLong,
     #[error("the row is not a JSON object")]
     NotObject,
+    #[error("the row shares its line with another; JSON Lines has one object to a line")]
+    SharedLine,
+    #[error("the row stands above the header; put the header first")]
+    AboveHeader,
+    #[error("the row is inside a pair of quotes that spans several rows; is one of them stray?")]
+    Enclosed,
+    #[error(
+        "the JSON array is broken or cut short here, so its rows cannot be told apart; there \
+         must be one array, of objects"
+    )]
+    Tangled,
+    #[error("a second header has other columns than the first; read the parts separately")]
+    OtherHeader,
     #[error(transparent)]
     Invalid(#[from] Invalid),
 }
@@ -83,6 +96,11 @@ impl Cause {
             Self::Time(_, why) => why.is_of_column(),
             other => other == Self::RoundedId,
         }
+    }
+
+    /// Whether the rows after it can no longer be counted, or be trusted to mean the same.
+    pub fn ends_reading(self) -> bool {
+        matches!(self, Self::Tangled | Self::OtherHeader)
     }
 
     #[cold]

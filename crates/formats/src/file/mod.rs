@@ -24,14 +24,14 @@ trait Table: Send {
 
     fn chosen(&self) -> Option<Chosen>;
 
-    /// What a row's place counts, and how many of them come before the first row.
-    fn places(&self) -> (&'static str, usize);
+    /// What a row's place counts.
+    fn unit(&self) -> &'static str;
 }
 
 /// Gives a file's good rows in the file's order, and counts the bad ones.
 ///
-/// It ends with an error if the file has rows but none is good, or as soon as most rows are
-/// refused for the way in which a whole column is written.
+/// It ends with an error if the file has rows but none is good, as soon as most rows are refused
+/// for the way in which a whole column is written, or at a flaw that puts all later rows in doubt.
 pub struct Reader {
     table: Box<dyn Table>,
     ready: VecDeque<ReceivedBatch>,
@@ -52,9 +52,9 @@ pub fn open(path: &Path, options: &ReadOptions) -> Result<Reader> {
 
 impl Reader {
     fn new(table: Box<dyn Table>) -> Self {
-        let (places_read, mut tally) = (table.places().1, Tally::default());
+        let mut tally = Tally::default();
         tally.columns = table.chosen();
-        Self { table, ready: VecDeque::new(), tally, places_read, misread: 0, ended: false }
+        Self { table, ready: VecDeque::new(), tally, places_read: 0, misread: 0, ended: false }
     }
 
     /// The rows read so far.
@@ -71,11 +71,16 @@ impl Reader {
         self.ended = true;
         let runs = self.table.read()?;
         self.ended = runs.is_empty();
-        let unit = self.table.places().0;
+        let unit = self.table.unit();
         for rows in runs {
             for row in rows.refused {
                 self.misread += u64::from(row.fault.cause.is_of_column());
                 let place = self.places_read + row.place + 1;
+                if row.fault.cause.ends_reading() {
+                    self.ended = true;
+                    self.ready.clear();
+                    return Err(Error::unreadable(format!("{unit} {place}: {}", row.fault)));
+                }
                 self.tally.refuse(row.fault.cause.to_string(), || match &*row.fault.value {
                     "" => format!("{unit} {place}"),
                     value => format!("{unit} {place}: {value:?}"),

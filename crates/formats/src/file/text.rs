@@ -26,6 +26,8 @@ pub(super) struct TextFile {
     syntax: Syntax,
     options: ReadOptions,
     chosen: Option<Chosen>,
+    /// What stands above a CSV header, until it has been reported.
+    above: Option<Rows>,
     blocks: Blocks,
     /// Blocks that have been read but not parsed.
     waiting: Vec<Vec<u8>>,
@@ -45,6 +47,7 @@ impl TextFile {
         let mut blocks = Blocks { stream, pending: Vec::new(), ended: false, spare: Vec::new() };
         blocks.fill()?;
         let text = blocks.pending.trim_ascii_start();
+        let mut above = None;
         let (syntax, chosen, skipped) = match text {
             [b'{', ..] if json::is_document(text, options) => {
                 return Err(Error::unreadable(format!(
@@ -65,12 +68,18 @@ impl TextFile {
                         xml(text).or_else(|| json_under_text(text)).unwrap_or(error)
                     })?;
                 let chosen = Some(layout.mapping.chosen(&layout.names));
+                if options.columns.is_none() && csv::has_lost_line_ends(text.trim_ascii_end()) {
+                    return Err(Error::unreadable(
+                        "the file is a single line, but a header and each row need their own",
+                    ));
+                }
                 let skipped = layout.header_bytes;
+                above = Some(layout.above(&blocks.pending));
                 (Syntax::Csv(Box::new(layout)), chosen, skipped)
             }
         };
         blocks.pending.drain(..skipped);
-        Ok(Self { syntax, options: options.clone(), chosen, blocks, waiting: Vec::new() })
+        Ok(Self { syntax, options: options.clone(), chosen, above, blocks, waiting: Vec::new() })
     }
 }
 
@@ -89,13 +98,16 @@ fn json_under_text(text: &[u8]) -> Option<Error> {
 
 impl Table for TextFile {
     fn read(&mut self) -> Result<Vec<Rows>> {
+        if let Some(above) = self.above.take().filter(|above| above.place > 0) {
+            return Ok(vec![above]);
+        }
         let Self { syntax, options, blocks, waiting, .. } = self;
         let count = (rayon::current_num_threads() * 4 - 3).min(64);
         if waiting.is_empty() {
             *waiting = blocks.take(count, syntax)?;
         }
         let parse = |text: &Vec<u8>| match &*syntax {
-            Syntax::Csv(layout) => layout.parse(text, options, usize::MAX),
+            Syntax::Csv(layout) => layout.parse(Rows::default(), text, options, usize::MAX),
             Syntax::JsonLines => json::Parser::new(options, true).lines(text, usize::MAX),
             Syntax::JsonArray => json::Parser::new(options, true).elements(text, usize::MAX),
         };
@@ -114,11 +126,10 @@ impl Table for TextFile {
         self.chosen.clone()
     }
 
-    fn places(&self) -> (&'static str, usize) {
+    fn unit(&self) -> &'static str {
         match &self.syntax {
-            Syntax::Csv(layout) => ("line", layout.header_lines),
-            Syntax::JsonLines => ("line", 0),
-            Syntax::JsonArray => ("element", 0),
+            Syntax::Csv(_) | Syntax::JsonLines => "line",
+            Syntax::JsonArray => "element",
         }
     }
 }

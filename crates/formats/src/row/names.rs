@@ -119,7 +119,7 @@ impl fmt::Display for Field {
     }
 }
 
-fn simplify(name: &str) -> String {
+pub(crate) fn simplify(name: &str) -> String {
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
@@ -192,6 +192,14 @@ impl Mapping {
             && options.time_format.is_none()
             && qualifiers.iter().all(|&field| columns[field as usize].is_none());
         Self { columns, rival, speed_unit, is_plain }
+    }
+
+    /// Whether these are names of columns, among them a latitude's and a longitude's.
+    pub fn names_a_point(names: &[impl AsRef<str>], options: &ReadOptions) -> bool {
+        [Field::Lat, Field::Lon].into_iter().all(|field| {
+            let mut names = names.iter().map(AsRef::as_ref);
+            names.any(|name| field.rank(name, &simplify(name), options).is_some())
+        })
     }
 
     #[inline]

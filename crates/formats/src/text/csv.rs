@@ -1,10 +1,14 @@
 //! CSV: finding the header and the delimiter, and reading rows under them.
 
+use std::borrow::Cow;
+
+use convoy_core::VEHICLE_BYTES_MAX;
+
 use super::plain::PlainRows;
 use super::record::{self, Record};
 use super::{ROW_BYTES_MAX, split_line, whole_lines};
 use crate::refusal::Cause;
-use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id};
+use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id, simplify};
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -19,7 +23,7 @@ pub(crate) struct Layout {
     pub mapping: Mapping,
     /// The length of the header and of everything above it.
     pub header_bytes: usize,
-    pub header_lines: usize,
+    header_lines: usize,
 }
 
 impl Layout {
@@ -45,7 +49,7 @@ impl Layout {
                 if best.as_ref().is_none_or(|b| score > (b.mapping.required_found(), b.names.len()))
                 {
                     let header_bytes = text.len() - after.len();
-                    let header_lines = count_lines(&text[..header_bytes]);
+                    let header_lines = lines(&text[..header_bytes]).count();
                     best = Some(Self { delimiter, names, mapping, header_bytes, header_lines });
                 }
                 if score.0 == Field::REQUIRED.len() {
@@ -55,8 +59,50 @@ impl Layout {
             rest = split_line(rest).1;
         }
         let layout = best.ok_or_else(|| Error::unreadable("no CSV header was found"))?;
+        if layout.mapping.required_found() > 0 && layout.names.iter().any(|it| it.contains('\0')) {
+            return Err(Error::unreadable(
+                "the header has zero bytes, as UTF-16 without a byte order mark has; save it as UTF-8",
+            ));
+        }
         layout.mapping.check(&layout.names, options).map_err(Error::Unreadable)?;
         Ok(layout)
+    }
+
+    /// Refuses the lines down to the header that are rows and not titles. They are not read, since
+    /// they may have had a header of their own.
+    pub fn above(&self, text: &[u8]) -> Rows {
+        let mut rows = Rows::default();
+        for line in lines(&text[..self.header_bytes]) {
+            let has_numbers = |&delimiter| cells(line, delimiter).filter(is_number).count() >= 2;
+            // A header may have numbers for names, or a stray quote that draws rows into it.
+            let is_header = rows.place + 1 == self.header_lines;
+            if self.is_row(line) || (!is_header && DELIMITERS.iter().any(has_numbers)) {
+                rows.refuse(Cause::AboveHeader.at(line));
+            }
+            rows.place += 1;
+        }
+        rows
+    }
+
+    /// Whether a line, with its quotes taken for text, has two of time, lat and lon in their columns.
+    fn is_row(&self, line: &[u8]) -> bool {
+        let cells: Vec<_> = cells(line, self.delimiter).collect();
+        let cell = |field| self.mapping.column(field).and_then(|at| cells.get(at));
+        let has_time = cell(Field::Time).and_then(|it| it.first()).is_some_and(u8::is_ascii_digit);
+        let [has_lat, has_lon] = [Field::Lat, Field::Lon].map(|it| cell(it).is_some_and(is_number));
+        u8::from(has_time) + u8::from(has_lat) + u8::from(has_lon) >= 2
+    }
+
+    /// Whether a record of several lines could as well be several rows. An ID may hold anything,
+    /// since an export must read back.
+    fn encloses_rows(&self, record: &Record, source: &[u8]) -> bool {
+        let vehicle = self.mapping.column(Field::Vehicle);
+        let has_line_end = |(at, field): (usize, &Cow<[u8]>)| {
+            (Some(at) != vehicle || field.len() > VEHICLE_BYTES_MAX)
+                && memchr::memchr2(b'\n', b'\r', field).is_some()
+        };
+        record.iter().enumerate().any(has_line_end)
+            && lines(source).filter(|line| self.is_row(line)).count() > 1
     }
 
     /// The delimiter is the first that cuts a line near the top into as many fields as are named.
@@ -105,21 +151,29 @@ impl Layout {
         length - rest.len()
     }
 
-    pub fn parse(&self, text: &[u8], options: &ReadOptions, refused_max: usize) -> Rows {
+    /// Adds the rows of `text` to `rows`.
+    pub fn parse(
+        &self,
+        rows: Rows,
+        text: &[u8],
+        options: &ReadOptions,
+        refused_max: usize,
+    ) -> Rows {
         let plain = PlainRows::new(&self.mapping, self.names.len(), self.delimiter);
-        self.parse_with(plain.as_ref(), text, options, refused_max)
+        self.parse_with(plain.as_ref(), rows, text, options, refused_max)
     }
 
     fn parse_with(
         &self,
         plain: Option<&PlainRows>,
+        mut rows: Rows,
         mut text: &[u8],
         options: &ReadOptions,
         refused_max: usize,
     ) -> Rows {
-        let (mut rows, mut record) = (Rows::default(), Record::new());
-        let lines = memchr::memchr_iter(b'\n', text).count();
-        rows.batch.received_ms.reserve_exact(lines.min(text.len() / 8));
+        let mut record = Record::new();
+        let line_ends = memchr::memchr_iter(b'\n', text).count();
+        rows.batch.received_ms.reserve_exact(line_ends.min(text.len() / 8));
         while !text.is_empty() && !rows.is_hopeless(refused_max) {
             if let Some(plain) = plain
                 && let Some((vehicle, fix, received_ms, rest)) = plain.read(text, options)
@@ -132,16 +186,60 @@ impl Layout {
             let well_formed =
                 record::take(&mut text, self.delimiter, Some(self.names.len()), &mut record);
             let source = &start[..start.len() - text.len()];
+            let length = lines(source).count();
+            if well_formed && length > 1 && self.encloses_rows(&record, source) {
+                for line in lines(source) {
+                    if !line.trim_ascii().is_empty() {
+                        rows.refuse(Cause::Enclosed.at(line));
+                    }
+                    rows.place += 1;
+                }
+                continue;
+            }
             if well_formed {
+                let refused = rows.refused.len();
                 self.add(&record, source.trim_ascii_end(), options, &mut rows);
+                if rows.refused.len() > refused {
+                    self.check_for_header(&record, source.trim_ascii_end(), options, &mut rows);
+                }
             } else if record.len() == record::COLUMNS_MAX {
                 rows.refuse(Cause::LongRow.at(source));
             } else {
                 rows.refuse(Cause::Quote.at(source.trim_ascii_end()));
             }
-            rows.place += count_lines(source);
+            rows.place += length;
         }
         rows
+    }
+
+    /// Looks again at the record that was refused last: joined files have a header in their midst.
+    fn check_for_header(
+        &self,
+        record: &Record,
+        source: &[u8],
+        options: &ReadOptions,
+        rows: &mut Rows,
+    ) {
+        let is_word = |field: &&Cow<[u8]>| !field.is_empty() && !is_number(&&field[..]);
+        if options.columns.is_some() || record.iter().filter(is_word).count() < 3 {
+            return;
+        }
+        let names: Vec<_> = record.iter().map(|name| String::from_utf8_lossy(name)).collect();
+        if !Mapping::names_a_point(&names, options) {
+            return;
+        }
+        let is_same = |(new, old): (&Cow<str>, &String)| simplify(new) == simplify(old);
+        let is_repeat_from = |start: usize| {
+            names.len() == start + self.names.len()
+                && names[start..].iter().zip(&self.names).skip(start.min(1)).all(is_same)
+        };
+        if is_repeat_from(0) {
+            rows.refused.pop();
+        // After a file with no last line end, the first name is part of that file's last field.
+        } else if !is_repeat_from(self.names.len() - 1) {
+            rows.refused.pop();
+            rows.refuse(Cause::OtherHeader.at(source));
+        }
     }
 
     fn add(&self, record: &Record, source: &[u8], options: &ReadOptions, rows: &mut Rows) {
@@ -180,20 +278,30 @@ impl Layout {
 pub(crate) fn has_lost_line_ends(text: &[u8]) -> bool {
     let (line, rest) = split_line(text);
     let fields = || line.split(|byte| DELIMITERS.contains(byte));
-    let is_number = |field: &[u8]| {
-        let field =
-            field.strip_prefix(b"\"").and_then(|it| it.strip_suffix(b"\"")).unwrap_or(field);
-        decimal::parse(field.trim_ascii(), 0).is_some()
-    };
+    let is_number = |field| is_number(&unquoted(field));
     rest.is_empty() && !fields().take(1).any(is_number) && fields().skip(4).any(is_number)
 }
 
-fn count_lines(mut text: &[u8]) -> usize {
-    let mut count = 0;
-    while !text.is_empty() {
-        (text, count) = (split_line(text).1, count + 1);
-    }
-    count
+/// A line's fields, if no quote holds a delimiter.
+fn cells(line: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> {
+    line.split(move |&byte| byte == delimiter).map(unquoted)
+}
+
+fn unquoted(field: &[u8]) -> &[u8] {
+    let field = field.trim_ascii();
+    field.strip_prefix(b"\"").and_then(|it| it.strip_suffix(b"\"")).unwrap_or(field).trim_ascii()
+}
+
+fn is_number(field: &&[u8]) -> bool {
+    decimal::parse(field, 0).is_some()
+}
+
+fn lines(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let line;
+        (line, text) = (!text.is_empty()).then(|| split_line(text))?;
+        Some(line)
+    })
 }
 
 #[cfg(test)]
@@ -222,8 +330,8 @@ mod tests {
             let options = ReadOptions::default();
             let header = format!("vehicle,time,lat,lon,received,speed,{last}");
             let (layout, text) = (Layout::find(header.as_bytes(), &options, true).unwrap(), rows.concat());
-            let fast = layout.parse(text.as_bytes(), &options, usize::MAX);
-            let general = layout.parse_with(None, text.as_bytes(), &options, usize::MAX);
+            let fast = layout.parse(Rows::default(), text.as_bytes(), &options, usize::MAX);
+            let general = layout.parse_with(None, Rows::default(), text.as_bytes(), &options, usize::MAX);
             prop_assert!(!general.batch.fixes.is_empty());
             prop_assert_eq!(format!("{fast:?}"), format!("{general:?}"));
         }

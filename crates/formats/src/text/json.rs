@@ -1,12 +1,12 @@
 //! JSON Lines and JSON arrays of flat objects.
 //!
-//! Rows are told apart before they are parsed, so a malformed one costs no other. Numbers are kept
-//! as text, to be rounded exactly as in CSV.
+//! Rows are told apart before they are parsed, so a malformed one costs no other, unless it hides
+//! where an array's element ends. Numbers are kept as text, to be rounded exactly as in CSV.
 
 use std::borrow::Cow;
 use std::fmt;
 
-use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
+use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::plain_json::PlainObjects;
@@ -132,7 +132,7 @@ impl<'a> Parser<'a> {
             }
             let line;
             (line, text) = split_line(text);
-            self.add(line);
+            self.add(line, refuse_line);
         }
         self.rows
     }
@@ -148,7 +148,7 @@ impl<'a> Parser<'a> {
                 continue;
             }
             let end = element_end(text).unwrap_or(text.len());
-            self.add(&text[..end]);
+            self.add(&text[..end], refuse_element);
             text = text.get(end + 1..).unwrap_or_default();
         }
         self.rows
@@ -176,12 +176,16 @@ impl<'a> Parser<'a> {
         false
     }
 
-    fn add(&mut self, text: &'a [u8]) {
+    /// `refuse_unparsed` is for text that is not one object, and so may hold any number of rows.
+    fn add(&mut self, text: &'a [u8], refuse_unparsed: fn(&mut Rows, &[u8], Fault)) {
         let text = text.trim_ascii();
         if !text.is_empty()
             && let Err(fault) = self.try_add(text)
         {
-            self.rows.refuse(fault);
+            match fault.cause {
+                Cause::NotObject | Cause::TooLong => refuse_unparsed(&mut self.rows, text, fault),
+                _ => self.rows.refuse(fault),
+            }
         }
         self.rows.place += 1;
     }
@@ -219,6 +223,38 @@ impl<'a> Parser<'a> {
     }
 }
 
+/// Refuses each of the objects on a line, or else the line.
+fn refuse_line(rows: &mut Rows, line: &[u8], fault: Fault) {
+    let (mut rest, mut objects) = (line, Vec::new());
+    loop {
+        let between = rest.iter().take_while(|byte| b"[], \t".contains(byte)).count();
+        let mut values = serde_json::Deserializer::from_slice(&rest[between..]).into_iter();
+        let (Some(b'{'), Some(Ok(IgnoredAny))) = (rest.get(between), values.next()) else {
+            rest = &rest[between..];
+            break;
+        };
+        let object;
+        (object, rest) = rest[between..].split_at(values.byte_offset());
+        objects.push(object);
+    }
+    objects.extend(Some(rest).filter(|rest| rest.contains(&b'{')));
+    match objects[..] {
+        [] | [_] => rows.refuse(fault),
+        _ => objects.iter().for_each(|object| rows.refuse(Cause::SharedLine.at(object))),
+    }
+}
+
+/// An array's element is refused alone only if it can hide no other row, nor a missing end.
+fn refuse_element(rows: &mut Rows, text: &[u8], fault: Fault) {
+    let count = |mark| memchr::memchr_iter(mark, text).count();
+    let is_alone = match (count(b'{'), count(b'}')) {
+        (0, 0 | 1) => true,
+        (1, 1) if text.ends_with(b"}") => true,
+        _ => !text.starts_with(b"[") && serde_json::from_slice::<IgnoredAny>(text).is_ok(),
+    };
+    rows.refuse(if is_alone { fault } else { Cause::Tangled.at(text) });
+}
+
 /// The keys that are read in the first line of JSON Lines, or an array's first element.
 pub(crate) fn chosen(row: &[u8], options: &ReadOptions) -> Option<Chosen> {
     let keys = Object::parse(row).ok()?.keys;
@@ -237,7 +273,7 @@ pub(crate) fn is_document(text: &[u8], options: &ReadOptions) -> bool {
         // The text is only the file's first block, so it may end inside the object.
         Err(_) => {
             let values = serde_json::Deserializer::from_slice(text);
-            let first = values.into_iter::<serde::de::IgnoredAny>().next();
+            let first = values.into_iter::<IgnoredAny>().next();
             first.is_some_and(|first| match first {
                 Ok(_) => !rest.is_empty() && !line.trim_ascii_end().ends_with(b"}"),
                 Err(why) => why.is_eof() && text.len() > ROW_BYTES_MAX,
@@ -325,7 +361,7 @@ mod tests {
         for row in ROWS {
             let text = format!("{row}\n{row}\n");
             let mut parser = Parser::new(&options, true);
-            parser.add(row.as_bytes());
+            parser.add(row.as_bytes(), refuse_line);
             assert!(parser.add_plain(&mut text.as_bytes(), |byte| byte == b' ', &[b"\n"]), "{row}");
         }
     }

@@ -1,5 +1,6 @@
 //! The crate's tests, through its public interface.
 
+mod accounting;
 mod damage;
 mod dirty;
 mod files;

@@ -99,8 +99,8 @@ impl Table for ParquetFile {
         Some(self.chosen.clone())
     }
 
-    fn places(&self) -> (&'static str, usize) {
-        ("row", 0)
+    fn unit(&self) -> &'static str {
+        "row"
     }
 }
 

@@ -1,0 +1,152 @@
+//! Every row that is sent is read or refused, unless the whole input fails.
+
+use convoy_formats::ReadOptions;
+use convoy_formats::body::{self, BodyFormat};
+use proptest::prelude::*;
+
+use crate::support::read;
+
+const HEADER: &str = "vehicle,time,lat,lon,note";
+
+/// How many rows were read and refused, as a body and as a file.
+fn counts(format: BodyFormat, text: &str) -> [Result<(usize, usize), String>; 2] {
+    let options = ReadOptions::default();
+    let body = body::parse(format, text.as_bytes(), &options);
+    [
+        body.map(|parsed| (parsed.fixes.len(), parsed.refused.len())),
+        read(text, &options).map(|(rows, tally)| (rows.len(), tally.refused() as usize)),
+    ]
+    .map(|count| count.map_err(|why| why.to_string()))
+}
+
+#[track_caller]
+fn assert_accounted(format: BodyFormat, text: &str, sent: usize) {
+    for (read, refused) in counts(format, text).into_iter().flatten() {
+        assert!(read + refused >= sent, "{read} read and {refused} refused of {sent}:\n{text}");
+    }
+}
+
+fn line(at: usize, note: &str) -> String {
+    format!("v{at},{},52.5,13.4,{note}", 1_780_315_200 + at)
+}
+
+fn object(at: usize, note: &str) -> String {
+    format!(r#"{{"vehicle":"v{at}","time":1780315200,"lat":52.5,"lon":13.4,"note":{note}}}"#)
+}
+
+fn json_notes() -> impl Strategy<Value = Vec<&'static str>> {
+    let odd =
+        [r#""22" rims""#, r#"["x"]"#, r#"{"a":[{},{}]}"#, "[", "{", "]", "}", r#""\""#, "", "NaN"];
+    prop::collection::vec(
+        prop_oneof![6 => Just("1"), 1 => prop::sample::select(odd.to_vec())],
+        1..12,
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn csv_with_its_header_anywhere_and_stray_quotes(
+        notes in prop::collection::vec(prop_oneof![2 => Just(String::new()), 1 => "[\"a,]{1,3}"], 1..12),
+        header_at in prop_oneof![Just(0), 0..12usize],
+        header_end in "(,\"x)?",
+        end in "\n|\r\n|\r",
+    ) {
+        let mut lines: Vec<_> = notes.iter().enumerate().map(|(at, note)| line(at, note)).collect();
+        let header = if header_end.is_empty() { HEADER.into() } else { HEADER.replace(",note", &header_end) };
+        lines.insert(header_at.min(notes.len()), header);
+        assert_accounted(BodyFormat::Csv, &lines.join(&end), notes.len());
+    }
+
+    #[test]
+    fn a_json_array_with_flaws(
+        notes in json_notes(),
+        seams in prop::collection::vec(prop_oneof![8 => Just(",".to_owned()), 1 => "|\n|\\]\n\\[|,\\[|\\],|,,"], 12),
+        cut in prop::option::weighted(0.2, any::<prop::sample::Index>()),
+    ) {
+        let mut text = format!("[{}", object(0, notes[0]));
+        for (at, note) in notes.iter().enumerate().skip(1) {
+            text += &(seams[at].clone() + &object(at, note));
+        }
+        text += "]";
+        // A cut takes at least the last row's closing brace, and leaves some of the first row.
+        text.truncate(cut.map_or(text.len(), |cut| 3 + cut.index(text.len() - 4)));
+        assert_accounted(BodyFormat::JsonArray, &text, text.matches("vehicle").count());
+    }
+
+    #[test]
+    fn json_lines_with_flaws_and_lost_line_ends(
+        notes in json_notes(),
+        seams in prop::collection::vec(prop_oneof![4 => Just("\n".to_owned()), 1 => "|,| |\r"], 12),
+    ) {
+        // Only whole objects can be counted, so a broken one ends its line.
+        let is_whole = |note: &str| serde_json::from_str::<serde_json::Value>(note).is_ok();
+        let row = |(at, note): (usize, &&str)| object(at, note) + if is_whole(note) { &seams[at] } else { "\n" };
+        let text: String = notes.iter().enumerate().map(row).collect();
+        assert_accounted(BodyFormat::JsonLines, &text, notes.len());
+    }
+}
+
+#[test]
+fn rows_above_the_header_are_refused_and_titles_are_not() {
+    let [a, b, c] = [0, 1, 2].map(|at| line(at, ""));
+    let text = format!("Fleet 7, June 2026,,,\n{a}\n{b}\n{HEADER}\n{c}\n");
+    assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 2)), Ok((1, 2))]);
+    let options = ReadOptions::default();
+    assert_eq!(body::parse(BodyFormat::Csv, text.as_bytes(), &options).unwrap().indexes, [2]);
+    let summary = read(text + "short\n", &options).unwrap().1.to_string();
+    for part in ["above the header", "line 2: \"v0,", "line 6: \"short"] {
+        assert!(summary.contains(part), "{summary}");
+    }
+}
+
+#[test]
+fn rows_between_stray_quotes_are_counted_whatever_their_width() {
+    let [a, b] = [0, 1].map(|at| line(at, "\""));
+    let text = format!("{HEADER},more\n{a}\n{b},\n{},\n", line(2, ""));
+    assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 2)), Ok((1, 2))]);
+}
+
+#[test]
+fn a_note_of_several_lines_is_one_row() {
+    let text = format!("{HEADER}\n{}\n", line(0, "\"Gate 4,\n12, High Street\""));
+    assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 0)), Ok((1, 0))]);
+}
+
+#[test]
+fn a_file_that_has_lost_its_line_ends_fails() {
+    let text = format!("{HEADER}{}{}", line(0, "x"), line(1, "x"));
+    for count in counts(BodyFormat::Csv, &text) {
+        assert!(count.unwrap_err().contains("single line"));
+    }
+}
+
+#[test]
+fn a_broken_array_fails_at_its_element_unless_the_flaw_stays_there() {
+    let file = |note| {
+        let text = format!("[{},{},{}]", object(0, "1"), object(1, note), object(2, "1"));
+        counts(BodyFormat::JsonArray, &text)[1].clone()
+    };
+    assert_eq!(file("oops"), Ok((2, 1)));
+    assert!(file(r#""22" rims""#).unwrap_err().starts_with("element 2: the JSON array is broken"));
+    let nested = format!("[{0},[{0},{0}]]", object(0, "1"));
+    assert!(counts(BodyFormat::JsonArray, &nested).iter().all(Result::is_err));
+    let cut = format!("[{},{}", object(0, "1"), object(1, "[1]").trim_end_matches('}'));
+    assert!(read(cut, &ReadOptions::default()).unwrap_err().to_string().contains("cut short"));
+}
+
+#[test]
+fn joined_files_must_have_the_same_columns() {
+    let joined = |seam: &str, header: &str| {
+        let text = format!("{HEADER}\n{}{seam}{header}\n{}\n", line(0, "x"), line(1, "x"));
+        counts(BodyFormat::Csv, &text)
+    };
+    assert_eq!(joined("\n", "\u{feff}Vehicle,Time,Lat,Lon,Note"), [Ok((2, 0)), Ok((2, 0))]);
+    assert_eq!(joined("", HEADER), [Ok((1, 1)), Ok((1, 1))]);
+    for header in ["vehicle,time,lon,lat,note", "id,time,lon,lat", "n,vehicle,time,lat,lon,note"] {
+        for count in [joined("\n", header), joined("", header)].concat() {
+            assert!(count.unwrap_err().contains("second header"), "{header}");
+        }
+    }
+}
