@@ -27,6 +27,8 @@ use crate::rpc::{Call, Result, unavailable};
 const FILE_VERSION: u8 = 1;
 /// Entries pile up only while no slice is published.
 const OPEN_BYTES_MAX: usize = 64 << 20;
+/// The second half of that is kept for people's decisions, which are no larger than this.
+const DECISION_BYTES_MAX: usize = 16 << 10;
 /// A page ends after so many files, or with the one that takes it past so many bytes.
 const PAGE_FILES: usize = 64;
 const PAGE_BYTES: usize = 4 << 20;
@@ -91,6 +93,17 @@ impl Book {
 }
 
 impl Ledgers {
+    /// Puts off a large append of actions that would take the room of acknowledgements and mutes.
+    fn admit(&self, append: &Append) -> convoy_service::Result<()> {
+        let open_bytes = self.0.get(&append.ledger).map_or(0, |book| book.open_bytes);
+        let is_bulk =
+            append.ledger == Ledger::Actions && bytes_of(&append.entries) > DECISION_BYTES_MAX;
+        if is_bulk && open_bytes > OPEN_BYTES_MAX / 2 {
+            return Err(ServiceError::Overloaded("the log waits for a slice to be filed".into()));
+        }
+        Ok(())
+    }
+
     /// Makes the changes and appends the entries, or neither.
     pub fn append(
         &mut self,
@@ -190,7 +203,9 @@ impl Call for AppendEntries {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        node.leading_control()?.propose(&Command::Append(self), &[]).await
+        let control = node.leading_control()?;
+        control.machine.state.lock().ledgers.admit(&self.1)?;
+        control.propose(&Command::Append(self), &[]).await
     }
 }
 
@@ -291,6 +306,20 @@ mod tests {
         assert!(ledgers.append(&mut records, request(2, Some(0))).is_err());
         assert_eq!(ledgers.append(&mut records, request(3, None)), Ok(()));
         assert_eq!(ledgers.0[&Ledger::Actions].last, 4);
+    }
+
+    #[test]
+    fn a_flood_of_notes_leaves_room_for_an_acknowledgement() {
+        let (mut ledgers, mut records) = (Ledgers::default(), Records::default());
+        for token in 2..100 {
+            let mut flood = request(token, None);
+            flood.1.entries = entries(1, 10_000);
+            if ledgers.admit(&flood.1).is_ok() {
+                _ = ledgers.append(&mut records, flood);
+            }
+        }
+        assert_eq!(ledgers.admit(&request(1, None).1), Ok(()));
+        assert_eq!(ledgers.append(&mut records, request(1, None)), Ok(()));
     }
 
     #[test]
