@@ -56,7 +56,7 @@ test("each request needs its scope", async () => {
     ["GET", "/v1/log", undefined, "ingest"],
     ["GET", "/v1/tags", undefined, "ingest"],
     ["GET", "/v1/vehicles/a", undefined, "ingest"],
-    ["GET", "/console/track/a", undefined, "ingest"],
+    ["GET", "/console/track/id-a", undefined, "ingest"],
     ["POST", "/v1/tags", [], "read"],
     ["POST", "/v1/actions", {}, "read"],
     ["POST", "/v1/zones", {}, "read"],
@@ -129,6 +129,37 @@ test("signing out signs out the other tabs too", async () => {
   await click("Sign out");
   await other.getByLabel("Token").waitFor();
   await other.close();
+});
+
+test("a tab that was on another site during the sign-out is signed out when it comes back", async () => {
+  const other = await page.context().newPage();
+  await other.goto(`${url}/#/settings`);
+  await other.getByLabel("Token").fill(token("admin"));
+  await handsOn(other).click("Sign in");
+  await other.getByLabel("URL", { exact: true }).fill("https://receiver.example/?key=half-typ");
+  await other.goto(`${cluster.nodes[1].url}/healthz`);
+  await signIn(token("admin"));
+  await click("Sign out");
+  await page.getByLabel("Token").waitFor();
+  await other.goto(`${url}/#/settings`);
+  await other.getByLabel("Token").waitFor();
+  assert(!String(await other.evaluate("JSON.stringify(sessionStorage)")).includes("half-typ"));
+  await other.close();
+});
+
+test("the drafts of a token that is refused are not shown to the next admin", async () => {
+  await page.goto(`${url}/#/settings`);
+  await signIn(token("admin"));
+  const field = page.getByLabel("URL", { exact: true });
+  await field.fill("https://receiver.example/?key=half-typ");
+  const refusal = { status: 401, json: { error: "the token has been revoked" } };
+  await page.route("**/console/pulse*", (route) => route.fulfill(refusal));
+  await page.getByLabel("Token").waitFor();
+  await page.unrouteAll();
+  await signIn(token("admin"));
+  assert.equal(await field.inputValue(), "");
+  await page.getByRole("link", { name: "Alerts" }).click();
+  await click("Sign out");
 });
 
 test("somebody who may only look is told why there are no buttons", async () => {

@@ -195,10 +195,27 @@ test("an old convoy opens where it is now, and its alert is marked where it was 
   assert.equal(near.length, 5);
 });
 
+test("an old silence opens at the vehicle's last fixes", async () => {
+  await cluster.ask("POST", "/v1/tags", [{ vehicle: "lone", watched: true }]);
+  const lastS = fleet.seconds + 400;
+  fleet.add(["lone"], (s) => (s < lastS ? [20 * s, -40_000] : null));
+  const silence = async () => (await cluster.ask("GET", "/v1/incidents?kind=silent")).incidents[0];
+  const { id, raised } = await eventually("it is an alert", silence);
+  await eventually("it is old", () => cluster.now() > Date.parse(raised) + STEP_MS / 2 + 60_000);
+  await page.goto(`${url}/#/incident/${id}`);
+  await page.getByText("Found silent").waitFor();
+  await page.getByText(/^Tracks from/).waitFor();
+  assert(
+    Number(await page.getByLabel("Replay time").getAttribute("max")) <=
+      Date.parse(raised) + STEP_MS / 2,
+  );
+});
+
 test("a CSV export says who joined, and why the incident ended", async () => {
   /** @returns {Promise<string[]>} */
   const rows = async () =>
     parse(await exported("CSV")).map((it) => [it[1], it[3], it[6], it[8]].join("|"));
+  await open("b0");
   assert((await rows()).includes("member|a-joiner|joined|"));
   await open("muted-0");
   assert((await rows()).some((row) => /^event\|\|ended\|(dispersed|silent)$/.test(row)));

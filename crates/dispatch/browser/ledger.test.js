@@ -18,7 +18,7 @@ await cluster.up(
 const fleet = new Fleet(cluster);
 fleet.add(five("convoy-"), (seconds) => [15 * seconds, -5000]);
 for (let group = 0; group < GROUPS; group++)
-  fleet.add(five(`passing-${group}-`), (s) => (s < 60 ? [15 * s, 500 * group] : null));
+  fleet.add(five(`parked-${group}-`), (seconds) => (seconds < 60 ? [0, 500 * group] : null));
 
 const files = () =>
   fs

@@ -81,6 +81,28 @@ for (const viewport of [
   { width: 390, height: 844 },
   { width: 820, height: 1180 },
 ]) {
+  test(`at ${viewport.width} px no page scrolls sideways`, async () => {
+    await page.setViewportSize(viewport);
+    const pages = {
+      "": ".incident",
+      search: ".incident",
+      "vehicle/van-0": ".incident",
+      zones: ".zones li",
+      log: "td",
+      cluster: ".nodes td",
+      settings: ".webhooks td",
+    };
+    for (const [name, content] of Object.entries(pages)) {
+      await page.goto("about:blank");
+      await page.goto(`${url}/#/${name}`);
+      await page.locator(content).first().waitFor();
+      const excess = await page
+        .locator("html, main, aside, .body, .card")
+        .evaluateAll((all) => all.map((it) => it.scrollWidth - it.clientWidth));
+      assert.equal(Math.max(...excess), 0, name);
+    }
+  });
+
   test(`at ${viewport.width} px the replay can be used, and a pinch zooms`, async () => {
     const { id } = await eventually("there is a convoy", async () => (await cluster.feed()).at(0));
     await page.setViewportSize(viewport);

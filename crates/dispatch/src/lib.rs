@@ -26,6 +26,7 @@ mod vehicles;
 mod webhooks;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -50,9 +51,12 @@ pub struct Dispatch {
     overview: console::map::Overview,
     history: incidents::history::History,
     last_saved: console::last_saved::LastSaved,
+    gaps: vehicles::last_seen::Gaps,
     /// Taken to add actions, which would otherwise refuse each other.
     acting: tokio::sync::Mutex<()>,
     tagging: tokio::sync::Mutex<()>,
+    /// The node's `memory`.
+    memory_bytes: AtomicU64,
     periods: incidents::period::Periods,
     triage: triage::Shared,
     searches: Places,
@@ -111,16 +115,23 @@ impl Dispatch {
             history: incidents::history::History::new(REPLAYS_MAX),
             pulses: Places::new(PULSES_MAX, "consoles"),
             last_saved: Default::default(),
+            gaps: Default::default(),
             acting: Default::default(),
             uploads: Places::new(1, "large file"),
             bulk: Lane::new(1),
             ranking: Lane::new(1),
             tagging: Default::default(),
+            memory_bytes: u64::MAX.into(),
             periods: Default::default(),
             triage: Default::default(),
             searches: Places::new(SEARCHES_MAX, "searches"),
             lane: Lane::new(1),
         })
+    }
+
+    /// Has it refuse the tags that a node with this much `memory` could not hold.
+    pub fn keep_within(&self, memory_bytes: u64) {
+        self.memory_bytes.store(memory_bytes, Ordering::Relaxed);
     }
 
     /// The description of the routes under `/v1`. Those under `/console` serve only the console.
@@ -167,6 +178,7 @@ impl Dispatch {
             .route("/v1/vehicles", get(vehicles::search))
             .route("/v1/vehicles/{id}", get(vehicles::get))
             .merge(console::routes())
+            .route_layer(axum::middleware::from_fn_with_state(self.clone(), console::writes::heed))
             .with_state(self.clone())
     }
 
@@ -195,6 +207,7 @@ impl Dispatch {
                 () = until(false) => {}
                 () = webhooks::run_endpoints(self) => {}
                 () = triage::run(self) => {}
+                () = console::writes::sweep_for_ever(&*self.service) => {}
                 () = actions::pins::sweep_for_ever(&*self.service) => {}
             }
         }

@@ -7,6 +7,8 @@ use convoy_service::{Record, RecordChange, Result, Service, ServiceError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::console::writes;
+
 /// The first byte of every value.
 const FORMAT: u8 = 1;
 const ADDED_FIELDS_MAX: usize = 8;
@@ -102,7 +104,7 @@ where
 {
     let attempt = || async {
         let (changes, outcome) = plan().await?;
-        Ok(service.append(changes, logged.append()).await.map(|()| outcome))
+        Ok(service.append(writes::bind(changes)?, logged.append()).await.map(|()| outcome))
     };
     retry(attempt).await
 }

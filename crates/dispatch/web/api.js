@@ -54,13 +54,22 @@ export class Refusal extends Error {
 }
 
 /** @typedef {Record<string, string | number | undefined>} Query */
-/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number}} Options */
+/** @typedef {{method?: string, query?: Query, body?: unknown, type?: string, timeoutMs?: number, key?: string, ifRules?: number, isLogged?: boolean}} Options */
 
 /** @param {string} node @param {string} path @param {Options} options */
 export async function once(
   node,
   path,
-  { method, query = {}, body, type = "application/json", timeoutMs = TIMEOUT_MS },
+  {
+    method,
+    query = {},
+    body,
+    type = "application/json",
+    timeoutMs = TIMEOUT_MS,
+    key,
+    ifRules,
+    isLogged,
+  },
 ) {
   const url = new URL(node + path);
   for (const [name, value] of Object.entries(query)) {
@@ -68,6 +77,10 @@ export async function once(
   }
   const headers = new Headers();
   if (session.token) headers.set("authorization", `Bearer ${session.token}`);
+  if (key) headers.set("idempotency-key", key);
+  if (ifRules !== undefined) headers.set("convoy-if-rules", String(ifRules));
+  const name = (key || isLogged) && !session.name && ownName();
+  if (name) headers.set("convoy-name", encodeURIComponent(name));
   if (body) headers.set("content-type", type);
   const content = body instanceof Blob ? body : JSON.stringify(body);
   let response, blob;
@@ -87,17 +100,19 @@ export async function once(
 }
 
 /**
- * Tries each node once, and fails with the first one's error.
+ * Tries each node once, and fails with the first one's error. A write has a key, so that it is made
+ * once. If an earlier try has made it, the answer is empty.
  * @param {string} path @param {Options} [options]
  */
 export async function request(path, options = {}) {
+  const key = options.method && crypto.getRandomValues(new Uint32Array(4)).join("-");
   const tried = new Set();
   let failure;
   for (;;) {
     const node = [nodes.current, ...nodes.all].find((it) => !tried.has(it));
     if (!node) throw failure;
     try {
-      const blob = await once(node, path, options);
+      const blob = await once(node, path, { ...options, key });
       if (tried.has(nodes.current)) nodes.current = node;
       return blob;
     } catch (error) {
@@ -119,6 +134,52 @@ export const get = (path, query) => json(path, { query });
 
 /** @param {string} method @param {string} path @param {unknown} [body] */
 export const send = (method, path, body) => json(path, { method, body });
+
+const AMEND_TRIES = 8;
+
+/**
+ * Saves a change that depends on how the zones, webhooks or settings stand. `plan` reads them, and
+ * is run again if somebody changes them before its request is made.
+ * @param {() => Promise<[method: string, path: string, body: unknown]>} plan
+ */
+export async function amend(plan) {
+  for (let tries = 1; ; tries++) {
+    const ifRules = await get("/console/rules-version");
+    const [method, path, body] = await plan();
+    try {
+      return await json(path, { method, body, ifRules });
+    } catch (error) {
+      if (!(error instanceof Refusal && error.status === 412) || tries === AMEND_TRIES) throw error;
+    }
+  }
+}
+
+/** @param {unknown} a @param {unknown} b */
+export const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+
+/** @param {Record<string, any>} fields @param {Record<string, any>} from */
+export const differing = (fields, from) =>
+  Object.fromEntries(Object.entries(fields).filter(([name, value]) => !isSame(value, from[name])));
+
+/**
+ * The fields of a form that its user has changed. It fails if a colleague has given one of them
+ * another value, and then takes that value as shown, so that saving again replaces it knowingly.
+ * @param {Record<string, any>} shown what the form was filled with
+ * @param {Record<string, any>} typed
+ * @param {Record<string, any>} saved what the cluster has now
+ */
+export function changedFields(shown, typed, saved) {
+  const changed = differing(typed, shown);
+  const clashes = Object.entries(changed)
+    .filter(([name, value]) => !isSame(saved[name], shown[name]) && !isSame(saved[name], value))
+    .map(([name]) => name);
+  if (!clashes.length) return changed;
+  clashes.forEach((name) => (shown[name] = saved[name]));
+  const told = clashes.map(
+    (name) => `${name.replaceAll("_", " ")} to ${JSON.stringify(saved[name])}`,
+  );
+  throw new Error(`Not saved: a colleague has set ${told.join(", ")}. Save again to replace that.`);
+}
 
 /** @param {string} id */
 export const incidentPath = (id) => `/v1/incidents/${encodeURIComponent(id)}`;

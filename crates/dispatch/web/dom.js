@@ -92,7 +92,9 @@ export function draft(key, control) {
 
 /** Saves an answer as a file. @param {string} path @param {import("./api.js").Query} query @param {string} name */
 export async function download(path, query, name) {
-  const href = URL.createObjectURL(await request(path, { query, timeoutMs: DOWNLOAD_MS_MAX }));
+  const href = URL.createObjectURL(
+    await request(path, { query, timeoutMs: DOWNLOAD_MS_MAX, isLogged: true }),
+  );
   h("a", { href, download: name.replace(/[^\w.-]/g, "_") }).click();
   setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_MS_MAX);
 }
@@ -221,10 +223,10 @@ export const chip = (text, tone = "") => h("span", `chip ${tone}`, text);
 export const symbol = (kind) => h("span", `symbol ${kind}`);
 
 /** @param {string[]} headings @param {HTMLElement} body */
-export const table = (headings, body) =>
+export const table = (headings, body, className = "") =>
   h(
     "table",
-    {},
+    className,
     h(
       "thead",
       {},

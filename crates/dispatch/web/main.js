@@ -48,20 +48,40 @@ function showPage() {
 /** Tells this site's other tabs of a sign-out. */
 const signOuts = new BroadcastChannel("sign-out");
 
-function forgetToken() {
-  [sessionStorage, localStorage].forEach((storage) => storage.removeItem("token"));
+/** A tab that is elsewhere hears no message, so each sign-out also leaves a mark under this key. */
+const SIGN_OUT_KEY = "signed-out";
+
+/** The next person at this desk must not find the drafts. */
+function forgetTab() {
+  sessionStorage.clear();
+  session.token = null;
+  main.replaceChildren();
   location.reload();
 }
 
-/** The next person at this desk must not find the drafts. */
 function forgetAll() {
-  sessionStorage.clear();
-  forgetToken();
+  if (localStorage.getItem("token") === session.token) localStorage.removeItem("token");
+  forgetTab();
 }
 
 function signOut() {
+  localStorage.removeItem("token");
+  localStorage.setItem(SIGN_OUT_KEY, String(Math.random()));
   signOuts.postMessage(null);
-  forgetAll();
+  forgetTab();
+}
+
+/** Whether somebody has signed out since this tab last looked. */
+function hasMissedSignOut() {
+  const [seen, last] = [sessionStorage, localStorage].map((it) => it.getItem(SIGN_OUT_KEY));
+  sessionStorage.setItem(SIGN_OUT_KEY, last ?? "");
+  return seen !== null && seen !== (last ?? "");
+}
+
+/** Drops the drafts that were typed under a token which is now refused. */
+function forgetDrafts() {
+  const keys = Object.keys(sessionStorage).filter((key) => key.startsWith("draft "));
+  keys.forEach((key) => sessionStorage.removeItem(key));
 }
 
 /** @param {string} problem @returns {Promise<void>} */
@@ -97,6 +117,7 @@ async function signIn() {
       await askForToken("That token may not read alerts.");
     } catch (error) {
       if (error instanceof Refusal && error.status === 401) {
+        forgetDrafts();
         await askForToken(session.token ? "That token is unknown." : "");
       } else {
         main.replaceChildren(h("p", "empty", `Cannot connect: ${causeOf(error)}`));
@@ -115,7 +136,10 @@ function showUser() {
   fill(byId("user"), name);
 }
 
-signOuts.onmessage = forgetAll;
+signOuts.onmessage = forgetTab;
+// Back may show the page as it was left, without running any of this again.
+addEventListener("pageshow", () => hasMissedSignOut() && forgetTab());
+if (hasMissedSignOut()) forgetTab();
 ignoreRepeats();
 offerSound();
 await signIn();
@@ -125,4 +149,4 @@ loadBaseMap();
 addEventListener("hashchange", showPage);
 showPage();
 await followPulse();
-forgetToken();
+forgetAll();

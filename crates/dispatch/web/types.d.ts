@@ -58,6 +58,7 @@ interface VehicleDetail {
   vehicle: string;
   tags: { owner: string; cargo: string; watched: boolean };
   last_fix: { time: string; lat: number; lon: number } | null;
+  unseen_since: string | null;
   motion: Motion | null;
   zones: string[];
 }
@@ -122,7 +123,16 @@ interface Detail {
   actions: Action[];
 }
 
-type Mark = [id: string, section: Section, kind: Kind, size: number, lat: number, lon: number];
+type Mark = [
+  id: string,
+  section: Section,
+  kind: Kind,
+  size: number,
+  lat: number,
+  lon: number,
+  alert: boolean,
+  concern: Concern | null,
+];
 
 interface Traffic {
   view: Bounds;

@@ -75,12 +75,21 @@ export const facts = ({ motion, since }) => [
   `since ${clock(since)}`,
 ];
 
-/** @param {Summary} incident */
-export function title({ kind, alert, size, reason, vehicles, concern }) {
+/** @param {Kind} kind */
+const isOfOneVehicle = (kind) => kind === "route" || kind === "pace" || kind === "silent";
+
+/** What it is, without a vehicle's name. @param {Pick<Summary, "kind" | "alert" | "size" | "concern">} incident */
+export function sort({ kind, alert, size, concern }) {
+  if (isOfOneVehicle(kind)) return KINDS[kind];
   if (concern && kind !== "convoy") return `${CONCERNS[concern]} of ${number(size)}`;
-  if (kind === "route" || kind === "pace" || kind === "silent")
-    return `${REASONS[reason ?? ""] ?? KINDS[kind]}: ${vehicles[0]}`;
   return `${alert && kind === "stationary" ? "Stopped convoy" : KINDS[kind]} of ${number(size)}`;
+}
+
+/** @param {Summary} incident */
+export function title(incident) {
+  const { kind, reason, vehicles } = incident;
+  if (!isOfOneVehicle(kind)) return sort(incident);
+  return `${REASONS[reason ?? ""] ?? KINDS[kind]}: ${vehicles[0]}`;
 }
 
 /** @param {Summary} incident */

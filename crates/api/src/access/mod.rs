@@ -182,7 +182,7 @@ pub mod scope {
 /// Proof that the caller holds a scope, such as `Allowed<scope::Read>`. Make it a handler's first
 /// argument, so that nothing is read from a caller who is refused.
 pub struct Allowed<N> {
-    /// The token's name, or `None` on a node that has no tokens.
+    /// The token's name. On a node that has no tokens, the name that the caller gives, if any.
     pub name: Option<String>,
     needed: PhantomData<fn() -> N>,
 }
@@ -196,8 +196,16 @@ impl<N: scope::Needed, S: Sync> FromRequestParts<S> for Allowed<N> {
             let message = format!("this needs a token with the {} scope", N::SCOPE);
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
-        Ok(Self { name, needed: PhantomData })
+        Ok(Self { name: name.or_else(|| claimed_name(parts)), needed: PhantomData })
     }
+}
+
+/// The header `Convoy-Name`, which is percent-encoded.
+fn claimed_name(parts: &Parts) -> Option<String> {
+    const BYTES_MAX: usize = 100;
+    let (name, _) = form_urlencoded::parse(parts.headers.get("convoy-name")?.as_bytes()).next()?;
+    let is_fit = (1..=BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control);
+    is_fit.then(|| name.into_owned())
 }
 
 /// Show the caller's name and scopes

@@ -158,7 +158,8 @@ async fn serve(
     http: &Handle,
 ) -> Result<()> {
     let mut signals = StopSignals::catch()?;
-    let limits = Limits::within(config.memory_bytes_max, process::sockets_for_clients());
+    let memory_bytes = config.memory_bytes_max;
+    let limits = Limits::within(memory_bytes, process::sockets_for_clients());
     let connections_max = limits.connections_max;
     reload_on_hangup(options.common.keys.clone(), security.access.clone())?;
     let (listen, peer_listen) = (options.listen(), options.peer_listen());
@@ -189,6 +190,7 @@ async fn serve(
     let (service, stopped) = (node.clone(), stop_http.clone().cancelled_owned());
     let mut served = http.spawn(async move {
         let dispatch = Dispatch::new(service.clone());
+        dispatch.keep_within(memory_bytes);
         let extra_openapi = Some(Dispatch::openapi());
         let config = ApiConfig { extra_openapi, limits, ..ApiConfig::new(url, security.access) };
         let router = convoy_api::router(service, config, dispatch.routes());

@@ -25,6 +25,7 @@ use self::log::ActionsPage;
 use crate::board::Dossier;
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::query::Detail;
+use crate::console::writes;
 use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
 use crate::{Dispatch, Shared, board, incidents, ledger, store};
 
@@ -183,7 +184,9 @@ impl Decision {
                 let hours = found.iter().map(|found| found.hour).collect();
                 changes.push(board::backlog::reopen(service, &hours).await?);
             }
-            Ok::<_, ApiError>(service.append(changes, append).await.map(|()| actions))
+            Ok::<_, ApiError>(
+                service.append(writes::bind(changes)?, append).await.map(|()| actions),
+            )
         };
         let actions = store::retry(attempt).await?;
         drop(turn);

@@ -69,9 +69,11 @@ impl Backlog {
         self.wanted.entry(id).and_modify(|it| *it = needed.min(*it)).or_insert(needed);
     }
 
-    /// These have been traced.
-    pub fn found(&mut self, traced: &Wanted) {
+    /// These have been traced. Returns whether it wanted any.
+    pub fn found(&mut self, traced: &Wanted) -> bool {
+        let before = self.wanted.len();
         self.wanted.retain(|id, needed| traced.get(id).is_none_or(|from| from > needed));
+        self.wanted.len() < before
     }
 
     /// The latest of some hours that has yet to be read.

@@ -18,6 +18,7 @@ use crate::actions::{Action, State, pins};
 use crate::input::stamp;
 use crate::rules::{Rules, zones};
 use crate::tags::{Tag, Tagged};
+use crate::triage::assessment::Concern;
 use crate::triage::ranking::Ranking;
 
 const SUMMARY_VEHICLES: usize = 8;
@@ -60,6 +61,8 @@ pub struct Filter {
     pub vehicle: Option<Phrase>,
     /// Whether that must be the whole ID.
     pub whole_id: bool,
+    /// Only those with a member whose ID is exactly this.
+    pub member: Option<Vehicle>,
     /// Whether a member that has left will do.
     pub former_members: bool,
     pub tag: Option<Tag>,
@@ -71,7 +74,7 @@ impl Filter {
         let zone =
             self.zone.as_ref().map(|name| rules.zone(name).ok_or_else(|| zones::unknown(name)));
         let shape = zone.transpose()?.map(|zone| zone.shape.clone());
-        let (Self { kinds, vehicle, whole_id, former_members, tag, .. }, tags) =
+        let (Self { kinds, vehicle, whole_id, member, former_members, tag, .. }, tags) =
             (self.clone(), rules.tags.clone());
         Ok(move |incident: &Incident| {
             let count = if former_members { usize::MAX } else { incident.vehicles.len() };
@@ -84,6 +87,7 @@ impl Filter {
             (kinds.is_empty() || incident.kind.is_among(&kinds, incident.is_alert()))
                 && shape.as_ref().is_none_or(|shape| shape.contains(incident.place))
                 && vehicle.as_ref().is_none_or(has)
+                && member.as_ref().is_none_or(|id| incident.cast().take(count).any(|it| it == id))
                 && tag.as_ref().is_none_or(|tag| tags.any_has(&incident.vehicles, tag))
         })
     }
@@ -207,9 +211,9 @@ pub struct Detail {
     pub origin: Option<Point>,
 }
 
-/// An incident on the map: ID, section, kind, size, lat and lon.
+/// An incident on the map: ID, section, kind, size, lat, lon, whether it is an alert, and its concern.
 #[derive(Serialize)]
-pub struct Mark(String, Section, IncidentKind, usize, f64, f64);
+pub struct Mark(String, Section, IncidentKind, usize, f64, f64, bool, Option<Concern>);
 
 type Entry<'a> = (&'a IncidentId, &'a Incident);
 
@@ -271,8 +275,11 @@ impl Board {
             quiet.clear();
         }
         let marks = first(loud, limit).into_iter().chain(quiet).filter_map(|(id, it)| {
-            let (lat, lon) = (it.place.lat(), it.place.lon());
-            Some(Mark(id.to_string(), Section::of(it)?, it.kind, it.vehicles.len(), lat, lon))
+            let (lat, lon, raised) = (it.place.lat(), it.place.lon(), it.raised.0);
+            let (section, size) = (Section::of(it)?, it.vehicles.len());
+            let concern =
+                it.assessment.as_ref().filter(|it| it.slice >= raised).and_then(|it| it.concern);
+            Some(Mark(id.to_string(), section, it.kind, size, lat, lon, it.is_alert(), concern))
         });
         Ok(marks.collect())
     }

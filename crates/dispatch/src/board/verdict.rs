@@ -18,19 +18,24 @@ pub struct Judge<'a> {
 impl Judge<'_> {
     pub fn settle(&self, incident: &mut Incident, actions: &[Action]) {
         incident.state = state_after(decision(incident, actions));
-        // What closed under a mute does not come back when the mute ends, nor the other way round.
-        let closed = incident.closes(self.settings).filter(|it| *it <= self.published);
-        let time_ms = closed.map_or(self.now_ms, |closed| self.settings.close_of(closed));
         incident.owed = is_owed(incident, actions);
-        // Tags change and mutes are forgotten, so triage's last word counts if there is one.
-        let last =
-            incident.assessment.as_ref().filter(|it| closed.is_some_and(|at| it.slice >= at));
-        let ruled = last.and_then(|it| it.ruling.as_ref()).map(|ruling| ruling.muted);
-        let muted = ruled.unwrap_or_else(|| incident.is_muted_by(self.rules, time_ms));
-        if incident.muted && !muted && closed.is_none() {
+        // What closed under a mute does not come back when the mute ends.
+        let closed = incident.closes(self.settings).filter(|it| *it <= self.published);
+        incident.closed_muted = closed.is_some_and(|closed| self.was_muted(incident, closed));
+        let muted = incident.closed_muted || incident.is_muted_by(self.rules, self.now_ms);
+        if incident.muted && !muted {
             incident.surfaced = self.published;
         }
-        (incident.muted, incident.closed_muted) = (muted, muted && closed.is_some());
+        incident.muted = muted;
+    }
+
+    /// Tags change and mutes are forgotten, so triage's last word counts if there is one.
+    fn was_muted(&self, incident: &Incident, closed: Slice) -> bool {
+        let last = incident.assessment.as_ref().filter(|it| it.slice >= closed);
+        match last.and_then(|it| it.ruling.as_ref()) {
+            Some(ruling) => ruling.muted,
+            None => incident.is_muted_by(self.rules, self.settings.close_of(closed)),
+        }
     }
 }
 

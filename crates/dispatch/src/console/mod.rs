@@ -9,6 +9,7 @@ pub mod last_saved;
 pub mod map;
 pub mod origins;
 mod settings;
+pub mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use convoy_api::{Allowed, ApiError, Params, Stopping, scope};
 use convoy_core::Millis;
-use convoy_service::{Charter, ClusterStatus, Result, Service, ServiceError};
+use convoy_service::{Charter, ClusterStatus, NodeStatus, Result, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
@@ -36,7 +37,11 @@ pub fn routes() -> Router<Arc<Dispatch>> {
         .route("/console/pulse", get(pulse))
         .route("/console/status", get(status))
         .route("/console/replay/{id}", get(incidents::replay::show))
-        .route("/console/track/{id}", get(vehicles::track))
+        // Without something in front, a browser takes the IDs `.` and `..` for steps in the path.
+        .route("/console/vehicle/id-{id}", get(vehicles::get))
+        .route("/console/track/id-{id}", get(vehicles::track))
+        .route("/console/rules-version", get(writes::version))
+        .route("/console/nodes", get(nodes))
         .route("/console/map", get(map::get))
         .route("/console/settings", get(settings::get).put(settings::put))
 }
@@ -73,6 +78,11 @@ async fn status(
     dispatch: Shared,
 ) -> std::result::Result<Json<Arc<ClusterStatus>>, ApiError> {
     Ok(Json(dispatch.status.renew(&*dispatch.service).await?))
+}
+
+/// The nodes as this one last heard of them, for when there is no coordinator to ask.
+async fn nodes(_: Allowed<scope::Read>, dispatch: Shared) -> Json<Vec<NodeStatus>> {
+    Json(dispatch.status.younger_than(Duration::MAX).map(|it| it.nodes.clone()).unwrap_or_default())
 }
 
 #[derive(Deserialize)]

@@ -18,7 +18,10 @@ use crate::Shared;
 
 const PREFLIGHT: [(header::HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE"),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+    (
+        header::ACCESS_CONTROL_ALLOW_HEADERS,
+        "authorization, content-type, idempotency-key, convoy-if-rules, convoy-name",
+    ),
     (header::ACCESS_CONTROL_MAX_AGE, "600"),
 ];
 const NODES_AGE_MAX: Duration = Duration::from_secs(60);

@@ -6,7 +6,7 @@ use convoy_api::{Allowed, ApiError, Change, JsonBody, scope};
 use serde::{Deserialize, Serialize};
 
 use crate::input::{NOTE_BYTES_MAX, check_length};
-use crate::{Shared, store};
+use crate::{Shared, rules, store};
 
 const KEY: &str = "console";
 
@@ -36,6 +36,6 @@ pub async fn put(
         return Err(ApiError::bad_request("a tile URL is HTTP or HTTPS, with {z}, {x} and {y}"));
     }
     let logged = Change::new(caller.name, dispatch.service.now_ms(), "base_map.saved", "");
-    dispatch.service.append(vec![store::put(KEY, &settings)], logged.append()).await?;
+    rules::change(&dispatch, logged, |_| Ok(vec![store::put(KEY, &settings)])).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -39,20 +39,30 @@ pub fn track_features(tracks: &[(Vehicle, Vec<Fix>)]) -> impl Iterator<Item = Va
 /// Keeps a spreadsheet from running people's text: an apostrophe goes before whatever could start a
 /// formula, also where a reader that splits at semicolons, tabs or line breaks would start a cell.
 pub fn inert(text: &str) -> Cow<'_, str> {
+    at_formulas(text, |safe| safe.push('\''))
+}
+
+/// Undoes [`inert`].
+pub fn restored(text: &str) -> Cow<'_, str> {
+    at_formulas(text, |plain| plain.truncate(plain.strip_suffix('\'').unwrap_or(plain).len()))
+}
+
+/// Copies a text, and has the copy so far edited wherever a formula could start.
+fn at_formulas(text: &str, edit: impl Fn(&mut String)) -> Cow<'_, str> {
     const STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
     if !text.contains(STARTS) {
         return text.into();
     }
-    let (mut safe, mut at_start) = (String::new(), true);
+    let (mut copy, mut at_start) = (String::new(), true);
     for character in text.chars() {
         if at_start && STARTS.contains(&character) {
-            safe.push('\'');
+            edit(&mut copy);
         }
-        safe.push(character);
+        copy.push(character);
         at_start = matches!(character, ';' | '\t' | '\n' | '\r')
-            || (at_start && (character.is_whitespace() || character == '"'));
+            || (at_start && (character.is_whitespace() || matches!(character, '"' | '\'')));
     }
-    safe.into()
+    copy.into()
 }
 
 impl Replay {

@@ -110,7 +110,7 @@ pub async fn whole(dispatch: &Dispatch, wanted: Wanted) -> Result<Vec<Dossier>> 
             error => error,
         })?);
     }
-    dispatch.board.work(move |board| board.backlog.found(&asked)).await?;
+    dispatch.board.change_with(move |board| (board.backlog.found(&asked), ())).await?;
     Ok(found)
 }
 

@@ -64,6 +64,8 @@ pub struct SearchQuery {
     vehicle: Option<String>,
     /// Whether `vehicle` must be the whole ID.
     whole_id: Option<bool>,
+    /// Only those with a member, or a former one, whose ID is exactly this.
+    member: Option<String>,
     #[param(inline)]
     state: Option<State>,
     #[param(value_type = Option<Vec<IncidentKind>>, explode = false, min_items = 1)]
@@ -180,6 +182,7 @@ pub async fn page(dispatch: &Dispatch, query: SearchQuery) -> Result<SearchPage,
     let until = query.until.map(|until| Position(ending_at(until), None));
     let filter = Filter {
         former_members: true,
+        member: query.member.map(Into::into),
         whole_id: query.whole_id == Some(true),
         ..super::filter(query.kind, query.zone, query.vehicle, query.tag)
     };

@@ -27,7 +27,7 @@ use crate::triage::priority::Weights;
 use crate::triage::weights;
 use crate::{Dispatch, board, store, webhooks};
 
-const HEAD_KEY: &str = "rules";
+pub const HEAD_KEY: &str = "rules";
 
 /// When one zone or vehicle is muted.
 #[derive(Clone, Default)]

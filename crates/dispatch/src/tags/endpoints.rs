@@ -1,6 +1,7 @@
 //! `/v1/tags`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::body::Body;
@@ -14,7 +15,7 @@ use utoipa::ToSchema;
 
 use super::rows::{self, Edits, Row};
 use super::{BUCKETS, Bucket, HEAD_KEY, Tags};
-use crate::incidents::export::inert;
+use crate::console::writes;
 use crate::input::Upload;
 use crate::{Dispatch, Shared, board, store};
 
@@ -57,7 +58,12 @@ async fn save(
     let service = &*dispatch.service;
     let mut old = dispatch.rules.current(service).await?.tags.clone();
     let (before, edits) = (old.clone(), edits.clone());
-    let new = dispatch.bulk.run(move || before.edited(&edits, 0..BUCKETS)).await;
+    let memory_bytes = dispatch.memory_bytes.load(Ordering::Relaxed);
+    let edit = move || {
+        let new = before.edited(&edits, 0..BUCKETS)?;
+        new.check_size(&before, memory_bytes).map(|()| new)
+    };
+    let new = dispatch.bulk.run(edit).await;
     let (new, mut next) = (Arc::new(new.map_err(ServiceError::Rejected)?), 0);
     while next < BUCKETS {
         let (from, to) = (old.clone(), new.clone());
@@ -102,17 +108,17 @@ pub async fn post(
     dispatch.bulk.run(move || drop(edits)).await;
     let logged = Change::new(caller.name, dispatch.service.now_ms(), "tags.saved", "");
     let detail = format!("{rows} rows; now {tagged} vehicles are tagged and {watched} watched");
-    dispatch.service.append(Vec::new(), logged.with(detail).append()).await?;
+    dispatch.service.append(writes::bind(Vec::new())?, logged.with(detail).append()).await?;
     dispatch.triage.want();
     board::show_own_change(&dispatch).await;
     Ok(Json(TagsSaved { rows, tagged, watched }))
 }
 
-fn to_csv(bucket: &Bucket) -> Vec<u8> {
+pub(super) fn to_csv(bucket: &Bucket) -> Vec<u8> {
     let mut out = csv::Writer::from_writer(Vec::new());
     for (vehicle, tagged) in bucket.rows() {
         let watched = if tagged.watched { "true" } else { "false" };
-        let cells = [vehicle, tagged.owner, tagged.cargo, watched].map(inert);
+        let cells = [vehicle, tagged.owner, tagged.cargo, watched].map(rows::to_cell);
         out.write_record(cells.iter().map(|cell| cell.as_bytes())).expect("a vector has room");
     }
     out.into_inner().expect("a vector has room")

@@ -28,6 +28,10 @@ const PREFIX: &str = "tags/";
 const VEHICLES_MAX: usize = 5_000_000;
 /// Each is looked up after every slice.
 const WATCHED_MAX: usize = 100_000;
+/// Every node holds all the tags, and two sets of them during a change. So one set gets this part of `memory`.
+const MEMORY_PARTS: u64 = 6;
+/// The records hold 128 MiB, and webhooks, mutes and actions need room there too.
+const PACKED_BYTES_MAX: usize = 96 << 20;
 
 /// Picks vehicles: `watched`, `owner:NAME` or `cargo:NAME`. Names match whatever their case.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +109,9 @@ struct Bucket {
     cargoes: Vec<u32>,
     watched: Vec<bool>,
     words: Vec<Vehicle>,
+    /// The size of its record.
+    #[serde(skip)]
+    packed_bytes: usize,
 }
 
 impl Bucket {
@@ -122,7 +129,16 @@ impl Bucket {
             bucket.cargoes.push(cargo);
             bucket.watched.push(watched);
         }
+        bucket.packed_bytes = bucket.pack().len();
         bucket
+    }
+
+    /// About how much memory it takes.
+    fn bytes(&self) -> usize {
+        let text =
+            |it: &Vehicle| size_of::<Vehicle>() + if it.is_heap_allocated() { it.len() } else { 0 };
+        let columns = self.vehicles.len() * (2 * size_of::<u32>() + size_of::<bool>());
+        columns + self.vehicles.iter().chain(&self.words).map(text).sum::<usize>()
     }
 
     fn row(&self, index: usize) -> Tagged<'_> {
@@ -139,13 +155,17 @@ impl Bucket {
         self.vehicles.iter().zip(&self.watched).filter(|it| *it.1).map(|it| it.0)
     }
 
+    fn pack(&self) -> Vec<u8> {
+        zstd::encode_all(&store::to_bytes(self)[..], 0).expect("a vector has room")
+    }
+
     fn record(&self, number: usize) -> RecordChange {
-        let packed = zstd::encode_all(&store::to_bytes(self)[..], 0).expect("a vector has room");
-        store::put(key(number), &bytes::Bytes::from(packed))
+        store::put(key(number), &bytes::Bytes::from(self.pack()))
     }
 
     fn unpack(packed: &[u8]) -> Option<Self> {
-        store::from_bytes(&zstd::decode_all(packed).ok()?)
+        let bucket = store::from_bytes(&zstd::decode_all(packed).ok()?)?;
+        Some(Self { packed_bytes: packed.len(), ..bucket })
     }
 }
 
@@ -184,6 +204,19 @@ impl Tags {
 
     fn count(&self) -> usize {
         self.buckets.iter().map(|(_, bucket)| bucket.vehicles.len()).sum()
+    }
+
+    /// Refuses tags that have grown past what a node with so much `memory` can hold.
+    fn check_size(&self, before: &Self, memory_bytes: u64) -> std::result::Result<(), String> {
+        let check = |size: fn(&Bucket) -> usize, max: u64, of: &str| {
+            let [old, new] = [before, self]
+                .map(|it| it.buckets.iter().map(|it| size(&it.1) as u64).sum::<u64>());
+            let [mib, max_mib] = [new.div_ceil(1 << 20), max >> 20];
+            let refusal = || format!("the tags would take {mib} MiB; allowed: {max_mib} MiB {of}");
+            (new <= max.max(old)).then_some(()).ok_or_else(refusal)
+        };
+        check(Bucket::bytes, memory_bytes / MEMORY_PARTS, "in memory, a sixth of the node's")?;
+        check(|bucket| bucket.packed_bytes, PACKED_BYTES_MAX as u64, "when compressed")
     }
 
     /// The head's version, which is 0 until a vehicle is tagged, and each bucket's count of changes.

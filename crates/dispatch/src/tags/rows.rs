@@ -1,5 +1,6 @@
 //! Changes to tags, as CSV or JSON, and what they do to the table.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::{BUCKETS, Bucket, Tagged, Tags, VEHICLES_MAX, WATCHED_MAX, bucket_of};
+use crate::incidents::export::{inert, restored};
 
 pub const WORD_BYTES_MAX: usize = 100;
 const COLUMNS: [&str; 4] = ["vehicle", "owner", "cargo", "watched"];
@@ -111,8 +113,8 @@ pub fn read_csv(body: &[u8]) -> Result<Edits, String> {
             if is_rounded(vehicle) {
                 return Err(format!("a spreadsheet has rounded the ID {vehicle}; save it as text"));
             }
-            let (owner, cargo) = (owner.map(Into::into), cargo.map(Into::into));
-            edits.push(Row { vehicle: vehicle.into(), owner, cargo, watched })
+            let (owner, cargo) = (owner.map(from_cell), cargo.map(from_cell));
+            edits.push(Row { vehicle: from_cell(vehicle), owner, cargo, watched })
         });
         row.map_err(|why| format!("line {}: {why}", record.position().map_or(0, |it| it.line())))?;
     }
@@ -122,6 +124,29 @@ pub fn read_csv(body: &[u8]) -> Result<Edits, String> {
 /// Such as `3.56938E+14`.
 fn is_rounded(vehicle: &str) -> bool {
     vehicle.contains("E+") && vehicle.parse::<f64>().is_ok()
+}
+
+/// Whether the reader would trim it, once any apostrophes around it are gone.
+fn is_padded(text: &str) -> bool {
+    let bare = text.trim_matches('\'');
+    bare.trim() != bare
+}
+
+/// A text as the export has it: safe in a spreadsheet, and read back as it was.
+pub fn to_cell(text: &str) -> Cow<'_, str> {
+    match inert(text) {
+        cell if is_padded(&cell) => format!("'{cell}'").into(),
+        cell if is_rounded(cell.trim_start_matches('\'')) => format!("'{cell}").into(),
+        cell => cell,
+    }
+}
+
+fn from_cell(cell: &str) -> Vehicle {
+    let bare = match cell.strip_prefix('\'') {
+        Some(rest) if is_padded(cell) => rest.strip_suffix('\''),
+        rest => rest.filter(|rest| is_rounded(rest.trim_start_matches('\''))),
+    };
+    restored(bare.unwrap_or(cell)).as_ref().into()
 }
 
 impl Tags {
@@ -164,6 +189,28 @@ mod tests {
         assert!(tags.of("007").has(&String::from("owner:MÜLLER, inc").try_into().unwrap()));
         let edits = read_json(br#"[{"vehicle":"b","owner":""}]"#).unwrap();
         assert_eq!(tags.edited(&edits, 0..BUCKETS).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn an_export_is_imported_as_it_was() {
+        let pieces = ["", "'", " ", "+", "=", ";", "\"", "a", "1E+5", "＠"];
+        let longer = |texts: Vec<String>| {
+            Vec::from_iter(texts.iter().flat_map(|text| pieces.map(|it| format!("{text}{it}"))))
+        };
+        let mut texts = (0..4).fold(vec![String::new()], |texts, _| longer(texts));
+        texts.retain(|text| !text.is_empty());
+        let rows = texts.iter().map(|it| serde_json::json!({ "vehicle": it, "owner": it }));
+        let edits = read_json(&serde_json::to_vec(&Vec::from_iter(rows)).unwrap()).unwrap();
+        let tags = Tags::default().edited(&edits, 0..BUCKETS).unwrap();
+        let lines = tags.buckets.iter().flat_map(|(_, it)| super::super::endpoints::to_csv(it));
+        let file =
+            format!("{}\n{}", COLUMNS.join(","), String::from_utf8(lines.collect()).unwrap());
+        let imported = Tags::from_csv(&file);
+        assert_eq!(imported.count(), tags.count());
+        for text in &texts {
+            assert_eq!(imported.of(text).owner, text);
+            assert!(!to_cell(text).trim_start().starts_with(['+', '=', '＠']));
+        }
     }
 
     #[test]

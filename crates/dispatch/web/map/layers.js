@@ -5,6 +5,9 @@ import { project } from "./canvas.js";
 
 /** @typedef {import("./canvas.js").MapView} MapView */
 
+/** The width and height of the corner that the map's buttons cover. */
+const TOOLS_PX = [52, 136];
+
 const style = getComputedStyle(document.documentElement);
 /** A colour from the style sheet. @param {string} name */
 export const colour = (name) => style.getPropertyValue(`--${name}`);
@@ -49,21 +52,25 @@ export function disc({ pen }, [x, y], radius, fillStyle) {
 }
 
 /**
- * Writes beside a point of the screen, unless that would cover another label.
+ * Writes to the right of a point of the screen, unless that would cover another label. Near the
+ * edge it turns to the left, which the name of an area must not.
  * @param {MapView} map @param {Pair} point @param {string} text @param {string} fillStyle
  */
-export function label(map, [x, y], text, fillStyle, gapPx = 10) {
+export function label(map, [x, y], text, fillStyle, gapPx = 10, mayTurn = true) {
   if (x < -100 || y < 0 || x > map.width || y > map.height) return;
   const shown = text.length > 32 ? `${text.slice(0, 31)}…` : text;
-  const box = [x, y - 8, x + gapPx + map.pen.measureText(shown).width, y + 8];
+  const { width } = map.pen.measureText(shown);
+  const fits = x + gapPx + width <= map.width - (y < TOOLS_PX[1] ? TOOLS_PX[0] : 0);
+  const left = fits || !mayTurn ? x + gapPx : x - gapPx - width;
+  const box = [Math.min(x, left), y - 8, Math.max(x, left + width), y + 8];
   if (
     map.labelled.some((it) => it[0] < box[2] && box[0] < it[2] && it[1] < box[3] && box[1] < it[3])
   )
     return;
   map.labelled.push(box);
-  Object.assign(map.pen, { fillStyle, strokeStyle: colour("map"), lineWidth: 3 });
-  map.pen.strokeText(shown, x + gapPx, y);
-  map.pen.fillText(shown, x + gapPx, y);
+  Object.assign(map.pen, { fillStyle, strokeStyle: colour("map"), lineWidth: 7 });
+  map.pen.strokeText(shown, left, y);
+  map.pen.fillText(shown, left, y);
 }
 
 /**
@@ -118,6 +125,6 @@ export function drawZones(map) {
     const tint = colour(muted.has(name) ? "quiet" : "zone");
     area(map, rings, tint);
     if (right - left > 24)
-      label(map, [left, top - 10], muted.has(name) ? `${name} (muted)` : name, tint, 0);
+      label(map, [left, top - 10], muted.has(name) ? `${name} (muted)` : name, tint, 0, false);
   }
 }

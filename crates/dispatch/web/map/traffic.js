@@ -3,7 +3,7 @@
 import { Refusal, get, incidentLink } from "../api.js";
 import { button, h } from "../dom.js";
 import { clusterNow, on, watch } from "../live.js";
-import { KINDS, number, plural, span } from "../words.js";
+import { number, plural, sort, span } from "../words.js";
 import { MapView, project } from "./canvas.js";
 import { colour, disc, drawZones, label, mark } from "./layers.js";
 
@@ -132,12 +132,12 @@ export class TrafficMap extends MapView {
     const loudCount = marks.filter(([, section]) => section === "attention").length;
     const labels = [];
     // The list's first are drawn last, on top.
-    for (const [id, section, kind, size, lat, lon] of marks.toReversed()) {
+    for (const [id, section, kind, size, lat, lon, alert, concern] of marks.toReversed()) {
       if (!isLoud(section) && kind !== "crowd" && this.metresAPixel > STANDING_M_MAX) continue;
       const [x, y] = this.toScreen(project([lon, lat]));
       const isStanding = section === "attention" && kind === "stationary";
       const shown = isStanding ? "convoy" : kind;
-      const text = `${KINDS[kind]}${size > 1 ? ` of ${number(size)}` : ""}`;
+      const text = sort({ kind, alert, size, concern });
       const radius = kind === "crowd" ? 10 : loudCount > LABELS_MAX && isLoud(section) ? 3.5 : 6.5;
       this.pen.globalAlpha = isLoud(section) ? 1 : 0.6;
       mark(this, [x, y], shown, radius, section === "attention");

@@ -123,6 +123,7 @@ export function alertsPage(main, signal) {
   list.onpointermove = () => (movedAt = performance.now());
   /** @param {Partial<typeof place>} to */
   const go = (to) => {
+    if (to.section) rows.unpick();
     Object.assign(place, to);
     view.save();
     list.scrollTop = 0;
@@ -141,7 +142,7 @@ export function alertsPage(main, signal) {
     const whenEmpty = isFiltered
       ? "Nothing here matches the filters."
       : SECTIONS.find(([name]) => name === section)?.[2];
-    rows.show(incidents, whenEmpty ?? "");
+    rows.show(incidents, whenEmpty ?? "", counts[section] > incidents.length);
     fill(warned, warnings(forming, map));
     older.hidden = complete || section !== "attention";
     const end = offset + incidents.length;
@@ -171,6 +172,7 @@ export function alertsPage(main, signal) {
   };
   const refresh = watch(signal, (pulse) => pulse.revision, load);
   const filtered = () => {
+    rows.unpick();
     go({ offset: 0 });
     map.refresh();
   };

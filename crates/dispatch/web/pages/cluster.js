@@ -8,6 +8,7 @@ import { TrafficMap } from "../map/traffic.js";
 import { bytes, number, plural } from "../words.js";
 
 const REFRESH_MS = 2000;
+const CALLED_MAX = 32;
 const SLICES_SHOWN = 60;
 const REFUSALS = [
   ["late", "Their slice had closed"],
@@ -23,13 +24,19 @@ const sum = (values) => values.reduce((a, b) => a + b, 0);
 const figure = (name, value, isBad = false) =>
   h("div", "card figure", h("b", isBad ? "urgent" : "", value), name);
 
-/** Without a coordinator there is no status, but each node can be asked. @param {NodeStatus[]} all */
-async function rollCall(all) {
-  const known = all.filter(({ url }) => nodes.greeted.has(originOf(url)));
+/** Without a coordinator there is no status, but each node can be asked. @param {NodeStatus[]} seen */
+async function rollCall(seen) {
+  /** @type {{address: string, url: string}[]} */
+  let all = seen.length ? seen : await get("/console/nodes").catch(() => []);
+  if (!all.length) all = nodes.all.map((url) => ({ address: new URL(url).host, url }));
+  const known = all.slice(0, CALLED_MAX);
+  const isWhole = all.length > 1 || seen.length > 0;
   const answers = await Promise.all(known.map(({ url }) => answersAt(originOf(url))));
   const count = answers.filter(Boolean).length;
   return {
-    tiles: known.length ? [figure("nodes answer", `${count} of ${known.length}`, true)] : [],
+    tiles: isWhole
+      ? [figure("nodes answer", `${count} of ${known.length}`, true)]
+      : [h("p", "quiet", "This node cannot say which other nodes there are.")],
     rows: known.map(({ address }, index) =>
       tableRow([
         address,
@@ -148,7 +155,14 @@ function drawCells(map, { cells, nodes }) {
     const [[x, y], [x1]] = [map.toScreen(project(ring[0])), map.toScreen(project(ring[1]))];
     map.targets.push({ x: x + 16, y: y + 14, label: cell.owner });
     if (x1 - x > 40)
-      label(map, [x, y + 14], `${(100 * cell.share).toFixed(cell.share < 0.1 ? 1 : 0)}%`, tint, 7);
+      label(
+        map,
+        [x, y + 14],
+        `${(100 * cell.share).toFixed(cell.share < 0.1 ? 1 : 0)}%`,
+        tint,
+        7,
+        false,
+      );
   }
 }
 
@@ -179,6 +193,9 @@ export function clusterPage(main, signal) {
   };
   /** @param {Status} status */
   const show = (status) => {
+    // A coordinator that has just taken over has heard from nobody yet, not even from itself.
+    if (!status.nodes.some(({ address, up }) => up && address === status.coordinator))
+      return fill(problems, h("li", {}, "A new coordinator is still hearing from the nodes."));
     [shown, known] = [status, status.nodes];
     fill(
       problems,
@@ -205,7 +222,11 @@ export function clusterPage(main, signal) {
     tiles,
     section(
       "Nodes",
-      table(["Address", "State", "Positions/s", "Of the fleet", "Memory", "Disk free"], nodes),
+      table(
+        ["Address", "State", "Positions/s", "Of the fleet", "Memory", "Disk free"],
+        nodes,
+        "nodes",
+      ),
     ),
     section("From a slice's close to its alerts", times),
     section(

@@ -1,7 +1,7 @@
 // Inputs and hints that several pages share.
 
 import { get, may, vehicleLink } from "../api.js";
-import { fill, h, options } from "../dom.js";
+import { causeOf, fill, h, options } from "../dom.js";
 import { number } from "../words.js";
 
 const TYPING_MS = 250;
@@ -45,15 +45,20 @@ export function vehicleLinks(input) {
   const element = h("div", { className: "row wrap found", hidden: true });
   const show = async () => {
     const search = input.value.trim();
-    const none = { vehicles: [], total: 0 };
-    /** @type {{vehicles: {vehicle: string}[], total: number}} */
-    const found = search ? await get("/v1/vehicles", { search }).catch(() => none) : none;
+    /** @type {{vehicles: {vehicle: string}[], total: number, problem?: string}} */
+    let found = { vehicles: [], total: 0 };
+    if (search)
+      found = await get("/v1/vehicles", { search }).catch((error) => ({
+        ...found,
+        problem: causeOf(error),
+      }));
     if (search !== input.value.trim()) return;
+    const none = found.problem ? `Cannot search: ${found.problem}.` : "No such ID is reporting.";
     const ids = found.vehicles.slice(0, VEHICLES_SHOWN).map(({ vehicle }) => vehicle);
     element.hidden = !search;
     fill(
       element,
-      h("span", "quiet", ids.length ? "Reporting:" : "No such ID is reporting. Look up"),
+      h("span", "quiet", ids.length ? "Reporting:" : `${none} Look up`),
       (ids.length ? ids : [search]).map((id) => h("a", { href: vehicleLink(id) }, id)),
       found.total > ids.length &&
         h("span", "quiet", `and ${number(found.total - ids.length)} more`),

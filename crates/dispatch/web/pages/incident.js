@@ -52,6 +52,7 @@ const BECOMINGS = {
 function tell(what) {
   switch (what.type) {
     case "started": {
+      if (what.kind === "silent") return ["Found silent"];
       const size = what.size > 1 ? ` of ${number(what.size)}` : "";
       const parents = what.from.names.flatMap((id, index) => [
         index ? ", " : ", split from ",

@@ -21,9 +21,11 @@ export function logPage(main, signal) {
   const [rows, pager, from] = [h("tbody"), h("div", "row"), h("input", { type: "datetime-local" })];
   /** @type {number | null} The entry before the first that is shown. By default, the latest are. */
   let after = null;
+  /** The first entry that is not shown. */
+  let until = Infinity;
   /** @param {number | null} to */
-  const go = (to) => {
-    [after, from.value] = [to, ""];
+  const go = (to, before = Infinity) => {
+    [after, until, from.value] = [to, before, ""];
     refresh();
   };
   const load = async () => {
@@ -32,16 +34,21 @@ export function logPage(main, signal) {
       ? { from: new Date(from.value).toISOString() }
       : { after: Math.max(0, after ?? (await latest())) };
     /** @type {{entries: LogEntry[], last: number}} */
-    const { entries, last } = await get("/v1/log", { ...start, limit: PAGE_ROWS });
-    const [first, end] = [entries.at(0)?.number ?? last + 1, entries.at(-1)?.number ?? last];
+    const { entries: read, last } = await get("/v1/log", { ...start, limit: PAGE_ROWS });
+    const entries = read.filter(({ number }) => from.value || number < until);
+    // Entries expire, so a page that starts later than was asked is the oldest.
+    const first = entries.at(0)?.number ?? Math.min(until, last + 1);
+    const hasOlder = first > 1 && first <= (start.after ?? Infinity) + 1;
+    const end = entries.at(-1)?.number ?? first - 1;
     fill(
       rows,
       entries.toReversed().map(row),
-      !entries.length && tableRow(["Nothing is logged.", ""]),
+      !entries.length &&
+        tableRow([end < last ? "Nothing older is retained." : "Nothing is logged.", ""]),
     );
     pager.replaceChildren(
       ...(end < last ? [button("Newer", () => go(end + PAGE_ROWS < last ? end : null))] : []),
-      ...(first > 1 ? [button("Older", () => go(first - 1 - PAGE_ROWS))] : []),
+      ...(hasOlder ? [button("Older", () => go(first - 1 - PAGE_ROWS, first))] : []),
     );
   };
   const refresh = watch(signal, (pulse) => after === null && !from.value && pulse.published, load);

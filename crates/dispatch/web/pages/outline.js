@@ -1,8 +1,7 @@
 // Draws a new zone, or renames and reshapes one.
 
-import { send } from "../api.js";
+import { amend, get, isSame } from "../api.js";
 import { button, draft, field, form, h, remembered } from "../dom.js";
-import { live } from "../live.js";
 import { unproject } from "../map/canvas.js";
 import { area, colour, disc, ringsOf } from "../map/layers.js";
 
@@ -27,7 +26,14 @@ function cheapestPlace(ring, added) {
   return costs.indexOf(Math.min(...costs)) + 1;
 }
 
-/** @typedef {{mode: keyof HINTS | "", old: string, steps: Pair[][]}} Work Each step is all the corners. */
+/** The zone of a name, as the cluster has it now. @param {string} name */
+async function savedZone(name) {
+  /** @type {{features: Zone[]}} */
+  const { features } = await get("/v1/zones");
+  return features.find((zone) => zone.properties.name === name);
+}
+
+/** @typedef {{mode: keyof HINTS | "", old: string, steps: Pair[][]}} Work Each step is all the corners, and the first is as the zone was. */
 
 export class OutlineEditor {
   /** @type {{value: Work, save: () => void}} */
@@ -128,14 +134,35 @@ export class OutlineEditor {
     const isReshaped = work.steps.length > 1 || !work.old;
     if (isReshaped && corners.length < 3)
       throw new Error("Click at least three corners on the map.");
-    const isTaken = live.zones.some((zone) => zone.properties.name === name);
-    if (!work.old && isTaken && !confirm(`Replace ${name}?`)) return;
+    const checkOld = async () => {
+      const zone = await savedZone(work.old);
+      if (!zone) throw new Error(`Not saved: a colleague has renamed or deleted ${work.old}.`);
+      if (
+        isReshaped &&
+        !isSame(
+          ringsOf(zone).map((ring) => ring.slice(0, -1)),
+          [work.steps[0]],
+        )
+      )
+        throw new Error(`Not saved: a colleague has redrawn ${work.old}. Edit it again.`);
+    };
+    let mayReplace = false;
+    const checkNew = async () => {
+      if (mayReplace || !(await savedZone(name))) return;
+      mayReplace = confirm(`Replace ${name}?`);
+      if (!mayReplace) throw new Error(`Not saved: there is a zone named ${name}.`);
+    };
     if (work.old && work.old !== name) {
-      await send("PATCH", zonePath(work.old), { name });
+      await amend(() => checkOld().then(() => ["PATCH", zonePath(work.old), { name }]));
       work.old = name;
+      this.#work.save();
     }
     const coordinates = [[...corners, ...corners.slice(0, 1)].map(unproject)];
-    if (isReshaped) await send("PUT", zonePath(name), { type: "Polygon", coordinates });
+    const check = work.old ? checkOld : checkNew;
+    if (isReshaped)
+      await amend(() =>
+        check().then(() => ["PUT", zonePath(name), { type: "Polygon", coordinates }]),
+      );
     this.#begin("", "", []);
   }
 }

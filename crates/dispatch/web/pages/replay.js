@@ -139,12 +139,13 @@ export class Replay {
 
   /**
    * Loads the half hour from an instant. By default that is the time around the alert, or the
-   * latest half hour if the incident has been open for longer than that covers.
+   * latest half hour if the incident has been open for longer than that covers. A silence has
+   * nothing to show there.
    * @param {number} [from]
    */
   async load(from) {
     const [epoch, askedAt] = [++this.#epoch, clusterNow()];
-    if (this.incident && !this.incident.ended) {
+    if (this.incident && !this.incident.ended && this.incident.kind !== "silent") {
       const isOld = askedAt - Date.parse(this.incident.raised) > STEP_MS - LEAD_MS_MAX;
       from ??= isOld ? askedAt - STEP_MS : undefined;
     }

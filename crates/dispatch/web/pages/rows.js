@@ -52,13 +52,17 @@ function description(incident) {
 /** A row that is updated in place, so that its controls keep the focus while its incident moves. */
 class Row {
   box = h("input", { type: "checkbox", ariaLabel: "Pick", hidden: !may("dispatch") });
+  #age = h("time");
   #parts = [h("div", "rank"), h("div", "about"), h("div", "side")];
   element = h("li", "incident", h("div", "sign", this.#parts[0], this.box), this.#parts.slice(1));
 
   /** @param {Summary} incident @param {() => void} refresh @param {TrafficMap} [map] */
   constructor(incident, refresh, map) {
     this.incident = incident;
-    const acknowledge = () => act(this.incident, "acknowledged").finally(refresh);
+    const acknowledge = () =>
+      act(this.incident, "acknowledged")
+        .then(() => (this.box.checked = false))
+        .finally(refresh);
     const locate = () => map?.fit([project([this.incident.lon, this.incident.lat])], 2500);
     this.buttons = () => [
       map && button("Map", locate, "small"),
@@ -74,23 +78,27 @@ class Row {
   /** @param {Summary} incident */
   show(incident) {
     const [rank, about, side] = this.#parts;
-    const age = span(Math.max(clusterNow() - Date.parse(incident.raised), 60_000));
     this.incident = incident;
     this.element.classList.toggle("over", Boolean(incident.ended));
     fill(rank, symbol(look(incident)), priorityBadge(incident));
     fill(about, description(incident));
-    fill(
-      side,
-      h("time", { title: clock(incident.raised) }, `${age} ago`),
-      h("div", "row", this.buttons()),
-    );
+    this.renewAge();
+    fill(side, this.#age, h("div", "row", this.buttons()));
     return this.element;
+  }
+
+  renewAge() {
+    const { raised } = this.incident;
+    this.#age.title = clock(raised);
+    fill(this.#age, `${span(Math.max(clusterNow() - Date.parse(raised), 60_000))} ago`);
   }
 }
 
 export class IncidentList {
   /** @type {Map<string, Row>} */
   #rows = new Map();
+  /** @type {Row[]} Those that were ticked when they moved to another page. */
+  #elsewhere = [];
   #all = h("input");
   #deeds = h("div", "row");
   bar = h(
@@ -108,59 +116,82 @@ export class IncidentList {
     this.element.onchange = () => this.#offer();
     this.#all.onchange = () => {
       this.#rows.forEach((row) => (row.box.checked = this.#all.checked));
+      if (!this.#all.checked) this.#elsewhere = [];
       this.#offer();
     };
   }
 
+  renewAges() {
+    this.#rows.forEach((row) => row.renewAge());
+  }
+
   #picked() {
-    return [...this.#rows.values()].filter((row) => row.box.checked);
+    return [...this.#rows.values(), ...this.#elsewhere].filter((row) => row.box.checked);
+  }
+
+  unpick() {
+    this.#picked().forEach((row) => (row.box.checked = false));
+    this.#offer();
   }
 
   /** Acts on those that are still as they were shown. @param {State} state */
   async #act(state) {
     const rows = this.#picked().filter((row) => row.incident.state !== state);
     const shown = rows.map(({ incident }) => incident);
-    let count = 0;
+    let [count, isCounted] = [0, true];
     for (const if_state of new Set(shown.map((it) => it.state))) {
       const ids = shown.filter((it) => it.state === if_state).map((it) => it.id);
       while (ids.length) {
         const action = { state, if_state, by: ownName() };
         const body = { incidents: ids.splice(0, PICKED_MAX), action };
-        count += (await send("POST", "/v1/actions", body)).actions.length;
+        /** @type {{actions: Action[]} | null} */
+        const answer = await send("POST", "/v1/actions", body);
+        count += answer?.actions.filter((it) => !it.note_only).length ?? 0;
+        isCounted &&= Boolean(answer);
       }
     }
-    this.#rows.forEach((row) => (row.box.checked = false));
     const others = count < rows.length ? `. Colleagues had acted on ${rows.length - count}` : "";
-    toast(`${DEEDS[state]} ${plural(count, "incident")}${others}`);
-    this.#offer();
+    const told = isCounted
+      ? `${plural(count, "incident")}${others}`
+      : "those that no colleague had acted on";
+    toast(`${DEEDS[state]} ${told}`);
+    this.unpick();
     this.refresh();
   }
 
   #offer() {
     const states = this.#picked().map((row) => row.incident.state);
+    const away = this.#elsewhere.filter((row) => row.box.checked).length;
     /** @param {string} verb @param {State} state */
     const offer = (verb, state) => {
       const count = states.filter((it) => it !== state).length;
       return count > 0 && button(`${verb} ${count}`, () => this.#act(state), "small");
     };
     this.bar.hidden = !this.#rows.size || !may("dispatch");
-    this.#all.checked = states.length > 0 && states.length === this.#rows.size;
+    this.#all.checked =
+      states.length > 0 && [...this.#rows.values()].every((row) => row.box.checked);
     this.#all.indeterminate = states.length > 0 && !this.#all.checked;
     fill(
       this.#deeds,
       !states.includes("resolved") && offer("Acknowledge", "acknowledged"),
       offer("Resolve", "resolved"),
+      away > 0 && h("span", "quiet", `${away} not on this page`),
     );
   }
 
-  /** @param {Summary[]} incidents @param {string} whenEmpty */
-  show(incidents, whenEmpty) {
-    const rowOf = (/** @type {Summary} */ it) =>
-      this.#rows.get(it.id) ?? new Row(it, this.refresh, this.map);
-    this.#rows = new Map(incidents.map((it) => [it.id, rowOf(it)]));
+  /** @param {Summary[]} incidents @param {string} whenEmpty @param {boolean} hasOtherPages */
+  show(incidents, whenEmpty, hasOtherPages = false) {
+    const picked = this.#picked();
+    const known = new Map([...this.#rows.values(), ...picked].map((row) => [row.incident.id, row]));
+    // An alert that is raised again during a search may come twice, and the first is the later.
+    const latest = new Map(incidents.toReversed().map((it) => [it.id, it]));
+    const shown = incidents.filter((it) => latest.get(it.id) === it);
+    const rows = shown.map((it) => known.get(it.id) ?? new Row(it, this.refresh, this.map));
+    this.#rows = new Map(shown.map((it, index) => [it.id, rows[index]]));
+    this.#elsewhere = picked.filter((row) => hasOtherPages && !latest.has(row.incident.id));
     fill(
       this.element,
-      [...new Map(incidents.map((it) => [it.id, it])).values()].map((it) => rowOf(it).show(it)),
+      rows.map((row, index) => row.show(shown[index])),
       !incidents.length && whenEmpty && h("li", "empty", whenEmpty),
     );
     this.#offer();

@@ -2,6 +2,7 @@
 
 import { json } from "../api.js";
 import { button, causeOf, draft, field, fill, form, h, options } from "../dom.js";
+import { on } from "../live.js";
 import { KINDS, clock, plural } from "../words.js";
 import { readOnlyHint, tagField, vehicleLinks } from "./fields.js";
 import { IncidentList } from "./rows.js";
@@ -25,6 +26,7 @@ export class Results {
   /** @param {AbortSignal} signal */
   constructor(signal) {
     signal.addEventListener("abort", () => this.#run++);
+    on("pulse", signal, () => this.#list.renewAges());
   }
 
   /**

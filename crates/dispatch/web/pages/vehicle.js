@@ -1,6 +1,6 @@
 // One vehicle: where it is, its tags, its last refusal, its alerts, and its track at any time.
 
-import { get, may, nodes, once, send } from "../api.js";
+import { changedFields, get, may, nodes, once, send } from "../api.js";
 import { button, chip, definitions, download, field, fill, form, h, tick, toast } from "../dom.js";
 import { clusterNow, watch } from "../live.js";
 import { clock, motionWords, span, whereabouts } from "../words.js";
@@ -11,6 +11,9 @@ import { Results } from "./search.js";
 /** How long its alerts are searched for before the dispatcher is asked whether to go further back. */
 const SEARCH_MS = 2000;
 const ANSWER_MS_MAX = 2500;
+
+/** @param {string} vehicle @returns {Promise<VehicleDetail>} */
+const detailOf = (vehicle) => get(`/console/vehicle/id-${encodeURIComponent(vehicle)}`);
 
 /** Each node remembers only its own refusals. @param {string} vehicle */
 async function lastRefusal(vehicle) {
@@ -28,12 +31,15 @@ async function lastRefusal(vehicle) {
 }
 
 /** @param {VehicleDetail} detail @param {Refused | undefined} refusal */
-function heading({ vehicle, tags, last_fix: fix, motion, zones }, refusal) {
+function heading({ vehicle, tags, last_fix: fix, unseen_since, motion, zones }, refusal) {
   const age = fix && span(clusterNow() - Date.parse(fix.time));
+  const unseen = unseen_since
+    ? `Not since ${clock(unseen_since)}. Looking further back…`
+    : "No position of it is retained";
   return [
     h("h1", {}, vehicle, tags.watched && chip("Watched", "warn")),
     definitions([
-      ["Last seen", fix ? `${clock(fix.time)}, ${age} ago` : "Not in the last hour"],
+      ["Last seen", fix ? `${clock(fix.time)}, ${age} ago` : unseen],
       ["Place", fix && whereabouts({ ...fix, zones })],
       ["Moving", motion && motionWords(motion).join(", ")],
       ["Owner", tags.owner],
@@ -49,7 +55,9 @@ function tagsForm({ vehicle, tags }, refresh) {
   const watched = h("input", { checked: tags.watched });
   const save = async () => {
     const row = { owner: owner.value.trim(), cargo: cargo.value.trim(), watched: watched.checked };
-    await send("POST", "/v1/tags", [{ vehicle, ...row }]);
+    const changed = changedFields(tags, row, (await detailOf(vehicle)).tags);
+    await send("POST", "/v1/tags", [{ vehicle, ...changed }]);
+    Object.assign(tags, row);
     toast("Tags saved");
     refresh();
   };
@@ -63,7 +71,7 @@ function tagsForm({ vehicle, tags }, refresh) {
 /** @type {Page} */
 export function vehiclePage(main, signal, vehicle) {
   const name = encodeURIComponent(vehicle);
-  const [replay, results] = [new Replay(`/console/track/${name}`, signal), new Results(signal)];
+  const [replay, results] = [new Replay(`/console/track/id-${name}`, signal), new Results(signal)];
   const [head, tagging, from] = [
     h("div", "stack"),
     h("div"),
@@ -71,18 +79,16 @@ export function vehiclePage(main, signal, vehicle) {
   ];
   const load = async () => {
     /** @type {[VehicleDetail, Refused | undefined]} */
-    const [detail, refusal] = await Promise.all([
-      get(`/v1/vehicles/${name}`),
-      lastRefusal(vehicle),
-    ]);
+    const [detail, refusal] = await Promise.all([detailOf(vehicle), lastRefusal(vehicle)]);
     fill(head, heading(detail, refusal));
     if (!tagging.firstChild && may("dispatch")) tagging.append(tagsForm(detail, refresh));
+    if (detail.unseen_since && !replay.until) return;
     await (replay.until
       ? replay.extend()
       : replay.loadUntil(Date.parse(detail.last_fix?.time ?? "") || clusterNow()));
   };
   const refresh = watch(signal, (pulse) => pulse.published, load);
-  results.start({ vehicle, whole_id: "true" }, SEARCH_MS);
+  results.start({ member: vehicle }, SEARCH_MS);
   const save = () => {
     const query = { vehicle, from: Math.floor(replay.from), until: Math.floor(replay.until) };
     return download("/v1/export", query, `${vehicle}.csv`);

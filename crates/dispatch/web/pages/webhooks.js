@@ -1,6 +1,6 @@
 // The webhooks: their progress, and a form that adds or edits one.
 
-import { get, json, send } from "../api.js";
+import { amend, changedFields, differing, get, json, send } from "../api.js";
 import {
   button,
   chip,
@@ -113,9 +113,9 @@ function filterFields(
 }
 
 /**
- * An edit changes only what the form shows.
+ * An edit changes only what its user has changed.
  * @param {AbortSignal} signal @param {Webhook | undefined} old
- * @param {(name: string, change: object) => Promise<() => void>} save gives what to do next
+ * @param {(name: string, shown: object, typed: object) => Promise<() => void>} save gives what to do next
  */
 function webhookForm(signal, old, save) {
   const name = h("input", { required: true, value: old?.name ?? "", readOnly: Boolean(old) });
@@ -125,14 +125,16 @@ function webhookForm(signal, old, save) {
   const parallel = h("input", { type: "number", min: "1", max: "64", required: true });
   parallel.valueAsNumber = old?.parallel ?? 1;
   const filter = filterFields(signal, old?.filter ?? {});
+  const typed = () => ({ url: url.value, parallel: parallel.valueAsNumber, ...filter.read() });
+  const shown = old ? { ...old, ...old.filter } : {};
+  const untouched = old ? typed() : {};
   const submit = async () => {
-    const change = {
-      url: url.value === old?.url ? undefined : url.value,
-      parallel: parallel.valueAsNumber,
-      filter: filter.read(),
-    };
+    // The form may put a filter's lists in another order.
+    const values = differing(typed(), untouched);
     element.inert = true;
-    const show = await save(name.value.trim(), change).finally(() => (element.inert = false));
+    const show = await save(name.value.trim(), shown, values).finally(
+      () => (element.inert = false),
+    );
     drafts.forEach((it) => Object.assign(it, { value: "" }).dispatchEvent(new Event("input")));
     show();
   };
@@ -145,21 +147,45 @@ function webhookForm(signal, old, save) {
   return element;
 }
 
+/**
+ * The request that adds a webhook, or changes some of its fields.
+ * @param {string} name @param {object | undefined} shown none, if it is new @param {object} typed
+ * @returns {Promise<[string, string, object]>}
+ */
+async function saving(name, shown, typed) {
+  /** @type {{webhooks: Webhook[]}} */
+  const { webhooks } = await get("/v1/webhooks");
+  const saved = webhooks.find((webhook) => webhook.name === name);
+  if (saved && !shown)
+    throw new Error(`There is a webhook named ${name}. Edit that, or choose another name.`);
+  if (shown && !saved) throw new Error(`Not saved: a colleague has deleted ${name}.`);
+  const { url, parallel, ...filter } = changedFields(shown ?? {}, typed, {
+    ...saved,
+    ...saved?.filter,
+  });
+  return [shown ? "PATCH" : "PUT", webhookPath(name), { url, parallel, filter }];
+}
+
 /** @param {AbortSignal} signal */
 export function webhookSettings(signal) {
   const [rows, editor] = [h("tbody"), h("div")];
   const secret = h("p", { className: "hint secret", hidden: true });
-  const list = Object.assign(table(["Endpoint", "State", "Delivered", ""], rows), { hidden: true });
+  const list = Object.assign(table(["Endpoint", "State", "Delivered", ""], rows, "webhooks"), {
+    hidden: true,
+  });
   /** @type {Webhook[]} */
   let webhooks = [];
+  /** The webhook whose secret is shown. */
+  let secretOf = "";
   /** Shows the form for a webhook, or for a new one. @param {string} [edited] */
   const edit = (edited) => {
     const old = webhooks.find((webhook) => webhook.name === edited);
-    const element = webhookForm(signal, old, async (name, change) => {
-      if (!old && webhooks.some((webhook) => webhook.name === name))
-        throw new Error(`There is a webhook named ${name}. Edit that, or choose another name.`);
-      const answer = await send(old ? "PATCH" : "PUT", webhookPath(name), change);
-      const code = h("code", {}, answer.secret);
+    const element = webhookForm(signal, old, async (name, shown, typed) => {
+      const answer = await amend(() => saving(name, old && shown, typed));
+      // The answer that had the secret may have been lost.
+      const signing = old ? "" : (answer ?? (await send("PATCH", webhookPath(name), {}))).secret;
+      secretOf = name;
+      const code = h("code", {}, signing);
       fill(secret, `Give the receiver of ${name} this signing secret: `, code);
       secret.hidden = Boolean(old);
       if (old) toast(`Saved ${name}`);
@@ -172,7 +198,12 @@ export function webhookSettings(signal) {
     if (old || isShown) element.querySelector("input")?.focus({ preventScroll: !old });
   };
   const load = async () => {
+    const shownBefore = secretOf;
     ({ webhooks } = await get("/v1/webhooks"));
+    if (secretOf === shownBefore && !webhooks.some(({ name }) => name === secretOf)) {
+      [secret.hidden, secretOf] = [true, ""];
+      fill(secret);
+    }
     list.hidden = !webhooks.length;
     fill(
       rows,

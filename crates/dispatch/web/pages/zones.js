@@ -55,7 +55,7 @@ function newMute(signal) {
   // No zone has these names, since a name has no line break.
   const [VEHICLES, TAG] = ["\nvehicles", "\ntag"];
   const vehicles = draft("mute-vehicles", h("textarea", { rows: 2, required: true }));
-  const [what, tag] = [h("select"), tagField("watched", "Choose a tag")];
+  const [what, tag] = [h("select", { required: true }), tagField("watched", "Choose a tag")];
   const list = field("Vehicles, one a line or with commas between", vehicles);
   const show = () => {
     vehicles.disabled = list.hidden = what.value !== VEHICLES;
@@ -63,14 +63,19 @@ function newMute(signal) {
   };
   what.onchange = show;
   on("rules", signal, () => {
+    const chosen = what.options.length ? what.value : VEHICLES;
+    const names = live.zones.map(({ properties }) => properties.name);
+    const isGone = ![VEHICLES, TAG, ...names].includes(chosen);
     fill(
       what,
+      isGone && options([["", "That zone is gone. Choose again"]]),
       options([
         [VEHICLES, "Some vehicles"],
         [TAG, "All that have a tag"],
       ]),
-      options(live.zones.map(({ properties: { name } }) => [name, `Zone: ${name}`])),
+      options(names.map((name) => [name, `Zone: ${name}`])),
     );
+    what.value = isGone ? "" : chosen;
     show();
   });
   const listed = () =>
@@ -91,7 +96,7 @@ function newMute(signal) {
 /** Saves all of a file's polygons, or none. @param {File} file */
 async function importZones(file) {
   const name = file.name.replace(/\.[^.]*$/, "");
-  /** @param {string} [replace] @returns {Promise<{saved: number, skipped: number}>} */
+  /** @param {string} [replace] @returns {Promise<{saved: number, skipped: number} | null | false>} */
   const post = (replace) =>
     json("/v1/zones", {
       method: "POST",
@@ -101,8 +106,9 @@ async function importZones(file) {
     });
   const answer = await post().catch((error) => {
     if (!(error instanceof Refusal && error.status === 412)) throw error;
-    return confirm(`${error.message.split(";")[0]}. Replace?`) ? post("true") : null;
+    return confirm(`${error.message.split(";")[0]}. Replace?`) && post("true");
   });
+  if (answer === null) toast("Imported the zones");
   if (!answer) return;
   const skipped = `, and skipped ${plural(answer.skipped, "feature")} with no polygon`;
   toast(`Imported ${plural(answer.saved, "zone")}${answer.skipped ? skipped : ""}`);
@@ -111,7 +117,9 @@ async function importZones(file) {
 /** @param {File} file */
 async function importTags(file) {
   const options = { method: "POST", body: file, type: "text/csv", timeoutMs: IMPORT_TIMEOUT_MS };
-  const { rows, tagged, watched } = await json("/v1/tags", options);
+  const answer = await json("/v1/tags", options);
+  if (!answer) return toast("Imported the tags");
+  const { rows, tagged, watched } = answer;
   const now = `${plural(tagged, "vehicle")} tagged, ${number(watched)} watched`;
   toast(`Imported ${plural(rows, "row")}. Now ${now}`);
 }
@@ -220,7 +228,7 @@ export function zonesPage(main, signal) {
       rows(
         found,
         (zone) => zoneRow(zone, map, muted.has(zone.properties.name), tools?.editor),
-        "No zones.",
+        live.hasRules ? "No zones." : "The zones have not been read yet.",
       ),
     );
     fill(
@@ -228,7 +236,7 @@ export function zonesPage(main, signal) {
       rows(
         inForce.filter((mute) => [mute.zone, mute.tag, ...mute.vehicles].some(matches)),
         muteRow,
-        "No mutes.",
+        live.hasRules ? "No mutes." : "The mutes have not been read yet.",
       ),
     );
   };

@@ -1,4 +1,4 @@
-//! A cluster in memory, of which the tests publish the slices. It has no fixes.
+//! A cluster in memory, of which the tests publish the slices.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use crate::Dispatch;
 
 pub const FIRST: Slice = 180_000_000;
+pub const HOUR: Slice = 360;
 const PAGE_SLICES: Slice = 60;
 
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub struct Stored {
     rosters: BTreeMap<Slice, Arc<Roster>>,
     ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
     pub records: BTreeMap<String, Record>,
+    pub fixes: BTreeMap<Vehicle, Vec<Fix>>,
     changes: u64,
     pub pages_read: usize,
 }
@@ -55,6 +57,11 @@ impl Memory {
             stored.slices.insert(slice, Arc::new(SliceEvents { slice, events }));
         }
         self.published.send_replace(slice);
+    }
+
+    /// Publishes one event so many slices after the first. Its incident is born in the next after that.
+    pub fn tell(&self, slices: Slice, event: Event) {
+        self.publish(FIRST + slices, vec![of_first(event)]);
     }
 
     /// A node on which a console stays open.
@@ -96,8 +103,18 @@ impl Stored {
     }
 }
 
+/// Makes it the event of an incident that is born in the first slice published.
+pub fn of_first(mut event: Event) -> Event {
+    match &mut event {
+        Event::Group(event) => event.id.born = FIRST + 1,
+        Event::Trip(event) => event.since = FIRST + 1,
+        Event::Warning(_) => {}
+    }
+    event
+}
+
 fn lacking<T>() -> Result<T> {
-    Err(ServiceError::Unavailable("this cluster has no fixes".into()))
+    Err(ServiceError::Unavailable("a cluster in memory cannot do that".into()))
 }
 
 #[async_trait::async_trait]
@@ -205,11 +222,16 @@ impl Service for Memory {
 
     async fn tracks(
         &self,
-        _: Vec<Vehicle>,
-        _: Millis,
-        _: Millis,
+        vehicles: Vec<Vehicle>,
+        from_ms: Millis,
+        until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        Ok(Vec::new())
+        let mut tracks = self.stored.lock().fixes.clone();
+        tracks.retain(|vehicle, fixes| {
+            fixes.retain(|fix| (from_ms..until_ms).contains(&fix.time_ms));
+            vehicles.contains(vehicle)
+        });
+        Ok(Vec::from_iter(tracks))
     }
 
     async fn admit(&self, _: Source<'_>, _: usize) -> Result<Ticket> {

@@ -1,5 +1,6 @@
 mod memory;
 mod rebuilt;
+mod stories;
 
 use convoy_core::Kind::{Convoy, Crowd, Stationary};
 use convoy_core::TripEventType::{PaceStarted, RouteEnded, RouteStarted};

@@ -10,7 +10,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::memory::{FIRST, Memory, Node};
+use super::memory::{FIRST, HOUR, Memory, Node, of_first};
 use crate::actions::{Action, NewAction};
 use crate::board::query::{Filter, Listing, Section};
 use crate::board::{Board, catch_up};
@@ -20,7 +20,6 @@ use crate::testing::*;
 use crate::triage::assessment::{Assessment, Silence};
 use crate::{ledger, store};
 
-const HOUR: Slice = 360;
 const SECTIONS: [Section; 5] = [
     Section::Attention,
     Section::Acknowledged,
@@ -239,18 +238,10 @@ async fn a_rebuilt_board_equals_one_that_followed_ten_random_hours() {
     }
 }
 
-/// An event of the group that was born in the first slice.
-fn of_first(mut event: Event) -> Event {
-    if let Event::Group(event) = &mut event {
-        event.id.born = FIRST + 1;
-    }
-    event
-}
-
 #[tokio::test(start_paused = true)]
 async fn an_alert_in_the_middle_of_a_life_of_weeks_is_not_skipped() {
     let (cluster, id, day) = (Memory::new(), format!("{}-a0", FIRST + 1), 24 * HOUR);
-    cluster.publish(FIRST + 1, vec![of_first(starts("a", Kind::Stationary, ROAD))]);
+    cluster.tell(1, starts("a", Kind::Stationary, ROAD));
     let turn = |was, kind| vec![of_first(turns("a", was, kind, ROAD))];
     cluster.publish(FIRST + 6 * day, turn(Kind::Stationary, Kind::Convoy));
     cluster.publish(FIRST + 6 * day + 9, turn(Kind::Convoy, Kind::Stationary));
@@ -302,7 +293,7 @@ async fn an_open_silence_outlasts_a_stop_of_hours() {
 async fn an_action_counts_although_its_node_had_not_yet_read_the_alert() {
     let (cluster, id) = (Memory::new(), format!("{}-a0", FIRST + 1));
     let node = cluster.node(false);
-    cluster.publish(FIRST + 1, vec![of_first(starts("a", Kind::Stationary, ROAD))]);
+    cluster.tell(1, starts("a", Kind::Stationary, ROAD));
     node.settle().await;
     let concern = Some(crate::triage::assessment::Concern::Gathering);
     enter(
@@ -321,7 +312,7 @@ async fn an_action_counts_although_its_node_had_not_yet_read_the_alert() {
 #[tokio::test(start_paused = true)]
 async fn notes_leave_one_small_pin_and_a_late_board_has_them_all() {
     let (cluster, id) = (Memory::new(), format!("{}-a0", FIRST + 1));
-    cluster.publish(FIRST + 1, vec![of_first(starts("a", Kind::Stationary, ROAD))]);
+    cluster.tell(1, starts("a", Kind::Stationary, ROAD));
     let (node, note) = (cluster.node(false), "n".repeat(1_000));
     for state in [None, Some("resolved"), None, Some("new"), Some("acknowledged"), None] {
         node.act(&[&id], json!({ "state": state, "note": note })).await;
@@ -362,7 +353,7 @@ async fn an_alert_that_closed_under_a_mute_stays_muted_when_the_mute_is_forgotte
     for (slice, event) in
         [(1, starts("a", Kind::Convoy, DEPOT)), (2, ends("a", Kind::Convoy, DEPOT))]
     {
-        cluster.publish(FIRST + slice, vec![of_first(event)]);
+        cluster.tell(slice, event);
         sleep(Duration::from_secs(5)).await;
     }
     cluster.publish(FIRST + 20, Vec::new());

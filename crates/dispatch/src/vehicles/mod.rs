@@ -1,24 +1,24 @@
 //! `/v1/vehicles`: finding a vehicle, and where it is and has been.
 
+pub mod last_seen;
+
 use std::ops::Range;
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Params, Time, scope};
-use convoy_core::{Fix, Millis, Vehicle, check_vehicle};
+use convoy_core::{Fix, Millis, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
 use convoy_service::Phrase;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use self::last_seen::LastSeen;
 use crate::Shared;
 use crate::incidents::{export, replay};
-use crate::input::{NAME_BYTES_MAX, Named, check_length, stamp};
+use crate::input::{Named, check_length, stamp};
 use crate::tags::Tagged;
 use crate::triage::facts::{self, Motion};
-
-/// How far back the last fix is looked for, in steps: memory has the first.
-const LOOK_BACKS_MS: [Millis; 3] = [90_000, 600_000, 3_600_000];
 
 #[derive(Serialize, ToSchema)]
 pub struct LastFix {
@@ -64,7 +64,7 @@ pub async fn search(
     dispatch: Shared,
     Params(VehiclesQuery { search }): Params<VehiclesQuery>,
 ) -> Result<Json<VehiclesFound>, ApiError> {
-    check_length("search", &search, NAME_BYTES_MAX)?;
+    check_length("search", &search, VEHICLE_BYTES_MAX)?;
     let found = dispatch.service.vehicles_named(Phrase::new(&search));
     let found = dispatch.history.in_turn(found).await?;
     let vehicles = found.vehicles.into_iter();
@@ -76,8 +76,11 @@ pub async fn search(
 pub struct VehicleDetail<'a> {
     vehicle: &'a str,
     tags: Tagged<'a>,
-    /// None if it has not reported for an hour.
+    /// None if no fix of it is retained, or if `unseen_since` is given.
     last_fix: Option<LastFix>,
+    /// How far back its last fix has been looked for, if that is unfinished. Ask again to go on.
+    #[schema(value_type = Option<String>)]
+    unseen_since: Option<Timestamp>,
     /// At that fix.
     motion: Option<Motion>,
     zones: Vec<String>,
@@ -97,20 +100,18 @@ pub async fn get(
     Named(id): Named,
 ) -> Result<Response, ApiError> {
     let (service, vehicles) = (&*dispatch.service, [checked(&id)?]);
-    let (now_ms, ahead_ms) = (service.now_ms(), service.charter()?.settings.ahead_ms_max);
-    let mut tracks = facts::Tracks::new();
-    for look_back_ms in LOOK_BACKS_MS {
-        if tracks.values().all(Vec::is_empty) {
-            let read = service.tracks(vehicles.to_vec(), now_ms - look_back_ms, now_ms + ahead_ms);
-            tracks = dispatch.history.in_turn(read).await?.into_iter().collect();
-        }
-    }
+    let (tracks, unseen_since) = match last_seen::find(&dispatch, &vehicles[0]).await? {
+        LastSeen::At(tracks) => (tracks, None),
+        LastSeen::NotSince(time_ms) => (facts::Tracks::new(), Some(stamp(time_ms))),
+        LastSeen::Never => (facts::Tracks::new(), None),
+    };
     let (rules, last) =
         (dispatch.rules.current(service).await?, tracks.values().flatten().last().copied());
     let detail = VehicleDetail {
         vehicle: &id,
         tags: rules.tags.of(&id),
         last_fix: last.map(LastFix::from),
+        unseen_since,
         motion: last.and_then(|fix| facts::motion(&tracks, &vehicles, fix.time_ms)),
         zones: last.map(|fix| rules.zones_at(fix.point)).unwrap_or_default(),
     };

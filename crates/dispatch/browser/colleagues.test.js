@@ -1,0 +1,278 @@
+// Forms that go stale while a colleague works, answers that are lost, and what a page may claim.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Cluster, Fleet, PORT, eventually, five, handsOn, openBrowser, square } from "./support.js";
+
+const cluster = new Cluster();
+after(async () => {
+  await browser.close();
+  await fleet.stop();
+  await cluster.stop();
+});
+await cluster.up(...`--nodes 3 --port ${PORT + 25} --clock-speed 8 --duration-ms 20000`.split(" "));
+const { url } = cluster.nodes[0];
+const fleet = new Fleet(cluster);
+const { browser, page, faults } = await openBrowser();
+const { click, counted } = handsOn(page);
+const LONG_ID = "x".repeat(110);
+
+/** @param {string} prefix @param {number} count @param {number} north */
+function addConvoys(prefix, count, north) {
+  const fromS = fleet.seconds;
+  for (let number = 0; number < count; number++)
+    fleet.add(five(`${prefix}${number}-`), (s) => [15 * (s - fromS), north + 1000 * number]);
+}
+addConvoys("early", 45, 0);
+fleet.add(five("CaseX"), (s) => [15 * s, -5000]);
+[LONG_ID, ".", ".."].forEach((id, index) => fleet.add([id], (s) => [15 * s, -9000 - 999 * index]));
+
+/** @param {string} name */
+async function open(name) {
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goto("about:blank");
+  await page.goto(`${url}/#/${name}`);
+}
+/** @param {string | RegExp} text */
+const told = (text) => page.getByRole("status").getByText(text).waitFor();
+/** @param {string} target */
+const read = (target) => cluster.ask("GET", target);
+/** @returns {Promise<LogEntry[]>} */
+const logged = async () => (await read("/v1/log")).entries;
+
+/**
+ * Has a colleague act between the page's next write and the node that takes it.
+ * @param {string} path @param {() => Promise<unknown>} deed
+ */
+async function comeBetween(path, deed) {
+  let isDone = false;
+  await page.route(`**${path}`, async (route) => {
+    if (route.request().method() !== "GET" && !isDone) {
+      isDone = true;
+      await deed();
+    }
+    await route.fallback();
+  });
+}
+
+/** Lets the page's next write be made, and loses the answer. @param {string} path */
+async function loseAnswer(path) {
+  let isLost = false;
+  await page.route(`**${path}`, async (route) => {
+    if (route.request().method() === "GET" || isLost) return route.fallback();
+    isLost = true;
+    assert((await route.fetch()).ok());
+    await route.abort();
+  });
+}
+
+test("two admins who save different priorities keep both, and a clash is refused", async () => {
+  await cluster.ask("PUT", "/v1/zones/port", square([0, -90_000]));
+  await open("settings");
+  await page.getByLabel("An empty road").fill("7");
+  const theirs = { watched: 99, risk_zones: ["port"] };
+  await comeBetween("/v1/priorities", () => cluster.ask("PUT", "/v1/priorities", theirs));
+  await click("Save priorities");
+  await told(/^Open alerts are ranked/);
+  const { watched, risk_zones, empty_road } = await read("/v1/priorities");
+  assert.deepEqual([watched, risk_zones, empty_road], [99, ["port"], 7]);
+
+  await page.getByLabel("A watched member").fill("1");
+  await cluster.ask("PUT", "/v1/priorities", { ...theirs, watched: 98 });
+  await click("Save priorities");
+  await told(/^Not saved: a colleague has set watched to 98/);
+  assert.equal((await read("/v1/priorities")).watched, 98);
+});
+
+test("the settings follow a zone's new name", async () => {
+  await open("settings");
+  const chosen = page.getByLabel("Zones of risk").locator("option:checked");
+  await chosen.getByText("port", { exact: true }).waitFor();
+  await cluster.ask("PATCH", "/v1/zones/port", { name: "harbour" });
+  await eventually("it follows", async () => `${await chosen.allInnerTexts()}` === "harbour");
+});
+
+test("a save of the base map keeps what a colleague has set", async () => {
+  await open("settings");
+  await page.getByLabel("Attribution").fill("ours");
+  const tile_url = `${url}/{z}/{x}/{y}.png`;
+  await comeBetween("/console/settings", () =>
+    cluster.ask("PUT", "/console/settings", { tile_url }),
+  );
+  await click("Save");
+  await told(/^Saved/);
+  assert.deepEqual(await read("/console/settings"), { tile_url, attribution: "ours" });
+  await cluster.ask("PUT", "/console/settings", {});
+});
+
+test("of two who add a webhook of one name, the second is refused", async () => {
+  await open("settings");
+  await page.getByLabel("Name", { exact: true }).fill("pager");
+  await page.getByLabel("URL", { exact: true }).fill(`${url}/ours`);
+  await comeBetween("/v1/webhooks/pager", () =>
+    cluster.ask("PUT", "/v1/webhooks/pager", { url: `${url}/theirs` }),
+  );
+  await click("Add webhook");
+  await told(/^There is a webhook named pager/);
+  assert.equal((await read("/v1/webhooks")).webhooks[0].url, `${url}/theirs`);
+});
+
+test("a webhook's edit changes and logs only the field that was edited", async () => {
+  await open("settings");
+  await click("Edit");
+  await page.getByLabel("Messages at once").fill("3");
+  await cluster.ask("PATCH", "/v1/webhooks/pager", { filter: { min_priority: 40 } });
+  await click("Save webhook");
+  await told("Saved pager");
+  const [{ parallel, filter }] = (await read("/v1/webhooks")).webhooks;
+  assert.deepEqual([parallel, filter.min_priority], [3, 40]);
+  assert.equal((await logged()).at(-1)?.detail, "parallel");
+  await cluster.ask("DELETE", "/v1/webhooks/pager");
+});
+
+test("a webhook's secret is shown though its answer was lost, and goes with the webhook", async () => {
+  await open("settings");
+  await page.getByLabel("Name", { exact: true }).fill("second");
+  await page.getByLabel("URL", { exact: true }).fill(`${url}/second`);
+  await loseAnswer("/v1/webhooks/second");
+  await click("Add webhook");
+  await page.getByText(/whsec_/).waitFor();
+  page.once("dialog", (dialog) => dialog.accept());
+  await click("Delete");
+  await page.getByText(/whsec_/).waitFor({ state: "detached" });
+});
+
+test("an open editor does not bring back a zone that a colleague has renamed", async () => {
+  await open("zones");
+  await click("Edit");
+  await page.locator("canvas").click({ position: { x: 20, y: 300 } });
+  await cluster.ask("PATCH", "/v1/zones/harbour", { name: "docks" });
+  await click("Save zone");
+  await told(/^Not saved: a colleague has renamed or deleted harbour/);
+  await click("Cancel");
+  assert.equal((await read("/v1/zones")).features.length, 1);
+});
+
+test("a new mute does not turn to other vehicles when its zone is renamed", async () => {
+  await open("zones");
+  await page.getByText("New mute").click();
+  await page.getByLabel("Vehicles, one a line").fill("escort");
+  await page.getByLabel("What").selectOption("Zone: docks");
+  await cluster.ask("PATCH", "/v1/zones/docks", { name: "quay" });
+  await page.locator(".zones").getByText("quay").waitFor();
+  assert.equal(await page.getByLabel("What").inputValue(), "");
+  assert(await page.getByLabel("Vehicles, one a line").isHidden());
+});
+
+test("a mute, a rename and a note whose answers are lost are each made once", async () => {
+  await open("zones");
+  await page.getByLabel("Your name").fill("Zoë + Bo");
+  await page.getByText("New mute").click();
+  await page.getByLabel("What").selectOption("Zone: quay");
+  await loseAnswer("/v1/mutes");
+  await click("Mute");
+  await told(/^Muted for/);
+  assert.equal((await read("/v1/mutes")).mutes.length, 1);
+
+  await click("Edit");
+  await page.getByLabel("Name", { exact: true }).fill("pier");
+  await loseAnswer("/v1/zones/quay");
+  await click("Save zone");
+  await page.getByRole("button", { name: "Draw a zone" }).waitFor();
+
+  const first = async () => (await read("/v1/incidents?vehicle=CaseX")).incidents[0];
+  const { id } = await eventually("there is an alert", first);
+  await open(`incident/${id}`);
+  await page.getByLabel("Note").fill("driver called");
+  await page.locator(".members").getByText("CaseX0").waitFor();
+  await loseAnswer("/actions");
+  await click("Add note");
+  await eventually("it is saved", async () => !(await page.getByLabel("Note").inputValue()));
+  assert.equal((await read(`/v1/incidents/${id}`)).actions.length, 1);
+});
+
+test("without tokens, the log has the name that was typed", async () => {
+  await open("zones");
+  await click("Unmute");
+  await page.getByText("No mutes.").waitFor();
+  const { what, by } = (await logged()).at(-1) ?? assert.fail();
+  assert.deepEqual([what, by], ["mute.ended", "Zoë + Bo"]);
+});
+
+test("a vehicle's page is for its exact ID, whatever that is", async () => {
+  await open("vehicle/casex0");
+  await page.getByText("No alert matches.").waitFor();
+  for (const id of [".", ".."]) {
+    await open(`vehicle/${id}`);
+    await page.getByText(/^Tracks from/).waitFor();
+  }
+  await open("search");
+  await page.getByLabel("Vehicle").fill(LONG_ID);
+  await page.getByText("Reporting:").waitFor();
+  await page.getByLabel("Vehicle").fill("");
+});
+
+test("ticks outlast their rows' move to the next page", async () => {
+  await open("");
+  await counted("New", 46);
+  const boxes = page.getByLabel("Pick", { exact: true });
+  const watched = Array.from({ length: 50 }, (_, number) => `late${number}-0`);
+  for (const index of [0, 1, 43, 44, 45]) await boxes.nth(index).check();
+  await cluster.ask(
+    "POST",
+    "/v1/tags",
+    watched.map((vehicle) => ({ vehicle, watched: true })),
+  );
+  addConvoys("late", watched.length, 100_000);
+  await counted("New", 96);
+  await page.getByText("5 not on this page").waitFor();
+  await click("Acknowledge 5");
+  await told("Acknowledged 5 incidents");
+  await counted("New", 91);
+});
+
+test("a bulk action does not claim a colleague's", async () => {
+  await open("search");
+  await page.getByLabel("Vehicle").fill("late7-");
+  await click("Search");
+  await page.getByText("1 alert in all").waitFor();
+  await page.getByLabel("Pick all").check();
+  const [{ id }] = (await read("/v1/incidents?vehicle=late7-")).incidents;
+  await cluster.ask("POST", `/v1/incidents/${id}/actions`, { state: "acknowledged" });
+  await click("Acknowledge 1");
+  await told("Acknowledged 0 incidents. Colleagues had acted on 1");
+});
+
+test("the log's oldest page repeats nothing", async () => {
+  /** @type {{incidents: Summary[]}} */
+  const { incidents } = await read("/v1/incidents");
+  const action = { note: "seen" };
+  await cluster.ask("POST", "/v1/actions", { incidents: incidents.map(({ id }) => id), action });
+  const older = (await logged()).length - 100;
+  assert(older > 0 && older < 100);
+  await open("log");
+  await click("Older");
+  await page.getByRole("button", { name: "Newer" }).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), older);
+});
+
+test("a coordinator that has heard from nobody yet is not shown as no node being up", async () => {
+  await open("cluster");
+  await page.getByText("3 of 3", { exact: true }).first().waitFor();
+  /** @type {Status} */
+  const status = await read("/v1/status");
+  const json = { ...status, nodes: status.nodes.map((node) => ({ ...node, up: false })) };
+  await page.route("**/console/status", (route) => route.fulfill({ json }));
+  await page.getByText("A new coordinator is still hearing").waitFor();
+  assert.equal(await page.getByText("0 of 3", { exact: true }).count(), 0);
+});
+
+test("pages that are opened while two nodes are dead claim nothing that they could not read", async () => {
+  cluster.nodes.slice(1).forEach((node) => process.kill(node.pid, "SIGKILL"));
+  await open("zones");
+  await page.getByText("The zones have not been read yet.").waitFor();
+  await page.getByText("The mutes have not been read yet.").waitFor();
+  await open("cluster");
+  await page.getByText("1 of 3", { exact: true }).waitFor();
+  assert.deepEqual(faults, []);
+});

@@ -1,0 +1,91 @@
+//! Finds a vehicle's last fixes, however long ago they were.
+//!
+//! It goes back through the history in growing steps. A request stops after a while, and the node
+//! remembers how far it has come, so a page that asks after every slice reads each step only once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use convoy_api::ApiError;
+use convoy_core::{Millis, Vehicle};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Dispatch;
+use crate::triage::facts::Tracks;
+
+/// The steps through the last hour. Memory has the first.
+const RECENT_MS: [Millis; 3] = [90_000, 600_000, 3_600_000];
+/// The longest window that the service reads.
+const STEP_MS_MAX: Millis = 6 * 3_600_000;
+/// Enough to tell its motion from.
+const LEAD_MS: Millis = 90_000;
+/// No further step is begun after this long.
+const TIME_MAX: Duration = Duration::from_secs(3);
+const VEHICLES_KEPT: usize = 256;
+
+/// A time in which a vehicle has no fix.
+#[derive(Clone)]
+struct Gap {
+    vehicle: Vehicle,
+    from_ms: Millis,
+    until_ms: Millis,
+    /// Whether a fix lies just before it.
+    follows_fix: bool,
+}
+
+#[derive(Default)]
+pub struct Gaps(Mutex<VecDeque<Gap>>);
+
+pub enum LastSeen {
+    /// Its last fixes.
+    At(Tracks),
+    /// Not since this instant, and the time before has yet to be searched.
+    NotSince(Millis),
+    Never,
+}
+
+pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, ApiError> {
+    let (service, began) = (&*dispatch.service, Instant::now());
+    let (now_ms, charter) = (service.now_ms(), service.charter()?);
+    let read = async |from_ms, until_ms| {
+        let read = service.tracks(vec![vehicle.clone()], from_ms, until_ms);
+        let mut tracks = Tracks::from_iter(dispatch.history.in_turn(read).await?);
+        tracks.retain(|_, fixes| !fixes.is_empty());
+        Ok::<_, ApiError>(tracks)
+    };
+    for look_back_ms in RECENT_MS {
+        let tracks = read(now_ms - look_back_ms, now_ms + charter.settings.ahead_ms_max).await?;
+        if !tracks.is_empty() {
+            return Ok(LastSeen::At(tracks));
+        }
+    }
+    let oldest = service.status().await?.fixes_retained_from.max(charter.first_slice);
+    let oldest_ms = charter.settings.start_of(oldest) - charter.settings.lateness_ms;
+    let (from_ms, until_ms) = (now_ms - RECENT_MS[2], now_ms - RECENT_MS[1]);
+    let mut gap = Gap { vehicle: vehicle.clone(), from_ms, until_ms, follows_fix: false };
+    let known = dispatch.gaps.0.lock().iter().find(|it| it.vehicle == *vehicle).cloned();
+    if let Some(known) = known.filter(|known| known.until_ms >= from_ms) {
+        gap = Gap { until_ms, ..known };
+    }
+    let mut seen = LastSeen::Never;
+    while gap.from_ms > oldest_ms {
+        let step_ms = if gap.follows_fix { LEAD_MS } else { STEP_MS_MAX.min(now_ms - gap.from_ms) };
+        let tracks = read(gap.from_ms - step_ms, gap.from_ms).await?;
+        let last = tracks.values().flatten().last();
+        gap.follows_fix = last.is_some();
+        gap.from_ms = last.map_or(gap.from_ms - step_ms, |fix| fix.time_ms + 1);
+        if gap.follows_fix {
+            seen = LastSeen::At(tracks);
+            break;
+        } else if began.elapsed() > TIME_MAX {
+            seen = LastSeen::NotSince(gap.from_ms);
+            break;
+        }
+    }
+    let mut gaps = dispatch.gaps.0.lock();
+    gaps.retain(|it| it.vehicle != *vehicle);
+    gaps.push_front(gap);
+    gaps.truncate(VEHICLES_KEPT);
+    Ok(seen)
+}
