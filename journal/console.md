@@ -72,6 +72,14 @@ lines, so the canvas stays.
 - At peak the map marked 600 of 2,245 alerts without saying so.
 - While a node built its board, the list was blank, with no word of why.
 
+A second look, at every page at 390, 820 and 1,366 px with every sort of alert open, found more:
+
+- A silence that was open for 40 minutes showed an empty map, since an old incident opened at its latest half hour.
+- The map called a gathering and a creeping group "Standing group", and drew a silence with another symbol than the legend's.
+- Labels ran off the map's right edge or under its buttons, and tracks struck through them.
+- On a phone, the table of nodes lost two columns, and a webhook's URL was ten characters wide.
+- The rows of a search kept the age that they had when they were found, and the log showed priorities as JSON.
+
 The stale banner met a real stall in the first run at peak, and named the stage that was stuck.
 
 ## Still weak

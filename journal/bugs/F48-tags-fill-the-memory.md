@@ -1,0 +1,24 @@
+# F48: tags within their limits stop every node from saving positions
+
+State: fixed
+
+**Found by** an independent tester (a model), on dispatch: the script `dispatch/tags-stop-ingest-for-good.py`.
+
+**How it showed.** Two million vehicles, each with an owner and a cargo of its own, took nodes of 512 MiB to about 850 MiB, also
+after a restart.
+
+**Cause.** Only the number of tagged vehicles was limited, and every node holds all tags unpacked.
+
+**Fix.** A change is refused with 409 if the tags would grow past a sixth of the node's `memory`, or past 96 MiB in the records. A
+sixth leaves room for the second set that exists during a change. A change that shrinks them always passes. The script demands a
+200 for all twenty files, which hold 470 MB of text, so it now stops at the refusal. Its replacement,
+`dispatch/tags-within-memory.py`, sends the same files, takes that refusal, and makes the same checks.
+
+**Test.** `dispatch/src/board/tests/stories.rs`, over HTTP:
+`tags_that_would_not_fit_in_memory_are_refused_and_can_still_be_removed`.
+
+**Cost.** Five million short IDs need a `memory` of 1 GiB. The node that takes the request judges it, so all nodes should have the
+same `memory`. Tags that 0.4.0 accepted are kept, so a cluster that is already over must remove some or get more memory.
+
+**Tried and failed.** Nothing was built and dropped. Keeping the words compressed in memory was considered: it would hold this
+script's padded words, but not long IDs or random text, so it needs the limit too.
