@@ -10,7 +10,11 @@ after(async () => {
   await fleet.stop();
   await cluster.stop();
 });
-await cluster.up(...`--nodes 3 --port ${PORT + 25} --clock-speed 8 --duration-ms 20000`.split(" "));
+await cluster.up(
+  ...`--nodes 3 --port ${PORT + 25} --clock-speed 8 --duration-ms 20000 --lateness-ms 80000`.split(
+    " ",
+  ),
+);
 const { url } = cluster.nodes[0];
 const fleet = new Fleet(cluster);
 const { browser, page, faults } = await openBrowser();
