@@ -18,6 +18,12 @@ pub fn open(options: &Common) -> Result<Option<RemoteStore>> {
     open_with(options, AmazonS3Builder::from_env())
 }
 
+/// Checks all but the keys, which a service may have in its environment while a shell does not.
+pub fn check(options: &Common) -> Result<()> {
+    let builder = AmazonS3Builder::from_env().with_access_key_id("-").with_secret_access_key("-");
+    open_with(options, builder).map(drop)
+}
+
 fn open_with(options: &Common, builder: AmazonS3Builder) -> Result<Option<RemoteStore>> {
     let Some(url) = &options.history_store else {
         ensure!(options.history_local.is_none(), "history_local needs history_store");

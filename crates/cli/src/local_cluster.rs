@@ -270,6 +270,8 @@ impl LocalCluster {
             let files = Files::of(folder, index);
             nodes.push(LocalNode { url: options.url()?, files, options, life, child: None });
         }
+        crate::commands::node::checked_config(&nodes[0].options)?;
+        crate::history_store::open(&layout.common)?;
         if let Some(keys) = &layout.common.keys {
             KeyFolder::read(keys, &nodes[0].options.address()?)?;
         }

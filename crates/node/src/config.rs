@@ -58,8 +58,9 @@ impl Founding {
 }
 
 impl NodeConfig {
-    pub(crate) fn check(&self) -> anyhow::Result<()> {
+    pub fn check(&self) -> anyhow::Result<()> {
         self.founding.settings.check()?;
+        crate::routes::memory::check(&self.founding.settings, self.memory_bytes_max)?;
         let (shards, speed) = (self.founding.shard_count(), self.founding.clock_speed);
         ensure!((1..=1024).contains(&shards), "shards is {shards}; allowed: 1 to 1024");
         let annexes = self.founding.annex_count();

@@ -79,7 +79,6 @@ impl Node {
     /// other nodes to the [`convoy_net::Handler`].
     pub async fn start(mut config: NodeConfig, env: Env) -> anyhow::Result<Arc<Self>> {
         config.check()?;
-        memory::check(&config.founding.settings, config.memory_bytes_max)?;
         config.seeds.sort();
         config.seeds.dedup();
         let store = Store::open(env.disk.clone(), env.fresh_id)?;

@@ -7,7 +7,7 @@ mod bridge;
 mod demo;
 mod export;
 mod keys;
-mod node;
+pub mod node;
 mod reference;
 mod scan;
 mod seed;

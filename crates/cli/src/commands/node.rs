@@ -65,7 +65,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(args.settings.over(options.common.settings.unwrap_or_default())?);
     options.check()?;
     let data = options.own.data.clone().context("name a folder for the data with --data")?;
-    let (config, security) = (node_config(&options)?, security(&options)?);
+    let (config, security) = (checked_config(&options)?, security(&options)?);
     let common = &options.common;
     let filter = common.log.as_deref().unwrap_or("info");
     process::start_logging(filter, common.log_format.unwrap_or_default())?;
@@ -85,6 +85,14 @@ pub fn run(args: Args) -> Result<()> {
     let node_runtime = Box::leak(Box::new(process::node_runtime(config.cores)?));
     let http_runtime = Box::leak(Box::new(process::http_runtime(config.cores)?));
     node_runtime.block_on(serve(&options, data, config, security, http_runtime.handle()))
+}
+
+/// Fails for all that a node would refuse before it has read its folder.
+pub fn checked_config(options: &NodeOptions) -> Result<NodeConfig> {
+    let config = node_config(options)?;
+    config.check()?;
+    crate::history_store::check(&options.common)?;
+    Ok(config)
 }
 
 fn node_config(options: &NodeOptions) -> Result<NodeConfig> {

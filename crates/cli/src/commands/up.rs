@@ -72,9 +72,11 @@ pub fn run(args: Args) -> Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         ready = runtime.block_on(cluster.wait_until_ready(Duration::from_secs(args.wait)));
     }
-    if let (Err(_), Some(Layout { common: before, .. })) = (&ready, before) {
-        // Settings that the nodes may have refused must not spoil the next start.
-        (layout.common.settings, layout.common.clock_speed) = (before.settings, before.clock_speed);
+    if let Some(before) = before.filter(|_| ready.is_err() && cluster.keep_running().is_err()) {
+        // Flags that the nodes may have refused must not spoil the next start. Those that have
+        // joined stay members.
+        layout = Layout { nodes: layout.nodes, port: layout.port, ..before };
+        layout.add_seeds()?;
         remember(&layout, &layout_file)?;
     }
     if layout.common.seeds.is_some_and(|seeds| seeds.len() == 1) {

@@ -69,3 +69,13 @@ fn without_keys_nothing_listens_beyond_loopback() {
         site.refuse(&format!("node --check --data d {flag} 0.0.0.0:{}", site.port), "needs --keys");
     }
 }
+
+#[test]
+fn check_refuses_what_a_start_would() {
+    let site = Site::new();
+    let check = |flags| format!("node --check --data node {flags}");
+    site.refuse(&check("--history-store bucket"), "expected s3://BUCKET");
+    site.refuse(&check("--history-local 7d"), "needs history_store");
+    site.refuse(&check("--memory 1GiB --route-memory-mib 1024"), "route_memory_mib");
+    site.run(&check("--history-store s3://bucket"));
+}

@@ -77,6 +77,8 @@ fn one_node_is_a_cluster_too() {
     site.run("up --stop --data cluster");
     assert!(site.read("cluster/node-0.log").trim_end().ends_with("stopped"));
     site.refuse("up --data cluster --radius-m 70", "settings differ");
+    site.refuse("up --data cluster --history-local 7d", "needs history_store");
+    site.refuse("up --data cluster --memory 16MiB", "route_memory_mib");
     assert_eq!(saved_rows(&site.up("")[0]), 10);
 }
 

@@ -34,7 +34,8 @@ const STEP_MS_MAX: Millis = 60_000;
 const STOP_MS_MAX: Millis = 7 * 24 * 3_600_000;
 /// The note that holds a time at which the node ran. Its name carries the format's version.
 const NOTE: &str = "time-1";
-const NOTE_EVERY_MS: Millis = 3_600_000;
+/// A start is doubted only if it is before the note, so that must not be much older than a step.
+const NOTE_EVERY_MS: Millis = STEP_MS_MAX / 2;
 const POLL_GAP: Duration = Duration::from_millis(50);
 
 /// Whether a note need not be written again. One from the future would put the next start in doubt.

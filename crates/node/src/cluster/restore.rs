@@ -5,7 +5,8 @@
 //! each folder, and a node that finds one starts no copy until every holder has shown the same.
 //!
 //! A folder that has run since an earlier restore has that mark too. So each draws a ticket when it
-//! is first opened, and a node that has started vouches only for the tickets that it saw.
+//! is first opened, and a node that has started vouches only for the tickets that it saw, and once
+//! for each holder that it was told to do without.
 //!
 //! Every restore is a history of its own, with a cluster ID of its own. So it is deaf to the nodes of
 //! any other, such as one that joined later, and deletes none of their objects. The first of the
@@ -18,6 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_net::Address;
 use convoy_replica::Cut;
+use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -31,7 +33,11 @@ use crate::rpc::{Call, Result, unavailable};
 
 /// The note that holds the mark. Its name carries the format's version.
 const NOTE: &str = "backup-1";
+/// The note that lists the holders which were silent when the check passed.
+const ABSENT_NOTE: &str = "backup-absent-1";
 const ASKED_AT_ONCE: usize = 16;
+/// Asked with by a node that needs no vouching.
+const NO_TICKET: u64 = 0;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,7 +49,7 @@ pub struct Backup {
     pub holders: Vec<Address>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Mark {
     backup: Backup,
     ticket: Option<u64>,
@@ -99,10 +105,53 @@ impl Call for AskOrigin {
             Some(Mark { companions: Some(seen), .. }) if seen.contains(&self.ticket) => {
                 Origin::Companion
             }
+            Some(mark) if admit_latecomer(node, &mark, self.ticket).await? => Origin::Companion,
             _ if node.host.stored_groups().is_empty() => Origin::Empty,
             _ => Origin::Used,
         })
     }
+}
+
+/// Vouches for a holder that was absent, unless the backup is being restored anew without this node.
+async fn admit_latecomer(node: &Node, mark: &Mark, asker: u64) -> Result<bool> {
+    let store = node.host.store();
+    let mut absent: Vec<Address> = store.note(ABSENT_NOTE).map_or(Vec::new(), |it| decode(&it));
+    let mut seen = mark.companions.clone().unwrap_or_default();
+    if absent.is_empty() || asker == NO_TICKET {
+        return Ok(false);
+    }
+    let mut latecomer = None;
+    for (origin, at) in ask_origins(node, &mark.backup, NO_TICKET).await {
+        match origin {
+            Ok(Origin::Restored { ticket, .. }) if seen.contains(&ticket) => {}
+            Ok(Origin::Restored { id, ticket, .. })
+                if id == mark.backup.id && absent.contains(&at) =>
+            {
+                latecomer = latecomer.or((ticket == asker).then_some(at));
+            }
+            Ok(Origin::Restored { .. }) => return Ok(false),
+            _ => {}
+        }
+    }
+    let Some(latecomer) = latecomer else { return Ok(false) };
+    absent.retain(|at| *at != latecomer);
+    seen.push(asker);
+    let mark = Mark { companions: Some(seen), ..mark.clone() };
+    store.set_note(NOTE, encode(&mark)).await.map_err(unavailable)?;
+    store.set_note(ABSENT_NOTE, encode(&absent)).await.map_err(unavailable)?;
+    Ok(true)
+}
+
+/// Each holder's answer, in their order. It is boxed, since answering may mean asking.
+fn ask_origins<'a>(
+    node: &'a Node,
+    backup: &Backup,
+    ticket: u64,
+) -> BoxFuture<'a, Vec<(Result<Origin>, Address)>> {
+    let ask = move |at: Address| async move {
+        (node.call(&at, &AskOrigin { ticket }, Bytes::new()).await, at)
+    };
+    Box::pin(stream::iter(backup.holders.clone()).map(ask).buffered(ASKED_AT_ONCE).collect())
 }
 
 /// Returns at once, unless the folder has just been restored.
@@ -113,7 +162,7 @@ pub async fn check(node: &Node) -> io::Result<()> {
     let (store, ticket) = (node.host.store(), *mark.ticket.get_or_insert(node.env.fresh_id));
     store.set_note(NOTE, encode(&mark)).await?;
     let backup = &mark.backup;
-    let (cluster, companions) = loop {
+    let Passed { cluster, companions, absent } = loop {
         let obstacle = match ask_holders(node, backup, ticket).await {
             Ok(outcome) => break outcome,
             Err(obstacle) => format!("restored from the backup {}, but {obstacle}", backup.name),
@@ -125,6 +174,7 @@ pub async fn check(node: &Node) -> io::Result<()> {
     };
     let view = View { cluster, ..View::clone(&*node.view().map_err(io::Error::other)?) };
     remember(node, &view).await?;
+    store.set_note(ABSENT_NOTE, encode(&absent)).await?;
     node.view.send_replace(Some(Arc::new(view)));
     tracing::info!(backup = backup.name, cluster = format!("{cluster:016x}"), "restored");
     store.set_note(NOTE, encode(&Mark { companions: Some(companions), ..mark })).await
@@ -138,19 +188,22 @@ async fn cluster_of(node: &Node, addresses: &[Address]) -> std::result::Result<u
     Ok(common_view(&greetings)?.ok_or_else(silent)?.cluster)
 }
 
-/// The restored cluster's ID and the tickets of the other folders, or what is wrong with them.
+struct Passed {
+    cluster: u64,
+    /// The tickets of the other folders.
+    companions: Vec<u64>,
+    absent: Vec<Address>,
+}
+
+/// Fails with what is wrong with the other folders.
 async fn ask_holders(
     node: &Node,
     backup: &Backup,
     ticket: u64,
-) -> std::result::Result<(u64, Vec<u64>), String> {
-    let ask = |at: Address| async move {
-        (node.call(&at, &AskOrigin { ticket }, Bytes::new()).await, at)
-    };
-    let mut answers = stream::iter(backup.holders.clone()).map(ask).buffered(ASKED_AT_ONCE);
+) -> std::result::Result<Passed, String> {
     let (mut tickets, mut strays) = (Vec::new(), Vec::new());
     let [mut waiting, mut companions, mut running, mut silent]: [Vec<Address>; 4] = <_>::default();
-    while let Some((origin, at)) = answers.next().await {
+    for (origin, at) in ask_origins(node, backup, ticket).await {
         match origin {
             Ok(Origin::Companion) => companions.push(at),
             Ok(Origin::Empty) => {}
@@ -169,14 +222,16 @@ async fn ask_holders(
         }
     }
     if !companions.is_empty() {
-        return Ok((cluster_of(node, &companions[..1]).await?, tickets));
+        let cluster = cluster_of(node, &companions[..1]).await?;
+        return Ok(Passed { cluster, companions: tickets, absent: silent });
     }
     if !backup.holders.contains(&node.config.address) {
         // Nobody vouches for a folder without copies. It joins what most of the holders run.
         if !waiting.is_empty() || running.len() <= silent.len() {
             return Err("waiting for the nodes that hold the copies".into());
         }
-        return Ok((cluster_of(node, &running).await?, Vec::new()));
+        let cluster = cluster_of(node, &running).await?;
+        return Ok(Passed { cluster, companions: Vec::new(), absent: Vec::new() });
     }
     if !strays.is_empty() {
         let advice = "Restore every node from one backup; to mend one node, empty its folder";
@@ -186,8 +241,9 @@ async fn ask_holders(
         let advice = "if one is lost for good, see `convoy admin trust-disk`";
         return Err(format!("waiting to hear from {} ({advice})", silent.join(", ")));
     }
-    match waiting.first().filter(|first| **first != node.config.address) {
-        Some(first) => Err(format!("waiting for {first} to begin the restore")),
-        None => Ok((xxh3_64(&encode(&(backup.id, node.env.fresh_id))), tickets)),
+    if let Some(first) = waiting.first().filter(|first| **first != node.config.address) {
+        return Err(format!("waiting for {first} to begin the restore"));
     }
+    let cluster = xxh3_64(&encode(&(backup.id, node.env.fresh_id)));
+    Ok(Passed { cluster, companions: tickets, absent: silent })
 }

@@ -204,3 +204,16 @@ fn an_answered_order_to_trust_the_clocks_survives_a_power_cut() {
         cluster.heal().await;
     });
 }
+
+#[test]
+fn a_start_a_few_minutes_before_the_last_stop_waits_for_the_clocks() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(300.0)).await;
+        restart(&cluster, 0..3, -180_000).await;
+        cluster.within(seconds(20.0), "it tells the operator", doubts_the_clocks).await;
+        assert_eq!(report(&cluster, 0).await, Verdict::Retry);
+        set_clocks(&cluster, 0..3, 0);
+        cluster.heal().await;
+    });
+}

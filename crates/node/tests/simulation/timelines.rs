@@ -200,6 +200,24 @@ fn a_restored_folder_without_copies_joins_the_restore() {
 }
 
 #[test]
+fn a_holder_that_a_restore_did_without_can_still_join_it() {
+    run_all(0..3, async |seed| {
+        let (cluster, images) = backed_up_before_growing(seed, 3).await;
+        let saved = export(&cluster, 0).await;
+        restart_from(&cluster, &images[..1]).await;
+        cluster.node(0).unwrap().order(Order::TrustDisk).await.unwrap();
+        sleep(seconds(5.0)).await;
+        for (server, image) in images.iter().enumerate().skip(1) {
+            cluster.servers[server].disk.roll_back(image);
+            cluster.start(server).await;
+            sleep(seconds(seed as f64)).await;
+        }
+        cluster.heal().await;
+        assert_eq!(export(&cluster, 0).await, saved);
+    });
+}
+
+#[test]
 fn a_node_that_cannot_drain_gets_its_copies_back_on_a_new_disk() {
     run_all(0..2, async |seed| {
         let cluster = Cluster::found(seed, 3).await;

@@ -38,6 +38,21 @@ fn a_new_disk_that_lacks_the_group_points_to_its_holders() {
     });
 }
 
+/// A known issue. To these three nodes it looks like a power cut that has cost one disk, from which
+/// they must recover by themselves.
+#[test]
+#[should_panic(expected = "left == right")]
+fn former_members_elect_nobody_if_the_new_disk_has_heard_only_them() {
+    convoy_replica::sim::run(0, async {
+        let cluster = Cluster::found(0, 3, 5).await;
+        leave_former_members(&cluster).await;
+        tell_holders(&cluster, 2, &[0, 1, 2]);
+        cluster.start(1).await;
+        cluster.start(0).await;
+        cluster.assert_leaderless().await;
+    });
+}
+
 #[test]
 fn a_sole_voter_hears_the_holders_that_its_node_names() {
     each_seed(async |seed| {
