@@ -43,7 +43,8 @@ An endpoint is a cursor into the feed, so an outage takes no space. Two things h
 for a late delivery to equal a prompt one. A mute is stored as a span and kept for a week after it
 ends, and each event is judged at its slice's close; otherwise a mute set today would swallow
 yesterday's backlog. And the saved memory is always that of the last whole slice, while the cursor may
-lie inside the next: a successor judges that slice again and skips what was delivered.
+lie inside the next: a successor judges that slice again and skips what was delivered. (That lost alerts, and was
+[changed](webhooks-judge-the-past.md) after 0.4.0.)
 
 The price of strict order is one round trip for each message. Peak traffic has about 9,500 events a
 slice, most of them not worth a page, so a large fleet must filter by kind. Batches were left out:

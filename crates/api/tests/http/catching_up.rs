@@ -303,3 +303,19 @@ async fn any_number_of_events_are_held_and_stay_so_when_the_cursor_moves() {
     assert_eq!(status(node.request(Method::DELETE, "/v1/webhooks/pager")).await, 204);
     assert!(node.fake.script.lock().records.keys().all(|key| !key.contains("pager")));
 }
+
+#[tokio::test]
+#[should_panic(expected = "judged by today's tags")]
+async fn a_late_endpoint_judges_a_standing_group_by_its_tags_of_then() {
+    let node = open().await;
+    node.watch("parked0", true).await;
+    let filter = json!({ "tags": ["watched"], "kinds": ["convoy", "stationary"] });
+    let pager = Endpoint::new(&node, "pager", &filter, 0).await;
+    node.step(vec![start(0, "first")]).await;
+    pager.fail().await;
+    node.step(vec![started(FIRST + 1, "parked", Kind::Stationary)]).await;
+    node.watch("parked0", false).await;
+    pager.inbox.lock().room = usize::MAX;
+    pager.catch_up().await;
+    assert_eq!(pager.heard().len(), 2, "it was judged by today's tags");
+}
