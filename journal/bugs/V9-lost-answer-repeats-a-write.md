@@ -18,3 +18,6 @@ webhook's secret again.
 **Cost.** One more read for each write from the console. Receipts wait for cluster version 2. During the upgrade, a new page
 cannot write through another node that still runs 0.4.0, which refuses its headers; it tries the next. An import of tags is saved
 in parts, so a repeat before its last part saves the same rows again.
+
+**Tried and failed.** At first every commit of actions had a receipt, even one that stored nothing because a colleague had come
+first. The refusal then turned into a 208. An existing browser test caught it.

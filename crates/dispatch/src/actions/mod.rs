@@ -184,9 +184,11 @@ impl Decision {
                 let hours = found.iter().map(|found| found.hour).collect();
                 changes.push(board::backlog::reopen(service, &hours).await?);
             }
-            Ok::<_, ApiError>(
-                service.append(writes::bind(changes)?, append).await.map(|()| actions),
-            )
+            // A receipt would pass a refusal off as done.
+            if !actions.is_empty() {
+                changes = writes::bind(changes)?;
+            }
+            Ok::<_, ApiError>(service.append(changes, append).await.map(|()| actions))
         };
         let actions = store::retry(attempt).await?;
         drop(turn);

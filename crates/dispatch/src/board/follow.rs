@@ -186,7 +186,13 @@ pub async fn follow(dispatch: Arc<Dispatch>) {
 }
 
 async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
-    build(dispatch).await?;
+    match build(dispatch, Start::HourAgo).await {
+        Err(ServiceError::Rejected(loss)) => {
+            tracing::warn!(loss, "the list of alerts starts without the last hour");
+            build(dispatch, Start::Now).await?;
+        }
+        built => built?,
+    }
     let feed = async {
         loop {
             match read_feed(dispatch, FEED_WAIT).await {
@@ -217,19 +223,28 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
     }
 }
 
-/// Starts from the groups of an hour ago, and reads the feed since.
-async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
+enum Start {
+    HourAgo,
+    /// For when a file of that hour is lost. New alerts must not wait until it has aged.
+    Now,
+}
+
+/// Starts from the groups of one slice, and reads the feed since.
+async fn build(dispatch: &Arc<Dispatch>, start: Start) -> Result<()> {
     let (service, shared, began) = (&*dispatch.service, &dispatch.board, Instant::now());
     let status = service.status().await?;
     let settings = status.charter.settings;
     let oldest = (status.retained_from - 1).min(status.published);
-    let start = oldest.max(status.published - RECENT_MS / settings.slice_ms);
+    let (start, after) = match start {
+        Start::HourAgo => (oldest.max(status.published - RECENT_MS / settings.slice_ms), 0),
+        Start::Now => (status.published, u64::MAX),
+    };
     let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
     let ((_, roster), rules, assessments, (actions, pins)) = tokio::try_join!(
         service.groups(Some(start)),
         dispatch.rules.current(service),
-        assessment::read(service, 0, hours.clone(), Vec::new()),
-        actions_in(service, hours),
+        assessment::read(service, after, hours.clone(), Vec::new()),
+        actions_in(service, after, hours),
     )?;
     let begin = move || {
         let mut board = Board::new(settings, start, &roster, rules.clone());
@@ -258,12 +273,13 @@ async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     Ok(())
 }
 
-/// The actions of some hours together with the pinned ones, and the pins alone.
+/// The actions after a number that lie in some hours, together with the pinned ones, and the pins alone.
 async fn actions_in(
     service: &dyn Service,
+    after: u64,
     hours: RangeInclusive<Hour>,
 ) -> Result<(Found<Action>, Vec<Action>)> {
-    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, 0) };
+    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, after) };
     let mut found = ledger::read::<Action>(service, query).await?;
     let (retained, pins) = (found.expired + 1..=found.through, pins::all(service).await?);
     found.entries.extend(pins.iter().filter(|it| retained.contains(&it.number)).cloned());

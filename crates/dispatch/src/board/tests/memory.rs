@@ -25,6 +25,8 @@ pub struct Stored {
     pub fixes: BTreeMap<Vehicle, Vec<Fix>>,
     changes: u64,
     pub pages_read: usize,
+    /// A slice whose file no copy has.
+    pub lost: Option<Slice>,
 }
 
 pub struct Memory {
@@ -149,6 +151,9 @@ impl Service for Memory {
         let (published, mut stored) = (self.latest(), self.stored.lock());
         let through = published.min(after + PAGE_SLICES).max(after);
         stored.pages_read += 1;
+        if stored.lost.is_some_and(|lost| (after + 1..=through).contains(&lost)) {
+            return Err(ServiceError::Rejected("a file of alerts is lost".into()));
+        }
         let slices = stored.slices.range(after + 1..through + 1).map(|(_, it)| it.clone());
         Ok(FeedPage { slices: slices.collect(), through, published })
     }

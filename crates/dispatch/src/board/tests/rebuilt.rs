@@ -363,3 +363,18 @@ async fn an_alert_that_closed_under_a_mute_stays_muted_when_the_mute_is_forgotte
         assert_eq!(node.list().await[&id]["section"], "muted");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours() {
+    let cluster = Memory::new();
+    cluster.tell(1, starts("old", Kind::Convoy, ROAD));
+    cluster.tell(2, ends("old", Kind::Convoy, ROAD));
+    cluster.publish(FIRST + 5 * HOUR, Vec::new());
+    cluster.stored.lock().lost = Some(FIRST + 5 * HOUR - 9);
+    let node = cluster.node(false);
+    node.dispatch.board.read(|_| ()).await.unwrap();
+    cluster.tell(5 * HOUR + 1, starts("new", Kind::Convoy, ROAD));
+    sleep(Duration::from_secs(30)).await;
+    let look = |board: &Board| (board.attention().0, board.is_complete());
+    assert_eq!(node.dispatch.board.read(look).await, Ok((2, false)));
+}
