@@ -204,6 +204,9 @@ impl Call for AppendEntries {
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
         let control = node.leading_control()?;
+        if !control.machine.state.lock().records.is_new(&self.0)? {
+            return Ok(());
+        }
         control.machine.state.lock().ledgers.admit(&self.1)?;
         control.propose(&Command::Append(self), &[]).await
     }
