@@ -7,7 +7,7 @@ use convoy_core::{Point, Settings};
 use serde::Deserialize;
 
 use crate::conditions::Conditions;
-use crate::knowledge::Census;
+use crate::lesson::Census;
 use crate::model::Model;
 use crate::plane::{self, Spot};
 use crate::rules::Rules;

@@ -18,6 +18,7 @@ mod conditions;
 mod format;
 mod former;
 mod knowledge;
+mod lesson;
 pub mod local;
 mod look;
 mod model;
@@ -31,7 +32,8 @@ mod trips;
 
 pub use format::FormatError;
 pub use former::Format2Knowledge;
-pub use knowledge::{Census, Knowledge, Lesson, merge_events};
+pub use knowledge::Knowledge;
+pub use lesson::{Census, Lesson, merge_events};
 pub use model::Model;
 pub use rules::{Rulebook, Rules};
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

@@ -6,7 +6,7 @@
 use convoy_core::{Millis, Point, Slice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::knowledge::Census;
+use crate::lesson::Census;
 use crate::model::Model;
 use crate::rules::Rules;
 

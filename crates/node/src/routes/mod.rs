@@ -128,7 +128,7 @@ pub async fn to_relay(node: &Node, slice: Slice) -> Result<Option<Knowledge>> {
 pub fn lesson(parts: &[Bytes], inputs: &[RouteInput], to_relay: Option<Knowledge>) -> Bytes {
     let mut lesson = Lesson::merge(parts.iter().map(|part| Lesson::from_bytes(part)));
     inputs.iter().for_each(|input| lesson.add_past_trip(input));
-    to_relay.inspect(|knowledge| lesson.relay(knowledge));
+    to_relay.inspect(|knowledge| knowledge.relay(&mut lesson));
     lesson.to_bytes().into()
 }
 

@@ -38,8 +38,12 @@ pub fn run(args: &Args) -> Result<()> {
     let seeds = args.traffic.seed..args.traffic.seed + args.seeds;
     let runs: Result<Vec<_>> = seeds.into_par_iter().map(|seed| run_seed(args, seed)).collect();
     let (mut tally, mut troubled) = (Tally::default(), BTreeMap::new());
+    let mut by_precedents = [0; 4];
     for (seed, trips) in (args.traffic.seed..).zip(runs?) {
-        for (trip, alerts) in trips {
+        for (trip, precedents, alerts) in trips {
+            if trip.anomaly.is_none() && !alerts.is_empty() {
+                by_precedents[precedents.min(3)] += 1;
+            }
             let trouble = trip.upset.map(|upset| format!("{upset:?}"));
             if let Some(trouble) = trouble.or(trip.stuck_ms.map(|_| "Stuck".into())) {
                 let [flagged, all] = troubled.entry(trouble).or_insert([0; 2]);
@@ -60,13 +64,17 @@ pub fn run(args: &Args) -> Result<()> {
         }
     }
     println!("{tally}");
+    println!(
+        "  normal flagged, by whether 0, 1, 2 or more trips had ended on their path {by_precedents:?}"
+    );
     for (trouble, counts) in troubled {
         println!("  {trouble} flagged {}", tally::share(counts));
     }
     Ok(())
 }
 
-fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, Vec<Alert>)>> {
+/// Each trip that counts, how many had ended on its path when it set out, and its alerts.
+fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, usize, Vec<Alert>)>> {
     let (settings, span_ms) = (Settings::default(), START_MS..START_MS + args.duration_s * 1_000);
     let world = World::new(&TrafficOptions { seed, ..args.traffic.clone() })?;
     let planted = world.trips(span_ms.clone(), true);
@@ -85,13 +93,21 @@ fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, Vec<Alert>)>> {
         run::replay(batches, &mut scorer, |scorer, slice, fleets| scorer.score(slice, fleets));
     let mut alerts = tally::alerts(events);
 
+    let path_of = |trip: &Trip| (trip.origin.clone(), trip.destination.clone(), trip.path);
+    let mut ends_ms = BTreeMap::<_, Vec<_>>::new();
+    for trip in trips.iter().filter(|trip| trip.from_ms >= START_MS) {
+        ends_ms.entry(path_of(trip)).or_default().push(trip.until_ms);
+    }
+
     // An alert belongs to the latest trip that its vehicle started.
     trips.sort_by_key(|trip| -trip.from_ms);
     let claim = |trip: Trip| {
         let left = alerts.entry(trip.vehicle.clone()).or_default();
         let own = left.split_off(left.partition_point(|alert| alert.0 < trip.from_ms));
         let counts = trip.from_ms >= START_MS + args.after_s * 1_000 && trip.until_ms < span_ms.end;
-        counts.then_some((trip, own))
+        let ends_ms = ends_ms.get(&path_of(&trip)).into_iter().flatten();
+        let precedents = ends_ms.filter(|&&end_ms| end_ms < trip.from_ms).count();
+        counts.then_some((trip, precedents, own))
     };
     Ok(trips.into_iter().filter_map(claim).collect())
 }

@@ -124,7 +124,7 @@ fn unequal_copies_become_equal_while_they_learn_restart_and_take_turns_to_send()
         assert!(copies[0].model().bytes() > 2 << 20, "there must be several shares");
         for slice in 0..12 {
             let mut lesson = lesson_of(40 * slice..40 * slice + 40);
-            lesson.relay(&copies[slice as usize % 3]);
+            copies[slice as usize % 3].relay(&mut lesson);
             let lesson = Lesson::from_bytes(&lesson.to_bytes());
             for copy in &mut copies {
                 let (mut loaded, parts) = Knowledge::load_head(&copy.save_head()).unwrap();

@@ -1,0 +1,191 @@
+//! What shards report of a slice: its events, and the lesson that every node learns for the next.
+
+use convoy_core::{Millis, Point, RouteInput, TripEvent, TripEventType};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::conditions::{self, Stretch, Votes};
+use crate::format;
+use crate::relay::Baton;
+use crate::rules::Rules;
+use crate::trail::{Journey, Trail};
+
+/// The most that one slice teaches. 2M vehicles finish about 10,000 trips of 30 points in 10 s.
+const JOURNEYS_MAX: usize = 1 << 14;
+const POINTS_MAX: usize = 1 << 19;
+const VOTES_MAX: usize = 1 << 16;
+
+/// Counts of vehicles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    pub vehicles: u64,
+    /// Those on a trip.
+    pub travelling: u64,
+    /// Those on a trip that at least two earlier trips came the way of.
+    pub scorable: u64,
+    /// Declared destinations that are yet to be reached.
+    pub declared: u64,
+}
+
+impl Census {
+    pub(crate) fn plus(self, other: &Self) -> Self {
+        Self {
+            vehicles: self.vehicles + other.vehicles,
+            travelling: self.travelling + other.travelling,
+            scorable: self.scorable + other.scorable,
+            declared: self.declared + other.declared,
+        }
+    }
+}
+
+/// What one slice adds to the [`Knowledge`](crate::Knowledge). Its size is bounded, whatever the fleet's.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lesson {
+    pub(crate) journeys: Vec<Journey>,
+    pub(crate) votes: Vec<(Stretch, Votes)>,
+    pub(crate) census: Census,
+    pub(crate) past_trips: Vec<Vec<(Millis, Point)>>,
+    /// [`Self::to_bytes`] appends it, unless the rules are the first.
+    #[serde(skip)]
+    pub(crate) annex: LessonAnnex,
+}
+
+/// What a lesson has gained since the first rules.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LessonAnnex {
+    /// Those that it was made by, and is learned by.
+    pub rules: Rules,
+    /// Those of the scorable trips that are from an origin with habits.
+    pub habitual_looks: u64,
+    pub baton: Option<Baton>,
+}
+
+/// What a look has to tell.
+#[derive(Default)]
+pub(crate) struct Report {
+    pub events: Vec<TripEvent>,
+    pub lesson: Lesson,
+    /// Whether the vehicle's trail is to take in its latest fixes.
+    pub records: bool,
+}
+
+impl Lesson {
+    /// One that teaches nothing yet.
+    pub fn new(rules: Rules) -> Self {
+        Self { annex: LessonAnnex { rules, ..LessonAnnex::default() }, ..Self::default() }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let annex = Some(&self.annex).filter(|annex| !annex.rules.are_first());
+        format::annexed(self, annex)
+    }
+
+    /// # Panics
+    /// If the bytes are not a lesson's: a copy must stop rather than diverge.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let (lesson, annex) = format::with_annex(bytes).expect("a lesson is whole");
+        Self { annex, ..lesson }
+    }
+
+    /// Joins every shard's part, in any order.
+    pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut lesson = Self::default();
+        for mut part in parts {
+            lesson.journeys.append(&mut part.journeys);
+            lesson.votes.append(&mut part.votes);
+            lesson.census = lesson.census.plus(&part.census);
+            lesson.annex.rules = lesson.annex.rules.max(part.annex.rules);
+            lesson.annex.habitual_looks += part.annex.habitual_looks;
+        }
+        lesson.settle();
+        lesson
+    }
+
+    /// The trips that ended in the slice, in the form in which another model can be taught them.
+    pub fn trips(&self) -> impl Iterator<Item = RouteInput> {
+        let points =
+            |trail: &Trail| trail.marks().map(|mark| (mark.time_ms.max(0), mark.point)).collect();
+        let moved =
+            self.journeys.iter().filter(|journey| journey.trail.first != journey.trail.last);
+        moved.map(move |journey| RouteInput::PastTrip(points(&journey.trail)))
+    }
+
+    /// Has the lesson also teach an input, if that is a trip.
+    pub fn add_past_trip(&mut self, input: &RouteInput) {
+        if let RouteInput::PastTrip(points) = input {
+            self.past_trips.push(points.clone());
+        }
+    }
+
+    /// Brings it into the one form that does not depend on the order of its parts. Each bound keeps
+    /// the start of a fixed order, so a part that is cut short loses nothing that the whole keeps.
+    pub(crate) fn settle(&mut self) {
+        self.journeys.sort_unstable_by_key(|journey| journey.vehicle);
+        self.journeys.truncate(JOURNEYS_MAX);
+        let mut points = 0;
+        self.journeys.retain(|journey| {
+            let before = points;
+            points += journey.trail.points();
+            before < POINTS_MAX
+        });
+        conditions::tally(&mut self.votes);
+        if self.votes.len() > VOTES_MAX {
+            // By a hash, so that no part of the map is always the one left out.
+            let hash = |stretch: &Stretch| xxh3_64(&format::encode(format::KNOWLEDGE, stretch));
+            self.votes.sort_by_cached_key(|(stretch, _)| hash(stretch));
+            self.votes.truncate(VOTES_MAX);
+            conditions::tally(&mut self.votes);
+        }
+    }
+}
+
+/// Joins every shard's events, in any order.
+pub fn merge_events(parts: impl IntoIterator<Item = Vec<TripEvent>>) -> Vec<TripEvent> {
+    let mut events: Vec<_> = parts.into_iter().flatten().collect();
+    // An episode that replaces another starts after that has ended, as the look gave them.
+    let is_pace = |it: &TripEvent| it.event_type >= TripEventType::PaceStarted;
+    events.sort_by(|a, b| (&a.vehicle, is_pace(a)).cmp(&(&b.vehicle, is_pace(b))));
+    events
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::conditions::Trouble;
+    use crate::trail::Ends;
+
+    /// The lesson of a slice in which every vehicle ends a trip and votes, merged from some shards.
+    fn lesson(vehicles: u64, shards: usize) -> Lesson {
+        let mut parts = vec![Lesson::default(); shards];
+        for number in 0..vehicles {
+            let vehicle = xxh3_64(&number.to_le_bytes());
+            let point = |step: i64| Point { lat_e7: step as i32 * 30_000, lon_e7: 0 };
+            let steps = if vehicle.is_multiple_of(16) { 600 } else { 2 };
+            let points: Vec<_> = (0..steps).map(|step| (step * 30_000, point(step))).collect();
+            let trail = Trail::through(&points).unwrap();
+            let part = &mut parts[(vehicle >> 8) as usize % shards];
+            part.journeys.push(Journey {
+                vehicle,
+                trail,
+                held_up: false,
+                ends: Ends::new(false, true),
+            });
+            for road in [number, number / 2, number + vehicles, number + 2 * vehicles] {
+                let [lat_e7, lon_e7] = [road / 1_000, road % 1_000].map(|at| at as i32 * 100_000);
+                let stretch = Stretch::new(Point { lat_e7, lon_e7 }, 0);
+                part.votes.push((stretch, Votes::of(Trouble::Slow, 1)));
+            }
+        }
+        parts.iter_mut().for_each(Lesson::settle);
+        Lesson::merge(parts)
+    }
+
+    #[test]
+    fn a_lesson_stops_growing_with_the_fleet_and_is_cut_alike_for_any_shards() {
+        let bytes = |lesson: &Lesson| format::encode(format::KNOWLEDGE, lesson).len();
+        let (full, overfull) = (lesson(25_000, 1), lesson(75_000, 1));
+        assert_eq!((full.votes.len(), overfull.votes.len()), (VOTES_MAX, VOTES_MAX));
+        assert!(bytes(&overfull) < bytes(&full) * 21 / 20 && bytes(&overfull) < 5 << 20);
+        assert!(overfull == lesson(75_000, 2) && overfull == lesson(75_000, 50));
+    }
+}
