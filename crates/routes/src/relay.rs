@@ -10,7 +10,7 @@ use crate::model::Share;
 
 /// A share is about this large, unless there would be more than so many.
 const SHARE_BYTES: usize = 1 << 20;
-const SHARES_MAX: usize = 128;
+const SHARES_MAX: usize = 48;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Relay {

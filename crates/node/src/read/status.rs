@@ -51,8 +51,11 @@ impl Call for ReadStatus {
             .map(|group| replica_set(topology, &reports, group as GroupId))
             .collect();
         let lag_slices = (charter.settings.closed_at(now_ms) - published).max(0);
+        let relay =
+            crate::routes::relay_problem(&charter, &control.machine.state.lock().school, &nodes);
         let history = node.history.lock();
         let mut problems = problems(&nodes, &replicas);
+        problems.extend(relay);
         problems.extend(node.callers.lock().strays());
         if since_close(&charter, published + 1, now_ms) > ALERT_TIME_MAX {
             problems.push(format!("alerts are late: {lag_slices} closed slices are unpublished"));

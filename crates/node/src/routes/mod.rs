@@ -20,10 +20,11 @@ use bytes::Bytes;
 use convoy_core::{Event, Point, RouteInput, Slice, TripEvent, Vehicle};
 use convoy_detect::{Segments, shard_of};
 use convoy_routes::{Assessment, Knowledge, Lesson, Rules, ShardFleet, Trips};
-use convoy_service::Charter;
+use convoy_service::{Charter, NodeStatus, SECOND_VERSION};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+use self::school::School;
 use crate::Node;
 use crate::cluster::hosting::require_current;
 use crate::codec::{decode, encode};
@@ -114,6 +115,14 @@ pub async fn published(node: &Node, slice: Slice, shards: usize) -> Result<Vec<B
 fn was_converted(charter: &Charter) -> bool {
     charter.settings.routes
         && charter.versions.first().is_none_or(|first| first.from_slice > charter.first_slice)
+}
+
+/// What status says while a node's loss could change the route events, unless an older node stands in the
+/// way of mending that.
+pub fn relay_problem(charter: &Charter, school: &School, nodes: &[NodeStatus]) -> Option<String> {
+    let can_relay = nodes.iter().all(|node| node.newest_version >= Some(SECOND_VERSION));
+    (was_converted(charter) && can_relay && !school.is_relayed())
+        .then(|| "the copies of the converted route model are being made equal".into())
 }
 
 /// The knowledge for a slice, if its lesson is to carry some of that to the other copies.

@@ -27,6 +27,7 @@ pub struct Learning {
     knowledge: Shared<BoxFuture<'static, Knowledge>>,
     /// What status shows until then.
     before: RouteStatus,
+    was_relayed: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -84,7 +85,11 @@ impl Learning {
 
 impl From<Knowledge> for Learning {
     fn from(knowledge: Knowledge) -> Self {
-        Self { before: status(&knowledge), knowledge: ready(knowledge).boxed().shared() }
+        Self {
+            before: status(&knowledge),
+            was_relayed: knowledge.is_relayed(),
+            knowledge: ready(knowledge).boxed().shared(),
+        }
     }
 }
 
@@ -122,10 +127,10 @@ impl School {
             self.forget_lessons();
         }
         self.inputs.turn(slice + 1);
-        let before = status(&knowledge);
+        let (before, was_relayed) = (status(&knowledge), knowledge.is_relayed());
         let learn = move || learned(knowledge.with_settings(settings), slice, &lesson);
         let learn = async move { compute.run(learn).await };
-        self.knowledge = Learning { knowledge: learn.boxed().shared(), before };
+        self.knowledge = Learning { knowledge: learn.boxed().shared(), before, was_relayed };
         tokio::spawn(self.knowledge.clone().get().map(drop));
     }
 
@@ -141,8 +146,13 @@ impl School {
         (first >= self.lessons_from).then(|| lessons.cloned().collect())
     }
 
+    /// [`Knowledge::is_relayed`], as of the lesson before the last.
+    pub fn is_relayed(&self) -> bool {
+        self.knowledge.was_relayed
+    }
+
     pub fn status(&self) -> RouteStatus {
-        let Learning { knowledge, before } = &self.knowledge;
+        let Learning { knowledge, before, .. } = &self.knowledge;
         let status = knowledge.peek().map_or_else(|| before.clone(), status);
         RouteStatus { inputs_waiting: self.inputs.waiting() as u64, ..status }
     }
