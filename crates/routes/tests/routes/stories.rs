@@ -167,6 +167,8 @@ fn with_routes_off_there_are_no_trips() {
 fn creeping_is_slow_though_it_is_neither_a_halt_nor_a_drive() {
     let drive = Drive::new().via(&[[3e3, 0.0]]).at_speed(0.5, &[[4e3, 0.0]]).via(ROAD);
     let mut world = World::with_history();
-    world.send("x", drive);
-    assert_eq!(world.alerts(), ["x pace.started slow"]);
+    let creeps_from_ms = world.send("x", drive)[0].time_ms + 340_000;
+    let [(slice, started), _] = &world.events()[..] else { panic!("not one episode") };
+    assert_eq!(started.reason, "slow");
+    assert!(Settings::default().end_of(*slice) < creeps_from_ms + 600_000);
 }
