@@ -44,8 +44,7 @@ with the span that is gone. The export that discovers a loss still breaks off.
 - If two copies restart while they need the file, the third has the fixes in memory but no majority. Alerts stop until
   the file or a backup is put back. Copies that vote without applying would get round that.
 - A window that touches a lost file cannot be exported at all, although the other shards have their fixes of that minute.
-- A node forgets the list when it restarts, until it next reads the file.
-- A lost file of alerts is listed, but a reader of the feed gets only a 503 there, and must move its cursor past it.
+- A reader of the feed must move its cursor past a lost file of alerts. [K6](bugs/K6-lost-list.md) says why.
 
 ## History's other cost
 
