@@ -1,6 +1,6 @@
 use std::fs;
 use std::net::TcpListener;
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use convoy_client::ConnectArgs;
 use rustix::process::Signal;
@@ -95,9 +95,18 @@ fn stop_finds_the_nodes_after_one_whose_files_are_gone() {
 
 #[test]
 fn urls_of_two_clusters_are_not_whole() {
-    let sites = [Site::new(), Site::new()];
-    let urls = sites.each_ref().map(|site| site.up("--nodes 1").remove(0).url).join(",");
-    sites[0].refuse(&format!("status --url {urls} --wait 0"), "is in another cluster");
+    let site = Site::new();
+    let (first, second) = (site.up("--nodes 1").remove(0).url, site.port + 1);
+    let mut other = site.command(&format!("node {}", site.node_flags(1)));
+    let _other = Running(other.stderr(Stdio::null()).spawn().unwrap());
+    let urls = [first, format!("http://127.0.0.1:{second}")];
+    urls.iter().for_each(|url| drop(site.run(&format!("status --url {url} --wait 120"))));
+    eventually("status tells them apart", || {
+        let wait = site.command(&format!("status --url {} --wait 0", urls.join(","))).output();
+        let Output { status, stderr, .. } = wait.unwrap();
+        assert!(!status.success());
+        String::from_utf8(stderr).unwrap().contains("is in another cluster")
+    });
 }
 
 #[test]
