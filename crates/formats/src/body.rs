@@ -1,10 +1,17 @@
 //! Request bodies. A `received` column is ignored: only the receiver's clock sets that time.
 
+use std::borrow::Cow;
+use std::hash::BuildHasher;
+
 use convoy_core::{FixBatch, Vehicle};
+use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashSet};
 
 pub use crate::binary::encode as encode_binary;
 use crate::row::Rows;
-use crate::text::{csv, json};
+use crate::text::json::Framing;
+use crate::text::keys::Keys;
+use crate::text::{csv, decoded, json};
 use crate::write::{self, Columns, TextFormat};
 use crate::{Error, ReadOptions, Result, binary};
 
@@ -56,6 +63,37 @@ pub struct Parsed {
     pub refused_vehicles: Vec<Option<Vehicle>>,
 }
 
+impl Parsed {
+    /// Of the fixes that give one vehicle several positions at one time, puts the smallest (lat, lon)
+    /// first. A shard keeps the first, so the order of the rows then decides nothing.
+    pub fn put_winners_first(&mut self) {
+        let hasher = RandomState::default();
+        let mut seen = HashSet::with_capacity_and_hasher(self.fixes.len(), hasher.clone());
+        if self
+            .fixes
+            .iter()
+            .all(|(vehicle, fix)| seen.insert(hasher.hash_one((vehicle, fix.time_ms))))
+        {
+            return;
+        }
+        let mut rows: Vec<_> = self.fixes.iter().zip(self.indexes.iter().copied()).collect();
+        let mut firsts = HashMap::default();
+        for at in 0..rows.len() {
+            let ((vehicle, fix), _) = rows[at];
+            let first = *firsts.entry((vehicle, fix.time_ms)).or_insert(at);
+            if fix.point < rows[first].0.1.point {
+                rows.swap(first, at);
+            }
+        }
+        let mut fixes = FixBatch::default();
+        for ((vehicle, fix), _) in &rows {
+            fixes.push(vehicle, fix).expect("the fix comes from a batch");
+        }
+        self.indexes = rows.iter().map(|&(_, index)| index).collect();
+        self.fixes = fixes;
+    }
+}
+
 /// Reads a body. It fails only if the rows cannot be told apart, or nearly all is bad.
 pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<Parsed> {
     let rows = parse_rows(format, body, options)?;
@@ -81,8 +119,12 @@ pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<P
 }
 
 fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<Rows> {
-    let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let json = json::Parser::new(options, false);
+    let decoded = if format == BodyFormat::Binary { Cow::default() } else { decoded(body) };
+    let text =
+        &*if format == BodyFormat::Csv { Cow::from(&*decoded) } else { json::standard(&decoded) };
+    let json = |framing, text| {
+        json::parse(framing, text, (options, false), &mut Keys::default(), REFUSED_ROWS_MAX)
+    };
     Ok(match (format, text.trim_ascii()) {
         (BodyFormat::Binary, _) => binary::parse(body, REFUSED_ROWS_MAX)?,
         (BodyFormat::Csv, []) => Rows::default(),
@@ -99,7 +141,7 @@ fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<
             )
         }
         (BodyFormat::JsonLines, _) => {
-            let rows = json.lines(text, REFUSED_ROWS_MAX);
+            let rows = json(Framing::Lines, text);
             let only_line_is_bad = rows.place == 1 && rows.batch.fixes.is_empty();
             let values =
                 serde_json::Deserializer::from_slice(text).into_iter::<serde::de::IgnoredAny>();
@@ -109,7 +151,7 @@ fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<
             rows
         }
         (BodyFormat::JsonArray, text @ [b'[', elements @ .., b']']) => {
-            let rows = json.elements(elements, REFUSED_ROWS_MAX);
+            let rows = json(Framing::Elements, elements);
             // If each element gave a fix, the syntax has been checked already.
             if rows.place != rows.batch.fixes.len() || elements.ends_with(b",") {
                 check_syntax(text)?;
@@ -121,7 +163,7 @@ fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<
             if !text.starts_with(b"{") {
                 return Err(Error::unreadable("the body is not a JSON array or object"));
             }
-            json.elements(text, REFUSED_ROWS_MAX)
+            json(Framing::Elements, text)
         }
     })
 }

@@ -20,6 +20,8 @@ pub(crate) enum Cause {
     Twice(Field),
     #[error("two keys could be the {0}; choose with --{0}-column")]
     Rivals(Field),
+    #[error("the row lacks the key that gives other rows their {0}, and has another")]
+    OtherKey(Field),
     #[error("{0} is not a number")]
     NotNumber(Field),
     #[error("{0} {1}")]
@@ -35,6 +37,8 @@ pub(crate) enum Cause {
     NotBoolean,
     #[error("the device flagged the position as not valid")]
     Flagged,
+    #[error("the message is about a region, and is not a report of a position")]
+    NotLocation,
     #[error("the position is marked as approximate, as one from a cell tower is")]
     Approximate,
     #[error(

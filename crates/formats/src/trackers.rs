@@ -11,8 +11,9 @@ use convoy_core::{Fix, Millis, Vehicle, check_vehicle};
 
 use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, Mapping};
-use crate::text::json::{Object, check_id, value_text};
+use crate::row::{Field, Fields, Mapping, decimal};
+use crate::text::decoded;
+use crate::text::json::{self, Object, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
 
 /// What senders add to a request, and what is known to hold neither a position nor its time.
@@ -66,16 +67,20 @@ impl FromIterator<Report> for Parsed {
     }
 }
 
-/// A request's fields as text.
+/// A request's fields as text, or those of one of its levels: the query, a JSON body, a location.
 #[derive(Clone, Default)]
 struct Request<'a> {
     texts: [Cow<'a, str>; Field::COUNT],
+    /// Every quality and hemisphere that any level gives, with the rank of its name.
+    marks: Vec<(Field, usize, Cow<'a, str>)>,
     /// Names and values that are not the protocol's.
     others: Vec<(Cow<'a, str>, Cow<'a, str>)>,
     /// Whether it has a place for a position, even an empty one.
     means_position: bool,
     speed_unit: Option<SpeedUnit>,
     fault: Option<Fault>,
+    /// Two names could be the time. An inner level's time settles that.
+    time_fault: Option<Fault>,
 }
 
 /// Reads a request to the OsmAnd endpoint. A fix without a time gets `now_ms`.
@@ -88,13 +93,15 @@ pub fn osmand(
 ) -> Vec<Report> {
     let is_json =
         content_type.is_some_and(|name| name.to_ascii_lowercase().starts_with("application/json"));
+    let body = decoded(body);
     let body = body.trim_ascii();
     if (is_json && !body.is_empty()) || body.starts_with(b"{") {
-        return osmand_json(query, body, now_ms, options);
+        return osmand_json(query, &json::standard(body), now_ms, options);
     }
     let mut request = Request::default();
     request.take_form(body);
     request.take_form(query.as_bytes());
+    request.take_aliases(options);
     vec![request.report(Some(now_ms), options, SpeedUnit::Knots)]
 }
 
@@ -103,41 +110,43 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
         Ok(root) => root,
         Err(fault) => return vec![Report::Refused { vehicle: None, reason: fault.to_string() }],
     };
-    let mut common = Request::default();
+    let (mut common, mut level) = (Request::default(), Request::default());
     common.take_form(query.as_bytes());
-    common.take_json(&root, &[(Field::Vehicle, "device_id")]);
+    common.take_aliases(options);
+    level.take_json(&root, &[(Field::Vehicle, "device_id"), (Field::Time, "timestamp")]);
+    level.take_others(&root, &["device_id", "location"]);
+    let location = level.take_once(&root, "location");
+    if location.is_none() {
+        level.take_json(&root, &[(Field::Speed, "speed"), (Field::Heading, "heading")]);
+    }
+    common.take_level(level, options);
     let has_vehicle = check_vehicle(common.texts[Field::Vehicle as usize].as_bytes()).is_ok();
-    let Some(location) = root.get("location").filter(|_| has_vehicle).map(|raw| raw.get()) else {
-        common.take_json(
-            &root,
-            &[
-                (Field::Speed, "speed"),
-                (Field::Heading, "heading"),
-                (Field::Accuracy, "accuracy"),
-                (Field::Valid, "valid"),
-            ],
-        );
-        common.take_others(&root, &["device_id"]);
-        return vec![common.report(Some(now_ms), options, SpeedUnit::Mps)];
-    };
-    common.others.clear();
-    common.take_json(&root, &[(Field::Time, "timestamp")]);
     // An app that syncs in batches sends an array of locations.
-    let batch = serde_json::from_str::<Vec<&serde_json::value::RawValue>>(location);
-    let locations =
-        batch.map_or(vec![location], |batch| batch.iter().map(|raw| raw.get()).collect());
+    let locations = location.filter(|_| has_vehicle).map_or(vec![], |location| {
+        let batch = serde_json::from_str::<Vec<&serde_json::value::RawValue>>(location);
+        batch.map_or(vec![location], |batch| batch.iter().map(|raw| raw.get()).collect())
+    });
+    if location.is_some() {
+        common.others.clear();
+    }
+    if locations.is_empty() {
+        return vec![common.report(Some(now_ms), options, SpeedUnit::Mps)];
+    }
     let report = |location: &str| {
-        let mut request = common.clone();
+        let (mut request, mut level) = (common.clone(), Request::default());
         match Object::parse(location.as_bytes()) {
             Ok(location) => {
-                request.take_json(&location, &[(Field::Time, "timestamp")]);
-                request.take_json(&location.child("coords"), &COORDINATES);
-                request.take_json(&location.child("coords"), &[(Field::Heading, "heading")]);
-                request.take_others(&location, &["timestamp", "coords"]);
-                request.means_position |= location.get("coords").is_some();
+                let coords = location.child("coords");
+                level.take_json(&location, &[(Field::Time, "timestamp")]);
+                level.take_json(&coords, &COORDINATES);
+                level.take_json(&coords, &[(Field::Heading, "heading")]);
+                level.take_others(&location, &["timestamp", "coords"]);
+                level.take_others(&coords, &COORDINATES.map(|(_, key)| key));
+                level.means_position |= level.take_once(&location, "coords").is_some();
             }
-            Err(fault) => request.fault = Some(fault),
+            Err(fault) => level.fault = Some(fault),
         }
+        request.take_level(level, options);
         request.report(Some(now_ms), options, SpeedUnit::Mps)
     };
     locations.into_iter().map(report).collect()
@@ -171,7 +180,6 @@ pub fn traccar(body: &[u8], options: &ReadOptions) -> Report {
 
 impl<'a> Request<'a> {
     fn take_form(&mut self, form: &'a [u8]) {
-        let mut seen = [false; Field::COUNT];
         for (key, value) in form_urlencoded::parse(form) {
             let field = match &*key {
                 "id" | "deviceid" => Field::Vehicle,
@@ -196,8 +204,6 @@ impl<'a> Request<'a> {
                 }
             };
             self.means_position |= matches!(field, Field::Lat | Field::Lon);
-            let before = std::mem::replace(&mut seen[field as usize], true)
-                .then(|| self.texts[field as usize].clone());
             // The form decoder puts this character for bytes that are not UTF-8.
             if field == Field::Vehicle && value.contains(char::REPLACEMENT_CHARACTER) {
                 self.fault = Some(Cause::from(convoy_core::Invalid::VehicleNotText).at(b""));
@@ -205,16 +211,53 @@ impl<'a> Request<'a> {
             }
             match field {
                 Field::Lat if key == "location" => self.take_location(&value),
-                Field::Time => self.texts[field as usize] = restore_plus(value),
-                _ => self.texts[field as usize] = value,
-            }
-            // Several positions in one form: to save the last would lose the rest unseen.
-            if matches!(field, Field::Time | Field::Lat | Field::Lon)
-                && before.is_some_and(|before| before != self.texts[field as usize])
-            {
-                self.fault = Some(Cause::Twice(field).at(b""));
+                Field::Time => self.set(field, restore_plus(value)),
+                _ => self.set(field, value),
             }
         }
+    }
+
+    fn set(&mut self, field: Field, value: Cow<'a, str>) {
+        if Field::QUALITIES.contains(&field) {
+            return self.marks.push((field, 0, value));
+        }
+        let known = &mut self.texts[field as usize];
+        if value.is_empty() {
+            return;
+        }
+        // Several positions in one request: to save the last would lose the rest unseen.
+        let number = |text: &str| decimal::parse(text.as_bytes(), 7);
+        let is_same = match field {
+            Field::Lat | Field::Lon => number(known) == number(&value),
+            _ => field != Field::Time || *known == value,
+        };
+        if !known.is_empty() && !is_same {
+            self.fault = Some(Cause::Twice(field).at(b""));
+        }
+        *known = value;
+    }
+
+    /// Adds what a level inside this one says. Its time is the position's, and not the request's.
+    fn take_level(&mut self, mut level: Self, options: &ReadOptions) {
+        level.take_aliases(options);
+        if !level.texts[Field::Time as usize].is_empty() {
+            (self.texts[Field::Time as usize], self.time_fault) = ("".into(), level.time_fault);
+        }
+        for (field, text) in Field::ALL.into_iter().zip(level.texts) {
+            self.set(field, text);
+        }
+        self.marks.extend(level.marks);
+        self.others.extend(level.others);
+        self.means_position |= level.means_position;
+        self.fault = level.fault.or(self.fault.take());
+    }
+
+    /// The value of a key that holds positions, of which a second would be lost.
+    fn take_once(&mut self, object: &Object<'a>, key: &str) -> Option<&'a str> {
+        if object.members().filter(|(name, _)| *name == key).count() > 1 {
+            self.fault = Some(Cause::Twice(Field::Lat).at(key.as_bytes()));
+        }
+        object.get(key).map(|raw| raw.get())
     }
 
     fn take_other(&mut self, key: Cow<'a, str>, value: Cow<'a, str>) {
@@ -229,8 +272,13 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Fills a missing time or position from the names that a file's columns may have.
+    /// Takes each mark, and a missing time or position, from the names that a file's columns may have.
     fn take_aliases(&mut self, options: &ReadOptions) {
+        for (name, value) in &self.others {
+            let mark = |field: Field| Some((field, field.fit(name, options)?, value.clone()));
+            self.marks
+                .extend(Field::QUALITIES.into_iter().chain(Field::HEMISPHERES).find_map(mark));
+        }
         let lacks = |field: Field| self.texts[field as usize].is_empty();
         if self.others.is_empty() || ![Field::Time, Field::Lat, Field::Lon].into_iter().any(lacks) {
             return;
@@ -245,9 +293,10 @@ impl<'a> Request<'a> {
             self.texts[field as usize] =
                 if field == Field::Time { restore_plus(value) } else { value };
             self.means_position |= matches!(field, Field::Lat | Field::Lon);
-            let is_in_doubt = |fault: &Fault| fault.cause == Cause::Rivals(field);
-            if let Some(fault) = mapping.ambiguity(&names).filter(is_in_doubt) {
-                self.fault = Some(Fault { cause: Cause::Twice(field), ..fault });
+            if let Some(fault) = mapping.ambiguity_of(field, &names) {
+                let place =
+                    if field == Field::Time { &mut self.time_fault } else { &mut self.fault };
+                *place = Some(Fault { cause: Cause::Twice(field), ..fault });
             }
         }
     }
@@ -258,23 +307,44 @@ impl<'a> Request<'a> {
             self.fault = Some(Cause::Location.at(location.as_bytes()));
             return;
         };
-        self.texts[Field::Lat as usize] = lat.to_owned().into();
-        self.texts[Field::Lon as usize] = lon.to_owned().into();
+        self.set(Field::Lat, lat.to_owned().into());
+        self.set(Field::Lon, lon.to_owned().into());
     }
 
     fn take_json(&mut self, object: &Object<'a>, keys: &[(Field, &str)]) {
-        for &(field, key) in keys {
-            let Some(raw) = object.get(key) else { continue };
+        for (name, raw) in object.members() {
+            let Some(&(field, _)) = keys.iter().find(|(_, key)| key == name) else { continue };
             match if field == Field::Vehicle { check_id(raw) } else { Ok(()) } {
-                Ok(()) => self.texts[field as usize] = value_text(raw),
+                Ok(()) => self.set(field, value_text(raw)),
                 Err(fault) => self.fault = Some(fault),
             }
         }
     }
 
+    /// Reads the fix. As in a file, a mark counts unless one with a better name is there. Of those
+    /// that count, any can refuse it.
+    fn read<'b>(
+        &'b self,
+        mut fields: Fields<'b>,
+        options: &ReadOptions,
+        unit: SpeedUnit,
+    ) -> Result<Fix, Fault> {
+        let given = || self.marks.iter().filter(|(_, _, text)| !text.is_empty());
+        let mut best = [usize::MAX; Field::COUNT];
+        given().for_each(|&(field, rank, _)| best[field as usize] = rank.min(best[field as usize]));
+        for (field, _, text) in given().filter(|&&(field, rank, _)| rank == best[field as usize]) {
+            let differs = |known: &[u8]| !known.eq_ignore_ascii_case(text.trim().as_bytes());
+            if Field::HEMISPHERES.contains(field) && fields.get(*field).is_some_and(differs) {
+                return Err(Cause::Twice(*field).at(text.as_bytes()));
+            }
+            fields.set(*field, text.as_bytes());
+            fields.check_quality(options)?;
+        }
+        fields.read(options, self.speed_unit.unwrap_or(unit)).map(|(fix, _)| fix)
+    }
+
     /// `now_ms` is the time of a fix that gives none, where the protocol allows that.
-    fn report(mut self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
-        self.take_aliases(options);
+    fn report(&self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
         let mut digits = itoa::Buffer::new();
         let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes());
         if let Some(now_ms) = now_ms.filter(|_| self.texts[Field::Time as usize].is_empty()) {
@@ -282,18 +352,19 @@ impl<'a> Request<'a> {
         }
         let id = &self.texts[Field::Vehicle as usize];
         let vehicle = check_vehicle(id.as_bytes()).map(|()| Vehicle::new(id));
-        let (vehicle, fault) = match (vehicle, self.fault.clone()) {
-            (vehicle, Some(fault)) => (vehicle.ok(), fault),
-            (Err(why), None) => (None, Cause::from(why).at(b"")),
-            (Ok(vehicle), None) if !self.means_position && now_ms.is_some() => {
-                let Some((name, _)) = self.others.first() else { return Report::Heartbeat };
-                (Some(vehicle), Cause::NotUnderstood.at(name.as_bytes()))
-            }
-            (Ok(vehicle), None) => match fields.read(options, self.speed_unit.unwrap_or(unit)) {
-                Ok((fix, _)) => return Report::Position { vehicle, fix },
-                Err(fault) => (Some(vehicle), fault),
-            },
-        };
+        let (vehicle, fault) =
+            match (vehicle, self.fault.as_ref().or(self.time_fault.as_ref()).cloned()) {
+                (vehicle, Some(fault)) => (vehicle.ok(), fault),
+                (Err(why), None) => (None, Cause::from(why).at(b"")),
+                (Ok(vehicle), None) if !self.means_position && now_ms.is_some() => {
+                    let Some((name, _)) = self.others.first() else { return Report::Heartbeat };
+                    (Some(vehicle), Cause::NotUnderstood.at(name.as_bytes()))
+                }
+                (Ok(vehicle), None) => match self.read(fields, options, unit) {
+                    Ok(fix) => return Report::Position { vehicle, fix },
+                    Err(fault) => (Some(vehicle), fault),
+                },
+            };
         Report::Refused { vehicle, reason: fault.to_string() }
     }
 }

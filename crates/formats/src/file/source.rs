@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::{self, Cursor, Read};
 use std::path::Path;
 
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -60,9 +59,7 @@ impl Source {
             (b"PK\x03\x04" | b"\xd0\xcf\x11\xe0", _) => Err(Error::unreadable(
                 "this is a workbook or a zip archive; save or unpack it as CSV first",
             )),
-            _ => Ok(Content::Text(Box::new(
-                DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes),
-            ))),
+            _ => Ok(Content::Text(Box::new(crate::text::decoder(bytes)))),
         }
     }
 }

@@ -7,7 +7,9 @@ use rayon::prelude::*;
 use super::Table;
 use super::source::Stream;
 use crate::row::{Chosen, Rows};
-use crate::text::{csv, json, split_line, whole_lines};
+use crate::text::json::Framing;
+use crate::text::keys::Keys;
+use crate::text::{csv, json, whole_lines};
 use crate::{Error, ReadOptions, Result};
 
 /// Small enough to be parsed from the cache that reading has just filled.
@@ -26,6 +28,8 @@ pub(super) struct TextFile {
     syntax: Syntax,
     options: ReadOptions,
     chosen: Option<Chosen>,
+    /// For JSON: those of the first block.
+    keys: Keys,
     /// What stands above a CSV header, until it has been reported.
     above: Option<Rows>,
     blocks: Blocks,
@@ -47,7 +51,11 @@ impl TextFile {
         let mut blocks = Blocks { stream, pending: Vec::new(), ended: false, spare: Vec::new() };
         blocks.fill()?;
         let text = blocks.pending.trim_ascii_start();
-        let mut above = None;
+        let (mut above, mut keys) = (None, Keys::default());
+        let mut survey = |framing, text| {
+            parse_json(framing, text, options, &mut keys);
+            keys.chosen.clone()
+        };
         let (syntax, chosen, skipped) = match text {
             [b'{', ..] if json::is_document(text, options) => {
                 return Err(Error::unreadable(format!(
@@ -55,12 +63,11 @@ impl TextFile {
                      of an object, use jq .KEY"
                 )));
             }
-            [] | [b'{', ..] => (Syntax::JsonLines, json::chosen(split_line(text).0, options), 0),
+            [] | [b'{', ..] => (Syntax::JsonLines, survey(Framing::Lines, text), 0),
             [b'[', rest @ ..] if matches!(rest.trim_ascii_start(), [b'{' | b']', ..]) => {
-                let last = || rest.trim_ascii_end().strip_suffix(b"]").unwrap_or(rest);
-                let first = json::element_end(rest).map_or_else(last, |end| &rest[..end]);
+                let elements = rest.trim_ascii_end().strip_suffix(b"]").unwrap_or(rest);
                 let skipped = blocks.pending.len() - rest.len();
-                (Syntax::JsonArray, json::chosen(first, options), skipped)
+                (Syntax::JsonArray, survey(Framing::Elements, elements), skipped)
             }
             _ => {
                 let layout =
@@ -79,8 +86,20 @@ impl TextFile {
             }
         };
         blocks.pending.drain(..skipped);
-        Ok(Self { syntax, options: options.clone(), chosen, above, blocks, waiting: Vec::new() })
+        Ok(Self {
+            syntax,
+            options: options.clone(),
+            chosen,
+            keys,
+            above,
+            blocks,
+            waiting: Vec::new(),
+        })
     }
+}
+
+fn parse_json(framing: Framing, text: &[u8], options: &ReadOptions, keys: &mut Keys) -> Rows {
+    json::parse(framing, &json::standard(text), (options, true), keys, usize::MAX)
 }
 
 fn xml(text: &[u8]) -> Option<Error> {
@@ -101,15 +120,15 @@ impl Table for TextFile {
         if let Some(above) = self.above.take().filter(|above| above.place > 0) {
             return Ok(vec![above]);
         }
-        let Self { syntax, options, blocks, waiting, .. } = self;
+        let Self { syntax, options, keys, blocks, waiting, .. } = self;
         let count = (rayon::current_num_threads() * 4 - 3).min(64);
         if waiting.is_empty() {
             *waiting = blocks.take(count, syntax)?;
         }
         let parse = |text: &Vec<u8>| match &*syntax {
             Syntax::Csv(layout) => layout.parse(Rows::default(), text, options, usize::MAX),
-            Syntax::JsonLines => json::Parser::new(options, true).lines(text, usize::MAX),
-            Syntax::JsonArray => json::Parser::new(options, true).elements(text, usize::MAX),
+            Syntax::JsonLines => parse_json(Framing::Lines, text, options, &mut keys.clone()),
+            Syntax::JsonArray => parse_json(Framing::Elements, text, options, &mut keys.clone()),
         };
         if count == 1 {
             let rows = waiting.iter().map(parse).collect();

@@ -5,7 +5,7 @@ mod names;
 pub(crate) mod time;
 
 use convoy_core::{Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
-pub(crate) use names::{Chosen, Field, Mapping, simplify};
+pub(crate) use names::{Chosen, Field, Mapping, VAGUE, simplify};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
@@ -57,8 +57,8 @@ impl<'a> Fields<'a> {
         let fix = Fix {
             time_ms,
             point,
-            speed_cms: self.speed_cms(unit)?,
-            heading_cdeg: self.number(Field::Heading, 2)?.and_then(heading_cdeg),
+            speed_cms: self.speed_cms(unit),
+            heading_cdeg: self.number(Field::Heading, 2).and_then(heading_cdeg),
         };
         fix.check().map_err(|why| {
             let [lat, lon] = [Field::Lat, Field::Lon].map(|field| self.0[field as usize]);
@@ -69,7 +69,10 @@ impl<'a> Fields<'a> {
         Ok((fix, received.unwrap_or(Ok(time_ms))?))
     }
 
-    fn check_quality(&self, options: &ReadOptions) -> Result<(), Fault> {
+    pub fn check_quality(&self, options: &ReadOptions) -> Result<(), Fault> {
+        if let Some(kind @ (b"transition" | b"waypoint")) = self.get(Field::Kind) {
+            return Err(Cause::NotLocation.at(kind));
+        }
         match self.get(Field::Valid).map(|text| (boolean(text), text)) {
             Some((Some(false), _)) => return Err(Cause::Flagged.at(b"")),
             Some((None, text)) => return Err(Cause::NotBoolean.at(text)),
@@ -78,12 +81,29 @@ impl<'a> Fields<'a> {
         if self.get(Field::Approximate).and_then(boolean) == Some(true) {
             return Err(Cause::Approximate.at(b""));
         }
-        // An accuracy that is a word, such as `high`, says nothing in metres.
         let is_poor =
-            |text: &&[u8]| decimal::parse(text, 2).is_some_and(|cm| !options.is_accurate(cm));
+            |text: &&[u8]| self.accuracy_cm(text).is_some_and(|cm| !options.is_accurate(cm));
         self.get(Field::Accuracy)
             .filter(is_poor)
             .map_or(Ok(()), |text| Err(Cause::Inaccurate.at(text)))
+    }
+
+    /// An accuracy that is a word, such as `high`, says nothing in metres.
+    fn accuracy_cm(&self, text: &[u8]) -> Option<i64> {
+        let (number, places) = match text {
+            [number @ .., b'k' | b'K', b'm' | b'M'] => (number.trim_ascii(), 5),
+            [number @ .., b'm' | b'M'] => (number.trim_ascii(), 2),
+            number => (number, 2),
+        };
+        // In a row that has decimal points, a comma before three digits marks thousands.
+        let groups = number.split(|&byte| byte == b',');
+        let is_grouped = number.contains(&b',')
+            && self.0[Field::Lat as usize].contains(&b'.')
+            && groups.clone().skip(1).all(|group| decimal::split_digits(group).0.len() == 3);
+        match is_grouped {
+            true => decimal::parse(&groups.flatten().copied().collect::<Vec<_>>(), places),
+            false => decimal::parse(number, places),
+        }
     }
 
     fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
@@ -107,36 +127,41 @@ impl<'a> Fields<'a> {
         }
     }
 
-    fn number(&self, field: Field, places: i32) -> Result<Option<i64>, Fault> {
-        let parse =
-            |text| decimal::parse(text, places).ok_or_else(|| Cause::NotNumber(field).at(text));
-        self.get(field).map(parse).transpose()
+    fn number(&self, field: Field, places: i32) -> Option<i64> {
+        decimal::parse(self.get(field)?, places)
     }
 
     fn degrees(&self, field: Field) -> Result<i32, Fault> {
-        let value = self.number(field, 7)?.ok_or_else(|| Cause::Missing(field).at(b""))?;
+        let text = self.get(field).ok_or_else(|| Cause::Missing(field).at(b""))?;
+        let value = decimal::parse(text, 7).ok_or_else(|| Cause::NotNumber(field).at(text))?;
         Ok(value.clamp(i32::MIN.into(), i32::MAX.into()) as i32)
     }
 
-    /// A speed that is negative or too large to store is a device's way to say "unknown".
-    fn speed_cms(&self, unit: SpeedUnit) -> Result<Option<u16>, Fault> {
+    /// A speed that is negative or too large to store is a device's way to say "unknown". So is
+    /// one that is no number: it is not worth a position.
+    fn speed_cms(&self, unit: SpeedUnit) -> Option<u16> {
         if unit == SpeedUnit::Mps {
-            return Ok(self.number(Field::Speed, 2)?.and_then(|cms| cms.try_into().ok()));
+            return self.number(Field::Speed, 2)?.try_into().ok();
         }
         const PER_CMS: i128 = 1_000_000 * 36_000;
-        let millionths = self.number(Field::Speed, 6)?.filter(|&speed| speed >= 0);
+        let millionths = self.number(Field::Speed, 6).filter(|&speed| speed >= 0);
         let cms =
             |speed| (i128::from(speed) * i128::from(unit.mm_per_hour()) + PER_CMS / 2) / PER_CMS;
-        Ok(millionths.and_then(|speed| cms(speed).try_into().ok()))
+        cms(millionths?).try_into().ok()
     }
 }
 
 fn boolean(text: &[u8]) -> Option<bool> {
     // A and V are NMEA's "active" and "void".
     match &text.to_ascii_lowercase()[..] {
-        b"true" | b"t" | b"1" | b"yes" | b"y" | b"a" => Some(true),
-        b"false" | b"f" | b"0" | b"no" | b"n" | b"v" => Some(false),
-        _ => None,
+        b"true" | b"t" | b"yes" | b"y" | b"a" => Some(true),
+        b"false" | b"f" | b"no" | b"n" | b"v" => Some(false),
+        // A table with gaps holds its flags as 1.0 and 0.0.
+        number => match decimal::parse(number, 6)? {
+            0 => Some(false),
+            1_000_000 => Some(true),
+            _ => None,
+        },
     }
 }
 

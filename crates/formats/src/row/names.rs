@@ -28,13 +28,17 @@ pub(crate) enum Field {
     /// The hemispheres, where lat and lon have no sign.
     NorthSouth,
     EastWest,
+    /// The type of an OwnTracks message.
+    Kind,
 }
 
+/// The rank of a name that may well mean something else.
+pub(crate) const VAGUE: usize = 2;
 /// The rank of a name that counts only if no other does.
 const LAST_RESORT: usize = 3;
 
 impl Field {
-    pub const COUNT: usize = 13;
+    pub const COUNT: usize = 14;
     pub const REQUIRED: [Self; 4] = [Self::Vehicle, Self::Time, Self::Lat, Self::Lon];
     pub const ALL: [Self; Self::COUNT] = [
         Self::Vehicle,
@@ -50,7 +54,11 @@ impl Field {
         Self::Approximate,
         Self::NorthSouth,
         Self::EastWest,
+        Self::Kind,
     ];
+    /// Those that say whether a position may be used.
+    pub const QUALITIES: [Self; 4] = [Self::Valid, Self::Accuracy, Self::Approximate, Self::Kind];
+    pub const HEMISPHERES: [Self; 2] = [Self::NorthSouth, Self::EastWest];
 
     /// Its own name, the usual names, the vague ones and the last resorts, each separated by spaces.
     fn names(self) -> &'static [&'static str] {
@@ -76,10 +84,11 @@ impl Field {
             Self::Heading => &["heading", "bearing course headingdeg"],
             Self::Valid => &["valid"],
             Self::Date => &["date"],
-            Self::Accuracy => &["accuracy", "accuracym horizontalaccuracy", "gpsaccuracy"],
+            Self::Accuracy => &["accuracy", "accuracym horizontalaccuracy", "gpsaccuracy", "acc"],
             Self::Approximate => &["approximate"],
             Self::NorthSouth => &["ns", "northsouth latns latdir latdirection lathemisphere"],
             Self::EastWest => &["ew", "eastwest lonew londir londirection lonhemisphere"],
+            Self::Kind => &["_type"],
         }
     }
 
@@ -95,16 +104,22 @@ impl Field {
             Self::Valid => options.valid_column.as_deref(),
             Self::Date => options.date_column.as_deref(),
             Self::Accuracy => options.accuracy_column.as_deref(),
-            Self::Approximate | Self::NorthSouth | Self::EastWest => None,
+            Self::Approximate | Self::NorthSouth | Self::EastWest | Self::Kind => None,
         }
     }
 
     /// How well a column's name fits this field: the lower, the better.
+    pub fn fit(self, name: &str, options: &ReadOptions) -> Option<usize> {
+        self.rank(name, &simplify(name), options)
+    }
+
     fn rank(self, name: &str, plain: &str, options: &ReadOptions) -> Option<usize> {
         match self.flagged(options) {
             Some(flag) if flag == name => Some(0),
             Some(flag) => (simplify(flag) == plain).then_some(1),
             None if Self::ALL.iter().any(|other| other.flagged(options) == Some(name)) => None,
+            // A plain `type` is anybody's.
+            None if self == Self::Kind => (name == self.names()[0]).then_some(0),
             None => self
                 .names()
                 .iter()
@@ -152,8 +167,8 @@ impl fmt::Display for Chosen {
 #[derive(Clone, Debug)]
 pub(crate) struct Mapping {
     columns: [Option<usize>; Field::COUNT],
-    /// A field that two columns fit equally well, and the second of them.
-    rival: Option<(Field, usize)>,
+    /// For each field that two columns fit equally well, the second of them.
+    rivals: [Option<usize>; Field::COUNT],
     pub speed_unit: SpeedUnit,
     /// Whether each value stands alone, in its usual unit, as the fast paths need.
     pub is_plain: bool,
@@ -163,7 +178,7 @@ impl Mapping {
     /// `with_received` is false where the receiver's own clock gives that time.
     pub fn new(names: &[impl AsRef<str>], options: &ReadOptions, with_received: bool) -> Self {
         let plain: Vec<String> = names.iter().map(|name| simplify(name.as_ref())).collect();
-        let (mut columns, mut rival) = ([None; Field::COUNT], None);
+        let (mut columns, mut rivals) = ([None; Field::COUNT], [None; Field::COUNT]);
         let with_received = with_received && !options.no_received;
         for field in Field::ALL.into_iter().filter(|&f| with_received || f != Field::Received) {
             let rank = |at: usize| Some((field.rank(names[at].as_ref(), &plain[at], options)?, at));
@@ -174,7 +189,18 @@ impl Mapping {
             if let [(best, first), (next, at), ..] = fits[..]
                 && (best == next || (next == LAST_RESORT && plain[first] == "id"))
             {
-                rival = rival.or(Some((field, at)));
+                rivals[field as usize] = Some(at);
+            }
+        }
+        if options.vehicle.is_some() {
+            rivals[Field::Vehicle as usize] = None;
+        }
+        // The day of `gps_time` is in `gps_date`.
+        if let (Some(time), None) = (columns[Field::Time as usize], &options.date_column) {
+            let day = plain[time].replace("time", "date");
+            let is_day = |&at: &usize| plain[at] == day && !columns.contains(&Some(at));
+            if let Some(at) = (0..names.len()).find(is_day) {
+                columns[Field::Date as usize] = Some(at);
             }
         }
         if columns[Field::Time as usize].is_none() && options.time_column.is_none() {
@@ -187,18 +213,19 @@ impl Mapping {
             _ => SpeedUnit::Mps,
         };
         let speed_unit = options.speed_unit.unwrap_or(named_unit);
-        let qualifiers = [Field::Valid, Field::Approximate, Field::NorthSouth, Field::EastWest];
+        let mut qualifiers = Field::QUALITIES.into_iter().chain(Field::HEMISPHERES);
         let is_plain = speed_unit == SpeedUnit::Mps
             && options.time_format.is_none()
-            && qualifiers.iter().all(|&field| columns[field as usize].is_none());
-        Self { columns, rival, speed_unit, is_plain }
+            && qualifiers
+                .all(|field| field == Field::Accuracy || columns[field as usize].is_none());
+        Self { columns, rivals, speed_unit, is_plain }
     }
 
     /// Whether these are names of columns, among them a latitude's and a longitude's.
     pub fn names_a_point(names: &[impl AsRef<str>], options: &ReadOptions) -> bool {
         [Field::Lat, Field::Lon].into_iter().all(|field| {
             let mut names = names.iter().map(AsRef::as_ref);
-            names.any(|name| field.rank(name, &simplify(name), options).is_some())
+            names.any(|name| field.fit(name, options).is_some())
         })
     }
 
@@ -209,7 +236,11 @@ impl Mapping {
 
     /// The refusal of a row in which two keys fit one field equally well.
     pub fn ambiguity(&self, names: &[impl AsRef<str>]) -> Option<Fault> {
-        let (field, second) = self.rival?;
+        Field::ALL.into_iter().find_map(|field| self.ambiguity_of(field, names))
+    }
+
+    pub fn ambiguity_of(&self, field: Field, names: &[impl AsRef<str>]) -> Option<Fault> {
+        let second = self.rivals[field as usize]?;
         let both =
             format!("{} and {}", names[self.column(field)?].as_ref(), names[second].as_ref());
         Some(Cause::Rivals(field).at(both.as_bytes()))
@@ -247,7 +278,8 @@ impl Mapping {
                 ),
             });
         }
-        let Some((field, second)) = self.rival else { return Ok(()) };
+        let rival = |field| Some((field, self.rivals[field as usize]?));
+        let Some((field, second)) = Field::ALL.into_iter().find_map(rival) else { return Ok(()) };
         let (first, second) = (self.column(field).map(name).unwrap_or_default(), name(second));
         Err(format!(
             "both {first:?} and {second:?} could be the {field} column; rename one, or choose \

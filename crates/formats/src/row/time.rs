@@ -95,6 +95,7 @@ pub(crate) fn parse_on(
 ) -> Result<Millis, TimeFault> {
     let has_colon = text.iter().take(3).any(|&byte| byte == b':');
     let is_small = decimal::parse(text, 0).is_some_and(|number| number < TIMES_OF_DAY_UNTIL);
+    let date = if options.time_format.is_none() { without_midnight(date) } else { date };
     match (&options.time_format, decimal::split_digits(text)) {
         (Some(TimeFormat::Unix { .. }), _) => parse(text, options),
         _ if !has_colon && !is_small => parse(text, options),
@@ -105,6 +106,18 @@ pub(crate) fn parse_on(
             parse(&[date, &[b' ', h, hh, b':', m, mm, b':', s, ss], fraction].concat(), options)
         }
         _ => Err(TimeFault::TimeOfDay),
+    }
+}
+
+/// Spreadsheets and data frames write a day as its midnight.
+fn without_midnight(date: &[u8]) -> &[u8] {
+    let Some(colon) = memchr::memchr(b':', date) else { return date };
+    let Some(gap) = memchr::memrchr2(b' ', b'T', &date[..colon]) else { return date };
+    let rest = &date[colon..];
+    let zeros = rest.iter().take_while(|byte| b"0:.".contains(byte)).count();
+    match (&date[gap + 1..colon], rest[zeros..].trim_ascii()) {
+        (b"0" | b"00", b"" | b"Z") | (b"12", b"AM" | b"am") => &date[..gap],
+        _ => date,
     }
 }
 

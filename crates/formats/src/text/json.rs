@@ -9,11 +9,12 @@ use std::fmt;
 use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::keys::Keys;
 use super::plain_json::PlainObjects;
 use super::{ROW_BYTES_MAX, split_line};
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Chosen, Field, Fields, Mapping, Rows};
+use crate::row::{Field, Fields, Mapping, Rows};
 
 /// An object's keys and unparsed values, in order.
 #[derive(Default)]
@@ -96,10 +97,60 @@ struct Shape<'a> {
     keys: Vec<Cow<'a, str>>,
     mapping: Mapping,
     plain: Option<PlainObjects>,
+    /// Why no row with these keys can be read.
+    fault: Option<Fault>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Framing {
+    Lines,
+    /// The text between an array's brackets, or a run of it.
+    Elements,
+}
+
+/// Reads rows under `keys`, or, if none are settled yet, under the best that they have.
+pub(crate) fn parse(
+    framing: Framing,
+    text: &[u8],
+    (options, with_received): (&ReadOptions, bool),
+    keys: &mut Keys,
+    refused_max: usize,
+) -> Rows {
+    loop {
+        let mut parser =
+            Parser { keys: std::mem::take(keys), ..Parser::new(options, with_received) };
+        match framing {
+            Framing::Lines => parser.lines(text, refused_max),
+            Framing::Elements => parser.elements(text, refused_max),
+        }
+        *keys = parser.keys;
+        if keys.settle() {
+            return parser.rows;
+        }
+    }
+}
+
+/// Rewrites the bare `NaN` and `Infinity` that Python writes as JSON that means the same here.
+pub(crate) fn standard(text: &[u8]) -> Cow<'_, [u8]> {
+    const WORDS: [(&[u8], &[u8]); 2] = [(b"NaN", b"null"), (b"Infinity", b"1e999")];
+    if WORDS.iter().all(|(word, _)| memchr::memmem::find(text, word).is_none()) {
+        return text.into();
+    }
+    let (mut rest, mut out, mut in_string) = (text, Vec::with_capacity(text.len()), false);
+    while let Some(&byte) = rest.first() {
+        let word = WORDS.iter().find(|(word, _)| !in_string && rest.starts_with(word));
+        let is_escape = in_string && matches!(rest, [b'\\', b'"' | b'\\', ..]);
+        let same = &rest[..1 + usize::from(is_escape)];
+        let (old, new) = word.copied().unwrap_or((same, same));
+        out.extend_from_slice(new);
+        rest = &rest[old.len()..];
+        in_string = (in_string != (byte == b'"')) && !matches!(byte, b'\n' | b'\r');
+    }
+    out.into()
 }
 
 /// Reads objects as rows. It works out which key is which only when the keys change.
-pub(crate) struct Parser<'a> {
+struct Parser<'a> {
     options: &'a ReadOptions,
     with_received: bool,
     object: Object<'a>,
@@ -107,25 +158,27 @@ pub(crate) struct Parser<'a> {
     shapes: Vec<Shape<'a>>,
     /// How many of them the fast path tries on a row.
     tries: usize,
-    pub rows: Rows,
+    keys: Keys,
+    rows: Rows,
 }
 
 impl<'a> Parser<'a> {
     const SHAPES_MAX: usize = 16;
     const TRIES_MAX: usize = 4;
 
-    pub fn new(options: &'a ReadOptions, with_received: bool) -> Self {
+    fn new(options: &'a ReadOptions, with_received: bool) -> Self {
         Self {
             options,
             with_received,
             object: Object::default(),
             shapes: vec![],
             tries: Self::TRIES_MAX,
+            keys: Keys::default(),
             rows: Rows::default(),
         }
     }
 
-    pub fn lines(mut self, mut text: &'a [u8], refused_max: usize) -> Rows {
+    fn lines(&mut self, mut text: &'a [u8], refused_max: usize) {
         while !text.is_empty() && !self.rows.is_hopeless(refused_max) {
             if self.add_plain(&mut text, |byte| matches!(byte, b' ' | b'\t'), &[b"\n", b"\r\n"]) {
                 continue;
@@ -134,11 +187,9 @@ impl<'a> Parser<'a> {
             (line, text) = split_line(text);
             self.add(line, refuse_line);
         }
-        self.rows
     }
 
-    /// Reads an array's elements: the text between its brackets, or a run of it.
-    pub fn elements(mut self, mut text: &'a [u8], refused_max: usize) -> Rows {
+    fn elements(&mut self, mut text: &'a [u8], refused_max: usize) {
         while !text.is_empty() && !self.rows.is_hopeless(refused_max) {
             if self.add_plain(
                 &mut text,
@@ -151,7 +202,6 @@ impl<'a> Parser<'a> {
             self.add(&text[..end], refuse_element);
             text = text.get(end + 1..).unwrap_or_default();
         }
-        self.rows
     }
 
     /// Takes the first row and one of `ends` after it, if the fast path can.
@@ -199,14 +249,16 @@ impl<'a> Parser<'a> {
         let shape = self.shapes.iter().position(|shape| shape.keys == *keys).unwrap_or_else(|| {
             self.shapes.truncate(Self::SHAPES_MAX - 1);
             let mapping = Mapping::new(keys, self.options, self.with_received);
-            let plain = PlainObjects::new(keys, &mapping, self.options);
-            self.shapes.insert(0, Shape { keys: keys.clone(), mapping, plain });
+            let fault =
+                mapping.ambiguity(keys).or_else(|| self.keys.judge(keys, &mapping, self.options));
+            let plain = PlainObjects::new(keys, &mapping, self.options).filter(|_| fault.is_none());
+            self.shapes.insert(0, Shape { keys: keys.clone(), mapping, plain, fault });
             0
         });
         self.shapes[..=shape].rotate_right(1);
-        let mapping = &self.shapes[0].mapping;
-        if let Some(fault) = mapping.ambiguity(keys) {
-            return Err(fault);
+        let Shape { mapping, fault, .. } = &self.shapes[0];
+        if let Some(fault) = fault {
+            return Err(fault.clone());
         }
         if self.options.vehicle.is_none() {
             let vehicle = mapping.column(Field::Vehicle);
@@ -253,12 +305,6 @@ fn refuse_element(rows: &mut Rows, text: &[u8], fault: Fault) {
         _ => !text.starts_with(b"[") && serde_json::from_slice::<IgnoredAny>(text).is_ok(),
     };
     rows.refuse(if is_alone { fault } else { Cause::Tangled.at(text) });
-}
-
-/// The keys that are read in the first line of JSON Lines, or an array's first element.
-pub(crate) fn chosen(row: &[u8], options: &ReadOptions) -> Option<Chosen> {
-    let keys = Object::parse(row).ok()?.keys;
-    Some(Mapping::new(&keys, options, true).chosen(&keys))
 }
 
 /// Whether the start of a file is one object that holds the rest, not the first of JSON Lines.
@@ -347,9 +393,10 @@ mod tests {
         for end in ["\n", "\r\n", ",", "\n,\n"].repeat(5_000) {
             let text = text(&mut random, end);
             let [fast, general] = [Parser::TRIES_MAX, 0].map(|tries| {
-                let parser = Parser { tries, ..Parser::new(&options, true) };
+                let mut parser = Parser { tries, ..Parser::new(&options, true) };
                 let read = if end.contains(',') { Parser::elements } else { Parser::lines };
-                format!("{:?}", read(parser, &text, usize::MAX))
+                read(&mut parser, &text, usize::MAX);
+                format!("{:?}", parser.rows)
             });
             assert_eq!(fast, general, "{}", text.escape_ascii());
         }

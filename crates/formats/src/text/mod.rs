@@ -3,12 +3,33 @@
 
 pub(crate) mod csv;
 pub(crate) mod json;
+pub(crate) mod keys;
 mod plain;
 mod plain_json;
 mod record;
 
+use std::borrow::Cow;
+use std::io::Read;
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
 /// The longest row. It bounds how far an unclosed quote or bracket is followed.
 pub(crate) const ROW_BYTES_MAX: usize = 64 << 10;
+
+/// Gives UTF-8 with no byte order mark, for UTF-8 or for UTF-16 that has one.
+pub(crate) fn decoder(bytes: impl Read) -> impl Read {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
+}
+
+/// The same for bytes in memory, which are not copied if they cannot start with a mark.
+pub(crate) fn decoded(bytes: &[u8]) -> Cow<'_, [u8]> {
+    if bytes.first().is_none_or(u8::is_ascii) {
+        return bytes.into();
+    }
+    let mut text = Vec::new();
+    decoder(bytes).read_to_end(&mut text).expect("reading from memory succeeds");
+    text.into()
+}
 
 /// Splits off the first line, whether it ends in LF, CRLF, CR or nothing.
 pub(crate) fn split_line(text: &[u8]) -> (&[u8], &[u8]) {

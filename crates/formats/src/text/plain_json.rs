@@ -19,7 +19,6 @@ impl PlainObjects {
     /// `None` if no object with these keys can take the fast path.
     pub fn new(keys: &[impl AsRef<str>], mapping: &Mapping, options: &ReadOptions) -> Option<Self> {
         let suits = options.vehicle.is_none()
-            && mapping.ambiguity(keys).is_none()
             && mapping.required_found() == Field::REQUIRED.len()
             && mapping.column(Field::Date).is_none();
         let quoted = |key: &str| serde_json::to_vec(key).expect("text is JSON");

@@ -4,6 +4,7 @@ mod accounting;
 mod damage;
 mod dirty;
 mod files;
+mod meaning;
 mod parquet_types;
 mod replay;
 mod round_trip;

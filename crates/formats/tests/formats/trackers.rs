@@ -106,3 +106,65 @@ fn a_position_from_a_cell_tower_is_refused() {
         reason(&[trackers::traccar(forwarded, &ReadOptions::default())]).contains("approximate")
     );
 }
+
+#[test]
+fn a_mark_counts_under_any_name_and_at_any_level() {
+    for (name, value, cause) in [
+        ("valid", "false", "flagged"),
+        ("approximate", "true", "approximate"),
+        ("accuracy", "3000", "too poor"),
+        ("horizontal_accuracy", "3000", "too poor"),
+        ("acc", "3000", "too poor"),
+        ("_type", "\"waypoint\"", "region"),
+    ] {
+        let query = format!("id=a&{name}={}", value.trim_matches('"'));
+        assert!(reason(&osmand(&format!("{query}&lat=1&lon=2"), "")).contains(cause), "{query}");
+        let member = format!("\"{name}\":{value},");
+        for at in 0..4 {
+            let [root, location, coords] =
+                [1, 2, 3].map(|level| if level == at { &*member } else { "" });
+            let body = format!(
+                r#"{{{root}"location":{{{location}"valid":true,"coords":{{{coords}"latitude":1,"longitude":2}}}}}}"#
+            );
+            let reports = osmand(if at == 0 { &query } else { "id=a" }, &body);
+            assert!(reason(&reports).contains(cause), "{query} {body}");
+        }
+    }
+}
+
+#[test]
+fn hemispheres_give_the_signs() {
+    let point = Point { lat_e7: -10_000_000, lon_e7: -20_000_000 };
+    let expected = [Report::Position { vehicle: "a".into(), fix: Fix::new(NOON_MS + 7, point) }];
+    assert_eq!(osmand("id=a&lat=1&lon=2&lat_dir=S&lon_dir=W", ""), expected);
+    assert_eq!(osmand("id=a", r#"{"ns":"S","location":{"lat":1,"lon":2,"ew":"W"}}"#), expected);
+    assert!(reason(&osmand("id=a&lat=1&lon=2&ns=S&ns=N", "")).contains("twice"));
+}
+
+#[test]
+fn a_location_has_its_own_time_or_the_one_beside_it() {
+    let noon = [position(NOON_MS, None, None)];
+    for (root, own) in
+        [(r#""time":1780315200"#, r#""batt":1"#), (r#""timestamp":9"#, r#""time":1780315200"#)]
+    {
+        let body = format!(r#"{{{root},"location":{{{own},"lat":52.5,"lon":13.4}}}}"#);
+        assert_eq!(osmand("id=a+1", &body), noon, "{body}");
+    }
+}
+
+#[test]
+fn a_second_position_is_never_dropped_unseen() {
+    for (query, body) in [
+        ("id=a&lat=1&lon=2", "lat=3&lon=4"),
+        ("id=a&lat=1&lon=2&location=1,3", ""),
+        ("id=a&lat=1&lon=2", r#"{"location":{"lat":3,"lon":4}}"#),
+        ("id=a", r#"{"lat":1,"lon":2,"location":{"lat":3,"lon":4}}"#),
+        ("id=a", r#"{"location":{"lat":1,"lon":2},"location":{"lat":3,"lon":4}}"#),
+    ] {
+        assert!(reason(&osmand(query, body)).contains("twice"), "{query} {body}");
+    }
+    assert!(matches!(
+        osmand("id=a&lat=1&lon=2", r#"{"location":[]}"#)[..],
+        [Report::Position { .. }]
+    ));
+}

@@ -1,0 +1,27 @@
+# F75: a JSON row without its vehicle is saved under another key
+
+State: partly fixed
+
+**Found by** an independent tester (a model), on clients: the script `clients/json-row-changes-its-id-key.py`.
+
+**How it showed.** One of four trucks left `vehicle_id` out of every other row. Those rows were saved under their `trip_id`, and
+made the fifth member of a convoy.
+
+**Cause.** The keys were ranked anew for each set of keys, so a missing key promoted the next best.
+
+**Fix.** `formats/src/text/keys.rs` makes the choice once, for a whole body or from a file's first block, and a row with any other
+key for its vehicle is refused. Rows are read while the best key is learned, and read again only if they differed, so ordinary bodies
+are still parsed once. The time had the same fault, with `ts` standing in for `gps_time`, and is held in the same way. Clear names
+of the time may still be mixed. The summary names the keys that were chosen, not those of the first row.
+
+**Test.** `formats/tests/formats/meaning.rs`: `no_key_stands_in_for_one_that_a_row_leaves_out` and
+`the_vehicles_key_holds_through_a_long_file`.
+
+**Cost.** A body that mixes sources, with `vehicle` in some rows and `id` in others, has the latter refused. A file's first block is
+parsed twice.
+
+**What was ruled out.** Taking the first row's keys, as a header: the first row may be the one with the gap.
+
+**What is left.** A request or MQTT message in which no row has the better key has no neighbour to be held to, and is saved under the
+key that it has. Remembering keys between requests would make a row's fate depend on the node and on its last restart.
+`--vehicle-column`, or `?vehicle_column=`, closes that gap.
