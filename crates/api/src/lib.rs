@@ -13,6 +13,7 @@ mod export;
 mod extract;
 mod feed;
 mod groups;
+mod half_close;
 mod ingest;
 mod limits;
 mod metrics;

@@ -31,6 +31,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::{CONNECTION_BYTES, Client, MeteredSocket, Places};
+use crate::half_close::HalfClose;
 use crate::limits::BODY_TIME_MAX;
 use crate::short_reads::ShortReads;
 
@@ -145,7 +146,7 @@ impl Connection {
             request.extensions_mut().insert(ConnectInfo(peer));
             request.extensions_mut().insert(stopping.clone());
             let on_its_way = !request.headers().contains_key(header::EXPECT);
-            client.note_request();
+            client.note_request(crate::ingest::is_upload(request.uri().path()));
             let linger =
                 |body| LingeringBody { unread: Some(body), on_its_way, client: client.clone() };
             let (answer, turn) = (router.call(request.map(linger)), NodesTurn(client.clone()));
@@ -164,7 +165,10 @@ impl Connection {
             .header_read_timeout(HEADERS_TIME_MAX)
             .max_header_size(HEADERS_BYTES_MAX)
             .max_buf_size(BUFFER_BYTES_MAX)
-            .serve_connection(TokioIo::new(ShortReads(stream)), service);
+            .serve_connection(
+                TokioIo::new(HalfClose::new(ShortReads(stream), client.clone())),
+                service,
+            );
         let ended = tokio::select! {
             biased;
             is_idle = client.dropped_idle() => {

@@ -24,6 +24,7 @@ tokio::task_local! {
 pub struct Client {
     state: Mutex<State>,
     dropped: CancellationToken,
+    input_ended: CancellationToken,
 }
 
 #[derive(Default)]
@@ -31,6 +32,8 @@ struct State {
     wire: Weak<Mutex<Wire>>,
     /// A request has begun, and its answer is not whole yet.
     has_request: bool,
+    /// The latest request brings positions.
+    is_upload: bool,
     /// The node is working on a request, and needs nothing more from the client.
     is_served: bool,
     /// The socket takes no more of an answer.
@@ -102,8 +105,9 @@ impl Client {
         result
     }
 
-    pub fn note_request(&self) {
+    pub fn note_request(&self, is_upload: bool) {
         self.change(|state| {
+            state.is_upload = is_upload;
             state.note_progress();
             (state.has_request, state.is_served, state.buffered_bytes) = (true, true, 0);
         });
@@ -112,6 +116,26 @@ impl Client {
     /// The node has got a piece of the request's body, or must wait for one.
     pub fn note_body(&self, has_come: bool) {
         self.change(|state| (state.is_served, state.buffered_bytes) = (has_come, 0));
+    }
+
+    /// Whether the client has sent positions, and their answer has not all been written.
+    pub fn is_owed_statuses(&self) -> bool {
+        let state = self.state.lock();
+        state.is_upload && (state.has_request || state.is_blocked)
+    }
+
+    pub fn note_input_ended(&self) {
+        self.input_ended.cancel();
+    }
+
+    /// Waits for `work`, but not once this task's client has shut its sending side.
+    pub async fn unless_input_ends<T>(work: impl Future<Output = T>) -> Option<T> {
+        let Some(client) = Self::current() else { return Some(work.await) };
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = client.input_ended.cancelled() => None,
+        }
     }
 
     /// The whole answer is on its way.

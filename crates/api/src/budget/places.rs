@@ -198,7 +198,7 @@ mod tests {
     /// A client that has its places, and whose answer is blocked from now on.
     fn blocked(places: &Places, count: usize) -> (Arc<Client>, Share) {
         let client = Arc::<Client>::default();
-        client.note_request();
+        client.note_request(false);
         client.note_written(None);
         let mut share = places.open(Some(client.clone()));
         share.grow(count).unwrap();

@@ -66,9 +66,8 @@ impl Requests {
         handler: impl AsyncFnOnce(Request) -> Response,
     ) -> Result<Response, ApiError> {
         let kind = match route.trim_start_matches("/v1").split('/').nth(1) {
-            Some("positions" | "osmand" | "traccar" | "healthz" | "readyz") => {
-                return Ok(handler(request).await);
-            }
+            _ if crate::ingest::is_upload(route) => return Ok(handler(request).await),
+            Some("healthz" | "readyz") => return Ok(handler(request).await),
             Some("alerts") => &self.alerts,
             _ => &self.others,
         };

@@ -50,6 +50,14 @@ impl Gateway {
     }
 }
 
+/// Whether requests to this path bring positions.
+pub fn is_upload(path: &str) -> bool {
+    matches!(
+        path.trim_start_matches("/v1").split('/').nth(1),
+        Some("positions" | "osmand" | "traccar")
+    )
+}
+
 /// When a row that must be sent again fails the whole request.
 #[derive(Clone, Copy, PartialEq)]
 enum PushBack {
@@ -66,7 +74,12 @@ async fn save(
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
 ) -> Result<Response, ApiError> {
     let (gateway, started) = (&api.gateway, Instant::now());
-    let (bytes, parse) = (body.len(), move || parse(&body));
+    let bytes = body.len();
+    let parse = move || {
+        let mut parsed = parse(&body)?;
+        parsed.put_winners_first();
+        Ok::<_, ApiError>(parsed)
+    };
     let parsed = match bytes <= INLINE_BYTES_MAX {
         true => parse()?,
         false => gateway.parsers.run(parse).await?,
@@ -106,6 +119,11 @@ async fn save(
     let is_short = rows - saved <= INLINE_REFUSALS_MAX;
     let answer = if is_short { answer() } else { gateway.parsers.run(answer).await };
     Ok(([(header::CONTENT_TYPE, "application/json")], charge.attach(answer)).into_response())
+}
+
+/// A `+` that a sender did not escape arrives as a space, as in `?time_zone=+02:00`.
+fn restore_plus(zone: &str) -> String {
+    zone.replace(' ', "+")
 }
 
 /// The reader's advice names a command's flags, which are query parameters here.

@@ -7,7 +7,7 @@ use convoy_formats::body::{self, BodyFormat};
 use convoy_service::IngestAnswer;
 
 use super::upload::{Upload, unsupported};
-use super::{PushBack, for_http, save};
+use super::{PushBack, for_http, restore_plus, save};
 use crate::{Allowed, ApiError, ApiState, Params, scope};
 
 /// The flags of `convoy send`, as query parameters.
@@ -41,8 +41,9 @@ pub struct ReadQuery {
 
 impl ReadQuery {
     fn into_options(self) -> Result<ReadOptions, String> {
+        let zone = self.time_zone.as_deref().map(restore_plus);
         Ok(ReadOptions {
-            time_zone: self.time_zone.as_deref().map(ReadOptions::parse_zone).transpose()?,
+            time_zone: zone.as_deref().map(ReadOptions::parse_zone).transpose()?,
             date_order: choice("date_order", self.date_order)?,
             speed_unit: choice("speed_unit", self.speed_unit)?,
             vehicle_column: self.vehicle_column,

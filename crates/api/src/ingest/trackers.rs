@@ -16,7 +16,7 @@ use convoy_formats::trackers::{self, Report};
 use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
 
 use super::upload::Upload;
-use super::{PushBack, save};
+use super::{PushBack, restore_plus, save};
 use crate::{Allowed, Api, ApiError, ApiState, scope};
 
 const BODY_BYTES_MAX: usize = 1 << 20;
@@ -120,7 +120,9 @@ fn options(query: &str) -> Result<ReadOptions, String> {
     let mut options = ReadOptions::default();
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {
         match &*name {
-            "time_zone" => options.time_zone = Some(ReadOptions::parse_zone(&value)?),
+            "time_zone" => {
+                options.time_zone = Some(ReadOptions::parse_zone(&restore_plus(&value))?)
+            }
             "accuracy_m_max" => {
                 let metres = value.parse().map_err(|_| "accuracy_m_max must be a whole number")?;
                 options.accuracy_m_max = Some(metres);

@@ -14,11 +14,12 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{ConnectInfo, FromRequest, FromRequestParts, Request};
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
-use convoy_service::{Source, Ticket};
+use convoy_service::{ServiceError, Source, Ticket};
 use flate2::read::MultiGzDecoder;
 use futures::TryStreamExt;
 use tokio::time::timeout;
 
+use crate::budget::Client;
 use crate::extract::slow_body;
 use crate::{Allowed, Api, ApiError, Share, scope};
 
@@ -104,7 +105,9 @@ impl Upload {
         check_size(announced.unwrap_or(0), bytes_max)?;
         let fixes_in = |bytes| 1 + bytes / if gzipped { BYTES_A_PACKED_FIX } else { BYTES_A_FIX };
         let guess = fixes_in(announced.unwrap_or(UNANNOUNCED_BYTES)).min(RESERVED_FIXES_MAX);
-        let ticket = api.service.admit(Source { token: &token, host }, guess).await?;
+        let admitted = api.service.admit(Source { token: &token, host }, guess);
+        let busy = || ServiceError::Overloaded("the cluster is saving all that it can".into());
+        let ticket = Client::unless_input_ends(admitted).await.ok_or_else(busy)??;
         let mut charge =
             Charge { bytes: gateway.bytes.take(0)?, unparsed: Some(gateway.unparsed.take(0)?) };
         let receiving = async {
@@ -128,13 +131,14 @@ impl Upload {
 
 async fn receive(body: Body, bytes_max: usize, charge: &mut Charge) -> Result<Vec<u8>, ApiError> {
     let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
-    let broken = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body broke off");
-    while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
+    let broken = || ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body broke off");
+    loop {
+        let next = Client::unless_input_ends(chunks.try_next()).await.and_then(Result::ok);
+        let Some(chunk) = next.ok_or_else(broken)? else { return Ok(bytes) };
         check_size(bytes.len() + chunk.len(), bytes_max)?;
         charge.add(chunk.len())?;
         bytes.extend_from_slice(&chunk);
     }
-    Ok(bytes)
 }
 
 fn unpack(

@@ -259,3 +259,66 @@ async fn a_connection_outlives_a_refusal_whose_body_is_slow() {
     socket.read_to_string(&mut answers).await.unwrap();
     assert!(answers.starts_with("HTTP/1.1 429") && answers.contains("HTTP/1.1 200"), "{answers}");
 }
+
+#[tokio::test]
+async fn of_conflicting_rows_in_one_body_the_smallest_goes_first() {
+    let node = Node::open().await;
+    let rows = [("a", NOW_S, 52.3), ("b", NOW_S, 52.4), ("a", NOW_S, 52.1), ("a", NOW_S, 52.2)];
+    json(node.post(PATH, "text/csv", csv(&rows)), 200).await;
+    let saved = node.fake.script.lock().saved.clone();
+    let lats: Vec<_> = saved.iter().map(|(_, fix, _)| fix.point.lat_e7 / 1_000_000).collect();
+    assert_eq!(lats, [521, 524, 523, 522]);
+    // Each status stays with its row.
+    let rows =
+        [("twin", NOW_S, 52.3), ("off", NOW_S, 300.0), ("a", NOW_S, 52.5), ("twin", NOW_S, 52.1)];
+    let answer = json(node.post(PATH, "text/csv", csv(&rows)), 200).await;
+    let indexes: Vec<_> =
+        answer["refused"].as_array().unwrap().iter().map(|it| &it["index"]).collect();
+    assert_eq!(json!(indexes), json!([0, 1, 3]));
+}
+
+#[tokio::test]
+async fn a_zone_may_have_a_bare_plus() {
+    let node = Node::open().await;
+    let path = "/v1/osmand?id=a&lat=1&lon=2&timestamp=2026-06-01T10:00:00&time_zone=+02:00";
+    assert_eq!(json(node.get(path), 200).await["saved"], 1);
+}
+
+/// Sends a request and shuts the sending side, both before the node's task can run, and reads
+/// until the node closes too.
+async fn half_closed(node: &Node, request: &str) -> String {
+    let mut socket = std::net::TcpStream::connect(node.url.trim_start_matches("http://")).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut answer = String::new();
+    TcpStream::from_std(socket).unwrap().read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+#[tokio::test]
+async fn a_sender_that_shuts_its_sending_side_is_answered_but_never_queued() {
+    let node = Node::open().await;
+    // The clock stands still while a blocking task runs, so no timeout has a say.
+    let (_frozen, thaw) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || thaw.recv());
+    tokio::time::pause();
+    let get = "GET /v1/osmand?id=a&lat=1&lon=2 HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    let body = csv(&[("a", NOW_S, 52.5); 1000]);
+    let post = format!(
+        "POST {PATH} HTTP/1.1\r\nhost: localhost\r\ncontent-type: text/csv\r\n\
+         content-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    assert!(half_closed(&node, get).await.ends_with(r#"{"saved":1,"refused":[]}"#));
+    assert!(half_closed(&node, &post).await.ends_with(r#"{"saved":1000,"refused":[]}"#));
+    assert!(half_closed(&node, &post[..post.len() - 1]).await.starts_with("HTTP/1.1 408"));
+    let _full = node.fake.admission.admit(Source::default(), 10_000).await.unwrap();
+    assert!(half_closed(&node, get).await.starts_with("HTTP/1.1 429"));
+    assert_eq!(node.fake.script.lock().saved.fixes.len(), 1001);
+    // A long poll is not kept for a client that may have gone.
+    assert_eq!(
+        half_closed(&node, "GET /v1/alerts?wait=60 HTTP/1.1\r\nhost: localhost\r\n\r\n").await,
+        ""
+    );
+}
