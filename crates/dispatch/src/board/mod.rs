@@ -13,7 +13,7 @@ mod forming;
 pub mod incident;
 pub mod query;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod verdict;
 
 use std::cell::RefCell;
@@ -21,7 +21,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use convoy_core::{
-    Event, GroupChange, Kind, Millis, Point, Roster, Settings, Slice, SliceEvents, Vehicle,
+    Event, GroupChange, Kind, Millis, Point, Roster, Settings, SettingsChange, Slice, SliceEvents,
+    Vehicle,
 };
 use convoy_service::{Charter, SECOND_VERSION};
 
@@ -58,7 +59,9 @@ pub struct Dossier {
 }
 
 pub struct Board {
+    /// Those of the founding. What `admin set` can change needs [`Self::settings_at`].
     pub settings: Settings,
+    changes: Vec<SettingsChange>,
     /// It has read the slices after this one.
     began: Slice,
     /// From this slice on, a convoy that others take over is raised anew.
@@ -93,6 +96,7 @@ impl Board {
         let (incidents, actions) = (incidents.collect(), HashMap::new());
         Self {
             settings,
+            changes: Vec::new(),
             began: published,
             takeovers_from: Slice::MAX,
             published,
@@ -111,10 +115,15 @@ impl Board {
         }
     }
 
-    /// Takes the slice from which each cluster version's rules hold.
+    /// Takes the slice from which each cluster version's rules hold, and each change of the settings.
     pub fn obey(&mut self, charter: &Charter) {
         let second = charter.versions.iter().find(|change| change.version >= SECOND_VERSION);
         self.takeovers_from = second.map_or(Slice::MAX, |change| change.from_slice);
+        self.changes.clone_from(&charter.changes);
+    }
+
+    pub fn settings_at(&self, slice: Slice) -> Settings {
+        self.settings.at(&self.changes, slice).settings
     }
 
     /// Moves on to `through`. Call [`Self::settle`] before the board is read.
@@ -179,12 +188,13 @@ impl Board {
             return self.warnings.add(slice, warning);
         }
         let (id, heeds_members) = (IncidentId::of(event), slice >= self.takeovers_from);
+        let settings = self.settings_at(slice);
         if let Some(started) = Incident::started_by(slice, event) {
             self.incidents.insert(id, started);
         } else if let Some(incident) = self.incidents.get_mut(&id) {
-            incident.apply(&self.settings, &self.rules, heeds_members, slice, event);
+            incident.apply(&settings, &self.rules, heeds_members, slice, event);
         } else if let Some(mut incident) = Incident::ending(event) {
-            incident.apply(&self.settings, &self.rules, heeds_members, slice, event);
+            incident.apply(&settings, &self.rules, heeds_members, slice, event);
             self.incidents.insert(id, incident);
         }
         let Event::Group(event) = event else { return };

@@ -304,7 +304,7 @@ impl Board {
             all.into_iter().take(SUMMARY_VEHICLES).map(String::from).collect()
         };
         let assessment = incident.assessment.as_deref();
-        let ranking = Ranking::new(&self.settings, id, assessment, incident.raised.0);
+        let ranking = Ranking::new(&self.settings_at(id.born), id, assessment, incident.raised.0);
         Summary {
             ranking: Ranking { priority: incident.priority(), ..ranking },
             owners: words(|it| it.owner),

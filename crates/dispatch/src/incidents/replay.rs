@@ -121,7 +121,9 @@ pub async fn tracks(
 
 async fn read(dispatch: &Arc<Dispatch>, id: &str, query: &TracksQuery) -> Result<Replay, ApiError> {
     let (service, detail) = (&*dispatch.service, super::find(dispatch, id).await?);
-    let window = window(query, &detail, &service.charter()?.settings, service.now_ms());
+    let charter = service.charter()?;
+    let raised = charter.settings.slice_of(detail.summary.raised.as_millisecond() - 1);
+    let window = window(query, &detail, &charter.at(raised).settings, service.now_ms());
     let tracks = tracks(dispatch, cast(&detail), &window).await?;
     let normal_paths = match detail.origin {
         Some(origin) => service.normal_paths(origin).await?,

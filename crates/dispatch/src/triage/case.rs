@@ -23,6 +23,8 @@ const MISSED_MS: Millis = 600_000;
 pub struct Case {
     pub kind: IncidentKind,
     pub members: Vec<Vehicle>,
+    /// How long a group had been together when it was born.
+    pub lead_ms: Millis,
     left_lately: Vec<Vehicle>,
     on_trip_alert: Option<Such>,
     /// A zone mutes the alert while it holds both this and its place.
@@ -97,6 +99,7 @@ impl Case {
         Self {
             kind: incident.kind,
             members: incident.vehicles.clone(),
+            lead_ms: board.settings_at(id.born).duration_ms,
             left_lately: left.take(SAMPLE_MAX).cloned().collect(),
             on_trip_alert: Such::of(incident.vehicles.iter().filter(has_other)),
             raised_at: incident.raised.1,
@@ -109,11 +112,30 @@ impl Case {
         }
     }
 
+    /// A group that is no alert now, though it may have been one that has lapsed.
+    pub fn suspect(
+        board: &Board,
+        trips: &TripAlerts,
+        id: &IncidentId,
+        incident: &Incident,
+    ) -> Self {
+        let case = Self::new(board, trips, id, incident);
+        let assessment = Assessment {
+            slice: board.published,
+            concern: None,
+            motion: None,
+            others_near: None,
+            ..case.assessment
+        };
+        Self { is_live: true, is_alert: false, has_closed: false, assessment, ..case }
+    }
+
     /// A vehicle that has just gone silent.
     pub fn of_silence(assessment: Assessment) -> Self {
         Self {
             kind: IncidentKind::Silent,
             members: vec![assessment.incident.vehicle.clone()],
+            lead_ms: 0,
             left_lately: Vec::new(),
             on_trip_alert: None,
             raised_at: assessment.place,
@@ -197,7 +219,7 @@ impl Case {
             silent: self.silent(settings, tracks),
             on_trip_alert: self.on_trip_alert.clone(),
             age_ms: (!is_over).then_some(age_ms),
-            together_ms: if self.is_group() { age_ms + settings.duration_ms } else { 0 },
+            together_ms: if self.is_group() { age_ms + self.lead_ms } else { 0 },
             others_near,
         };
         self.assessment.reasons = priority::reasons(signs, rules);

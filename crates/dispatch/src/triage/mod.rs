@@ -7,6 +7,7 @@
 //! nothing that a successor cannot read back or do without. It runs only on a cluster that has
 //! dispatchers, webhooks or tags, so one that only serves the feed pays nothing for it.
 
+mod approach;
 pub mod assessment;
 mod case;
 mod concerns;
@@ -19,6 +20,9 @@ mod round;
 pub mod ruling;
 mod sentry;
 mod silence;
+mod standing;
+#[cfg(test)]
+mod tests;
 pub mod weights;
 
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Where vehicles usually stand, learnt from the fleet's standing groups.
 //!
-//! The map is cut into squares of about 180 m. A square gains a point for each new group that stands
-//! in it, and all its points at once for one that stays an hour or is plainly part of a depot.
+//! The map is cut into squares of about 180 m. A square gains a point for each new group that has
+//! stood in it, and all its points at once for one that stays an hour or is plainly part of a depot.
 
 use std::collections::HashMap;
 
@@ -32,6 +32,12 @@ struct Use {
     visitor: u16,
 }
 
+impl Use {
+    fn is_kept(&self, now_ms: Millis) -> bool {
+        self.day + KEPT_DAYS >= day_of(now_ms)
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Part {
     /// When learning began.
@@ -47,6 +53,16 @@ pub struct Places {
 
 fn square(place: Point) -> Square {
     [place.lat_e7 >> SQUARE_BITS, place.lon_e7 >> SQUARE_BITS]
+}
+
+/// A place's square and the eight around it.
+fn around(place: Point) -> impl Iterator<Item = Square> {
+    let [row, column] = square(place);
+    (0..9).map(move |step| [row + step / 3 - 1, column + step % 3 - 1])
+}
+
+fn day_of(time_ms: Millis) -> u32 {
+    (time_ms / DAY_MS) as u32
 }
 
 fn part_of([row, column]: Square) -> usize {
@@ -70,9 +86,9 @@ impl Places {
 
     /// Saves one part, if it has changed.
     pub async fn save(&mut self, service: &dyn Service, number: usize) -> Result<()> {
-        let (part, today) = (&mut self.parts[number], (service.now_ms() / DAY_MS) as u32);
+        let (part, now_ms) = (&mut self.parts[number], service.now_ms());
         if self.changed[number] {
-            part.squares.retain(|_, usage| usage.day + KEPT_DAYS >= today);
+            part.squares.retain(|_, usage| usage.is_kept(now_ms));
             service.change_records(vec![store::put(format!("{PREFIX}{number:02}"), part)]).await?;
             self.changed[number] = false;
         }
@@ -84,18 +100,28 @@ impl Places {
         self.parts.iter().all(|part| now_ms - part.since_ms < DAY_MS)
     }
 
-    pub fn is_usual(&self, place: Point) -> bool {
-        let [row, column] = square(place);
-        let around = (0..9).map(|step| [row + step / 3 - 1, column + step % 3 - 1]);
-        let known = around.filter_map(|near| self.parts[part_of(near)].squares.get(&near));
-        known.map(|usage| usage.points).sum::<u8>() >= USUAL
+    pub fn is_usual(&self, place: Point, now_ms: Millis) -> bool {
+        let known = around(place).filter_map(|near| self.parts[part_of(near)].squares.get(&near));
+        known.filter(|usage| usage.is_kept(now_ms)).map(|usage| usage.points).sum::<u8>() >= USUAL
     }
 
     /// Notes a group that stands. Without a `visitor`, the place is usual at once.
     pub fn learn(&mut self, place: Point, visitor: Option<&Vehicle>, now_ms: Millis) {
-        let (square, day) = (square(place), (now_ms / DAY_MS) as u32);
+        let (square, day) = (square(place), day_of(now_ms));
+        // The points that make this place usual may lie next door.
+        for near in around(place) {
+            let squares = &mut self.parts[part_of(near)].squares;
+            let Some(usage) = squares.get_mut(&near).filter(|it| it.day < day) else { continue };
+            match usage.is_kept(now_ms) {
+                true => usage.day = day,
+                false => _ = squares.remove(&near),
+            }
+            self.changed[part_of(near)] = true;
+        }
         let squares = &mut self.parts[part_of(square)].squares;
         if squares.len() >= SQUARES_MAX / PARTS && !squares.contains_key(&square) {
+            // Saving it drops what has been forgotten.
+            self.changed[part_of(square)] = true;
             return;
         }
         let usage = squares.entry(square).or_default();
@@ -121,8 +147,20 @@ mod tests {
     fn three_different_groups_make_a_place_usual_but_one_that_returns_does_not() {
         let (mut places, visitors) = (Places::new(0), five("a"));
         (0..5).for_each(|_| places.learn(at(ROAD), Some(&visitors[0]), 0));
-        assert!(!places.is_usual(at(ROAD)));
+        assert!(!places.is_usual(at(ROAD), 0));
         visitors[1..3].iter().for_each(|visitor| places.learn(at(ROAD), Some(visitor), 0));
-        assert!(places.is_usual(at(ROAD + 0.001)) && !places.is_usual(at(ROAD + 0.01)));
+        assert!(places.is_usual(at(ROAD + 0.001), 0) && !places.is_usual(at(ROAD + 0.01), 0));
+    }
+
+    #[test]
+    fn a_place_is_forgotten_after_thirty_days_without_a_group_in_it_or_next_to_it() {
+        let (mut places, visitor) = (Places::new(0), &five("a")[0]);
+        [ROAD, DEPOT].into_iter().for_each(|lon| places.learn(at(lon), None, 0));
+        places.learn(at(DEPOT + 0.0016), Some(visitor), 20 * DAY_MS);
+        let is_usual = |places: &Places, lon, days| places.is_usual(at(lon), days * DAY_MS);
+        assert!(is_usual(&places, ROAD, 30) && !is_usual(&places, ROAD, 31));
+        assert!(is_usual(&places, DEPOT, 50) && !is_usual(&places, DEPOT, 51));
+        places.learn(at(ROAD), Some(visitor), 40 * DAY_MS);
+        assert!(!is_usual(&places, ROAD, 40), "one visit brings no old points back");
     }
 }

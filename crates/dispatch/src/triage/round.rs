@@ -14,11 +14,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::RETRY_GAP;
 use super::assessment::Assessment;
 use super::case::{self, Case, TripAlerts};
-use super::concerns::{self, Concerns, Patrol};
+use super::concerns::{self, Concerns};
 use super::facts::Tracks;
 use super::meetings::{Meeting, Meetings};
 use super::places::{self, Places};
 use super::sentry::Sentry;
+use super::standing::Patrol;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::{self, Board};
 use crate::rules::Rules;
@@ -88,10 +89,11 @@ impl<'a> Triage<'a> {
         let count = Meetings::count(service).await?;
         recalling.spawn(Meetings::recall(meetings.clone(), dispatch.clone(), count));
         timeout(MEETINGS_WAIT, recalling.join_next()).await.ok();
+        let settings = service.charter()?.settings;
         Ok(Self {
             dispatch,
-            settings: service.charter()?.settings,
-            concerns: Arc::new(Concerns::new(places).into()),
+            settings,
+            concerns: Arc::new(Concerns::new(places, settings).into()),
             sentry,
             meetings,
             _recalling: recalling,
@@ -150,13 +152,13 @@ impl<'a> Triage<'a> {
         };
         let (slice, mut cases, patrol, mut concerns) = self.dispatch.board.read(pick).await?;
         let witnesses =
-            cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.2.clone()));
+            cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.1.clone()));
         let mut tracks = self.latest(slice, witnesses.collect()).await;
-        concerns.note_strays(patrol, &tracks);
+        concerns.note_patrol(slice, patrol, &tracks);
         let measure = move || {
             for case in &mut cases {
                 case.measure(&settings, &tracks);
-                concerns::follow(case);
+                concerns::follow(case, &tracks);
             }
             (cases, tracks)
         };
@@ -171,8 +173,8 @@ impl<'a> Triage<'a> {
             concerns.judge(case, around.get(&index), &tracks, service.now_ms()).then_some(case)
         });
         let mut alone = alone.collect();
-        concerns.spare_while_learning(&mut alone, &rules.tags, service.now_ms());
-        concerns.raise_gatherings(service, &settings, alone).await;
+        concerns.hold_while_learning(&mut alone, &rules.tags, service.now_ms());
+        concerns.raise_gatherings(service, alone).await;
         cases.retain(|case| case.is_alert);
         let cases = self.sentry.look(slice, rules.tags.clone(), cases).await;
         Ok((slice, self.record(rules, cases, tracks).await?))

@@ -57,7 +57,8 @@ impl Writer<'_> {
 
     fn ranking(&self, assessment: &Assessment, has_ended: bool) -> Ranking {
         let Assessment { incident, raised, .. } = assessment;
-        let mut ranking = Ranking::new(&self.charter.settings, incident, Some(assessment), *raised);
+        let settings = self.charter.at(incident.born).settings;
+        let mut ranking = Ranking::new(&settings, incident, Some(assessment), *raised);
         ranking.priority /= if has_ended { 2 } else { 1 };
         ranking
     }

@@ -62,7 +62,7 @@ pub struct Notice {
 pub struct Judge<'a> {
     pub filter: &'a Filter,
     pub rules: &'a Rules,
-    pub settings: &'a Settings,
+    pub settings: Settings,
     pub slice: Slice,
     /// Whether the cluster's version has a convoy raised anew when others take it over.
     pub heeds_members: bool,
@@ -79,14 +79,15 @@ pub fn members_in(roster: &Roster, id: &IncidentId) -> Vec<Vehicle> {
 
 impl<'a> Judge<'a> {
     pub fn new(
-        charter: &'a Charter,
+        charter: &Charter,
         (filter, rules): (&'a Filter, &'a Rules),
         slice: Slice,
         assessed: &'a Latest,
         before: &'a Roster,
     ) -> Self {
         let heeds_members = charter.version_at(slice) >= SECOND_VERSION;
-        Self { filter, rules, settings: &charter.settings, slice, heeds_members, assessed, before }
+        let settings = charter.at(slice).settings;
+        Self { filter, rules, settings, slice, heeds_members, assessed, before }
     }
 
     /// The members after an event; for an end, before it.
@@ -200,11 +201,11 @@ impl Memory {
         let known = held.map(|it| it.alarm).or(told.map(|it| it.alarm));
         let mut alarm = known.unwrap_or(if was.is_alert() { Alarm::Calling } else { Alarm::Quiet });
         let turns =
-            alarm.turn(judge.settings, judge.slice, kind.is_alert(), || judge.rested_muted(id));
+            alarm.turn(&judge.settings, judge.slice, kind.is_alert(), || judge.rested_muted(id));
         let is_taken_over = |told: &Told| {
             let is_known = judge.heeds_members && held.is_none() && !told.members.is_empty();
             is_known
-                && alarm::is_taken_over(judge.settings, &told.members, &judge.members(id, event))
+                && alarm::is_taken_over(&judge.settings, &told.members, &judge.members(id, event))
         };
         // Only triage knows the members as raised of an alert that the endpoint was not told of.
         let is_raised_anew = kind.is_alert()
@@ -284,14 +285,15 @@ impl Memory {
         if assessment.silence.is_some_and(|silence| silence.ended.is_some()) {
             return self.told.remove(id).is_some();
         }
-        let told = self.told.get_mut(id).filter(|it| !it.alarm.has_lapsed(judge.settings, *raised));
+        let told =
+            self.told.get_mut(id).filter(|it| !it.alarm.has_lapsed(&judge.settings, *raised));
         if let Some(told) = told {
             told.alarm.hear(*called, true);
             return false;
         }
         let alarm = if kind.is_alert() { Alarm::Calling } else { Alarm::Concerned(*called) };
         let places = [assessment.raised_at.unwrap_or(*place), *place];
-        let is_due = !alarm.has_lapsed(judge.settings, judge.slice)
+        let is_due = !alarm.has_lapsed(&judge.settings, judge.slice)
             && judge.selects(kind, true, *place)
             && !judge.mutes(ruling.as_ref(), places, members)
             && !judge.falls_short(Some(assessment), members);
@@ -311,7 +313,7 @@ impl Memory {
         seen_at: Option<Point>,
     ) -> Option<HeldEvent> {
         let Held { event, alarm } = self.held.get_mut(id)?;
-        if alarm.has_lapsed(judge.settings, judge.slice) {
+        if alarm.has_lapsed(&judge.settings, judge.slice) {
             self.held.remove(id);
             return None;
         }

@@ -19,7 +19,7 @@ fn play(filter: Filter, mutes: Vec<Mute>, story: Vec<(Option<Event>, f64)>) -> V
         let judge = Judge {
             filter: &filter,
             rules: &rules,
-            settings,
+            settings: *settings,
             slice,
             heeds_members: true,
             assessed,

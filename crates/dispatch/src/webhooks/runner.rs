@@ -94,6 +94,7 @@ impl<'a> Runner<'a> {
             if page.through <= after {
                 continue;
             }
+            self.charter = service.charter()?;
             let rules = self.dispatch.rules.current(service).await?;
             // The cursor and the zones' names may have changed together with the endpoint, so this
             // comes after both have been read.

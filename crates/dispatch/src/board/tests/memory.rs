@@ -16,8 +16,15 @@ pub const FIRST: Slice = 180_000_000;
 pub const HOUR: Slice = 360;
 const PAGE_SLICES: Slice = 60;
 
+/// Where a vehicle is, by the seconds since the end of the first slice.
+pub type Way = Box<dyn Fn(i64) -> Point + Send>;
+
 #[derive(Default)]
 pub struct Stored {
+    pub ways: BTreeMap<Vehicle, Way>,
+    /// Whether only the fixes of the last minutes can be read.
+    pub lacks_archive: bool,
+    pub settings_changes: Vec<SettingsChange>,
     slices: BTreeMap<Slice, Arc<SliceEvents>>,
     rosters: BTreeMap<Slice, Arc<Roster>>,
     ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
@@ -115,6 +122,10 @@ pub fn of_first(mut event: Event) -> Event {
     event
 }
 
+fn fix(way: &Way, time_ms: Millis) -> Fix {
+    Fix::new(time_ms, way((time_ms - Settings::default().end_of(FIRST)) / 1000))
+}
+
 fn lacking<T>() -> Result<T> {
     Err(ServiceError::Unavailable("a cluster in memory cannot do that".into()))
 }
@@ -129,7 +140,7 @@ impl Service for Memory {
             clock_speed: 1,
             clock_origin_ms: 0,
             versions: vec![VersionChange { from_slice: FIRST, version: SECOND_VERSION }],
-            changes: Vec::new(),
+            changes: self.stored.lock().settings_changes.clone(),
         }))
     }
 
@@ -231,11 +242,20 @@ impl Service for Memory {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        let mut tracks = self.stored.lock().fixes.clone();
+        let (now_ms, stored) = (self.now_ms(), self.stored.lock());
+        if stored.lacks_archive && from_ms < now_ms - 180_000 {
+            return lacking();
+        }
+        let mut tracks = stored.fixes.clone();
         tracks.retain(|vehicle, fixes| {
             fixes.retain(|fix| (from_ms..until_ms).contains(&fix.time_ms));
             vehicles.contains(vehicle)
         });
+        let times = (from_ms..until_ms.min(now_ms)).step_by(10_000);
+        let track = |way| times.clone().map(|time_ms| fix(way, time_ms)).collect();
+        tracks.extend(
+            vehicles.iter().filter_map(|it| Some((it.clone(), track(stored.ways.get(it)?)))),
+        );
         Ok(Vec::from_iter(tracks))
     }
 
@@ -268,8 +288,15 @@ impl Service for Memory {
         lacking()
     }
 
-    async fn neighbours(&self, _: Vec<Point>) -> Result<Vec<Sighting>> {
-        lacking()
+    async fn neighbours(&self, places: Vec<Point>) -> Result<Vec<Sighting>> {
+        let (stored, now_ms) = (self.stored.lock(), self.now_ms());
+        let all = Vec::from_iter(stored.ways.iter().map(|(it, way)| (it, fix(way, now_ms))));
+        let around = |place: Point| {
+            let near = all.iter().filter(|it| it.1.point.distance_m(place) <= NEIGHBOURS_RADIUS_M);
+            let vehicles = Vec::from_iter(near.map(|(it, fix)| (Vehicle::clone(it), *fix)));
+            Sighting { total: vehicles.len() as u64, vehicles }
+        };
+        Ok(places.into_iter().map(around).collect())
     }
 
     async fn vehicles_named(&self, _: Phrase) -> Result<Sighting> {

@@ -1,0 +1,63 @@
+//! Tells from the archive whether the members of a standing group came from elsewhere.
+
+use std::time::Duration;
+
+use convoy_core::{Millis, Point, Vehicle};
+use convoy_service::Service;
+use tokio::time::Instant;
+
+use super::standing::AWAY_M;
+use crate::locate;
+
+/// How long before or after they met the members must have been elsewhere.
+const APPROACH_MS: Millis = 360_000;
+const TIME_MAX: Duration = Duration::from_secs(8);
+/// Reading takes at most one part in this many of the time.
+const REST_FACTOR: u32 = 20;
+
+pub struct Meeting<'a> {
+    pub members: &'a [Vehicle],
+    pub place: Point,
+    pub met_ms: Millis,
+}
+
+pub struct Approaches {
+    rest_until: Instant,
+}
+
+impl Approaches {
+    pub fn new() -> Self {
+        Self { rest_until: Instant::now() }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        Instant::now() < self.rest_until
+    }
+
+    /// Whether most members of each have come. It reads the first, and those of about the same time.
+    /// The rest get no answer, and nor do those whose fixes cannot be had now.
+    pub async fn read(&mut self, service: &dyn Service, all: &[Meeting<'_>]) -> Vec<Option<bool>> {
+        let Some(first_ms) = all.first().map(|it| it.met_ms) else { return Vec::new() };
+        let is_read = |it: &&Meeting| (it.met_ms - first_ms).abs() <= APPROACH_MS;
+        let (from_ms, until_ms) = (all.iter().filter(is_read))
+            .fold((first_ms, first_ms), |(from, until), it| {
+                (from.min(it.met_ms), until.max(it.met_ms))
+            });
+        let window = from_ms - APPROACH_MS..service.now_ms().min(until_ms + APPROACH_MS);
+        let members = all.iter().filter(is_read).flat_map(|it| it.members).cloned().collect();
+        let began = Instant::now();
+        let tracks = locate::tracks(service, members, window, TIME_MAX).await;
+        self.rest_until = began + began.elapsed() * REST_FACTOR;
+        let has_come = |meeting: &Meeting| {
+            let mut came = 0;
+            for member in meeting.members {
+                came += usize::from(tracks.get(member)?.iter().any(|fix| {
+                    (fix.time_ms - meeting.met_ms).abs() <= APPROACH_MS
+                        && fix.point.distance_m(meeting.place) > AWAY_M
+                }));
+            }
+            Some(2 * came > meeting.members.len())
+        };
+        all.iter().map(|it| Some(it).filter(is_read).and_then(has_come)).collect()
+    }
+}

@@ -1,0 +1,202 @@
+//! Keeps track of the standing groups that are no alerts, and says which to judge next. It does no I/O.
+//!
+//! No verdict is final. A group in company is judged again every minute and whenever it changes, and
+//! any group when it has moved. So a successor needs none of this: it judges them all once more.
+
+use std::collections::BTreeMap;
+
+use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
+
+use super::facts::Tracks;
+use super::places::{self, Places};
+use crate::board::Board;
+use crate::board::incident::{Happening, Incident, IncidentId, IncidentKind};
+
+/// A standing group of over this many times the least size is a depot or a jam by itself.
+const SIZE_FACTOR_MAX: usize = 3;
+/// So many groups are judged after a slice. The rest wait.
+const JUDGED_MAX: usize = 500;
+/// So many others are looked up after each slice, in turn, in case they have moved.
+const PATROL_GROUPS: usize = 2_000;
+/// A vehicle that is this far from a place is somewhere else.
+pub const AWAY_M: f64 = 300.0;
+/// How often a group in company is judged, and how long one that has driven off must be alone.
+const AGAIN_MS: Millis = 60_000;
+/// When groups must wait, a watched one goes before those that have waited up to this much longer.
+/// So does one that has not been seen in company.
+const HEAD_START_MS: Millis = 600_000;
+/// A group that has stood for this long makes its place usual.
+const SETTLED_MS: Millis = 3_600_000;
+
+/// What is known of one group.
+pub struct Standing {
+    /// Where it is, to within [`AWAY_M`], and since when.
+    pub place: Point,
+    since: Slice,
+    /// Whether it has been seen somewhere else.
+    pub has_moved: bool,
+    /// When it is to be judged. One that has been an alert here is not, until it moves.
+    due: Option<Slice>,
+    judged: Option<Slice>,
+    /// It is not raised before this slice.
+    pub clear_from: Slice,
+    /// How many vehicles stood here, its members included, when it was last seen in company.
+    /// In a usual place, or in a group that is too large, they are past counting.
+    company: Option<usize>,
+    /// Where it met. That counts towards a usual place only once it is over, or it could excuse itself.
+    visit: Option<Point>,
+    /// When its approach was last asked for.
+    pub traced: Option<Slice>,
+    /// Whether it has been found alone in an unknown place.
+    pub is_discovered: bool,
+}
+
+/// Some groups, each with the one member that is looked up for it.
+pub type Patrol = Vec<(IncidentId, Vehicle)>;
+
+#[derive(Default)]
+pub struct Standings {
+    groups: BTreeMap<IncidentId, Standing>,
+    /// The slice of the first look. A predecessor may have counted the visits of earlier groups.
+    began: Option<Slice>,
+    /// The last group that was patrolled.
+    patrolled: Option<IncidentId>,
+}
+
+pub fn slices(settings: &Settings, span_ms: Millis) -> Slice {
+    (span_ms + settings.slice_ms - 1) / settings.slice_ms
+}
+
+/// Whether it formed by itself, rather than being a piece or the remains of a larger group.
+fn is_whole(incident: &Incident) -> bool {
+    matches!(incident.timeline.front(), Some((_, Happening::Started { from, .. })) if from.count == 0)
+        && incident.timeline.iter().all(|(_, what)| what.left().is_empty())
+}
+
+impl Standing {
+    fn new(settings: &Settings, slice: Slice, id: &IncidentId, incident: &Incident) -> Self {
+        let wait_ms = if is_whole(incident) { 0 } else { settings.duration_ms };
+        let alerted_at = incident.assessment.as_ref().map(|it| it.place);
+        Self {
+            place: alerted_at.unwrap_or(incident.place),
+            since: id.born,
+            has_moved: false,
+            due: (!incident.is_alert()).then_some(slice),
+            judged: incident.is_alert().then_some(slice),
+            clear_from: slice + slices(settings, wait_ms),
+            company: None,
+            visit: None,
+            traced: None,
+            is_discovered: false,
+        }
+    }
+
+    /// Takes where a member has just been seen.
+    pub fn pass(&mut self, settings: &Settings, slice: Slice, place: Point) {
+        if place.distance_m(self.place) > AWAY_M {
+            (self.place, self.since, self.has_moved) = (place, slice, true);
+            self.due = Some(self.due.map_or(slice, |due| due.min(slice)));
+            self.clear_from = self.clear_from.min(slice + slices(settings, AGAIN_MS));
+        }
+    }
+
+    /// It is in a depot or a jam of so many vehicles, so its time alone has yet to begin.
+    pub fn excuse(&mut self, settings: &Settings, slice: Slice, company: usize) {
+        (self.judged, self.company) = (Some(slice), Some(company));
+        self.due = self.due.map(|_| slice + slices(settings, AGAIN_MS));
+        self.clear_from = slice + slices(settings, settings.duration_ms);
+    }
+
+    /// It is alone, with so many members and bystanders. Returns whether that has lasted.
+    pub fn find_alone(&mut self, slice: Slice, vehicles: usize) -> bool {
+        // Its company has not left, but joined it.
+        if self.company.take().is_some_and(|company| company <= vehicles) && !self.has_moved {
+            self.clear_from = slice;
+        }
+        (self.judged, self.due) = (Some(slice), Some(slice + 1));
+        slice >= self.clear_from
+    }
+}
+
+impl Standings {
+    pub fn get(&mut self, id: &IncidentId) -> Option<&mut Standing> {
+        self.groups.get_mut(id)
+    }
+
+    /// Follows the board, and teaches `places`. Returns the groups to judge, and those to patrol.
+    pub fn review<'a>(
+        &mut self,
+        board: &'a Board,
+        places: &mut Places,
+    ) -> (Vec<(&'a IncidentId, &'a Incident)>, Patrol) {
+        let (slice, settings) = (board.published, &board.settings_at(board.published));
+        let (now_ms, began) = (settings.close_of(slice), *self.began.get_or_insert(slice));
+        let size_max = SIZE_FACTOR_MAX * settings.group_size as usize;
+        let (mut earlier, mut due, mut patrol) = (std::mem::take(&mut self.groups), vec![], vec![]);
+        for (id, incident) in board.iter().filter(|(_, it)| is_at_rest(board, it)) {
+            let mut group = earlier.remove(id).unwrap_or_else(|| {
+                let is_visit = id.born >= began && !incident.is_alert() && is_whole(incident);
+                let visit = is_visit.then_some(incident.place);
+                Standing { visit, ..Standing::new(settings, slice, id, incident) }
+            });
+            let is_standing = incident.kind == IncidentKind::Stationary;
+            let is_small = is_standing && incident.vehicles.len() <= size_max;
+            let is_excused = !is_small || places.is_usual(group.place, now_ms);
+            if is_excused {
+                group.excuse(settings, slice, usize::MAX);
+            }
+            let has_settled = (slice - group.since) * settings.slice_ms > SETTLED_MS;
+            let is_its_turn = (slice - id.born) % places::PARTS as Slice == 0;
+            if is_standing && has_settled && is_its_turn && group.judged.is_some() {
+                places.learn(group.place, None, now_ms);
+            }
+            let has_changed = incident.timeline.back().map(|it| it.0) > group.judged;
+            match group.due {
+                Some(since) if !is_excused && (since <= slice || has_changed) => {
+                    let is_watched =
+                        incident.vehicles.iter().any(|it| board.rules.tags.of(it).watched);
+                    let starts = Slice::from(is_watched) + Slice::from(group.company.is_none());
+                    due.push((since - starts * slices(settings, HEAD_START_MS), id, incident));
+                }
+                _ if is_small
+                    && patrol.len() < PATROL_GROUPS
+                    && Some(id) > self.patrolled.as_ref() =>
+                {
+                    patrol.push((id.clone(), incident.vehicles[0].clone()));
+                }
+                _ => {}
+            }
+            self.groups.insert(id.clone(), group);
+        }
+        for (id, group) in earlier {
+            if let Some(place) = group.visit {
+                places.learn(place, Some(&id.vehicle), now_ms);
+            }
+        }
+        self.patrolled = patrol.get(PATROL_GROUPS - 1).map(|(id, _)| id.clone());
+        due.sort_unstable_by_key(|&(turn, id, _)| (turn, -id.born, id));
+        (due.into_iter().take(JUDGED_MAX).map(|(_, id, it)| (id, it)).collect(), patrol)
+    }
+
+    pub fn note_patrol(
+        &mut self,
+        settings: &Settings,
+        slice: Slice,
+        patrol: Patrol,
+        tracks: &Tracks,
+    ) {
+        for (id, member) in patrol {
+            let latest = tracks.get(&member).and_then(|track| track.last());
+            if let (Some(group), Some(fix)) = (self.get(&id), latest) {
+                group.pass(settings, slice, fix.point);
+            }
+        }
+    }
+}
+
+/// Whether it is a standing group or a crowd that is no alert, or whose alert has lapsed.
+pub fn is_at_rest(board: &Board, incident: &Incident) -> bool {
+    incident.ended.is_none()
+        && !incident.kind.is_alert()
+        && !super::case::is_current(board, incident)
+}

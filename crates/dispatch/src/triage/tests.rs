@@ -1,0 +1,215 @@
+//! Stories of standing groups, told to the coordinator of a cluster in memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use convoy_core::*;
+
+use super::assessment::Concern::{self, Creeping, Gathering, MovingCrowd};
+use crate::board::tests::memory::{FIRST, Memory, Node};
+use crate::board::{Board, incident::IncidentId};
+
+struct Story {
+    cluster: Arc<Memory>,
+    node: Node,
+}
+
+/// Metres east along one of many roads, which lie about 5 km apart.
+fn spot(road: usize, east_m: i64) -> Point {
+    Point::from_degrees(road as f64 * 0.05, east_m as f64 / 111_195.0)
+}
+
+fn names(prefix: &str, numbers: Range<usize>) -> Vec<Vehicle> {
+    numbers.map(|number| format!("{prefix}-{number:02}").into()).collect()
+}
+
+/// Drives up, and stops in this second.
+fn arrives(at_s: i64) -> impl Fn(i64) -> i64 + Copy {
+    move |s| 15 * (s - at_s).min(0)
+}
+
+/// A group's name and the slice of its birth, counted from the first.
+type Name<'a> = (&'a str, Slice);
+
+fn id((name, born): Name) -> GroupId {
+    GroupId { born: FIRST + born, vehicle: format!("{name}-00").into() }
+}
+
+fn event(group: Name, size: usize, place: Point, change: GroupChange) -> Event {
+    let kind = if size > 50 { Kind::Crowd } else { Kind::Stationary };
+    Event::Group(GroupEvent { id: id(group), kind, size: size as u32, place, change })
+}
+
+fn starts(group: Name, size: usize, place: Point, from: Option<Name>) -> Event {
+    let (vehicles, from) = (names(group.0, 0..size), from.into_iter().map(id).collect());
+    event(group, size, place, GroupChange::Started { vehicles, from })
+}
+
+impl Story {
+    fn new() -> Self {
+        let cluster = Memory::new();
+        Self { node: cluster.node(true), cluster }
+    }
+
+    fn drive(
+        &self,
+        vehicles: Vec<Vehicle>,
+        road: usize,
+        way: impl Fn(i64) -> i64 + Copy + Send + 'static,
+    ) {
+        for vehicle in vehicles {
+            self.cluster.stored.lock().ways.insert(vehicle, Box::new(move |s| spot(road, way(s))));
+        }
+    }
+
+    /// Publishes each slice up to one that has these events, and waits for triage after each.
+    async fn run(&self, until: Slice, mut events: Vec<Event>) {
+        for slice in self.cluster.latest() + 1..=FIRST + until {
+            let events = if slice == FIRST + until { std::mem::take(&mut events) } else { vec![] };
+            self.cluster.publish(slice, events);
+            let triage = &self.node.dispatch.triage;
+            triage.wait(Duration::MAX, |done| done.all >= slice).await;
+        }
+    }
+
+    fn fail_over(&mut self) {
+        self.node = self.cluster.node(true);
+    }
+
+    /// Why a group is an alert, and in which slice it was last raised.
+    async fn alert(&self, group: Name<'_>) -> Option<(Concern, Slice)> {
+        crate::board::read_assessments(&self.node.dispatch).await.unwrap();
+        let id = IncidentId::from(&id(group));
+        let read = move |board: &Board| {
+            let incident = board.get(&id).unwrap();
+            Some((incident.assessment.as_ref()?.concern?, incident.raised.0 - FIRST))
+        };
+        self.node.dispatch.board.read(read).await.unwrap()
+    }
+
+    async fn concern(&self, group: Name<'_>) -> Option<Concern> {
+        self.alert(group).await.map(|(concern, _)| concern)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_meeting_is_raised_once_its_latecomers_are_members_but_a_queue_is_not() {
+    let (story, field, queue) = (Story::new(), ("field", 18), ("queue", 18));
+    story.drive(names("field", 0..9), 0, arrives(0));
+    story.drive(names("queue", 0..5), 1, arrives(0));
+    story.drive(names("tail", 0..4), 1, |s| arrives(0)(s) - 180);
+    story
+        .run(18, vec![starts(field, 5, spot(0, 0), None), starts(queue, 5, spot(1, 0), None)])
+        .await;
+    let (joined, was) = (names("field", 5..9), Kind::Stationary);
+    let change = GroupChange::Changed { joined, left: Vec::new(), was };
+    story.run(26, vec![event(field, 9, spot(0, 0), change)]).await;
+    story.run(80, Vec::new()).await;
+    assert_eq!(story.alert(field).await, Some((Gathering, 26)));
+    assert_eq!(story.alert(queue).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_stays_when_its_jam_has_cleared_is_raised_and_one_that_follows_is_not() {
+    let (story, stays, follows) = (Story::new(), ("stays", 18), ("follows", 18));
+    story.drive(names("stays", 0..5), 0, arrives(0));
+    story.drive(names("follows", 0..5), 1, |s| arrives(0)(s) + 15 * (s - 500).max(0));
+    for road in 0..2 {
+        let way = |s| arrives(0)(s) + 150 + 15 * (s - 400).max(0);
+        story.drive(names(&format!("jam{road}"), 0..4), road, way);
+    }
+    story
+        .run(18, vec![starts(stays, 5, spot(0, 0), None), starts(follows, 5, spot(1, 0), None)])
+        .await;
+    story.run(60, Vec::new()).await;
+    assert_eq!([story.concern(stays).await, story.concern(follows).await], [Some(Gathering), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn trucks_that_are_driven_from_a_depot_to_a_lonely_spot_are_raised_there() {
+    let (story, depot, taken) = (Story::new(), ("depot", 18), ("taken", 32));
+    story.drive(names("depot", 0..20), 0, |_| 0);
+    story.drive(names("taken", 0..5), 0, |s| 15 * (s - 300).clamp(0, 60));
+    story.run(18, vec![starts(depot, 20, spot(0, 0), None)]).await;
+    story.run(32, vec![starts(taken, 5, spot(0, 200), Some(depot))]).await;
+    story.run(60, Vec::new()).await;
+    assert_eq!([story.concern(taken).await, story.concern(depot).await], [Some(Gathering), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_convoy_that_stops_and_goes_is_raised_whatever_it_did_at_its_birth() {
+    let (story, groups) = (Story::new(), Vec::from_iter((0..11).map(|it| format!("c{it}"))));
+    let mut events = Vec::new();
+    for (road, name) in groups.iter().enumerate() {
+        let way = move |s: i64| {
+            let s = s + 1_100 + 10 * road as i64;
+            s / 110 * 300 + 10 * (s % 110).min(30)
+        };
+        story.drive(names(name, 0..5), road, way);
+        events.push(starts((name, 18), 5, spot(road, way(180)), None));
+    }
+    story.run(18, events).await;
+    story.run(45, Vec::new()).await;
+    for name in &groups {
+        let (concern, raised) = story.alert((name, 18)).await.expect(name);
+        assert!(concern == Creeping && raised <= 18 + 12, "{name}: {concern:?} in {raised}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lapsed_alert_is_raised_again_when_it_drives_off_and_only_then() {
+    let (story, crowd, parked) = (Story::new(), ("crowd", 18), ("parked", 18));
+    story.drive(names("crowd", 0..60), 0, |s| arrives(300)(s) + 15 * (s - 4_200).max(0));
+    story.drive(names("parked", 0..5), 1, arrives(0));
+    story
+        .run(18, vec![starts(crowd, 60, spot(0, 0), None), starts(parked, 5, spot(1, 0), None)])
+        .await;
+    story.run(430, Vec::new()).await;
+    assert!(matches!(story.alert(crowd).await, Some((MovingCrowd, 420..))));
+    assert_eq!(story.alert(parked).await, Some((Gathering, 18)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_delay_a_first_days_gatherings_and_a_successor_loses_none() {
+    let (mut story, groups) = (Story::new(), Vec::from_iter((0..600).map(|it| format!("g{it}"))));
+    let mut events = Vec::new();
+    for (road, name) in groups.iter().enumerate() {
+        story.drive(names(name, 0..5), road, arrives(0));
+        events.push(starts((name, 18), 5, spot(road, 0), None));
+    }
+    story.run(18, events).await;
+    story.run(20, Vec::new()).await;
+    story.fail_over();
+    story.run(44, Vec::new()).await;
+    for name in &groups {
+        assert_eq!(story.concern((name, 18)).await, Some(Gathering), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_cannot_be_read_delays_a_gathering_and_raises_no_depot() {
+    let (story, field, depot) = (Story::new(), ("field", 18), ("depot", 18));
+    story.drive(names("field", 0..5), 0, arrives(0));
+    story.drive(names("depot", 0..5), 1, |_| 0);
+    story.cluster.stored.lock().lacks_archive = true;
+    story
+        .run(18, vec![starts(field, 5, spot(0, 0), None), starts(depot, 5, spot(1, 0), None)])
+        .await;
+    story.run(25, Vec::new()).await;
+    story.cluster.stored.lock().lacks_archive = false;
+    story.run(30, Vec::new()).await;
+    assert_eq!([story.concern(field).await, story.concern(depot).await], [Some(Gathering), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_are_judged_by_the_settings_that_were_set_since_the_founding() {
+    let (story, field) = (Story::new(), ("field", 90));
+    story.run(1, Vec::new()).await;
+    let settings = Settings { duration_ms: 900_000, group_size: 8, ..Settings::default() };
+    let change = SettingsChange { from_slice: FIRST + 2, settings };
+    story.cluster.stored.lock().settings_changes.push(change);
+    story.drive(names("field", 0..20), 0, arrives(0));
+    story.run(90, vec![starts(field, 20, spot(0, 0), None)]).await;
+    assert_eq!(story.alert(field).await, Some((Gathering, 90)));
+}
