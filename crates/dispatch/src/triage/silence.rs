@@ -16,8 +16,11 @@ const MOVING_KMH_MIN: f64 = 15.0;
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
-/// If more than this many go silent at once, and more than still report, the feed has failed.
+/// If more than this many go silent at once, and more than still report, the feed may have failed.
 const OUTAGE_VEHICLES_MIN: usize = 20;
+/// They then get this much longer to report again, and so many of the rest are raised after a slice.
+const OUTAGE_WAIT_MS: Millis = 300_000;
+const OUTAGE_RAISED_MAX: usize = 100;
 
 /// What is known of one watched vehicle.
 struct Watch {
@@ -26,6 +29,8 @@ struct Watch {
     read_ms: Millis,
     /// Whether the silence after its last fix has been judged.
     is_judged: bool,
+    /// Whether that silence waits, since it may be the feed's.
+    is_held: bool,
 }
 
 impl Watch {
@@ -55,6 +60,7 @@ impl Watch {
         }
         self.fixes.shrink_to_fit();
         self.is_judged &= before_ms == Some(last_ms);
+        self.is_held &= before_ms == Some(last_ms);
     }
 }
 
@@ -92,14 +98,15 @@ impl Lookout {
     /// From when a successor needs the fixes, if all silences up to a slice are on record.
     pub fn handover(&self, settings: &Settings, slice: Slice) -> Millis {
         let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
-        behind.fold(self.unjudged_ms, Millis::min)
+        let held = self.watches.values().filter(|it| it.is_held).map(|it| it.fixes[0].time_ms);
+        behind.chain(held).fold(self.unjudged_ms, Millis::min)
     }
 
     /// Follows these vehicles and no others. New ones are followed from `from_ms` on.
     pub fn watch<'a>(&mut self, vehicles: impl Iterator<Item = &'a Vehicle>, from_ms: Millis) {
         let read_ms = self.needed_ms.take().unwrap_or(from_ms);
         let mut known = std::mem::take(&mut self.watches);
-        let new = || Watch { fixes: Vec::new(), read_ms, is_judged: false };
+        let new = || Watch { fixes: Vec::new(), read_ms, is_judged: false, is_held: false };
         self.watches =
             vehicles.map(|it| (it.clone(), known.remove(it).unwrap_or_else(new))).collect();
     }
@@ -142,18 +149,23 @@ impl Lookout {
         for (vehicle, watch) in &mut self.watches {
             let is_silent = watch.last_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
             if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
-                watch.is_judged = true;
-                silent.push((vehicle, &watch.fixes));
+                silent.push((vehicle, watch));
             }
         }
-        if is_outage(silent.len(), heard) {
-            return Vec::new();
+        let (is_outage, mut found) = (is_outage(silent.len(), heard), Vec::new());
+        let overdue_ms = end_ms - settings.gap_ms_max - OUTAGE_WAIT_MS;
+        silent.sort_unstable_by_key(|(vehicle, watch)| (watch.last_ms(), *vehicle));
+        for (vehicle, watch) in silent {
+            let course = Course::of(&watch.fixes, Millis::MAX);
+            let moved = course.is_some_and(|it| it.speed_kmh() >= MOVING_KMH_MIN);
+            let must_wait = watch.last_ms() >= Some(overdue_ms) || found.len() >= OUTAGE_RAISED_MAX;
+            watch.is_held = moved && must_wait && (is_outage || watch.is_held);
+            watch.is_judged = !watch.is_held;
+            if moved && watch.is_judged {
+                found.push(first_assessment(settings, slice, vehicle, &watch.fixes));
+            }
         }
-        let moved = |track: &[Fix]| {
-            Course::of(track, Millis::MAX).is_some_and(|it| it.speed_kmh() >= MOVING_KMH_MIN)
-        };
-        let missed = silent.into_iter().filter(|(_, track)| moved(track));
-        missed.map(|(vehicle, track)| first_assessment(settings, slice, vehicle, track)).collect()
+        found
     }
 
     /// Why an open silence ends now, if it does.
@@ -242,9 +254,33 @@ mod tests {
     }
 
     #[test]
-    fn only_a_vehicle_that_was_moving_is_missed_and_not_when_the_whole_feed_fails() {
+    fn only_a_vehicle_that_was_moving_is_missed() {
         assert_eq!(found(Settings::default(), &[20.0, 0.5], 0..0), ["silent-16-v0"]);
-        assert_eq!(found(Settings::default(), &[20.0; 100], 0..0), [""; 0]);
+    }
+
+    #[test]
+    fn many_silences_at_once_are_all_raised_in_the_end_even_by_a_successor() {
+        for unseen in [0..0, 18..18, 30..33, 47..47] {
+            let found = found(Settings::default(), &[20.0; 250], unseen);
+            assert_eq!(BTreeSet::from_iter(found).len(), 250);
+        }
+    }
+
+    #[test]
+    fn a_short_failure_of_the_feed_raises_only_the_vehicle_that_stays_silent() {
+        let vehicles = Vec::from_iter((0..100).map(|it| format!("v{it}").into()));
+        let (settings, mut lookout, mut found) = (Settings::default(), Lookout::new(0), Vec::new());
+        let fix =
+            |tens: i64| Fix::new(tens * 10_000, Point::from_degrees(0.0, 0.002 * tens as f64));
+        for slice in 0..70 {
+            let track = |again| (0..=slice + 1).filter(move |it| *it < 10 || *it >= again).map(fix);
+            let again = [999].into_iter().chain((30..34).cycle());
+            let tracks = vehicles.iter().cloned().zip(again.map(|it| track(it).collect()));
+            lookout.watch(vehicles.iter(), 0);
+            lookout.take(&settings, &tracks.collect(), 0, settings.end_of(slice));
+            found.extend(lookout.look(&settings, slice, settings.end_of(slice)));
+        }
+        assert_eq!(Vec::from_iter(found.iter().map(|it| &it.incident.vehicle)), ["v0"]);
     }
 
     #[test]
