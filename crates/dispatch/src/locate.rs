@@ -52,7 +52,7 @@ pub async fn places<'a>(
     sets.iter().map(|set| medoid(points(set))).collect()
 }
 
-fn medoid(points: Vec<Point>) -> Option<Point> {
+pub fn medoid(points: Vec<Point>) -> Option<Point> {
     let spread_m = |from: &Point| points.iter().map(|to| from.distance_m(*to)).sum::<f64>() as u64;
     points.iter().copied().min_by_key(spread_m)
 }

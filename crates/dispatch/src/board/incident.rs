@@ -195,6 +195,14 @@ pub enum Happening {
 }
 
 impl Happening {
+    /// The first of the members that have joined.
+    pub fn joined(&self) -> &[Vehicle] {
+        match self {
+            Self::Changed { joined, .. } => &joined.names,
+            _ => &[],
+        }
+    }
+
     /// The first of the members that have left.
     pub fn left(&self) -> &[Vehicle] {
         match self {

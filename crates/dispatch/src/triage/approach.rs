@@ -9,13 +9,14 @@ use tokio::time::Instant;
 use super::standing::AWAY_M;
 use crate::locate;
 
-/// How long before or after they met the members must have been elsewhere.
+/// How long before they met the members must have been elsewhere.
 const APPROACH_MS: Millis = 360_000;
 const TIME_MAX: Duration = Duration::from_secs(8);
 /// Reading takes at most one part in this many of the time.
 const REST_FACTOR: u32 = 20;
 
 pub struct Meeting<'a> {
+    /// Those that have been members from the start.
     pub members: &'a [Vehicle],
     pub place: Point,
     pub met_ms: Millis,
@@ -43,7 +44,7 @@ impl Approaches {
             .fold((first_ms, first_ms), |(from, until), it| {
                 (from.min(it.met_ms), until.max(it.met_ms))
             });
-        let window = from_ms - APPROACH_MS..service.now_ms().min(until_ms + APPROACH_MS);
+        let window = from_ms - APPROACH_MS..until_ms;
         let members = all.iter().filter(is_read).flat_map(|it| it.members).cloned().collect();
         let began = Instant::now();
         let tracks = locate::tracks(service, members, window, TIME_MAX).await;
@@ -52,7 +53,7 @@ impl Approaches {
             let mut came = 0;
             for member in meeting.members {
                 came += usize::from(tracks.get(member)?.iter().any(|fix| {
-                    (fix.time_ms - meeting.met_ms).abs() <= APPROACH_MS
+                    (meeting.met_ms - APPROACH_MS..meeting.met_ms).contains(&fix.time_ms)
                         && fix.point.distance_m(meeting.place) > AWAY_M
                 }));
             }

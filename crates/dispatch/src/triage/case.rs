@@ -9,8 +9,10 @@ use super::assessment::Assessment;
 use super::facts::{self, Tracks};
 use super::priority::{self, Reason, Signs, Such};
 use super::ruling::Ruling;
+use super::standing::AWAY_M;
 use crate::board::Board;
 use crate::board::incident::{Incident, IncidentId, IncidentKind, Subject};
+use crate::locate;
 use crate::rules::Rules;
 
 /// An open alert is assessed anew at least this often, so a new board soon finds it.
@@ -166,10 +168,19 @@ impl Case {
         all.filter(|_| self.is_live && self.kind != IncidentKind::Silent)
     }
 
-    /// Where one of its members was last seen, which is later than the slice.
+    /// Where one of its members was last seen, which is later than the slice. But a vehicle that drives
+    /// off stays a member for a while, so a standing group is where most of its members are.
     pub fn latest_place(&self, tracks: &Tracks) -> Option<Point> {
         let latest = self.sample().into_iter().filter_map(|it| tracks.get(&it)?.last().copied());
-        latest.max_by_key(|fix| fix.time_ms).map(|fix| fix.point)
+        if self.kind != IncidentKind::Stationary {
+            return latest.max_by_key(|fix| fix.time_ms).map(|fix| fix.point);
+        }
+        let latest = Vec::from_iter(latest.map(|fix| fix.point));
+        let middle = locate::medoid(latest.clone())?;
+        let near = latest.iter().filter(|it| it.distance_m(middle) <= AWAY_M).count();
+        let stood = self.assessment.motion.is_none_or(|it| it.heading_deg.is_none());
+        // One that has just broken up is judged where it stood.
+        (2 * near > latest.len()).then_some(middle).or(stood.then_some(self.assessment.place))
     }
 
     pub fn is_due(&self) -> bool {

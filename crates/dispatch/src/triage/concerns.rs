@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Settings, Slice, Vehicle};
+use convoy_core::{Millis, Settings, Vehicle};
 use convoy_service::{Service, Sighting};
 
 use super::approach::{Approaches, Meeting};
@@ -14,7 +14,7 @@ use super::assessment::Concern;
 use super::case::{Case, TripAlerts};
 use super::facts::{self, Course, Tracks};
 use super::places::Places;
-use super::standing::{self, AWAY_M, Patrol, Standings, slices};
+use super::standing::{self, AWAY_M, Patrol, Standings};
 use crate::board::Board;
 use crate::board::incident::IncidentKind;
 use crate::tags::Tags;
@@ -55,8 +55,8 @@ impl Concerns {
         (crowds.chain(due).map(|(id, it)| Case::suspect(board, trips, id, it)).collect(), patrol)
     }
 
-    pub fn note_patrol(&mut self, slice: Slice, patrol: Patrol, tracks: &Tracks) {
-        self.standings.note_patrol(&self.settings, slice, patrol, tracks);
+    pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {
+        self.standings.note_patrol(patrol, tracks);
     }
 
     /// Raises a suspect that moves. Returns whether it may be a gathering instead. One that lacks
@@ -74,7 +74,9 @@ impl Concerns {
         else {
             return false;
         };
-        group.pass(settings, slice, place);
+        if !group.pass(settings, slice, place) {
+            return false;
+        }
         let is_slow = |vehicle: &&Vehicle| {
             let course = tracks.get(*vehicle).and_then(|track| Course::of(track, Millis::MAX));
             course.is_none_or(|course| course.speed_kmh() < QUEUE_KMH_MAX)
@@ -95,68 +97,73 @@ impl Concerns {
         }
         let latest = facts::motion(tracks, &case.sample(), now_ms);
         let speeds_kmh = [speed_kmh(case), latest.map_or(0, |motion| motion.speed_kmh)];
-        if speeds_kmh.iter().all(|it| it < CREEPING_KMH.start()) {
-            return true;
+        if speeds_kmh[0] < *CREEPING_KMH.start() {
+            // A group outlasts its members' parting, which must not count as time alone.
+            let is_here = |member: &&Vehicle| {
+                let latest = tracks.get(*member).and_then(|track| track.last());
+                latest.is_none_or(|fix| fix.point.distance_m(place) <= AWAY_M)
+            };
+            let stays = case.members.iter().filter(is_here).count() >= settings.group_size as usize
+                && speeds_kmh[1] < *CREEPING_KMH.start();
+            if stays || !group.has_waited {
+                return true;
+            }
         }
         // One that was setting off would be a convoy by now.
-        let stops_and_goes =
-            group.has_moved && slice >= group.clear_from + slices(settings, settings.duration_ms);
-        if stops_and_goes || speeds_kmh.iter().all(|it| CREEPING_KMH.contains(it)) {
+        if group.keeps_moving(settings, slice)
+            || speeds_kmh.iter().all(|it| CREEPING_KMH.contains(it))
+        {
             raise(case, Concern::Creeping);
         }
         false
     }
 
-    /// While a young model keeps finding places, most are depots, where groups soon break up or get
-    /// company. So an unwatched group must then stay alone for as long again as it took to form.
-    pub fn hold_while_learning(&mut self, cases: &mut Vec<&mut Case>, tags: &Tags, now_ms: Millis) {
-        self.discoveries.retain(|found_ms| *found_ms > now_ms - DISCOVERIES_MS);
-        cases.retain(|case| {
-            let Some(group) = self.standings.get(&case.assessment.incident) else { return false };
-            if std::mem::replace(&mut group.is_discovered, true) {
-                return true;
-            }
-            self.discoveries.push_back(now_ms);
-            let is_held = self.places.is_young(now_ms)
-                && self.discoveries.len() > DISCOVERIES_MAX
-                && !case.members.iter().any(|it| tags.of(it).watched);
-            if is_held {
-                let wait = slices(&self.settings, self.settings.duration_ms);
-                group.clear_from = case.assessment.slice + wait;
-            }
-            !is_held
-        });
-    }
-
-    /// Raises the groups that stand alone in an unknown place. While the model is young every depot
-    /// is unknown, so most members must also be seen to have come from elsewhere.
-    pub async fn raise_gatherings(&mut self, service: &dyn Service, cases: Vec<&mut Case>) {
-        let (now_ms, mut unseen) = (service.now_ms(), Vec::new());
+    /// Raises the groups that stand alone in an unknown place. While the model is young every depot is
+    /// unknown. A place is then taken for one if members come and go, or if they were there all along.
+    pub async fn raise_gatherings(
+        &mut self,
+        service: &dyn Service,
+        tags: &Tags,
+        cases: Vec<&mut Case>,
+    ) {
+        let (now_ms, mut untraced) = (service.now_ms(), Vec::new());
         for case in cases {
-            match self.standings.get(&case.assessment.incident) {
-                Some(group) if !group.has_moved && self.places.is_young(now_ms) => {
-                    unseen.push((group.traced, case))
-                }
-                _ => raise(case, Concern::Gathering),
+            let Some(group) = self.standings.get(&case.assessment.incident) else { continue };
+            if group.has_moved || !self.places.is_young(now_ms) {
+                raise(case, Concern::Gathering);
+            } else if group.has_turnover {
+                self.places.learn(case.assessment.place, None, now_ms);
+            } else if group.has_come {
+                raise(case, Concern::Gathering);
+            } else {
+                untraced.push((group.traced, group.founders.clone(), case));
             }
         }
-        if unseen.is_empty() || self.approaches.is_resting() {
+        if untraced.is_empty() || self.approaches.is_resting() {
             return;
         }
         // They take turns to be first, so that fixes which cannot be read hold up no other group.
-        unseen.sort_by_key(|(traced, _)| *traced);
-        let meetings = Vec::from_iter(unseen.iter().map(|(_, case)| Meeting {
-            members: &case.members,
+        untraced.sort_by_key(|(traced, ..)| *traced);
+        let meetings = Vec::from_iter(untraced.iter().map(|(_, founders, case)| Meeting {
+            members: founders,
             place: case.assessment.place,
             met_ms: self.settings.end_of(case.assessment.incident.born) - case.lead_ms,
         }));
         let answers = self.approaches.read(service, &meetings).await;
-        let first = &unseen[0].1.assessment;
-        if let Some(group) = self.standings.get(&first.incident) {
-            group.traced = Some(first.slice);
-        }
-        for ((_, case), has_come) in unseen.into_iter().zip(answers) {
+        self.discoveries.retain(|found_ms| *found_ms > now_ms - DISCOVERIES_MS);
+        self.discoveries.extend(answers.iter().flatten().map(|_| now_ms));
+        let is_learning = self.discoveries.len() > DISCOVERIES_MAX;
+        for (index, ((_, _, case), has_come)) in untraced.into_iter().zip(answers).enumerate() {
+            let Some(group) = self.standings.get(&case.assessment.incident) else { continue };
+            if index == 0 {
+                group.traced = Some(case.assessment.slice);
+            }
             match has_come {
+                // Most such places are depots, which show themselves in a while.
+                Some(true) if is_learning && !case.members.iter().any(|it| tags.of(it).watched) => {
+                    group.has_come = true;
+                    group.hold(&self.settings, case.assessment.slice);
+                }
                 Some(true) => raise(case, Concern::Gathering),
                 Some(false) => self.places.learn(case.assessment.place, None, now_ms),
                 None => {}

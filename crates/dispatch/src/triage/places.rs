@@ -49,6 +49,8 @@ pub struct Places {
     parts: Vec<Part>,
     /// Which parts have changed since they were saved.
     changed: [bool; PARTS],
+    /// The part that was saved last.
+    saved: usize,
 }
 
 fn square(place: Point) -> Square {
@@ -71,7 +73,11 @@ fn part_of([row, column]: Square) -> usize {
 
 impl Places {
     pub fn new(since_ms: Millis) -> Self {
-        Self { parts: vec![Part { since_ms, ..Part::default() }; PARTS], changed: [false; PARTS] }
+        Self {
+            parts: vec![Part { since_ms, ..Part::default() }; PARTS],
+            changed: [false; PARTS],
+            saved: 0,
+        }
     }
 
     pub async fn load(service: &dyn Service) -> Result<Self> {
@@ -84,13 +90,14 @@ impl Places {
         Ok(places)
     }
 
-    /// Saves one part, if it has changed.
-    pub async fn save(&mut self, service: &dyn Service, number: usize) -> Result<()> {
-        let (part, now_ms) = (&mut self.parts[number], service.now_ms());
-        if self.changed[number] {
+    /// Saves the next part that has changed.
+    pub async fn save(&mut self, service: &dyn Service) -> Result<()> {
+        let mut turns = (1..=PARTS).map(|step| (self.saved + step) % PARTS);
+        if let Some(number) = turns.find(|number| self.changed[*number]) {
+            let (part, now_ms) = (&mut self.parts[number], service.now_ms());
             part.squares.retain(|_, usage| usage.is_kept(now_ms));
             service.change_records(vec![store::put(format!("{PREFIX}{number:02}"), part)]).await?;
-            self.changed[number] = false;
+            (self.changed[number], self.saved) = (false, number);
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use super::case::{self, Case, TripAlerts};
 use super::concerns::{self, Concerns};
 use super::facts::Tracks;
 use super::meetings::{Meeting, Meetings};
-use super::places::{self, Places};
+use super::places::Places;
 use super::sentry::Sentry;
 use super::standing::Patrol;
 use crate::board::incident::{IncidentId, IncidentKind};
@@ -123,8 +123,7 @@ impl<'a> Triage<'a> {
         self.append(Ledger::Meetings, [met, more_met].concat()).await?;
         self.sentry.hand_over(looked).await?;
         board::read_assessments(dispatch).await?;
-        let part = slice.rem_euclid(places::PARTS as Slice) as usize;
-        self.concerns.lock().await.places.save(&*dispatch.service, part).await?;
+        self.concerns.lock().await.places.save(&*dispatch.service).await?;
         tracing::debug!(slice, ?new_took, took = ?began.elapsed(), "triaged");
         Ok(())
     }
@@ -154,7 +153,7 @@ impl<'a> Triage<'a> {
         let witnesses =
             cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.1.clone()));
         let mut tracks = self.latest(slice, witnesses.collect()).await;
-        concerns.note_patrol(slice, patrol, &tracks);
+        concerns.note_patrol(patrol, &tracks);
         let measure = move || {
             for case in &mut cases {
                 case.measure(&settings, &tracks);
@@ -172,9 +171,8 @@ impl<'a> Triage<'a> {
         let alone = suspects.filter_map(|(index, case)| {
             concerns.judge(case, around.get(&index), &tracks, service.now_ms()).then_some(case)
         });
-        let mut alone = alone.collect();
-        concerns.hold_while_learning(&mut alone, &rules.tags, service.now_ms());
-        concerns.raise_gatherings(service, alone).await;
+        let alone = alone.collect();
+        concerns.raise_gatherings(service, &rules.tags, alone).await;
         cases.retain(|case| case.is_alert);
         let cases = self.sentry.look(slice, rules.tags.clone(), cases).await;
         Ok((slice, self.record(rules, cases, tracks).await?))

@@ -3,7 +3,7 @@
 //! No verdict is final. A group in company is judged again every minute and whenever it changes, and
 //! any group when it has moved. So a successor needs none of this: it judges them all once more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 
@@ -35,11 +35,15 @@ pub struct Standing {
     since: Slice,
     /// Whether it has been seen somewhere else.
     pub has_moved: bool,
+    /// Whether the patrol has found one of its members somewhere else.
+    may_have_moved: bool,
     /// When it is to be judged. One that has been an alert here is not, until it moves.
     due: Option<Slice>,
     judged: Option<Slice>,
     /// It is not raised before this slice.
-    pub clear_from: Slice,
+    clear_from: Slice,
+    /// Whether it has had to wait for that.
+    pub has_waited: bool,
     /// How many vehicles stood here, its members included, when it was last seen in company.
     /// In a usual place, or in a group that is too large, they are past counting.
     company: Option<usize>,
@@ -47,8 +51,11 @@ pub struct Standing {
     visit: Option<Point>,
     /// When its approach was last asked for.
     pub traced: Option<Slice>,
-    /// Whether it has been found alone in an unknown place.
-    pub is_discovered: bool,
+    /// Whether its approach shows that it came from elsewhere.
+    pub has_come: bool,
+    /// When it was last due, the members that had never joined it, and whether others had come and gone.
+    pub founders: Vec<Vehicle>,
+    pub has_turnover: bool,
 }
 
 /// Some groups, each with the one member that is looked up for it.
@@ -63,7 +70,7 @@ pub struct Standings {
     patrolled: Option<IncidentId>,
 }
 
-pub fn slices(settings: &Settings, span_ms: Millis) -> Slice {
+fn slices(settings: &Settings, span_ms: Millis) -> Slice {
     (span_ms + settings.slice_ms - 1) / settings.slice_ms
 }
 
@@ -81,30 +88,57 @@ impl Standing {
             place: alerted_at.unwrap_or(incident.place),
             since: id.born,
             has_moved: false,
+            may_have_moved: false,
+            has_waited: false,
             due: (!incident.is_alert()).then_some(slice),
             judged: incident.is_alert().then_some(slice),
             clear_from: slice + slices(settings, wait_ms),
             company: None,
             visit: None,
             traced: None,
-            is_discovered: false,
+            has_come: false,
+            founders: Vec::new(),
+            has_turnover: false,
         }
     }
 
-    /// Takes where a member has just been seen.
-    pub fn pass(&mut self, settings: &Settings, slice: Slice, place: Point) {
+    fn note_members(&mut self, incident: &Incident) {
+        let happenings = || incident.timeline.iter().map(|(_, what)| what);
+        let joined = BTreeSet::from_iter(happenings().flat_map(Happening::joined));
+        let left = BTreeSet::from_iter(happenings().flat_map(Happening::left));
+        // One that has left and come back may only have had bad fixes.
+        let is_new = |it: &&Vehicle| joined.contains(it) && !left.contains(it);
+        self.founders = incident.vehicles.iter().filter(|it| !is_new(it)).cloned().collect();
+        self.has_turnover = self.founders.len() < incident.vehicles.len()
+            && left.iter().any(|it| incident.vehicles.binary_search(it).is_err());
+    }
+
+    /// Takes where it has just been seen. Returns whether it is to be judged there.
+    pub fn pass(&mut self, settings: &Settings, slice: Slice, place: Point) -> bool {
+        self.may_have_moved = false;
         if place.distance_m(self.place) > AWAY_M {
             (self.place, self.since, self.has_moved) = (place, slice, true);
             self.due = Some(self.due.map_or(slice, |due| due.min(slice)));
             self.clear_from = self.clear_from.min(slice + slices(settings, AGAIN_MS));
         }
+        self.due.is_some()
+    }
+
+    /// It is not raised for as long again as it took to form.
+    pub fn hold(&mut self, settings: &Settings, slice: Slice) {
+        (self.clear_from, self.has_waited) = (slice + slices(settings, settings.duration_ms), true);
+    }
+
+    /// Whether it has moved, and been free to be raised for as long as a convoy takes to form.
+    pub fn keeps_moving(&self, settings: &Settings, slice: Slice) -> bool {
+        self.has_moved && slice >= self.clear_from + slices(settings, settings.duration_ms)
     }
 
     /// It is in a depot or a jam of so many vehicles, so its time alone has yet to begin.
     pub fn excuse(&mut self, settings: &Settings, slice: Slice, company: usize) {
         (self.judged, self.company) = (Some(slice), Some(company));
         self.due = self.due.map(|_| slice + slices(settings, AGAIN_MS));
-        self.clear_from = slice + slices(settings, settings.duration_ms);
+        self.hold(settings, slice);
     }
 
     /// It is alone, with so many members and bystanders. Returns whether that has lasted.
@@ -114,6 +148,7 @@ impl Standing {
             self.clear_from = slice;
         }
         (self.judged, self.due) = (Some(slice), Some(slice + 1));
+        self.has_waited |= slice < self.clear_from;
         slice >= self.clear_from
     }
 }
@@ -151,8 +186,12 @@ impl Standings {
                 places.learn(group.place, None, now_ms);
             }
             let has_changed = incident.timeline.back().map(|it| it.0) > group.judged;
-            match group.due {
-                Some(since) if !is_excused && (since <= slice || has_changed) => {
+            let turn = group.due.filter(|due| !is_excused && (*due <= slice || has_changed));
+            match turn
+                .or((is_small && group.may_have_moved).then_some(group.judged.unwrap_or(slice)))
+            {
+                Some(since) => {
+                    group.note_members(incident);
                     let is_watched =
                         incident.vehicles.iter().any(|it| board.rules.tags.of(it).watched);
                     let starts = Slice::from(is_watched) + Slice::from(group.company.is_none());
@@ -178,17 +217,11 @@ impl Standings {
         (due.into_iter().take(JUDGED_MAX).map(|(_, id, it)| (id, it)).collect(), patrol)
     }
 
-    pub fn note_patrol(
-        &mut self,
-        settings: &Settings,
-        slice: Slice,
-        patrol: Patrol,
-        tracks: &Tracks,
-    ) {
+    pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {
         for (id, member) in patrol {
             let latest = tracks.get(&member).and_then(|track| track.last());
             if let (Some(group), Some(fix)) = (self.get(&id), latest) {
-                group.pass(settings, slice, fix.point);
+                group.may_have_moved = fix.point.distance_m(group.place) > AWAY_M;
             }
         }
     }

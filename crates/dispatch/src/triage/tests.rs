@@ -138,6 +138,42 @@ async fn trucks_that_are_driven_from_a_depot_to_a_lonely_spot_are_raised_there()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_depot_has_not_moved_when_some_of_its_vehicles_drive_off() {
+    let (story, depot) = (Story::new(), ("depot", 18));
+    story.drive(names("depot", 0..7), 0, |_| 0);
+    story.drive(names("depot", 0..1), 0, |s| 15 * (s - 250).clamp(0, 60));
+    story.drive(names("depot", 6..7), 0, |s| 15 * (s - 180).clamp(0, 60));
+    story.run(18, vec![starts(depot, 7, spot(0, 0), None)]).await;
+    story.run(70, Vec::new()).await;
+    assert_eq!(story.concern(depot).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_the_first_day_a_place_where_vehicles_come_and_go_is_a_depot() {
+    let (story, yard) = (Story::new(), ("yard", 18));
+    story.drive(names("yard", 0..9), 0, arrives(0));
+    story.drive(names("yard", 4..5), 0, |s| arrives(0)(s) + 15 * (s - 200).max(0));
+    story.run(18, vec![starts(yard, 5, spot(0, 0), None)]).await;
+    let (joined, left, was) = (names("yard", 5..9), names("yard", 4..5), Kind::Stationary);
+    story
+        .run(26, vec![event(yard, 8, spot(0, 0), GroupChange::Changed { joined, left, was })])
+        .await;
+    story.run(60, Vec::new()).await;
+    assert_eq!(story.concern(yard).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_meeting_that_has_broken_up_by_the_close_of_its_slice_is_raised() {
+    let (story, field) = (Story::new(), ("field", 18));
+    for (member, mps) in [-30, -15, 0, 15, 30].into_iter().enumerate() {
+        let way = move |s| arrives(0)(s) + mps * (s - 190).max(0);
+        story.drive(names("field", member..member + 1), 0, way);
+    }
+    story.run(18, vec![starts(field, 5, spot(0, 0), None)]).await;
+    assert_eq!(story.concern(field).await, Some(Gathering));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_convoy_that_stops_and_goes_is_raised_whatever_it_did_at_its_birth() {
     let (story, groups) = (Story::new(), Vec::from_iter((0..11).map(|it| format!("c{it}"))));
     let mut events = Vec::new();
