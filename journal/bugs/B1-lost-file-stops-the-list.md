@@ -16,6 +16,7 @@ there. Its backlog puts aside the hours that it cannot read, and goes on to olde
 lost file, or in the next, are not listed again by a new board, and a search that comes to those hours stops with the file's name.
 Give it an `until` before them. The alert feed still has all but that file's events.
 
-**Test.** `dispatch/src/board/tests/rebuilt.rs`: `a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours`.
+**Test.** `dispatch/src/board/tests/rebuilt.rs`: `a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours`. What remains
+is shown by `an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board`, which is expected to fail.
 
 **Cost.** None while no file is lost.

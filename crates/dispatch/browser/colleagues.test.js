@@ -44,6 +44,19 @@ const read = (target) => cluster.ask("GET", target);
 /** @returns {Promise<LogEntry[]>} */
 const logged = async () => (await read("/v1/log")).entries;
 
+/** Deletes the zones, and makes this one. @param {string} name */
+async function onlyZone(name) {
+  for (const { properties } of (await read("/v1/zones")).features)
+    await cluster.ask("DELETE", `/v1/zones/${properties.name}`);
+  await cluster.ask("PUT", `/v1/zones/${name}`, square([0, -90_000]));
+}
+
+/** @returns {Promise<string>} */
+async function oneAlert() {
+  const first = async () => (await read("/v1/search?vehicle=CaseX")).incidents[0];
+  return (await eventually("there is an alert", first)).id;
+}
+
 /**
  * Has a colleague act between the page's next write and the node that takes it.
  * @param {string} path @param {() => Promise<unknown>} deed
@@ -71,7 +84,7 @@ async function loseAnswer(path) {
 }
 
 test("two admins who save different priorities keep both, and a clash is refused", async () => {
-  await cluster.ask("PUT", "/v1/zones/port", square([0, -90_000]));
+  await onlyZone("port");
   await open("settings");
   await page.getByLabel("An empty road").fill("7");
   const theirs = { watched: 99, risk_zones: ["port"] };
@@ -89,6 +102,8 @@ test("two admins who save different priorities keep both, and a clash is refused
 });
 
 test("the settings follow a zone's new name", async () => {
+  await onlyZone("port");
+  await cluster.ask("PUT", "/v1/priorities", { risk_zones: ["port"] });
   await open("settings");
   const chosen = page.getByLabel("Zones of risk").locator("option:checked");
   await chosen.getByText("port", { exact: true }).waitFor();
@@ -147,6 +162,7 @@ test("a webhook's secret is shown though its answer was lost, and goes with the 
 });
 
 test("an open editor does not bring back a zone that a colleague has renamed", async () => {
+  await onlyZone("harbour");
   await open("zones");
   await click("Edit");
   await page.locator("canvas").click({ position: { x: 20, y: 300 } });
@@ -158,6 +174,7 @@ test("an open editor does not bring back a zone that a colleague has renamed", a
 });
 
 test("a new mute does not turn to other vehicles when its zone is renamed", async () => {
+  await onlyZone("docks");
   await open("zones");
   await page.getByText("New mute").click();
   await page.getByLabel("Vehicles, one a line").fill("escort");
@@ -169,8 +186,8 @@ test("a new mute does not turn to other vehicles when its zone is renamed", asyn
 });
 
 test("a mute, a rename and a note whose answers are lost are each made once", async () => {
+  await onlyZone("quay");
   await open("zones");
-  await page.getByLabel("Your name").fill("Zoë + Bo");
   await page.getByText("New mute").click();
   await page.getByLabel("What").selectOption("Zone: quay");
   await loseAnswer("/v1/mutes");
@@ -184,8 +201,7 @@ test("a mute, a rename and a note whose answers are lost are each made once", as
   await click("Save zone");
   await page.getByRole("button", { name: "Draw a zone" }).waitFor();
 
-  const first = async () => (await read("/v1/incidents?vehicle=CaseX")).incidents[0];
-  const { id } = await eventually("there is an alert", first);
+  const id = await oneAlert();
   await open(`incident/${id}`);
   await page.getByLabel("Note").fill("driver called");
   await page.locator(".members").getByText("CaseX0").waitFor();
@@ -196,7 +212,10 @@ test("a mute, a rename and a note whose answers are lost are each made once", as
 });
 
 test("without tokens, the log has the name that was typed", async () => {
+  await onlyZone("pier");
+  await cluster.ask("POST", "/v1/mutes", { zone: "pier", duration_s: 9999 });
   await open("zones");
+  await page.getByLabel("Your name").fill("Zoë + Bo");
   await click("Unmute");
   await page.getByText("No mutes.").waitFor();
   const { what, by } = (await logged()).at(-1) ?? assert.fail();
@@ -204,6 +223,7 @@ test("without tokens, the log has the name that was typed", async () => {
 });
 
 test("a vehicle's page is for its exact ID, whatever that is", async () => {
+  await oneAlert();
   await open("vehicle/casex0");
   await page.getByText("No alert matches.").waitFor();
   for (const id of [".", ".."]) {

@@ -24,6 +24,7 @@ use crate::ledger::{self, hour_of};
 use crate::{Dispatch, store};
 
 const IDLE_GAP: Duration = Duration::from_secs(1);
+const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
 const RECORD_GAP: Duration = Duration::from_secs(60);
 /// After reading, it rests for this many times as long.
 const REST_FACTOR: u32 = 3;
@@ -116,9 +117,14 @@ pub async fn follow(dispatch: &Dispatch) {
 
 /// Repeats a step, which returns whether it had something to do.
 async fn slowly<F: Future<Output = Result<bool>>>(step: impl Fn() -> F) {
+    let mut gap = Duration::ZERO;
     loop {
         let began = Instant::now();
-        let gap = if step().await == Ok(true) { Duration::ZERO } else { IDLE_GAP };
+        gap = match step().await {
+            Ok(true) => Duration::ZERO,
+            Ok(false) => IDLE_GAP,
+            Err(_) => (2 * gap).clamp(IDLE_GAP, RETRY_GAP_MAX),
+        };
         sleep(gap.max(began.elapsed() * REST_FACTOR)).await;
     }
 }

@@ -333,7 +333,8 @@ impl Board {
             None if id.group().is_some() => self.published > through,
             None => self.recent() > through,
         };
-        is_ahead && incident.ended.is_none()
+        // A board that is being built again may also be behind.
+        (is_ahead || self.published < through) && incident.ended.is_none()
     }
 
     /// Settles an incident of the past, and takes it if it belongs here. Returns whether the board
@@ -352,8 +353,10 @@ impl Board {
             incident.inherit(settings, rules, known);
         }
         Judge { settings, rules, published: *published, now_ms }.settle(incident, actions);
-        let was_known = known.is_some();
-        if !self.keeps(incident, actions) || (!was_known && incident.ended > Some(*published)) {
+        if incident.ended > Some(*published) {
+            return false;
+        }
+        if !self.keeps(incident, actions) {
             return self.incidents.remove(id).is_some();
         }
         // Later ones come with the ledger, after those that it has yet to read.

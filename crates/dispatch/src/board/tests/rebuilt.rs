@@ -378,3 +378,18 @@ async fn a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours() {
     let look = |board: &Board| (board.attention().0, board.is_complete());
     assert_eq!(node.dispatch.board.read(look).await, Ok((2, false)));
 }
+
+/// A known issue: the past is read by whole hours.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the alert is missing")]
+async fn an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board() {
+    let cluster = Memory::new();
+    cluster.tell(1, starts("a", Kind::Convoy, ROAD));
+    cluster.tell(2, ends("a", Kind::Convoy, ROAD));
+    cluster.publish(FIRST + 5 * HOUR, Vec::new());
+    cluster.stored.lock().lost = Some(FIRST + HOUR / 2);
+    let node = cluster.node(false);
+    sleep(Duration::from_secs(30)).await;
+    let waiting = node.dispatch.board.read(|board| board.attention().0).await.unwrap();
+    assert_eq!(waiting, 1, "the alert is missing");
+}

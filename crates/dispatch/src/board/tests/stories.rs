@@ -36,7 +36,10 @@ impl Console {
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let console = Self { url, client, node, _server: server };
         for _ in 0..3_000 {
-            if console.get("/v1/incidents").await["complete"] == true {
+            // A request waits only briefly for these, which a loaded machine may not make.
+            let is_traced = console.node.dispatch.board.read(|it| it.lacking().next().is_none());
+            if is_traced.await == Ok(true) && console.get("/v1/incidents").await["complete"] == true
+            {
                 return console;
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
