@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,6 +14,7 @@ use bytes::Bytes;
 use convoy_net::{Address, Handler, Lane};
 use convoy_replica::{GroupId, NodeId, ProposeError};
 use convoy_service::{ClusterVersion, ServiceError};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -31,6 +32,8 @@ const NO_CLUSTER: u64 = 0;
 const LANES: [Lane; 3] = [Lane::Quick, Lane::Slice, Lane::Bulk];
 /// The pause before every holder of a group is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
+/// How often a call that lasts looks whether its holder lags, and then tries the others.
+const LAG_POLL: Duration = Duration::from_millis(100);
 /// Every node may be calling the control log, so that pause is at least this much for each.
 const CONTROL_PAUSE_A_NODE: Duration = Duration::from_micros(250);
 /// How long a reader's or operator's request waits for a failover.
@@ -341,14 +344,49 @@ impl Node {
         }
     }
 
-    /// Offers a call to a group's holders in turn, the last known leader first and those that are
-    /// down last, until one takes it or `patience` runs out.
+    /// Has one of a group's holders take a call, within `patience`. If the one that is being waited
+    /// for turns out to lag, the others are asked meanwhile: it has probably been replaced as the
+    /// leader. Its answer still counts, for it may be the only one that can give any.
     pub(crate) async fn call_group<C: Tagged>(
         &self,
         group: GroupId,
         call: &C,
         body: Bytes,
         patience: Duration,
+    ) -> Result<C::Reply> {
+        let (awaited, is_doubled) = (Mutex::new(Address::new()), AtomicBool::new(false));
+        let ask_any = |holder: &str| {
+            holder.clone_into(&mut awaited.lock());
+            true
+        };
+        let ask_the_others = async {
+            sleep(self.config.silence).await;
+            let is_stuck = || self.is_lagging(&awaited.lock());
+            while !is_stuck() {
+                sleep(LAG_POLL).await;
+            }
+            is_doubled.store(true, Ordering::Relaxed);
+            let is_prompt = |holder: &str| !self.is_lagging(holder);
+            Box::pin(self.offer(group, call, &body, patience, LAG_POLL, is_prompt)).await
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.offer(group, call, &body, patience, RETRY_PAUSE, ask_any) => reply?,
+            Ok(reply) = ask_the_others => reply,
+        };
+        Ok(if is_doubled.into_inner() { C::hedge(reply) } else { reply })
+    }
+
+    /// Offers a call to the holders that it `may_ask` in turn, the last known leader first and those
+    /// that falter or are down last, until one takes it or `patience` runs out.
+    async fn offer<C: Tagged>(
+        &self,
+        group: GroupId,
+        call: &C,
+        body: &Bytes,
+        patience: Duration,
+        pause: Duration,
+        may_ask: impl Fn(&str) -> bool,
     ) -> Result<C::Reply> {
         let deadline = Instant::now() + patience;
         let (mut last, mut silent) = (unavailable("no answer in time"), BTreeSet::new());
@@ -358,13 +396,21 @@ impl Node {
                 let hint = self.leaders.lock().get(&group).copied();
                 let rank = |&place: &usize| {
                     let (id, address) = &holders[place];
-                    (self.silence(address) == Duration::MAX, Some(*id) != hint)
+                    let is_guess = Some(*id) != hint;
+                    (
+                        self.silence(address) == Duration::MAX,
+                        is_guess,
+                        is_guess && (self.is_faltering(address) || self.is_lagging(address)),
+                    )
                 };
                 let next = (0..holders.len()).min_by_key(rank).unwrap_or(0);
                 let (id, address) = holders.remove(next);
+                if !may_ask(&address) {
+                    continue;
+                }
                 let asked = Instant::now();
                 let Ok(reply) =
-                    timeout_at(deadline, self.call_holder(&address, &silent, call, &body)).await
+                    timeout_at(deadline, self.call_holder(&address, &silent, call, body)).await
                 else {
                     self.leaders.lock().extend(holders.first().map(|(other, _)| (group, *other)));
                     if asked.elapsed() > patience / 2 {
@@ -389,7 +435,7 @@ impl Node {
                     }
                 }
             }
-            sleep(self.retry_pause(group)?).await;
+            sleep(pause.max(self.crowd_pause(group)?)).await;
         }
         Err(unavailable(format!("{}: {last}", self.view()?.topology.name(group))))
     }
@@ -402,10 +448,10 @@ impl Node {
         };
     }
 
-    fn retry_pause(&self, group: GroupId) -> Result<Duration> {
+    fn crowd_pause(&self, group: GroupId) -> Result<Duration> {
         let view = self.view()?;
         let callers = if group == CONTROL { view.size() } else { 0 };
-        Ok(RETRY_PAUSE.max(CONTROL_PAUSE_A_NODE * callers as u32))
+        Ok(CONTROL_PAUSE_A_NODE * callers as u32)
     }
 
     /// [`Self::call_group`] with no payload and the usual patience.

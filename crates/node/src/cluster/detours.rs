@@ -2,7 +2,8 @@
 //!
 //! A call that fails or lasts casts *doubt* on its link. The peer is then pulsed both directly and
 //! through other machines. If only the latter is prompt, every call takes that *detour* until the
-//! link is prompt again. A peer that is dead, paused or slow is no better by any way, and gets none.
+//! link is prompt again. A peer that is dead, paused or slow is no better by any way. It gets none,
+//! and counts as *lagging*.
 //!
 //! The logs' own messages take no detour, since a log needs only a majority.
 
@@ -31,9 +32,18 @@ pub struct Detour {
     pub to: NodeId,
 }
 
+/// What a look at a link has found.
+#[derive(Clone, Default, PartialEq)]
+enum Way {
+    #[default]
+    Direct,
+    Round(Detour),
+    Lagging,
+}
+
 #[derive(Default)]
 struct Watch {
-    detour: Option<Detour>,
+    way: Way,
     /// Whether there is new doubt since the last look.
     is_doubted: bool,
 }
@@ -44,7 +54,15 @@ pub struct Detours(Mutex<BTreeMap<Address, Watch>>);
 
 impl Node {
     pub(crate) fn detour(&self, peer: &str) -> Option<Detour> {
-        self.detours.0.lock().get(peer)?.detour.clone()
+        match &self.detours.0.lock().get(peer)?.way {
+            Way::Round(detour) => Some(detour.clone()),
+            Way::Direct | Way::Lagging => None,
+        }
+    }
+
+    /// Whether a peer has failed to answer promptly by any way, while others do.
+    pub(crate) fn is_lagging(&self, peer: &str) -> bool {
+        self.detours.0.lock().get(peer).is_some_and(|watch| watch.way == Way::Lagging)
     }
 
     /// [`convoy_net::Network::silence`], of the way that calls to the peer take.
@@ -90,14 +108,15 @@ impl Node {
 async fn watch(node: Arc<Node>, peer: Address) {
     for round in 0.. {
         let found = look(&node, &peer, round).await;
-        if found != node.detour(&peer) {
-            match &found {
-                Some(Detour { via, .. }) => tracing::warn!(peer, via, "going round a bad link"),
-                None => tracing::info!(peer, "no longer going round a link"),
+        match (&found, node.detour(&peer)) {
+            (Way::Round(new), old) if Some(new) != old.as_ref() => {
+                tracing::warn!(peer, via = new.via, "going round a bad link");
             }
+            (Way::Direct | Way::Lagging, Some(_)) => tracing::info!(peer, "no longer going round"),
+            _ => {}
         }
-        let is_needed = found.is_some();
-        node.detours.0.lock().entry(peer.clone()).or_default().detour = found;
+        let is_needed = matches!(found, Way::Round(_));
+        node.detours.0.lock().entry(peer.clone()).or_default().way = found;
         sleep(node.config.silence).await;
         let mut watches = node.detours.0.lock();
         let is_doubted =
@@ -110,17 +129,22 @@ async fn watch(node: Arc<Node>, peer: Address) {
 }
 
 /// A detour, if it is prompt and the link takes over twice as long and a silence more.
-async fn look(node: &Node, peer: &str, round: usize) -> Option<Detour> {
+async fn look(node: &Node, peer: &str, round: usize) -> Way {
     let (asked, silence) = (Instant::now(), node.config.silence);
     let mut direct = pin!(node.call_by(None, peer, &Pulse, Bytes::new()));
     let early = timeout(silence / 2, &mut direct).await;
     if let Ok(Ok(_)) = early {
-        return None;
+        return Way::Direct;
     }
-    let (detour, round_trip) = find(node, peer, round).await?;
+    let (detour, round_trip) = find(node, peer, round).await.unzip();
+    let round_trip = round_trip.unwrap_or_default();
     let is_prompt = early.is_err()
         && timeout_at(asked + 2 * round_trip + silence, direct).await.is_ok_and(|it| it.is_ok());
-    (!is_prompt).then_some(detour)
+    match detour {
+        Some(detour) if !is_prompt => Way::Round(detour),
+        None if !is_prompt && node.peers.stands_out(peer, asked.elapsed()) => Way::Lagging,
+        _ => Way::Direct,
+    }
 }
 
 /// The first of a few detours to answer in time, and how long it took. Each round tries others,

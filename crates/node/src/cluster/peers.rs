@@ -192,15 +192,24 @@ impl Peers {
         word.is_some_and(|word| word.vitals.is_slow)
     }
 
+    fn round_trips(&self) -> Vec<(Address, Duration)> {
+        let known = self.known.lock();
+        known.iter().filter_map(|(at, peer)| Some((at.clone(), peer.round_trip()?))).collect()
+    }
+
+    /// Whether such a round trip to a peer stands out among those to the others.
+    pub fn stands_out(&self, peer: &str, round_trip: Duration) -> bool {
+        let others = self.round_trips().into_iter().filter(|(other, _)| other != peer);
+        stands_out(round_trip, others.map(|(_, trip)| trip).collect())
+    }
+
     /// The peers whose round trips stand out among the others', and are at least so long.
     fn stragglers(&self, least: Duration) -> BTreeSet<Address> {
-        let known = self.known.lock();
-        let trips = || known.iter().filter_map(|(at, peer)| Some((at, peer.round_trip()?)));
-        let is_straggler = |(at, trip): &(&Address, Duration)| {
-            let others = trips().filter(|(other, _)| other != at).map(|(_, trip)| trip);
-            *trip >= least && stands_out(*trip, others.collect())
-        };
-        trips().filter(is_straggler).map(|(at, _)| at.clone()).collect()
+        let trips = self.round_trips().into_iter();
+        trips
+            .filter(|(at, trip)| *trip >= least && self.stands_out(at, *trip))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// The round trip to the nearest peer, and the lags of all that answer.

@@ -1,6 +1,6 @@
 //! Deals a client's fixes out to the shards' leaders, and gathers the verdicts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use convoy_replica::NodeId;
 use convoy_service::{Admission, Bounds, Ingested, ServiceError, Source, Ticket};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Append;
 use super::interval::{Interval, URGENT};
@@ -26,6 +26,8 @@ const HELD_FIXES_A_CORE: usize = 400_000;
 const FIXES_PER_S_MIN: usize = 400_000;
 /// How long fixes are held while a shard has no leader.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How often a call that has no answer yet looks whether its shards have other leaders.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Gateway {
     pub admission: Admission,
@@ -60,10 +62,15 @@ impl Gateway {
         let sent = Instant::now();
         let call = async {
             let view = node.view()?;
-            let to =
-                to.and_then(|id| view.topology.nodes.get(&id)).ok_or(Fault::Elsewhere(None))?;
+            let member = to.and_then(|id| view.topology.nodes.get(&id));
+            let address = &member.ok_or(Fault::Elsewhere(None))?.address;
             let (call, body) = Append::of(&batches, wait);
-            let outcomes = node.call_holder(&to.address, &[].into(), &call, &body).await?;
+            let none_silent = BTreeSet::new();
+            let outcomes = tokio::select! {
+                biased;
+                reply = node.call_holder(address, &none_silent, &call, &body) => reply?,
+                () = leaders_moved(node, &batches, to) => Err(Fault::Unreachable(address.clone()))?,
+            };
             self.interval.lock().note_answer(sent.elapsed());
             Ok(outcomes)
         };
@@ -76,6 +83,9 @@ impl Gateway {
         for (batch, outcome) in batches.into_iter().zip(outcomes) {
             match outcome {
                 Err(fault @ (Fault::Elsewhere(_) | Fault::Unreachable(_))) => {
+                    let named = if let Fault::Elsewhere(leader) = fault { leader } else { None };
+                    let leader = named.or_else(|| other_leader(node, &batch, to));
+                    node.note_leader(group_of(batch.shard()), leader);
                     let patience = PATIENCE.saturating_sub(sent.elapsed());
                     again.push(self.send_alone(node, batch, fault, patience));
                 }
@@ -87,13 +97,11 @@ impl Gateway {
 
     /// Looks for a shard's leader, after a fault. A call that got no answer may yet be served.
     async fn send_alone(&self, node: &Node, mut batch: Batch, after: Fault, patience: Duration) {
-        let group = group_of(batch.shard());
-        node.note_leader(group, if let Fault::Elsewhere(leader) = after { leader } else { None });
         if self.is_leaderless[batch.shard()].load(Relaxed) {
             batch.release_tickets();
         }
         let (call, body) = Append::of(std::slice::from_ref(&batch), Duration::ZERO);
-        let mut reply = node.call_group(group, &call, body, patience).await;
+        let mut reply = node.call_group(group_of(batch.shard()), &call, body, patience).await;
         if let Fault::Unreachable(_) = after {
             reply = reply.map(Append::hedge);
         }
@@ -104,6 +112,29 @@ impl Gateway {
         let is_leaderless = matches!(outcome, Err(Fault::Service(ServiceError::Unavailable(_))));
         self.is_leaderless[batch.shard()].store(is_leaderless, Relaxed);
         batch.answer(outcome);
+    }
+}
+
+/// The shard's leader, if that is not `than`: by this node's own copy if it has one, and else by the
+/// answers to other calls.
+fn other_leader(node: &Node, batch: &Batch, than: Option<NodeId>) -> Option<NodeId> {
+    let group = group_of(batch.shard());
+    let leader = match node.replica(group) {
+        Some(copy) => copy.state().leader,
+        None => node.leaders.lock().get(&group).copied(),
+    };
+    leader.filter(|_| leader != than)
+}
+
+/// Ends once all these batches' shards have some other leader. A slow node hands over long before
+/// the calls that are stuck on its link get their answers.
+async fn leaders_moved(node: &Node, batches: &[Batch], from: Option<NodeId>) {
+    let has_moved = |batch| other_leader(node, batch, from).is_some();
+    loop {
+        sleep(LOOK_EVERY).await;
+        if batches.iter().all(has_moved) {
+            return;
+        }
     }
 }
 

@@ -25,18 +25,23 @@ fn links<'a>(cluster: &'a Cluster, one: usize, others: &[usize]) -> Vec<(&'a str
     far.flat_map(|far| on(one).flat_map(move |near| [(near, far), (far, near)])).collect()
 }
 
-/// The longest that a node saved no request with fixes for every shard.
+/// Fixes for every shard.
+fn probes(cluster: &Cluster, index: usize) -> FixBatch {
+    let mut batch = FixBatch::default();
+    for vehicle in 0..24 {
+        let point = Point { lat_e7: 1_000_000 * (vehicle + 1), lon_e7: 1_000_000 * index as i32 };
+        let vehicle = format!("probe{index}-{vehicle}");
+        batch.push(vehicle.as_bytes(), &Fix::new(cluster.now_ms(), point)).unwrap();
+    }
+    batch
+}
+
+/// The longest that a node saved no whole request.
 async fn longest_stall(cluster: &Cluster, clients: &Clients, index: usize) -> Duration {
     let (node, began) = (cluster.node(index).unwrap(), Instant::now());
     let (mut saved_at, mut longest) = (began, Duration::ZERO);
     while began.elapsed() < LASTING {
-        let mut batch = FixBatch::default();
-        for vehicle in 0..24 {
-            let point =
-                Point { lat_e7: 1_000_000 * (vehicle + 1), lon_e7: 1_000_000 * index as i32 };
-            let vehicle = format!("probe{index}-{vehicle}");
-            batch.push(vehicle.as_bytes(), &Fix::new(cluster.now_ms(), point)).unwrap();
-        }
+        let batch = probes(cluster, index);
         let verdicts = node.ingest("", batch.clone()).await.verdicts;
         let answers = batch.iter().zip(&verdicts).map(|((vehicle, fix), &verdict)| Answer {
             vehicle: vehicle.to_vec(),
@@ -126,5 +131,18 @@ fn a_congested_link_holds_up_nothing() {
             set(Slowness::default());
         };
         endure(Cluster::found_crowded(seed, machines, nodes_each).await, seed, fault).await;
+    });
+}
+
+/// The slow machine has taken the call, and its answer is on the way for longer than a gateway waits.
+#[test]
+fn fixes_that_are_stuck_with_a_slow_machine_go_to_its_successors() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (gateway, slow) = (cluster.node(seed as usize % 3).unwrap(), (seed as usize + 1) % 3);
+        sleep(seconds(15.0)).await;
+        assert_eq!(gateway.ingest("", probes(&cluster, 0)).await.verdicts, [Verdict::Saved; 24]);
+        crate::slowness::set(&cluster, slow, Some(crate::slowness::Kind::Delay { ms: 5_000 }));
+        assert_eq!(gateway.ingest("", probes(&cluster, 1)).await.verdicts, [Verdict::Saved; 24]);
     });
 }
