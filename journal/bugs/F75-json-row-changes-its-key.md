@@ -25,3 +25,4 @@ parsed twice.
 **What is left.** A request or MQTT message in which no row has the better key has no neighbour to be held to, and is saved under the
 key that it has. Remembering keys between requests would make a row's fate depend on the node and on its last restart.
 `--vehicle-column`, or `?vehicle_column=`, closes that gap.
+The test `a_message_keeps_to_the_vehicle_key_of_those_before_it` in `bridge/src/payload.rs` shows it, and is expected to fail.

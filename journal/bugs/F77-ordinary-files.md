@@ -8,7 +8,7 @@ State: fixed
 
 | file | before | cause | now |
 |---|---|---|---|
-| two CSV files joined, the second with `lon` first | on another continent, exit 0 | its header was one bad row | a refused row that names lat and lon is a header: skipped if it is the same but for case or a byte order mark, and otherwise an error |
+| two CSV files joined, the second with `lon` first | on another continent, exit 0 | its header was one bad row | a refused row that names lat and lon is a header: skipped if it is the same but for case or a byte order mark, and an error if it moves a field |
 | `gps_date` beside `gps_time=100000` | 1970, exit 0 | only `date` was a date | the time column's name with "date" for "time" is its day |
 | `heading=NE`, `speed=45 km/h` | every row refused | any unreadable number refused its row | unknown, as -1 is |
 | `valid=1.0` | every row refused | a list of words | any number that is 0 or 1 |
@@ -19,6 +19,8 @@ State: fixed
 
 **Cost.** JSON is searched for two words before it is parsed. A speed column that is wholly unreadable is now dropped without a
 word; detection does not use it.
+
+**What failed.** At first every other header was an error, which would have cost files that describe their columns on a second line.
 
 **What was ruled out.** Reading on under the second header: blocks are parsed side by side, under one layout. More names for `date`:
 files with two of them and a full timestamp would have become ambiguous.

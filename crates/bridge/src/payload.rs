@@ -86,6 +86,18 @@ mod tests {
         assert_eq!(read(4, flat).1, ["the topic has no level 4"]);
     }
 
+    /// A known issue: a message is judged alone, so nothing says that it has left a key out.
+    #[test]
+    #[should_panic(expected = "saved under its trip")]
+    fn a_message_keeps_to_the_vehicle_key_of_those_before_it() {
+        let options =
+            PayloadOptions { payload: None, vehicle_from_topic: None, read: Default::default() };
+        let rest = r#""trip_id":"t","time":1780300800,"lat":52,"lon":13}"#;
+        options.read(b"fleet", format!(r#"{{"vehicle_id":"a",{rest}"#).as_bytes());
+        let second = options.read(b"fleet", format!("{{{rest}").as_bytes());
+        assert!(second.fixes.is_empty(), "saved under its trip");
+    }
+
     #[test]
     fn an_unreadable_message_is_one_refusal() {
         assert!(read(0, "online").1[0].contains("not JSON"));

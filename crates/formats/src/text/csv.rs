@@ -235,8 +235,17 @@ impl Layout {
         };
         if is_repeat_from(0) {
             rows.refused.pop();
+            return;
+        }
         // After a file with no last line end, the first name is part of that file's last field.
-        } else if !is_repeat_from(self.names.len() - 1) {
+        let is_joined = is_repeat_from(self.names.len() - 1);
+        // A line that describes the columns in other words changes nothing.
+        let (old, new) =
+            (Mapping::new(&self.names, options, true), Mapping::new(&names, options, true));
+        let stays = |field| new.column(field).is_none_or(|at| old.column(field) == Some(at));
+        let is_alike = Field::ALL.into_iter().all(stays)
+            && (new.column(Field::Speed).is_none() || new.speed_unit == old.speed_unit);
+        if !is_joined && !is_alike {
             rows.refused.pop();
             rows.refuse(Cause::OtherHeader.at(source));
         }

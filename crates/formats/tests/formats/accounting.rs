@@ -144,6 +144,8 @@ fn joined_files_must_have_the_same_columns() {
     };
     assert_eq!(joined("\n", "\u{feff}Vehicle,Time,Lat,Lon,Note"), [Ok((2, 0)), Ok((2, 0))]);
     assert_eq!(joined("", HEADER), [Ok((1, 1)), Ok((1, 1))]);
+    let described = joined("\n", "Name of truck,Timestamp,Latitude,Longitude,Remarks");
+    assert_eq!(described, [Ok((2, 1)), Ok((2, 1))]);
     for header in ["vehicle,time,lon,lat,note", "id,time,lon,lat", "n,vehicle,time,lat,lon,note"] {
         for count in [joined("\n", header), joined("", header)].concat() {
             assert!(count.unwrap_err().contains("second header"), "{header}");
