@@ -319,3 +319,37 @@ async fn a_late_endpoint_judges_a_standing_group_by_its_tags_of_then() {
     pager.catch_up().await;
     assert_eq!(pager.heard().len(), 2, "it was judged by today's tags");
 }
+
+#[tokio::test]
+async fn an_endpoint_that_retention_has_passed_goes_on_and_is_told_of_later_ends() {
+    for feed_outlasts_groups in [false, true] {
+        let node = open().await;
+        node.fake.script.lock().feed_outlasts_groups = feed_outlasts_groups;
+        let pager = Endpoint::new(&node, "pager", &json!({}), 1).await;
+        node.step(vec![start(0, "told"), start(0, "lost")]).await;
+        pager.fail().await;
+        node.step(vec![end(0, "lost")]).await;
+        node.step_to(4).await;
+        node.fake.script.lock().retained_from = FIRST + 3;
+        pager.inbox.lock().room = usize::MAX;
+        node.step(vec![end(0, "told")]).await;
+        pager.catch_up().await;
+        assert_eq!(pager.heard().last().unwrap(), "group.ended told0");
+        assert_eq!(pager.listed().await["lost_slices"], 2);
+    }
+}
+
+#[tokio::test]
+async fn a_held_event_is_released_although_retention_has_deleted_it() {
+    let node = open().await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "tags": ["watched"] }), usize::MAX).await;
+    node.step(vec![start(0, "old")]).await;
+    node.step_to(4).await;
+    pager.catch_up().await;
+    node.fake.script.lock().retained_from = FIRST + 3;
+    node.watch("old0", true).await;
+    node.step_to(7).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started old0"]);
+    assert_eq!(pager.inbox.lock().taken[0].0, format!("fake_{FIRST}_0"));
+}

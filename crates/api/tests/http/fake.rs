@@ -28,6 +28,7 @@ pub struct Script {
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
+    pub feed_outlasts_groups: bool,
     pub feed_calls: usize,
     pub slices: BTreeMap<Slice, Arc<SliceEvents>>,
     pub retained_from: Slice,
@@ -207,7 +208,7 @@ impl Service for Fake {
         self.script.lock().feed_calls += 1;
         let oldest = self.script.lock().retained_from;
         let after = after.unwrap_or(oldest - 1);
-        if after < oldest - 1 && oldest > FIRST {
+        if after < oldest - 1 && oldest > FIRST && !self.script.lock().feed_outlasts_groups {
             return Err(ServiceError::NotFound("that slice is no longer retained".into()));
         }
         let mut news = self.published.subscribe();
@@ -228,6 +229,10 @@ impl Service for Fake {
         let slice = slice.unwrap_or(published);
         if slice > published {
             return Err(ServiceError::NotFound("that slice is not published".into()));
+        }
+        let retained_from = self.script.lock().retained_from;
+        if slice < retained_from - 1 && retained_from > FIRST {
+            return Err(ServiceError::NotFound("that slice is no longer retained".into()));
         }
         let mut roster = Roster::default();
         self.script.lock().slices.range(..=slice).for_each(|(_, it)| roster.apply(&it.events));

@@ -1,6 +1,6 @@
 //! Follows the ledger of assessments in step with one endpoint, however far behind that is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use convoy_core::{Settings, Slice};
@@ -90,6 +90,20 @@ impl Assessed {
         }
         deferred.into_iter().rev().for_each(|assessment| self.ahead.push_front(assessment));
         Ok(())
+    }
+
+    /// The alerts that were open in the slice that has been reached. Each is assessed again and again,
+    /// so a later assessment tells where retention has deleted the earlier ones.
+    pub fn open_at(&self, slice: Slice) -> BTreeSet<&IncidentId> {
+        let is_open = |it: &&Assessment| it.ruling.as_ref().is_some_and(|it| !it.closed);
+        let later = self.ahead.iter().filter(|it| it.incident.born <= slice && it.slice > slice);
+        self.latest
+            .values()
+            .map(|it| &**it)
+            .filter(is_open)
+            .chain(later)
+            .map(|it| &it.incident)
+            .collect()
     }
 
     fn put(&mut self, assessment: Assessment) {

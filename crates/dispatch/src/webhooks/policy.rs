@@ -8,6 +8,8 @@
 //! An alert is judged by triage's [`Ruling`] on it, where there is one. So an endpoint that is behind
 //! decides as it would have at the time.
 
+use std::collections::BTreeSet;
+
 use convoy_core::{
     Event, EventType, GroupChange, GroupEvent, Millis, Point, Roster, Settings, Slice, SliceEvents,
     Vehicle, Warning,
@@ -331,13 +333,10 @@ impl Memory {
     }
 
     /// Keeps what still holds once the cursor has been moved to the judge's slice, whose groups it has.
-    pub fn move_to(&mut self, judge: &Judge, is_forward: bool) {
+    /// `open` has the other alerts that were open then.
+    pub fn move_to(&mut self, judge: &Judge, open: &BTreeSet<&IncidentId>, is_forward: bool) {
         let alarm_there = |id: &IncidentId, alarm: Alarm| {
-            let Some(group) = id.group() else {
-                // An open alert is assessed again and again.
-                let ruling = judge.assessed.get(id)?.ruling.as_ref();
-                return ruling.is_some_and(|it| !it.closed).then_some(alarm);
-            };
+            let Some(group) = id.group() else { return open.contains(id).then_some(alarm) };
             let calls = IncidentKind::from(judge.before.groups.get(&group)?.kind).is_alert();
             match alarm {
                 Alarm::Quiet => (!calls).then_some(alarm),

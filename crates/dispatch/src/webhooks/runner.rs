@@ -7,7 +7,9 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{Event, EventType, GroupChange, Roster, Slice, SliceEvents, Vehicle};
+use convoy_core::{
+    Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents, Vehicle,
+};
 use convoy_service::wire::Cursor;
 use convoy_service::{Charter, Result, ServiceError};
 use tokio::time::sleep;
@@ -21,7 +23,8 @@ use super::policy::{Judge, Notice, members_in};
 use super::rosters::Rosters;
 use super::state::{State, order};
 use crate::Dispatch;
-use crate::board::incident::{IncidentId, IncidentKind};
+use crate::board::Board;
+use crate::board::incident::{IncidentId, IncidentKind, is_end};
 use crate::locate::{self, WITNESSES};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
@@ -38,7 +41,13 @@ pub async fn run(dispatch: Arc<Dispatch>, rosters: Arc<Rosters>, endpoint: Store
     let (name, version, endpoint) = (endpoint.name, endpoint.version, Arc::new(endpoint.value));
     loop {
         let outcome = async {
-            Runner::load(&dispatch, &rosters, &name, &endpoint).await?.follow(version).await
+            let mut runner = Runner::load(&dispatch, &rosters, &name, &endpoint).await?;
+            let outcome = runner.follow(version).await;
+            // Retention may have taken the slice's events, or only its groups.
+            if let Err(ServiceError::NotFound(_)) = outcome {
+                runner.skip_expired().await?;
+            }
+            outcome
         };
         match outcome.await {
             Ok(()) => return,
@@ -79,18 +88,12 @@ impl<'a> Runner<'a> {
     }
 
     /// Goes on for as long as the endpoint has this version.
-    async fn follow(mut self, version: u64) -> Result<()> {
+    async fn follow(&mut self, version: u64) -> Result<()> {
         let (service, key) =
             (&*self.dispatch.service, [endpoints::PREFIX, self.state.name].concat());
         loop {
             let after = self.state.progress.after.through();
-            let page = match service.feed(Some(after), FEED_WAIT).await {
-                Err(ServiceError::NotFound(_)) => {
-                    self.skip_expired().await?;
-                    continue;
-                }
-                page => page?,
-            };
+            let page = service.feed(Some(after), FEED_WAIT).await?;
             if page.through <= after {
                 continue;
             }
@@ -133,19 +136,7 @@ impl<'a> Runner<'a> {
         if is_forward && from.through() == slice {
             return Ok(());
         }
-        let mut memory = self.state.memory().clone();
-        if memory != Memory::default() {
-            // The slice before the oldest that is retained may have no groups to read.
-            let before = &match self.roster(slice).await {
-                Err(ServiceError::NotFound(_)) => Arc::default(),
-                roster => roster?,
-            };
-            let (filter, assessed) = (&self.endpoint.filter, &self.assessed.latest);
-            memory.move_to(
-                &Judge::new(&self.charter, (filter, rules), slice, assessed, before),
-                is_forward,
-            );
-        }
+        let mut memory = self.memory_at(rules, slice, is_forward).await?;
         if is_forward {
             // What triage has raised up to there is skipped too.
             self.triaged(rules, slice, &mut memory).await?;
@@ -154,17 +145,38 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
+    /// What still holds of the memory at another slice, which the assessments have reached.
+    async fn memory_at(&mut self, rules: &Rules, slice: Slice, is_forward: bool) -> Result<Memory> {
+        let mut memory = self.state.memory().clone();
+        if memory == Memory::default() {
+            return Ok(memory);
+        }
+        let before = &match self.roster(slice).await {
+            // A replay may begin before the cluster's first slice.
+            Err(ServiceError::NotFound(_)) if !is_forward => Arc::default(),
+            roster => roster?,
+        };
+        self.assessed.next_slice(&*self.dispatch.service).await?;
+        let (filter, assessed) = (&self.endpoint.filter, &self.assessed.latest);
+        let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, before);
+        memory.move_to(&judge, &self.assessed.open_at(slice), is_forward);
+        Ok(memory)
+    }
+
     async fn skip_expired(&mut self) -> Result<()> {
         let oldest = self.dispatch.service.status().await?.retained_from - 1;
         let lost_slices = oldest - self.state.progress.after.through();
         if lost_slices <= 0 {
             return Err(ServiceError::Unavailable("the feed cannot be read yet".into()));
         }
-        let webhook = self.state.name;
+        let (service, webhook) = (&*self.dispatch.service, self.state.name);
+        self.roster = None;
+        self.assessed = Assessed::load(service, self.charter.settings, oldest).await?;
+        let rules = self.dispatch.rules.current(service).await?;
+        let memory = self.memory_at(&rules, oldest, true).await?;
         tracing::warn!(webhook, lost_slices, "retention deleted undelivered alerts");
         self.state.progress.lost_slices += lost_slices;
-        self.roster = None;
-        self.state.advance(&Memory::default(), Cursor::after_slice(oldest));
+        self.state.advance(&memory, Cursor::after_slice(oldest));
         self.state.save().await
     }
 
@@ -326,25 +338,58 @@ impl<'a> Runner<'a> {
         let places = locate::places(service, &settings, slice, &witnesses).await;
         let released = held.iter().zip(places);
         let mut released: Vec<_> = released
-            .filter_map(|((id, members), place)| memory.release(&judge, id, members, place))
+            .filter_map(|((id, members), place)| {
+                Some((id, memory.release(&judge, id, members, place)?))
+            })
             .collect();
-        released.sort_by_key(|held| (held.slice, held.index));
-        for of_slice in released.chunk_by(|a, b| a.slice == b.slice) {
-            match self.deliver_held(rules, of_slice, memory).await {
-                Err(ServiceError::NotFound(_)) => self.state.progress.lost_slices += 1,
-                delivered => delivered?,
+        released.sort_by_key(|(_, held)| (held.slice, held.index));
+        for of_slice in released.chunk_by(|a, b| a.1.slice == b.1.slice) {
+            let held = Vec::from_iter(of_slice.iter().map(|it| it.1.clone()));
+            match self.held_events(&held).await {
+                Ok((events, before)) => {
+                    self.deliver_held(rules, &held, &events, &before, memory).await?
+                }
+                Err(ServiceError::NotFound(_)) => {
+                    let (mut known, mut events) = (Vec::new(), Vec::new());
+                    for (id, held) in of_slice {
+                        if let Some(event) = self.remade(id, held, &roster).await? {
+                            known.push(held.clone());
+                            events.push(event);
+                        }
+                    }
+                    self.state.progress.lost_slices += i64::from(known.len() < held.len());
+                    self.deliver_held(rules, &known, &events, &roster, memory).await?;
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(())
     }
 
-    /// Delivers held events of one slice as they were then, with the members that they had then.
-    async fn deliver_held(
-        &mut self,
-        rules: &Rules,
-        released: &[HeldEvent],
-        memory: &Memory,
-    ) -> Result<()> {
+    /// A held event that retention has deleted, made from what is known of its incident now.
+    async fn remade(
+        &self,
+        id: &IncidentId,
+        held: &HeldEvent,
+        now: &Roster,
+    ) -> Result<Option<Event>> {
+        let Some(id) = id.group() else {
+            let id = id.clone();
+            let start = move |board: &Board| Some(Event::Trip(*board.get(&id)?.trip.clone()?));
+            return Ok(self.dispatch.board.read(start).await?.filter(|event| !is_end(event)));
+        };
+        let Some(group) = now.groups.get(&id) else { return Ok(None) };
+        let change = match id.born == held.slice {
+            true => GroupChange::Started { vehicles: group.vehicles.clone(), from: Vec::new() },
+            false => GroupChange::Changed { joined: Vec::new(), left: Vec::new(), was: group.kind },
+        };
+        let kind = if held.is_alert { Kind::Convoy } else { group.kind };
+        let (size, place) = (group.vehicles.len() as u32, held.raised_at);
+        Ok(Some(Event::Group(GroupEvent { id, kind, size, place, change })))
+    }
+
+    /// Held events of one slice, and the groups before it.
+    async fn held_events(&self, released: &[HeldEvent]) -> Result<(Vec<Event>, Arc<Roster>)> {
         let (service, slice) = (&*self.dispatch.service, released[0].slice);
         let page = service.feed(Some(slice - 1), Duration::ZERO).await?;
         let events = page.slices.first().filter(|events| events.slice == slice);
@@ -352,10 +397,22 @@ impl<'a> Runner<'a> {
         let events = events.collect::<Option<Vec<Event>>>();
         let events =
             events.ok_or_else(|| ServiceError::Unavailable("the feed is behind".into()))?;
-        let before = &self.groups_before(slice, &events).await?.unwrap_or_default();
+        let before = self.groups_before(slice, &events).await?.unwrap_or_default();
+        Ok((events, before))
+    }
+
+    async fn deliver_held(
+        &mut self,
+        rules: &Rules,
+        released: &[HeldEvent],
+        events: &[Event],
+        before: &Roster,
+        memory: &Memory,
+    ) -> Result<()> {
+        let Some(&HeldEvent { slice, .. }) = released.first() else { return Ok(()) };
         let (charter, assessed) = (&*self.charter, &*self.assessed.latest);
         let judge = Judge::new(charter, (&self.endpoint.filter, rules), slice, assessed, before);
-        let wanted = released.iter().zip(&events).filter(|it| judge.wants_type(it.1));
+        let wanted = released.iter().zip(events).filter(|it| judge.wants_type(it.1));
         let messages = wanted.map(|(held, event)| {
             let (id, index) = (IncidentId::of(event), held.index);
             let (vehicles, learnt) = (judge.members(&id, event), vec![memory.entry(&id)]);

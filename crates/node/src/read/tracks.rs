@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Fix, Millis, Vehicle};
+use convoy_core::{Fix, Millis, Settings, Vehicle};
 use convoy_detect::shard_of;
 use convoy_service::{Service, ServiceError};
 use futures::future::try_join_all;
@@ -27,6 +27,13 @@ pub struct ReadTracks {
     shard: usize,
     vehicles: Vec<Vehicle>,
     window: Range<Millis>,
+}
+
+/// The fixes that are surely not among those received before an erasure. Memory has only their times.
+fn spared(settings: &Settings, mut track: Vec<Fix>, erased_before_ms: Option<Millis>) -> Vec<Fix> {
+    let first_ms = erased_before_ms.map(|it| it.saturating_add(settings.ahead_ms_max));
+    track.retain(|fix| Some(fix.time_ms) >= first_ms);
+    track
 }
 
 impl Call for ReadTracks {
@@ -51,10 +58,13 @@ impl Call for ReadTracks {
             let (mut sources, mut erasures) = query.sources(state, &history);
             // One stays listed for as long as a file that it covers is lost.
             erasures.retain(|erasure| erasure.before_ms > query.window.start);
-            let is_erased = |vehicle| erasures.iter().any(|erasure| erasure.vehicle == vehicle);
             let recent = self.vehicles.iter().map(|vehicle| {
-                let track = (!is_erased(vehicle)).then(|| state.shard.track(vehicle.as_bytes()));
-                (vehicle.clone(), track.unwrap_or_default())
+                let erased = erasures.iter().filter(|erasure| erasure.vehicle == *vehicle);
+                let before_ms = erased.map(|erasure| erasure.before_ms).max();
+                (
+                    vehicle.clone(),
+                    spared(&settings, state.shard.track(vehicle.as_bytes()), before_ms),
+                )
             });
             // Consoles ask for the last minute after every slice, and memory has all of that.
             if window.start >= settings.start_of(state.shard.next()) - settings.look_back_ms {
@@ -110,4 +120,19 @@ pub async fn gather(
     let mut tracks = try_join_all(calls).await?.concat();
     tracks.sort_by(|a, b| a.0.cmp(&b.0));
     Ok(tracks)
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+
+    use super::*;
+
+    #[test]
+    fn an_erasure_hides_only_the_fixes_that_may_have_come_before_it() {
+        let (settings, place) = (Settings::default(), Point::from_degrees(0.0, 0.0));
+        let track = [0, 99, 100].map(|ms| Fix::new(ms + settings.ahead_ms_max, place)).to_vec();
+        assert_eq!(spared(&settings, track.clone(), Some(100)), track[2..]);
+        assert_eq!(spared(&settings, track.clone(), None), track);
+    }
 }
