@@ -1,10 +1,13 @@
 //! `convoy export`: a cluster's saved fixes, in a form that `scan` and `reference` read back exactly.
 
+use std::fs::{File, Permissions};
 use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use convoy_client::{Client, ConnectArgs};
 use convoy_core::Millis;
 use convoy_core::time::{TIME_END_MS, rfc3339};
@@ -13,6 +16,7 @@ use futures::TryStreamExt;
 
 use crate::detection::parse_time;
 use crate::process::StopSignals;
+use crate::whole_file;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -45,26 +49,41 @@ pub async fn run(args: Args) -> Result<()> {
     let window = args.from.unwrap_or(0)..args.until.unwrap_or(TIME_END_MS);
     ensure!(!window.is_empty(), "--from must be before --until");
     let client = args.connect.connect()?;
-    if args.route_inputs {
-        return print_route_inputs(&client).await;
-    }
-    let is_stream = args.output == Path::new("-")
-        || args.output.symlink_metadata().is_ok_and(|about| !about.is_file());
-    if is_stream {
-        return export(&client, window, &args.output, &args).await;
-    }
+    let done = match args.route_inputs {
+        true => print_route_inputs(&client).await,
+        false => export_whole(&client, window, &args).await,
+    };
+    // Other commands end in silence when their reader goes, but a part of an export is no export.
+    done.map_err(|error| match crate::reader_has_gone(&error) {
+        true => anyhow!("the export is not whole: its reader has gone"),
+        false => error,
+    })
+}
+
+/// A file is replaced only by a whole export.
+async fn export_whole(client: &Client, window: Range<Millis>, args: &Args) -> Result<()> {
+    let unwritable = || format!("cannot write {}", args.output.display());
+    let file = match args.output == Path::new("-") {
+        true => None,
+        false => whole_file::replaceable(&args.output).with_context(unwritable)?,
+    };
+    let Some(file) = file else { return export(client, window, &args.output, args).await };
     let mut signals = StopSignals::catch()?;
-    // A folder, so that the unfinished file has the final one's name and permissions.
+    // A folder, so that the unfinished file has the name that gives its format.
     let name = args.output.file_name().context("--output must name a file")?;
-    let folder =
-        tempfile::Builder::new().prefix(".export-").tempdir_in(args.output.with_file_name("."));
-    let folder = folder.with_context(|| format!("cannot write {}", args.output.display()))?;
+    let folder = tempfile::Builder::new().prefix(".export-").tempdir_in(file.with_file_name("."));
+    let folder = folder.with_context(unwritable)?;
     let unfinished = folder.path().join(name);
+    if let Ok(earlier) = file.metadata() {
+        // Nobody may read the new export who could not read the old one.
+        let mode = earlier.permissions().mode() | 0o600;
+        File::create(&unfinished)?.set_permissions(Permissions::from_mode(mode))?;
+    }
     tokio::select! {
-        exported = export(&client, window, &unfinished, &args) => exported?,
+        exported = export(client, window, &unfinished, args) => exported?,
         () = signals.next() => anyhow::bail!("interrupted"),
     }
-    Ok(crate::whole_file::put_in_place(&unfinished, &args.output)?)
+    whole_file::put_in_place(&unfinished, &file).with_context(unwritable)
 }
 
 async fn print_route_inputs(client: &Client) -> Result<()> {
@@ -79,12 +98,7 @@ async fn print_route_inputs(client: &Client) -> Result<()> {
     Ok(())
 }
 
-async fn export(
-    client: &Client,
-    window: std::ops::Range<Millis>,
-    path: &Path,
-    args: &Args,
-) -> Result<()> {
+async fn export(client: &Client, window: Range<Millis>, path: &Path, args: &Args) -> Result<()> {
     let mut batches = client.export_of(args.vehicle.as_deref(), window.start, window.end).await?;
     let mut writer = Writer::create(path, args.format, Columns::ALL)?;
     let (mut count, mut reported) = (0, Instant::now());

@@ -1,9 +1,12 @@
-//! Exports from a real node, to clients that do not read them.
+//! Exports that break off, or that nobody reads.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use convoy_client::ConnectArgs;
+use convoy_service::wire::export;
 
 use crate::support::{Running, Site, eventually, saved, status};
 
@@ -42,4 +45,52 @@ fn an_export_that_nobody_reads_holds_up_no_other() {
         eventually("the other exports end", || reader.is_finished());
         assert_eq!(reader.join().unwrap(), [count; 2]);
     }
+}
+
+/// A stand-in node whose exports have one fix, and lack their end unless `is_whole`.
+fn exporting(runtime: &tokio::runtime::Runtime, is_whole: bool) -> String {
+    let mut body = export::MAGIC.to_vec();
+    let mut batch = convoy_core::ReceivedBatch::default();
+    let fix =
+        convoy_core::Fix::new(1_780_300_800_000, convoy_core::Point::from_degrees(50.0, 10.0));
+    batch.push(b"a", &fix, fix.time_ms).unwrap();
+    export::write_batch(&batch, &mut body);
+    if is_whole {
+        export::write_end(1, &mut body);
+    }
+    let router = axum::Router::new().route("/v1/export", axum::routing::get(async || body));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[test]
+fn a_file_behind_a_link_is_replaced_only_by_a_whole_export() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    fs::create_dir(site.path("days")).unwrap();
+    fs::write(site.path("days/monday"), "earlier").unwrap();
+    fs::set_permissions(site.path("days/monday"), fs::Permissions::from_mode(0o600)).unwrap();
+    symlink("monday", site.path("days/latest.jsonl")).unwrap();
+    let export = |is_whole| format!("export --url {}", exporting(&runtime, is_whole));
+
+    site.refuse(&format!("{} -o days/latest.jsonl", export(false)), "not whole");
+    assert_eq!(site.read("days/monday"), "earlier");
+    site.run(&format!("{} -o days/latest.jsonl", export(true)));
+    assert!(site.read("days/monday").starts_with(r#"{"vehicle":"a""#));
+    assert!(site.path("days/latest.jsonl").is_symlink());
+    assert_eq!(site.path("days/monday").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(site.run(&format!("{} -o /dev/stdout", export(true))).starts_with("vehicle,"));
+}
+
+#[test]
+fn an_export_whose_reader_has_gone_fails() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    // A process that another test is starting may hold a pipe's end for a moment, but cannot undo this.
+    let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+    reader.shutdown(std::net::Shutdown::Both).unwrap();
+    let mut export = site.command(&format!("export --url {}", exporting(&runtime, true)));
+    let ended = export.stdout(std::os::fd::OwnedFd::from(writer)).output().unwrap();
+    assert!(!ended.status.success());
+    assert!(String::from_utf8(ended.stderr).unwrap().contains("its reader has gone"));
 }
