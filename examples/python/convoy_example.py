@@ -49,7 +49,8 @@ class Convoy:
         """Tries one node after another until one answers or refuses for good."""
         data = None if body is None else json.dumps(body).encode()
         while True:
-            url = self._urls[self._node % len(self._urls)].rstrip("/") + path
+            node = self._node
+            url = self._urls[node].rstrip("/") + path
             request = urllib.request.Request(
                 url, data, {"Content-Type": "application/json"}
             )
@@ -71,7 +72,9 @@ class Convoy:
                 pause_s = float(error.headers.get("Retry-After", pause_s))
             except (OSError, http.client.HTTPException) as error:
                 print(f"{url}: {error}; trying again", file=sys.stderr)
-            self._node += 1
+            # Another thread may have moved on from this node already.
+            if self._node == node:
+                self._node = (node + 1) % len(self._urls)
             time.sleep(pause_s * random.uniform(1.0, 1.5))
 
     def send(self, positions: list[Position]) -> list[tuple[Position, Refusal]]:
