@@ -9,6 +9,7 @@ use convoy_core::time::rfc3339;
 use convoy_core::{Fix, FixBatch, Millis, Settings};
 use convoy_detect::track::is_possible;
 use convoy_formats::{Census, ReadOptions, Replay, file};
+use convoy_service::Charter;
 use tokio::time::{Instant, interval_at, sleep_until};
 
 use crate::process::StopSignals;
@@ -16,7 +17,7 @@ use crate::process::StopSignals;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// Fixes that are due within this much real time share a request.
 const TICK_MS: Millis = 20;
-/// A longer silence in the file is skipped, so that one stray date does not stall the rest.
+/// A longer silence in the file is shortened, so that one stray date does not stall the rest.
 const SILENCE_MS_MAX: Millis = 600_000;
 
 #[derive(clap::Args)]
@@ -47,7 +48,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             return as_it_is(&args, &sender).await;
         }
         let charter = client.status().await?.charter;
-        at_its_pace(&args, &sender, Clock::of(&charter), charter.settings).await
+        at_its_pace(&args, &sender, &charter).await
     };
     let whole = with_progress(&sender, work).await?;
     let tally = sender.tally();
@@ -115,12 +116,17 @@ async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn at_its_pace(
-    args: &Args,
-    sender: &Sender,
-    clock: Clock,
-    settings: Settings,
-) -> anyhow::Result<()> {
+/// A silence in `received` time that no track, and no group, reaches across.
+fn parting_silence_ms(settings: &Settings) -> Millis {
+    let lingering_ms =
+        settings.reckon_ms_max + Millis::from(settings.linger_slices) * settings.slice_ms;
+    let reach_ms = lingering_ms.max(settings.gap_ms_max).max(settings.look_back_ms);
+    reach_ms + settings.ahead_ms_max + settings.lateness_ms + 3 * settings.slice_ms
+}
+
+async fn at_its_pace(args: &Args, sender: &Sender, charter: &Charter) -> anyhow::Result<()> {
+    let (clock, settings) = (Clock::of(charter), charter.settings);
+    let parting_ms = parting_silence_ms(&settings.longest(&charter.changes));
     let (path, options) = (args.file.clone(), args.read.clone());
     let start_ms = args.start.as_deref().map(|text| options.parse_time(text)).transpose();
     let start_ms = start_ms.map_err(|why| anyhow!("--start: {why}"))?;
@@ -144,13 +150,19 @@ async fn at_its_pace(
             {
                 offer(&mut fixes, last_ms + shift_ms).await?;
             }
-            if last_ms.is_none_or(|last_ms| received_ms - last_ms > SILENCE_MS_MAX) {
+            if last_ms.is_none_or(|last_ms| received_ms - last_ms > SILENCE_MS_MAX.max(parting_ms))
+            {
+                let due_ms = last_ms.map_or(0, |last_ms| last_ms + shift_ms + parting_ms);
                 // A whole number of slices, so that the groups are the same as in the file.
-                shift_ms = settings.end_of(settings.slice_of(clock.now_ms() - received_ms));
+                shift_ms =
+                    settings.end_of(settings.slice_of(due_ms.max(clock.now_ms()) - received_ms));
                 let from = rfc3339(received_ms);
                 eprintln!("playing from {from}, shifted by {} s", shift_ms / 1_000);
                 if last_ms.is_some() && start_ms.is_none() {
-                    eprintln!("skipped a long silence; --start TIME passes over stray old dates");
+                    eprintln!(
+                        "shortened a long silence to {} s; --start TIME passes over stray old dates",
+                        parting_ms / 1_000
+                    );
                 }
             }
             // A time that the shift takes out of range is sent as it is, and refused.

@@ -60,3 +60,19 @@ fn the_benchmark_reports_a_carriers_backlog_and_a_retry_storm() {
     let [offered, saved] = ["offered_per_s", "saved_per_s"].map(|it| surge[it].as_f64().unwrap());
     assert!((400.0..1_100.0).contains(&offered) && saved > 0.0 && saved <= offered, "{surge}");
 }
+
+#[test]
+fn a_shortened_silence_still_parts_what_is_on_either_side() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1 --clock-speed 20")[0].url;
+    let rows = "vehicle,time,lat,lon\na,1780300800,48,11\na,1780387200,48,11\n";
+    std::fs::write(site.path("days.csv"), rows).unwrap();
+    let said = site.command(&format!("send days.csv --url {url} --now")).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    let shift_s = |line: &str| line.split_once("shifted by ")?.1.strip_suffix(" s")?.parse().ok();
+    let shifts_s: Vec<i64> = said.lines().filter_map(shift_s).collect();
+    let apart_ms = (86_400 + shifts_s[1] - shifts_s[0]) * 1_000;
+    let settings = convoy_core::Settings::default();
+    assert!(apart_ms > settings.gap_ms_max + settings.lateness_ms, "{said}");
+    assert!(apart_ms < 43_200_000, "{said}");
+}
