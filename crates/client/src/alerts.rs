@@ -1,29 +1,24 @@
 //! Reading the alert feed.
 //!
-//! A reader that waits on one node hears nothing if that node is paused or cut off, and only a
-//! timeout would tell it so. A cursor means the same everywhere, so the client waits on several
-//! nodes at once and reads the first answer.
+//! A reader that waits on one node cannot tell a quiet feed from a node that is paused or cut off.
+//! A cursor means the same everywhere, so the client waits on several nodes at once and reads the
+//! first answer.
 
 use std::io::{self, Write};
 use std::time::Duration;
 
 use convoy_service::wire::{Cursor, Progress};
-use futures::FutureExt;
-use futures::future::select_ok;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::timeout;
 
+use crate::choice::{Manner, RACERS_MAX, SILENCE};
 use crate::{Client, ClientError};
 
 const PATH: &str = "/v1/alerts";
-/// Enough to outlast two failed nodes.
-const RACED_NODES_MAX: usize = 3;
 const PAGE_EVENTS: &str = "100000";
 /// For a page to be made, beyond any wait, and for each piece of it. It may have any length.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
-/// A node that stops for this long in mid-page is raced against the others once more.
-const STALL_MAX: Duration = Duration::from_millis(300);
 
 /// Where a reader starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,7 +86,8 @@ impl AlertPage {
         let mut decoder = zstd::stream::write::Decoder::new(Vec::new()).map_err(unreadable)?;
         loop {
             let chunk = timeout(stall_max, response.chunk()).await;
-            let chunk = chunk.map_err(|_| silence(url, "the page stopped coming"))?;
+            let chunk =
+                chunk.map_err(|_| ClientError::unanswered(url, "the page stopped coming"))?;
             match chunk.map_err(|error| ClientError::transport(url, error))? {
                 Some(chunk) if is_packed => decoder.write_all(&chunk).map_err(unreadable)?,
                 Some(chunk) => decoder.get_mut().extend_from_slice(&chunk),
@@ -142,15 +138,6 @@ impl AlertQuery {
     }
 }
 
-fn silence(url: &str, cause: &str) -> ClientError {
-    ClientError::Unavailable {
-        url: url.into(),
-        cause: cause.into(),
-        status: None,
-        retry_after: None,
-    }
-}
-
 impl Client {
     /// Reads the next page and moves `query` past it. If there is no new slice yet, it waits up to
     /// `wait` (at most 60 s) for one. Calling it in a loop gives every event once, in order.
@@ -159,13 +146,31 @@ impl Client {
         query: &mut AlertQuery,
         wait: Duration,
     ) -> Result<AlertPage, ClientError> {
-        let raced = self.node_count() > 1 && !wait.is_zero();
-        let page = match if raced { self.first_page(query, wait).await } else { None } {
-            Some(page) => page,
-            None => self.fail_over(|node| self.page_from(node, query, wait)).await?,
-        };
+        let page = self.page(query, wait).await?;
         query.start = Start::After(page.next);
         Ok(page)
+    }
+
+    /// The latest slice published: at least any that any node had shown before the call.
+    pub async fn published(&self) -> Result<convoy_core::Slice, ClientError> {
+        let query = AlertQuery { start: Start::Now, ..AlertQuery::default() };
+        Ok(self.page(&query, Duration::ZERO).await?.next.through())
+    }
+
+    async fn page(&self, query: &AlertQuery, wait: Duration) -> Result<AlertPage, ClientError> {
+        // `now` moves on while a node is waited for.
+        let is_urgent = !wait.is_zero() || query.start == Start::Now;
+        let at_once = if is_urgent { RACERS_MAX } else { 1 };
+        let manner = Manner::Raced { at_once, silence: SILENCE };
+        if self.node_count() > 1 {
+            // Only the winner's page is read. If that stalls, whole pages are raced.
+            let response = self.fail_over(manner, |node| self.poll(node, query, wait)).await?;
+            if let Ok(page) = AlertPage::read("", response, SILENCE).await {
+                return Ok(page);
+            }
+            self.move_on();
+        }
+        self.fail_over(manner, |node| self.page_from(node, query, wait)).await
     }
 
     async fn page_from(
@@ -185,20 +190,7 @@ impl Client {
     ) -> Result<Response, ClientError> {
         let request = self.request_once(node, Method::GET, PATH, |it| query.apply(it, wait));
         let answer = timeout(wait + PAGE_TIME_MAX, request).await;
-        answer.unwrap_or_else(|_| Err(silence(self.url(node), "no answer in time")))
-    }
-
-    async fn first_page(&self, query: &AlertQuery, wait: Duration) -> Option<AlertPage> {
-        let ask = |node| self.poll(node, query, wait);
-        for stall_max in [STALL_MAX, PAGE_TIME_MAX] {
-            let polls = (0..self.node_count().min(RACED_NODES_MAX)).map(|node| ask(node).boxed());
-            let (response, slower) = select_ok(polls).await.ok()?;
-            drop(slower);
-            if let Ok(page) = AlertPage::read("", response, stall_max).await {
-                return Some(page);
-            }
-        }
-        None
+        answer.unwrap_or_else(|_| Err(ClientError::unanswered(self.url(node), "no answer in time")))
     }
 }
 

@@ -1,7 +1,4 @@
 //! Reaching a cluster: its URLs, credentials, and requests that fail over between nodes.
-//!
-//! Any node answers any request, so a request that fails for a passing reason moves on to the next
-//! URL. Only when every node has failed does the client wait, for as long as `Retry-After` asks.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,17 +6,21 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use convoy_service::ClusterStatus;
+use parking_lot::Mutex;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, header, redirect};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use url::{Host, Url};
+
+use crate::choice::Manner;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the longest wait of a long poll.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(90);
 const JSON_TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(15);
-const PAUSE: Duration = Duration::from_millis(200);
+/// A read may take some work, which is not worth repeating at the first sign of silence.
+const READ_SILENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER_S_MAX: u64 = 30;
 const MESSAGE_BYTES_MAX: usize = 4096;
 
@@ -57,6 +58,9 @@ pub enum ClientError {
     /// Fixes were still not saved when the time for retries ran out.
     #[error("gave up after {after_s} s: {}", cause.as_deref().unwrap_or("no node answered"))]
     GaveUp { after_s: u32, cause: Option<String> },
+    /// An order was sent, and no answer came.
+    #[error("{url}: {cause}; the order may or may not have been taken, so it was not sent again")]
+    InDoubt { url: String, cause: String },
     /// The answer is not what a convoy node sends.
     #[error("{url} gave an unexpected answer: {cause}")]
     Unexpected { url: String, cause: String },
@@ -75,6 +79,18 @@ impl ClientError {
         }
     }
 
+    /// The status of a passing failure, if the node gave one.
+    pub fn status(&self) -> Option<StatusCode> {
+        match self {
+            Self::Unavailable { status, .. } => *status,
+            _ => None,
+        }
+    }
+
+    pub(crate) fn unanswered(url: &str, cause: impl Into<String>) -> Self {
+        Self::Unavailable { url: url.into(), cause: cause.into(), status: None, retry_after: None }
+    }
+
     /// A failure to reach a node, or to read its whole answer.
     pub fn transport(url: &str, error: reqwest::Error) -> Self {
         let error = error.without_url();
@@ -82,8 +98,7 @@ impl ClientError {
         while let Some(source) = innermost.source() {
             innermost = source;
         }
-        let cause = innermost.to_string();
-        Self::Unavailable { url: url.to_owned(), cause, status: None, retry_after: None }
+        Self::unanswered(url, innermost.to_string())
     }
 }
 
@@ -92,6 +107,8 @@ struct Endpoint {
     /// Without a trailing slash.
     url: String,
     http: reqwest::Client,
+    /// When it last began a good answer.
+    heard_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// A connection to a cluster. Clones share their sockets.
@@ -99,8 +116,8 @@ struct Endpoint {
 pub struct Client {
     endpoints: Arc<[Endpoint]>,
     /// The node that answered last.
-    preferred: Arc<AtomicUsize>,
-    patience: Duration,
+    pub(crate) preferred: Arc<AtomicUsize>,
+    pub(crate) patience: Duration,
 }
 
 impl ConnectArgs {
@@ -155,7 +172,11 @@ impl ConnectArgs {
             builder = roots.into_iter().fold(builder, reqwest::ClientBuilder::add_root_certificate);
         }
         let http = builder.build().map_err(|error| format!("--url {text}: {error}"))?;
-        Ok(Endpoint { url: url.as_str().trim_end_matches('/').to_owned(), http })
+        Ok(Endpoint {
+            url: url.as_str().trim_end_matches('/').to_owned(),
+            http,
+            heard_at: Arc::default(),
+        })
     }
 }
 
@@ -201,11 +222,28 @@ impl Client {
         path: &str,
         build: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, ClientError> {
-        let Endpoint { url, http } = &self.endpoints[node];
-        let sent = build(http.request(method, format!("{url}{path}"))).send().await;
+        self.outcome(node, build(self.draft(node, method, path)).send().await).await
+    }
+
+    pub(crate) fn was_heard_within(&self, node: usize, span: Duration) -> bool {
+        self.endpoints[node].heard_at.lock().is_some_and(|at| at.elapsed() < span)
+    }
+
+    pub(crate) fn draft(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        let Endpoint { url, http, .. } = &self.endpoints[node];
+        http.request(method, format!("{url}{path}"))
+    }
+
+    pub(crate) async fn outcome(
+        &self,
+        node: usize,
+        sent: reqwest::Result<Response>,
+    ) -> Result<Response, ClientError> {
+        let Endpoint { url, heard_at, .. } = &self.endpoints[node];
         let response = sent.map_err(|error| ClientError::transport(url, error))?;
         let status = response.status();
         if status.is_success() {
+            *heard_at.lock() = Some(Instant::now());
             return Ok(response);
         }
         let retry_after = retry_after(&response);
@@ -218,14 +256,18 @@ impl Client {
     }
 
     /// Sends a request that is safe to repeat, failing over and retrying until a node answers with
-    /// a success or a final refusal. `build` adds the query, body and timeout.
+    /// a success or a final refusal. `build` adds the query, body and timeout. Only a `GET` is ever
+    /// under way on two nodes at once.
     pub async fn request(
         &self,
         method: Method,
         path: &str,
         build: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, ClientError> {
-        self.fail_over(|node| self.request_once(node, method.clone(), path, &build)).await
+        self.fail_over(manner_of(&method), |node| {
+            self.request_once(node, method.clone(), path, &build)
+        })
+        .await
     }
 
     /// Like [`Self::request`], but also reads the answer as JSON, and retries one that breaks off.
@@ -237,7 +279,8 @@ impl Client {
         build: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, ClientError> {
         let build = |request: RequestBuilder| build(request.timeout(JSON_TIMEOUT));
-        self.fail_over(|node| self.json_once(node, method.clone(), path, build)).await
+        self.fail_over(manner_of(&method), |node| self.json_once(node, method.clone(), path, build))
+            .await
     }
 
     /// Like [`Self::request_once`], but also reads the answer as JSON.
@@ -251,44 +294,23 @@ impl Client {
         let url = self.url(node);
         let response = self.request_once(node, method, path, build).await?;
         let body = response.bytes().await.map_err(|error| ClientError::transport(url, error))?;
-        serde_json::from_slice(&body)
-            .map_err(|error| ClientError::Unexpected { url: url.into(), cause: error.to_string() })
+        parse(url, &body)
     }
 
     pub async fn status(&self) -> Result<ClusterStatus, ClientError> {
         self.request_json(Method::GET, "/v1/status", |request| request).await
     }
+}
 
-    pub(crate) async fn fail_over<T, F>(
-        &self,
-        attempt: impl Fn(usize) -> F,
-    ) -> Result<T, ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
-        let started = Instant::now();
-        loop {
-            let first = self.preferred.load(Ordering::Relaxed);
-            let mut failure: Option<ClientError> = None;
-            for node in (0..self.node_count()).map(|step| (first + step) % self.node_count()) {
-                match attempt(node).await {
-                    Err(error) if error.is_retryable() => {
-                        // A node's own answer says more than a refused connection.
-                        failure = failure.filter(|f| f.retry_after().is_some()).or(Some(error));
-                    }
-                    answer => {
-                        self.preferred.store(node, Ordering::Relaxed);
-                        return answer;
-                    }
-                }
-            }
-            let failure = failure.expect("a client has at least one node");
-            let pause = failure.retry_after().unwrap_or_default().max(PAUSE);
-            if started.elapsed() + pause > self.patience {
-                return Err(failure);
-            }
-            tokio::time::sleep(pause).await;
-        }
+pub(crate) fn parse<T: DeserializeOwned>(url: &str, json: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(json)
+        .map_err(|error| ClientError::Unexpected { url: url.into(), cause: error.to_string() })
+}
+
+fn manner_of(method: &Method) -> Manner {
+    match *method {
+        Method::GET => Manner::Raced { at_once: 1, silence: READ_SILENCE },
+        _ => Manner::InTurn,
     }
 }
 

@@ -1,13 +1,19 @@
 //! Reading every saved fix.
 
+use std::time::Duration;
+
 use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_core::{Millis, ReceivedBatch};
 use convoy_service::wire::export::{Decoded, Decoder};
 use futures::StreamExt;
-use futures::stream::{BoxStream, try_unfold};
+use futures::stream::{self, BoxStream, try_unfold};
 use reqwest::{Method, Response};
 
+use crate::choice::Manner;
 use crate::{Client, ClientError};
+
+/// An export is heavy, and each is entered in the cluster's log.
+const MANNER: Manner = Manner::Raced { at_once: 1, silence: Duration::from_secs(3) };
 
 impl Client {
     /// Every saved fix received in `from_ms..until_ms`, once, in no particular order.
@@ -33,8 +39,18 @@ impl Client {
         query.extend(vehicle.map(|id| ("vehicle", id.to_owned())));
         query.extend((from_ms > 0).then(|| ("from", rfc3339(from_ms))));
         query.extend((until_ms < TIME_END_MS).then(|| ("until", rfc3339(until_ms.max(0)))));
-        let response = self.request(Method::GET, "/v1/export", |it| it.query(&query)).await?;
-        Ok(try_unfold((response, Decoder::default()), next_batch).boxed())
+        let query = &query;
+        // A node answers before it has read anything, so only a batch shows that it can export.
+        let begin = |node| async move {
+            let request = self.request_once(node, Method::GET, "/v1/export", |it| it.query(query));
+            next_batch((request.await?, Decoder::default())).await
+        };
+        Ok(match self.fail_over(MANNER, begin).await? {
+            Some((first, rest)) => {
+                stream::iter([Ok(first)]).chain(try_unfold(rest, next_batch)).boxed()
+            }
+            None => stream::empty().boxed(),
+        })
     }
 }
 
@@ -52,8 +68,8 @@ async fn next_batch(
             Err(error) => return Err(ClientError::Unexpected { url, cause: error.to_string() }),
         }
         let Ok(Some(chunk)) = response.chunk().await else {
-            let cause = "the export broke off before its end; the node's log says why".into();
-            return Err(ClientError::Unavailable { url, cause, status: None, retry_after: None });
+            let cause = "the export broke off before its end; the node's log says why";
+            return Err(ClientError::unanswered(&url, cause));
         };
         decoder.push(&chunk);
     }

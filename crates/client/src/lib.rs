@@ -3,6 +3,7 @@
 //! [`ConnectArgs`] makes a [`Client`], which fails over between a cluster's nodes.
 
 mod alerts;
+mod choice;
 mod clock;
 mod connect;
 mod export;

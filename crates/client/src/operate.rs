@@ -5,8 +5,9 @@ use std::time::Duration;
 use convoy_service::Order;
 use convoy_service::wire::RefusalLookup;
 use futures::future::join_all;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 
+use crate::choice::Manner;
 use crate::{Client, ClientError};
 
 const ORDER_TIME_MAX: Duration = Duration::from_secs(15);
@@ -16,15 +17,30 @@ const LOOKUP_TIME_MAX: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Gives an order. [`Order::TrustDisk`] is for the node that takes it, so it needs a client of
-    /// exactly one node.
+    /// exactly one node. An order that got no answer may yet be carried out, so it is not repeated.
     pub async fn order(&self, order: &Order) -> Result<(), ClientError> {
         if matches!(order, Order::TrustDisk) && self.node_count() > 1 {
             return Err(ClientError::Setup("give only the URL of the node to be trusted".into()));
         }
         let is_backup = matches!(order, Order::Backup { .. });
         let time_max = if is_backup { BACKUP_TIME_MAX } else { ORDER_TIME_MAX };
-        let build = |request: RequestBuilder| request.json(order).timeout(time_max);
-        self.request(Method::POST, "/v1/admin", build).await.map(drop)
+        let give = |node| async move {
+            let request = self.draft(node, Method::POST, "/v1/admin").json(order);
+            let sent = request.timeout(time_max).send().await;
+            let is_in_doubt = match &sent {
+                Ok(answer) => {
+                    matches!(answer.status(), StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT)
+                }
+                Err(error) => !error.is_connect(),
+            };
+            match self.outcome(node, sent).await {
+                Err(ClientError::Unavailable { url, cause, .. }) if is_in_doubt => {
+                    Err(ClientError::InDoubt { url, cause })
+                }
+                outcome => outcome.map(drop),
+            }
+        };
+        self.fail_over(Manner::InTurn, give).await
     }
 
     /// Asks one node, once, whether it has joined and caught up.

@@ -115,7 +115,7 @@ pub async fn get(
     let first_step = async {
         let cursor = match start {
             None => None,
-            Some("now") => Some(Cursor::after_slice(api.feed.source.published().await?)),
+            Some("now") => Some(Cursor::after_slice(api.service.published().await?)),
             Some(cursor) => Some(cursor.parse().map_err(ApiError::bad_request)?),
         };
         let mut reader = Reader {

@@ -79,7 +79,7 @@ impl Source {
     }
 
     /// The latest slice published, as far as this node knows.
-    pub async fn published(&self) -> Result<Slice> {
+    async fn published(&self) -> Result<Slice> {
         let known = match self.service.health().published {
             Some(published) => published,
             None => self.service.status().await?.published,

@@ -45,7 +45,13 @@ fn parse_start(text: &str) -> Result<Start, &'static str> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connect.connect()?;
-    let start = args.after.unwrap_or_default();
+    // Any node gives pages, and one that lags does not know that its feed is not the whole.
+    let is_now = args.after == Some(Start::Now);
+    let published = if is_now || !args.follow { Some(client.published().await?) } else { None };
+    let start = match published.filter(|_| is_now) {
+        Some(published) => Start::After(Cursor::after_slice(published)),
+        None => args.after.unwrap_or_default(),
+    };
     let mut query = AlertQuery {
         start,
         types: args.types,
@@ -57,21 +63,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         true => Printer::of_groups(&client, &mut query).await?,
         false => Printer::Events,
     };
-    let (mut wait, mut goal) = (Duration::ZERO, None);
+    let (mut wait, mut has_answered) = (Duration::ZERO, published.is_some());
     loop {
         let page = match client.alerts(&mut query, wait).await {
             Ok(page) => page,
-            Err(error) if args.follow && goal.is_some() && error.is_retryable() => {
+            Err(error) if args.follow && has_answered && error.is_retryable() => {
                 eprintln!("convoy: {error}; still trying");
                 continue;
             }
             Err(error) => return Err(error.into()),
         };
         printer.print(&page)?;
-        if page.next.through() >= *goal.get_or_insert(page.published) && !args.follow {
+        if !args.follow && Some(page.next.through()) >= published {
             return Ok(());
         }
-        wait = POLL_WAIT;
+        (wait, has_answered) = (POLL_WAIT, true);
     }
 }
 

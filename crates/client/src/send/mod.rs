@@ -4,10 +4,12 @@
 //! harmless, which allows both retries on another node and a second try while the first still
 //! hangs. What waits for an answer is bounded in bytes.
 
+mod link;
 mod nodes;
 mod tally;
 mod window;
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,24 +18,25 @@ use bytes::Bytes;
 use convoy_core::{FixBatch, Millis};
 use convoy_formats::body::{self, BodyFormat};
 use convoy_service::{IngestAnswer, RefusalStatus};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::link::{Link, Room};
 use self::nodes::Nodes;
 pub use self::tally::SendTally;
 use self::window::Window;
+use crate::connect::parse;
 use crate::{Client, ClientError};
 
 const WAITING_BYTES_MAX: u32 = 512 << 20;
 /// About what a batch's task takes beside its fixes.
 const TASK_BYTES: usize = 4_096;
+/// For an answer to begin, and for each piece of it.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const HEDGE_CHECK: Duration = Duration::from_millis(50);
-const HEDGES_MAX: usize = 2;
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -80,6 +83,7 @@ struct Shared {
     options: SendOptions,
     in_flight: Semaphore,
     window: Window,
+    link: Arc<Link>,
     tally: Mutex<SendTally>,
     /// The first answer that no retry can mend, such as a wrong token.
     failure: Mutex<Option<ClientError>>,
@@ -109,6 +113,7 @@ impl Sender {
             options,
             in_flight: Semaphore::new(options.in_flight as usize),
             window: Window::new(options.in_flight as usize),
+            link: Arc::default(),
             tally: Mutex::default(),
             failure: Mutex::default(),
             observe: Box::new(observe),
@@ -132,9 +137,28 @@ impl Sender {
     pub async fn send(&self, fixes: FixBatch) -> Result<(), ClientError> {
         let share = WAITING_BYTES_MAX / self.shared.options.in_flight;
         let room = self.room.clone().acquire_many_owned(weight(&fixes).max(share)).await;
+        // The time for retries does not run while the batch waits for the link.
+        let on_link = self.shared.link.room(fixes.len()).await;
         self.check()?;
-        self.spawn(fixes, Instant::now(), room.expect("the semaphore is never closed"), true);
+        self.spawn(
+            fixes,
+            Instant::now(),
+            room.expect("the semaphore is never closed"),
+            Some(on_link),
+        );
         Ok(())
+    }
+
+    /// How many fixes the link to the cluster is known to carry at once.
+    pub fn allowance(&self) -> usize {
+        self.shared.link.allowance()
+    }
+
+    /// Makes one attempt, for a caller that keeps track of each fix and retries by itself. It
+    /// should hold no more than the [`Self::allowance`].
+    pub async fn attempt(&self, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
+        let _room = self.shared.link.room(fixes.len()).await;
+        self.shared.attempt(self.shared.nodes.next(), fixes).await
     }
 
     /// Starts a batch without waiting, whatever has become of earlier ones. If too much is
@@ -142,7 +166,7 @@ impl Sender {
     pub fn offer(&self, fixes: FixBatch, due: Instant) -> Result<(), ClientError> {
         self.check()?;
         match self.room.clone().try_acquire_many_owned(weight(&fixes)) {
-            Ok(room) => self.spawn(fixes, due, room, false),
+            Ok(room) => self.spawn(fixes, due, room, None),
             Err(_) => self.shared.tally.lock().unsent += fixes.len() as u64,
         }
         Ok(())
@@ -158,12 +182,20 @@ impl Sender {
         self.shared.failure.lock().clone().map_or(Ok(()), Err)
     }
 
-    fn spawn(&self, mut fixes: FixBatch, due: Instant, room: OwnedSemaphorePermit, strict: bool) {
-        let shared = self.shared.clone();
+    /// A batch that has waited for its room on the link must not be given up on in silence.
+    fn spawn(
+        &self,
+        mut fixes: FixBatch,
+        due: Instant,
+        room: OwnedSemaphorePermit,
+        on_link: Option<Room>,
+    ) {
+        let (shared, strict) = (self.shared.clone(), on_link.is_some());
         tokio::spawn(async move {
             let give_up_s = shared.options.give_up_s;
             let deadline = due + Duration::from_secs(give_up_s.into());
-            let failure = match timeout_at(deadline, shared.deliver(&mut fixes, due)).await {
+            let failure = match timeout_at(deadline, shared.deliver(&mut fixes, due, on_link)).await
+            {
                 Ok(delivered) => delivered.err(),
                 Err(_) if !strict => None,
                 Err(_) => {
@@ -190,16 +222,42 @@ fn late_times_ms(fixes: &FixBatch, answer: &IngestAnswer) -> Vec<Millis> {
     late.map(|refusal| times_ms[refusal.index]).collect()
 }
 
+/// The first so many fixes, and the rest.
+fn cut(fixes: &FixBatch, count: usize) -> (Cow<'_, FixBatch>, FixBatch) {
+    if count >= fixes.len() {
+        return (Cow::Borrowed(fixes), FixBatch::default());
+    }
+    let mut rows = 0..;
+    let mut parts = fixes.split(2, |_| usize::from(rows.next() >= Some(count)));
+    (Cow::Owned(parts.swap_remove(0)), parts.swap_remove(0))
+}
+
 impl Shared {
     /// Sends until `fixes` is empty, leaving in it what is not yet settled.
-    async fn deliver(&self, fixes: &mut FixBatch, due: Instant) -> Result<(), ClientError> {
-        let _turn = self.in_flight.acquire().await;
-        let (mut node, mut failures, mut pause) = (self.nodes.next(), 0, PAUSE_MIN);
+    async fn deliver(
+        &self,
+        fixes: &mut FixBatch,
+        due: Instant,
+        mut room: Option<Room>,
+    ) -> Result<(), ClientError> {
+        // One that has its room was counted when it was sent.
+        let _turn = if room.is_none() { Some(self.in_flight.acquire().await) } else { None };
+        let (mut node, mut failures, mut pause) = (None, 0, PAUSE_MIN);
         while !fixes.is_empty() {
-            let wait = match self.attempt(node, fixes).await {
+            let room = match room.take() {
+                Some(room) => room,
+                None => self.link.room(fixes.len()).await,
+            };
+            let (sent, rest) = cut(fixes, room.fixes);
+            let asked = node.unwrap_or_else(|| self.nodes.next());
+            let answer = self.attempt(asked, &sent).await;
+            drop(room);
+            let wait = match answer {
                 Ok(answer) => {
-                    let late_ms = late_times_ms(fixes, &answer);
-                    *fixes = self.settle(fixes, &answer);
+                    let late_ms = late_times_ms(&sent, &answer);
+                    *fixes = self.settle(&sent, &answer);
+                    let wait = (!fixes.is_empty()).then_some(pause);
+                    fixes.append(&rest);
                     (self.observe)(Receipt {
                         due,
                         saved: answer.saved,
@@ -209,10 +267,10 @@ impl Shared {
                     if fixes.is_empty() {
                         break;
                     }
-                    Some(pause)
+                    wait
                 }
                 Err(error) if error.is_retryable() => {
-                    self.tally.lock().retry(fixes.len(), error.to_string());
+                    self.tally.lock().retry(sent.len(), error.to_string());
                     failures += 1;
                     // Another node may take it at once. Wait only when several have not.
                     let asked = error.retry_after().unwrap_or_default();
@@ -224,46 +282,49 @@ impl Shared {
                 sleep(wait).await;
                 pause = PAUSE_MAX.min(2 * pause);
             }
-            node = self.nodes.after(node).unwrap_or((node + 1) % self.nodes.count());
+            node = self.nodes.after(asked).or(Some((asked + 1) % self.nodes.count()));
         }
         Ok(())
     }
 
     async fn attempt(&self, node: usize, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
         let place = self.window.place().await;
+        let asked = Instant::now();
         let answer = self.hedged(node, fixes).await;
-        match &answer {
-            Ok(_) => self.window.answered(),
-            Err(ClientError::Unavailable {
-                status: Some(StatusCode::TOO_MANY_REQUESTS), ..
-            }) => self.window.refused(place),
+        match answer.as_ref().map_err(ClientError::status) {
+            Ok(_) => {
+                self.window.answered();
+                self.link.carried(fixes.len(), asked.elapsed());
+            }
+            Err(Some(StatusCode::SERVICE_UNAVAILABLE)) => {
+                self.link.carried(fixes.len(), asked.elapsed())
+            }
+            Err(Some(StatusCode::TOO_MANY_REQUESTS)) => self.window.refused(place),
+            Err(_) if asked.elapsed() >= ATTEMPT_TIMEOUT => self.link.timed_out(),
             Err(_) => {}
         }
         answer
     }
 
     /// Posts to a node, and also to another if that one has fallen silent. The first answer wins.
-    async fn hedged(&self, mut node: usize, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
-        let body = Bytes::from(body::encode(self.options.body, fixes));
-        let mut attempts = FuturesUnordered::new();
-        attempts.push(self.post(node, body.clone(), fixes.len()));
-        loop {
-            tokio::select! {
-                Some(answer) = attempts.next() => {
-                    return answer;
-                }
-                () = sleep(HEDGE_CHECK) => {
-                    if attempts.len() <= HEDGES_MAX
-                        && self.nodes.is_silent(node)
-                        && let Some(other) = self.nodes.rescuer(node)
-                    {
-                        self.tally.lock().hedges += 1;
-                        node = other;
-                        attempts.push(self.post(node, body.clone(), fixes.len()));
-                    }
-                }
+    async fn hedged(&self, node: usize, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
+        let (body, began) = (Bytes::from(body::encode(self.options.body, fixes)), Instant::now());
+        let rescuers = |asked: &[usize]| {
+            let mut others = self.nodes.rescuers(asked);
+            // A slow link makes every node silent, and a repeat would only slow it further.
+            if !others.is_empty() && began.elapsed() < 2 * self.link.round_trip() {
+                others.clear();
             }
-        }
+            others
+        };
+        let post = |to| {
+            if to != node {
+                self.tally.lock().hedges += 1;
+            }
+            // A failure ends the race too, since the batch then goes on to the next fit node.
+            self.post(to, body.clone(), fixes.len()).map(Ok)
+        };
+        self.nodes.client().race(&[node], HEDGE_CHECK, rescuers, post).await?
     }
 
     async fn post(
@@ -272,14 +333,10 @@ impl Shared {
         body: Bytes,
         rows: usize,
     ) -> Result<IngestAnswer, ClientError> {
-        let content_type = self.options.body.content_type();
-        let build = |request: RequestBuilder| {
-            request.header(header::CONTENT_TYPE, content_type).body(body).timeout(ATTEMPT_TIMEOUT)
-        };
         let client = self.nodes.client();
         self.nodes.asked(node);
         let asked = Instant::now();
-        let answer = client.json_once(node, Method::POST, "/v1/positions", build).await;
+        let answer = self.exchange(node, body).await;
         self.nodes.answered(node, asked.elapsed(), answer.as_ref().err());
         let answer: IngestAnswer = answer?;
         if !answer.accounts_for(rows) {
@@ -287,6 +344,24 @@ impl Shared {
             return Err(ClientError::Unexpected { url: client.url(node).into(), cause });
         }
         Ok(answer)
+    }
+
+    /// An answer that lists many refusals is longer than its request, and may take any time.
+    async fn exchange(&self, node: usize, body: Bytes) -> Result<IngestAnswer, ClientError> {
+        let (client, content_type) = (self.nodes.client(), self.options.body.content_type());
+        let url = client.url(node);
+        let silent = |_| ClientError::unanswered(url, "no answer in time");
+        let build = |it: RequestBuilder| it.header(header::CONTENT_TYPE, content_type).body(body);
+        let request = client.request_once(node, Method::POST, "/v1/positions", build);
+        let (mut response, mut json) =
+            (timeout(ATTEMPT_TIMEOUT, request).await.map_err(silent)??, Vec::new());
+        loop {
+            let piece = timeout(ATTEMPT_TIMEOUT, response.chunk()).await.map_err(silent)?;
+            match piece.map_err(|error| ClientError::transport(url, error))? {
+                Some(piece) => json.extend_from_slice(&piece),
+                None => return parse(url, &json),
+            }
+        }
     }
 
     /// Counts an answer, and returns the fixes to send again.

@@ -12,12 +12,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
+use crate::choice::SILENCE;
 use crate::{Client, ClientError};
 
-const SILENCE: Duration = Duration::from_millis(300);
 /// How long a slow node is not worth a repeat, unless it answers promptly meanwhile.
 const SLOW_FOR: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_millis(250);
@@ -75,21 +74,19 @@ impl Nodes {
         self.fit_after(node).next()
     }
 
-    /// The next other node that may answer sooner than a silent one.
-    pub fn rescuer(self: &Arc<Self>, node: usize) -> Option<usize> {
+    /// The other nodes that may answer sooner than those asked, if all of those are silent.
+    pub fn rescuers(self: &Arc<Self>, asked: &[usize]) -> Vec<usize> {
+        if !asked.iter().all(|&node| self.standings[node].lock().is_silent()) {
+            return Vec::new();
+        }
         let is_prompt = |node: usize| {
             self.standings[node].lock().slow_at.is_none_or(|at| at.elapsed() >= SLOW_FOR)
         };
-        self.fit_after(node).find(|&other| is_prompt(other))
+        self.fit_after(asked[0]).filter(|&other| is_prompt(other)).collect()
     }
 
     fn fit_after(self: &Arc<Self>, node: usize) -> impl Iterator<Item = usize> {
-        let others = (1..self.count()).map(move |step| (node + step) % self.count());
-        others.filter(|&other| self.is_fit(other))
-    }
-
-    pub fn is_silent(&self, node: usize) -> bool {
-        self.standings[node].lock().is_silent()
+        self.client.nodes_from(node).skip(1).filter(|&other| self.is_fit(other))
     }
 
     pub fn asked(&self, node: usize) {
@@ -118,8 +115,7 @@ impl Nodes {
     }
 
     async fn probe(self: Arc<Self>, node: usize) {
-        let build = |request: RequestBuilder| request.timeout(SILENCE);
-        if self.client.request_once(node, Method::GET, "/healthz", build).await.is_ok() {
+        if timeout(SILENCE, self.client.is_alive(node)).await == Ok(true) {
             // It lives, but its batches are as late as before.
             self.answered(node, SILENCE, None);
         }

@@ -1,0 +1,204 @@
+//! Which node a request goes to.
+//!
+//! Any node answers any request, but one that is paused or cut off says nothing, and only a timeout
+//! would tell. So a request that is harmless to repeat is also made of another node as soon as the
+//! first falls silent, and the first answer wins. Silent nodes come a machine at a time, so that
+//! other node is whichever first answers a health check.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use reqwest::{Method, RequestBuilder};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Client, ClientError};
+
+/// A healthy node answers a light request within this.
+pub(crate) const SILENCE: Duration = Duration::from_millis(300);
+/// The most living nodes that work on one request.
+pub(crate) const RACERS_MAX: usize = 3;
+const PROBE_TIME_MAX: Duration = Duration::from_secs(2);
+const PROBES_AT_ONCE: usize = 64;
+/// How often a request that has all its racers checks that one of them still lives.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Manner {
+    /// On so many nodes at once, and on one more after each such silence.
+    Raced { at_once: usize, silence: Duration },
+    /// On one node at a time, for a request whose late copy could undo a later one.
+    InTurn,
+}
+
+/// A node's own answer says more than a refused connection.
+fn more_telling(earlier: Option<ClientError>, later: ClientError) -> ClientError {
+    earlier.filter(|it| it.retry_after().is_some()).unwrap_or(later)
+}
+
+impl Client {
+    /// Every node, in the order of the URLs, beginning at one.
+    pub(crate) fn nodes_from(&self, first: usize) -> impl Iterator<Item = usize> + use<> {
+        let count = self.node_count();
+        (0..count).map(move |step| (first + step) % count)
+    }
+
+    /// Tries every node, beginning with the last that answered, until one gives a success or a
+    /// final refusal. Only when all have failed does it wait, for as long as `Retry-After` asks.
+    pub(crate) async fn fail_over<T, F>(
+        &self,
+        manner: Manner,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let started = Instant::now();
+        loop {
+            let failure = match self.try_each(manner, &attempt).await {
+                Err(error) if error.is_retryable() => error,
+                answer => return answer,
+            };
+            let pause = failure.retry_after().unwrap_or_default().max(PAUSE);
+            if started.elapsed() + pause > self.patience {
+                return Err(failure);
+            }
+            sleep(pause).await;
+        }
+    }
+
+    async fn try_each<T, F>(
+        &self,
+        manner: Manner,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let first = self.preferred.load(Relaxed);
+        let untried = Mutex::new(Vec::from_iter(self.nodes_from(first)));
+        let attempt = |node| {
+            untried.lock().retain(|&other| other != node);
+            attempt(node).inspect(move |answer| {
+                if !answer.as_ref().is_err_and(ClientError::is_retryable) {
+                    self.preferred.store(node, Relaxed);
+                }
+            })
+        };
+        let mut failure = None;
+        loop {
+            let nodes = untried.lock().clone();
+            let answer = match manner {
+                _ if nodes.is_empty() => return Err(failure.expect("a client has a node")),
+                Manner::Raced { at_once, silence } => {
+                    let others = |_: &[usize]| self.nodes_from(first).collect();
+                    self.race(&nodes[..at_once.min(nodes.len())], silence, others, &attempt).await
+                }
+                Manner::InTurn => match self.living_one(&nodes).await {
+                    Some(node) => attempt(node).await,
+                    // Those left may hang, and one that has failed may soon do better.
+                    None if failure
+                        .as_ref()
+                        .is_some_and(|it: &ClientError| it.status().is_some()) =>
+                    {
+                        return Err(failure.expect("it was just seen"));
+                    }
+                    None => attempt(nodes[0]).await,
+                },
+            };
+            match answer {
+                Err(error) if error.is_retryable() => failure = Some(more_telling(failure, error)),
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Asks the nodes `firsts`. While one of them owes its answer, it calls `rescuers` at each
+    /// `check_every` with the nodes at work, and also asks one of those that it names. The first
+    /// success or final refusal wins.
+    pub(crate) async fn race<T, F>(
+        &self,
+        firsts: &[usize],
+        check_every: Duration,
+        rescuers: impl Fn(&[usize]) -> Vec<usize>,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let start = |node| attempt(node).map(move |answer| (node, answer));
+        let mut attempts = FuturesUnordered::new();
+        attempts.extend(firsts.iter().copied().map(start));
+        let (mut asked, mut owing) = (firsts.to_vec(), firsts.to_vec());
+        let (mut rests, mut failure) = (Vec::<(usize, Instant)>::new(), None);
+        loop {
+            let rescue = async {
+                loop {
+                    sleep(check_every).await;
+                    let is_resting =
+                        |node| rests.iter().any(|&(it, end)| it == node && Instant::now() < end);
+                    let mut others = rescuers(&asked);
+                    others.retain(|&node| !asked.contains(&node) && !is_resting(node));
+                    if let Some(node) = self.rescuer(&asked, &others).await {
+                        return node;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                ended = attempts.next() => match ended {
+                    Some((node, Err(error))) if error.is_retryable() => {
+                        asked.retain(|&other| other != node);
+                        owing.retain(|&other| other != node);
+                        rests.push((node, Instant::now() + error.retry_after().unwrap_or(PAUSE)));
+                        failure = Some(more_telling(failure, error));
+                    }
+                    Some((_, answer)) => return answer,
+                    None => return Err(failure.expect("a race has a node")),
+                },
+                node = rescue, if !owing.is_empty() => {
+                    asked.push(node);
+                    attempts.push(start(node));
+                }
+            }
+        }
+    }
+
+    /// One of the others that lives, unless the request has all its racers and one of those does.
+    async fn rescuer(&self, asked: &[usize], others: &[usize]) -> Option<usize> {
+        if asked.len() >= RACERS_MAX && !others.is_empty() {
+            sleep(WATCH_EVERY).await;
+            if self.first_alive(asked).await.is_some() {
+                return None;
+            }
+        }
+        self.first_alive(others).await
+    }
+
+    /// The first of some nodes, or if that one is silent, any that lives.
+    async fn living_one(&self, nodes: &[usize]) -> Option<usize> {
+        if self.node_count() == 1 || timeout(SILENCE, self.is_alive(nodes[0])).await == Ok(true) {
+            return Some(nodes[0]);
+        }
+        self.first_alive(nodes).await
+    }
+
+    async fn first_alive(&self, nodes: &[usize]) -> Option<usize> {
+        if let Some(&node) = nodes.iter().find(|&&node| self.was_heard_within(node, SILENCE)) {
+            return Some(node);
+        }
+        let probe = |node| self.is_alive(node).map(move |is_alive| is_alive.then_some(node));
+        let probes = stream::iter(nodes.to_vec()).map(probe).buffer_unordered(PROBES_AT_ONCE);
+        probes.filter_map(std::future::ready).next().await
+    }
+
+    /// A proxy may refuse the path, which still shows that it is there.
+    pub(crate) async fn is_alive(&self, node: usize) -> bool {
+        let build = |request: RequestBuilder| request.timeout(PROBE_TIME_MAX);
+        let answer = self.request_once(node, Method::GET, "/healthz", build).await;
+        !answer.is_err_and(|error| error.is_retryable())
+    }
+}

@@ -1,0 +1,102 @@
+//! The choice of node, against stand-ins on loopback. Each wrong choice costs a time-out that is
+//! longer than the test's own.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::routing::{any, get};
+use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs, Start};
+use convoy_service::Order;
+use convoy_service::wire::export;
+use futures::{StreamExt, stream};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+const PAGE: &str = r#"{"events":[],"next":"5","published":5,"published_slice_end":""}"#;
+const PATIENCE: Duration = Duration::from_secs(19);
+
+async fn cluster(nodes: impl IntoIterator<Item = Router>) -> Client {
+    let mut urls = Vec::new();
+    for node in nodes {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(axum::serve(listener, node).into_future());
+    }
+    ConnectArgs::of_urls(urls).connect().unwrap()
+}
+
+fn paused() -> Router {
+    Router::new().fallback(pending::<()>)
+}
+
+fn living() -> Router {
+    Router::new().route("/healthz", get(async || ()))
+}
+
+#[tokio::test]
+async fn a_paused_machine_holds_up_no_page_however_many_nodes_it_has() {
+    for (start, wait_s) in [(Start::Now, 0), (Start::Oldest, 0), (Start::Oldest, 60)] {
+        let sound = living().route("/v1/alerts", get(async || PAGE));
+        let client = cluster(vec![paused(); 8].into_iter().chain([sound])).await;
+        let mut query = AlertQuery { start, ..AlertQuery::default() };
+        let page = timeout(PATIENCE, client.alerts(&mut query, Duration::from_secs(wait_s)));
+        assert_eq!(page.await.unwrap().unwrap().published, 5);
+    }
+}
+
+#[tokio::test]
+async fn an_export_moves_on_from_a_node_that_answers_and_gives_nothing() {
+    let hang = async || {
+        let start = stream::iter([Ok::<_, Infallible>(export::MAGIC.to_vec())]);
+        Body::from_stream(start.chain(stream::pending()))
+    };
+    let mut whole = export::MAGIC.to_vec();
+    export::write_end(0, &mut whole);
+    let nodes = [get(hang), get(async || whole)].map(|it| living().route("/v1/export", it));
+    let client = cluster(nodes).await;
+    let export = async { client.export(0, 1).await.unwrap().count().await };
+    assert_eq!(timeout(PATIENCE, export).await, Ok(0));
+}
+
+/// Counts the orders that reach a node, and answers them with a status, or never.
+fn taking_orders(node: Router, status: Option<StatusCode>) -> (Router, Arc<AtomicUsize>) {
+    let count = Arc::<AtomicUsize>::default();
+    let counted = count.clone();
+    let take = async move || {
+        counted.fetch_add(1, SeqCst);
+        match status {
+            Some(status) => status,
+            None => pending().await,
+        }
+    };
+    (node.route("/v1/admin", any(take)), count)
+}
+
+#[tokio::test]
+async fn an_order_passes_over_a_paused_node_and_one_that_refuses_it_for_now() {
+    let (nodes, counts): (Vec<_>, Vec<_>) = [
+        (living(), Some(StatusCode::SERVICE_UNAVAILABLE)),
+        (paused(), None),
+        (living(), Some(StatusCode::OK)),
+    ]
+    .into_iter()
+    .map(|(node, status)| taking_orders(node, status))
+    .unzip();
+    cluster(nodes).await.order(&Order::TrustClock).await.unwrap();
+    assert_eq!([counts[1].load(SeqCst), counts[2].load(SeqCst)], [0, 1]);
+}
+
+#[tokio::test]
+async fn an_order_whose_answer_is_lost_is_not_sent_again() {
+    let (nodes, counts): (Vec<_>, Vec<_>) =
+        (0..2).map(|_| taking_orders(living(), Some(StatusCode::GATEWAY_TIMEOUT))).unzip();
+    let error = cluster(nodes).await.order(&Order::TrustClock).await.unwrap_err();
+    assert!(matches!(error, ClientError::InDoubt { .. }), "{error}");
+    assert_eq!(counts.iter().map(|it| it.load(SeqCst)).sum::<usize>(), 1);
+}
