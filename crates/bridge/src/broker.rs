@@ -18,7 +18,7 @@ use url::Url;
 use crate::TopicOptions;
 
 /// How many messages the broker may send before the first is acknowledged.
-pub(crate) const WINDOW: u16 = 16_384;
+const WINDOW: u16 = 16_384;
 /// Past this, the bridge stops reading from the broker.
 const HELD_BYTES_MAX: usize = 64 << 20;
 /// The protocol's own limit. With a lower one, the broker would drop larger messages in silence.
@@ -235,7 +235,6 @@ impl Inbox {
         self.messages.try_recv().ok()
     }
 
-    /// MQTT wants messages acknowledged in the order in which they came.
     pub async fn acknowledge(&self, messages: Vec<Publish>) -> Result<(), Fault> {
         // First, since a connection that waits for room sends nothing.
         self.room.add_permits(messages.iter().map(weight).sum());

@@ -1,54 +1,151 @@
 //! Sends fixes until each is saved or refused for good, however long that takes.
+//!
+//! Fixes that must be sent again go in requests of their own, so they hold up no fresh ones.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use bytes::Bytes;
-use convoy_client::{Client, Method, RequestBuilder};
-use convoy_core::FixBatch;
-use convoy_formats::body::{self, BodyFormat};
+use convoy_client::{ClientError, Sender, StatusCode};
+use convoy_core::{Fix, FixBatch};
 use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
+
+use crate::held::Serial;
 
 const REQUEST_FIXES: usize = 10_000;
+/// How long a request keeps the next of its lane waiting, and the least pause after a setback.
 const PAUSE: Duration = Duration::from_millis(200);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 
-/// Gives the final refusals, in order, each with its place in `fixes`. The rest is saved.
-pub(crate) async fn deliver(cluster: &Client, fixes: &FixBatch) -> Result<Vec<Refusal>> {
-    let rows: Vec<_> = fixes.iter().collect();
-    let (mut waiting, mut refused) = (Vec::from_iter(0..rows.len()), Vec::new());
-    while !waiting.is_empty() {
-        let sent: Vec<usize> = waiting.drain(..waiting.len().min(REQUEST_FIXES)).collect();
-        let mut batch = FixBatch::default();
-        sent.iter().try_for_each(|&at| batch.push(rows[at].0, &rows[at].1))?;
-        let mut again = Vec::new();
-        for refusal in post(cluster, &batch).await?.refused {
-            match refusal.status {
-                RefusalStatus::Retry => again.push(sent[refusal.index]),
-                _ => refused.push(Refusal { index: sent[refusal.index], ..refusal }),
-            }
-        }
-        if !again.is_empty() {
-            waiting.splice(..0, again);
-            cluster.move_on();
-            tokio::time::sleep(PAUSE).await;
-        }
-    }
-    refused.sort_by_key(|refusal| refusal.index);
-    Ok(refused)
+const FRESH: usize = 0;
+const AGAIN: usize = 1;
+/// By lane. While a shard has no leader, each request takes 2 s.
+const REQUESTS_MAX: [usize; 2] = [16, 2];
+/// By lane, what part of the link's allowance one request may take.
+const SHARES: [usize; 2] = [1, 4];
+
+pub(crate) struct Row {
+    pub message: Serial,
+    /// Its place in the message.
+    pub index: usize,
+    pub vehicle: Box<[u8]>,
+    pub fix: Fix,
 }
 
-async fn post(cluster: &Client, fixes: &FixBatch) -> Result<IngestAnswer> {
-    let body = Bytes::from(body::encode_binary(fixes));
-    let build = |request: RequestBuilder| {
-        request.header("content-type", BodyFormat::Binary.content_type()).body(body.clone())
-    };
-    let answer: IngestAnswer = loop {
-        match cluster.request_json(Method::POST, "/v1/positions", build).await {
-            Err(error) if error.is_retryable() => eprintln!("waiting for the cluster: {error}"),
-            answer => break answer?,
+struct Lane {
+    rows: VecDeque<Row>,
+    under_way: usize,
+    last_sent: Instant,
+    paused_until: Instant,
+}
+
+impl Lane {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { rows: VecDeque::new(), under_way: 0, last_sent: now, paused_until: now }
+    }
+
+    fn pause(&mut self, span: Duration) {
+        self.paused_until = self.paused_until.max(Instant::now() + span);
+    }
+}
+
+type Ended = (usize, Vec<Row>, Result<IngestAnswer, ClientError>);
+
+pub(crate) struct Delivery {
+    sender: Sender,
+    node_count: u32,
+    lanes: [Lane; 2],
+    requests: FuturesUnordered<BoxFuture<'static, Ended>>,
+    complained_at: Option<Instant>,
+}
+
+impl Delivery {
+    pub fn new(sender: Sender, node_count: usize) -> Self {
+        let (lanes, requests) = ([Lane::new(), Lane::new()], FuturesUnordered::new());
+        Self { sender, node_count: node_count as u32, lanes, requests, complained_at: None }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.lanes[FRESH].rows.len() < REQUEST_FIXES
+    }
+
+    pub fn push(&mut self, row: Row) {
+        self.lanes[FRESH].rows.push_back(row);
+    }
+
+    /// Starts the requests that are due. Each takes what has come during the one before.
+    pub fn start(&mut self) {
+        for (at, lane) in self.lanes.iter_mut().enumerate() {
+            let is_turn = lane.under_way == 0
+                || (lane.under_way < REQUESTS_MAX[at] && lane.last_sent.elapsed() >= PAUSE);
+            if lane.rows.is_empty() || !is_turn || Instant::now() < lane.paused_until {
+                continue;
+            }
+            let count = REQUEST_FIXES.min(self.sender.allowance().div_ceil(SHARES[at]));
+            let rows = Vec::from_iter(lane.rows.drain(..count.min(lane.rows.len())));
+            (lane.under_way, lane.last_sent) = (lane.under_way + 1, Instant::now());
+            let sender = self.sender.clone();
+            let request = async move {
+                let mut fixes = FixBatch::default();
+                for row in &rows {
+                    fixes.push(&row.vehicle, &row.fix).expect("it came out of a batch");
+                }
+                let answer = sender.attempt(&fixes).await;
+                (at, rows, answer)
+            };
+            self.requests.push(request.boxed());
         }
-        tokio::time::sleep(PAUSE).await;
-    };
-    ensure!(answer.accounts_for(fixes.len()), "the cluster's answer does not account for each fix");
-    Ok(answer)
+    }
+
+    /// Waits for a request to end, and gives the rows that it settled, each with its refusal unless
+    /// it is saved. It can be cancelled without loss.
+    pub async fn settled(&mut self) -> Result<Vec<(Row, Option<Refusal>)>, ClientError> {
+        let Some((lane, rows, answer)) = self.requests.next().await else {
+            return std::future::pending().await;
+        };
+        self.lanes[lane].under_way -= 1;
+        let mut refusals = match answer {
+            Ok(answer) => answer.refused.into_iter().peekable(),
+            Err(error) if error.is_retryable() => {
+                self.put_off(lane, rows, &error);
+                return Ok(Vec::new());
+            }
+            Err(error) => return Err(error),
+        };
+        let mut settled = Vec::new();
+        for (index, row) in rows.into_iter().enumerate() {
+            match refusals.next_if(|refusal| refusal.index == index) {
+                Some(Refusal { status: RefusalStatus::Retry, .. }) => {
+                    self.lanes[AGAIN].rows.push_back(row);
+                    if lane == AGAIN {
+                        self.lanes[AGAIN].pause(PAUSE);
+                    }
+                }
+                refusal => settled.push((row, refusal)),
+            }
+        }
+        Ok(settled)
+    }
+
+    fn put_off(&mut self, lane: usize, rows: Vec<Row>, error: &ClientError) {
+        if self.complained_at.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY) {
+            eprintln!("waiting for the cluster: {error}");
+            self.complained_at = Some(Instant::now());
+        }
+        self.lanes[AGAIN].rows.extend(rows);
+        // Requests go to the nodes in turn, so each is left alone for as long as it asked.
+        let rest = PAUSE.max(error.retry_after().unwrap_or_default() / self.node_count);
+        let is_overloaded = error.status() == Some(StatusCode::TOO_MANY_REQUESTS);
+        if is_overloaded || lane == AGAIN {
+            self.lanes[AGAIN].pause(rest);
+        }
+        // A 503 may be about these rows alone.
+        if lane == FRESH {
+            self.lanes[FRESH].pause(if is_overloaded { rest } else { PAUSE });
+        }
+    }
 }

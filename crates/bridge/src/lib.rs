@@ -9,6 +9,7 @@
 
 mod broker;
 mod deliver;
+mod held;
 mod payload;
 mod record;
 mod topics;
@@ -19,19 +20,25 @@ use std::time::Duration;
 
 use anyhow::Result;
 pub use broker::BrokerOptions;
-use convoy_client::Client;
-use convoy_core::FixBatch;
-use convoy_service::RefusalStatus;
+use convoy_client::{Client, SendOptions, Sender};
+use convoy_service::{Refusal, RefusalStatus};
 pub use payload::PayloadOptions;
 use rumqttc::v5::mqttbytes::v5::Publish;
+use tokio::time::{Instant, MissedTickBehavior, interval};
 pub use topics::TopicOptions;
 
 use self::broker::{Fault, Inbox};
+use self::deliver::{Delivery, Row};
+use self::held::{Held, Serial};
 use self::record::Recorder;
 
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
-/// A round ends with the message that brings it to this many fixes.
-const ROUND_FIXES: usize = 20_000;
+/// Bridges that keep evicting each other each get this long, which is enough to acknowledge past
+/// the other's messages.
+const RIVALS_TURN: Duration = held::ORDER_TIME_MAX.saturating_mul(2);
+/// A connection that has lasted this long has no rival.
+const PROBATION: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_millis(50);
 const UNWANTED: &str = "no --topic covers it; remove the session's old filter with --unsubscribe";
 
 #[derive(clap::Args)]
@@ -49,7 +56,8 @@ pub struct BridgeOptions {
 
 pub struct Bridge {
     options: BridgeOptions,
-    cluster: Client,
+    sender: Sender,
+    node_count: usize,
     recorder: Recorder,
     saved: u64,
 }
@@ -58,7 +66,9 @@ impl Bridge {
     pub fn new(options: BridgeOptions, cluster: Client) -> Result<Self> {
         options.topics.check()?;
         let recorder = Recorder::open(options.refusals.as_deref())?;
-        Ok(Self { options, cluster, recorder, saved: 0 })
+        let node_count = cluster.node_count();
+        let sender = Sender::new(cluster, SendOptions::default());
+        Ok(Self { options, sender, node_count, recorder, saved: 0 })
     }
 
     pub fn summary(&self) -> String {
@@ -68,7 +78,7 @@ impl Bridge {
     /// Runs until a fault that no retry can mend, such as a wrong token. It can be dropped at any
     /// moment without loss.
     pub async fn run(&mut self) -> Result<Infallible> {
-        let mut last_cause = String::new();
+        let (mut last_cause, mut evictions) = (String::new(), 0);
         loop {
             let (connection, inbox) = self.options.broker.connect(&self.options.topics)?;
             let Err(fault) = tokio::select! {
@@ -88,68 +98,76 @@ impl Bridge {
                         );
                     }
                     last_cause = cause;
+                    evictions = if may_be_evicted { evictions + 1 } else { 0 };
                 }
             }
-            tokio::time::sleep(RECONNECT_PAUSE).await;
+            tokio::time::sleep(if evictions > 1 { RIVALS_TURN } else { RECONNECT_PAUSE }).await;
         }
     }
 
-    /// Each round takes the messages that arrived during the round before.
     async fn forward(&mut self, mut inbox: Inbox) -> Result<Infallible, Fault> {
+        let mut delivery = Delivery::new(self.sender.clone(), self.node_count);
+        let (mut held, mut unwanted) = (Held::default(), Vec::new());
+        let (began, mut ticks) = (Instant::now(), interval(TICK));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let mut round = Round::default();
-            let mut next = Some(inbox.next().await);
-            while let Some(message) = next {
-                self.add(message, &mut round);
-                next = if round.is_full() { None } else { inbox.next_if_any() };
+            delivery.start();
+            let has_room = delivery.has_room();
+            tokio::select! {
+                message = inbox.next(), if has_room => {
+                    let mut next = Some(message);
+                    while let Some(message) = next {
+                        match self.options.topics.covers(&message.topic) {
+                            true => self.add(message, &mut held, &mut delivery),
+                            false => unwanted.push(held.add(message, 1)),
+                        }
+                        next = delivery.has_room().then(|| inbox.next_if_any()).flatten();
+                    }
+                    continue;
+                }
+                settled = delivery.settled() => {
+                    for (row, refusal) in settled.map_err(Fault::last)? {
+                        self.settle(&row, refusal, held.settle(row.message));
+                    }
+                }
+                _ = ticks.tick() => {}
             }
-            let refused =
-                deliver::deliver(&self.cluster, &round.fixes).await.map_err(Fault::last)?;
-            let mut rows = round.fixes.iter().zip(&round.origins).enumerate();
-            for refusal in &refused {
-                let (_, ((vehicle, fix), &(message, index))) =
-                    rows.find(|(at, _)| *at == refusal.index).expect("refusals are in order");
-                let (status, reason) = (refusal.status, &refusal.reason);
-                let line = record::Line::new(&round.messages[message], index, status, reason);
-                self.recorder.add(&line.of_fix(vehicle, &fix));
+            // Until then they may be for another bridge with this ID, which will take the session back.
+            if began.elapsed() >= PROBATION {
+                self.refuse_unwanted(unwanted.drain(..), &mut held);
             }
             self.recorder.commit().map_err(Fault::last)?;
-            self.saved += (round.fixes.len() - refused.len()) as u64;
-            inbox.acknowledge(round.messages).await?;
+            inbox.acknowledge(held.release()).await?;
         }
     }
 
-    fn add(&mut self, message: Publish, round: &mut Round) {
-        let parsed = match self.options.topics.covers(&message.topic) {
-            true => self.options.payload.read(&message.topic, &message.payload),
-            false => payload::refused(UNWANTED.into()),
-        };
+    fn add(&mut self, message: Publish, held: &mut Held, delivery: &mut Delivery) {
+        let parsed = self.options.payload.read(&message.topic, &message.payload);
         for ((index, reason), vehicle) in parsed.refused.iter().zip(&parsed.refused_vehicles) {
             let line = record::Line::new(&message, *index, RefusalStatus::Invalid, reason);
             self.recorder.add(&line.of_payload(vehicle.as_deref(), &message.payload));
         }
-        round.rows += parsed.fixes.len() + parsed.refused.len();
-        round.fixes.append(&parsed.fixes);
-        round
-            .origins
-            .extend(parsed.indexes.iter().map(|&row| (round.messages.len(), row as usize)));
-        round.messages.push(message);
+        let message = held.add(message, parsed.fixes.len());
+        for ((vehicle, fix), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
+            delivery.push(Row { message, index: index as usize, vehicle: vehicle.into(), fix });
+        }
     }
-}
 
-/// Messages that are settled and acknowledged together.
-#[derive(Default)]
-struct Round {
-    messages: Vec<Publish>,
-    fixes: FixBatch,
-    /// Each fix's message, and its row there.
-    origins: Vec<(usize, usize)>,
-    rows: usize,
-}
+    fn settle(&mut self, row: &Row, refusal: Option<Refusal>, message: &Publish) {
+        match refusal {
+            Some(Refusal { status, reason, .. }) => {
+                let line = record::Line::new(message, row.index, status, &reason);
+                self.recorder.add(&line.of_fix(&row.vehicle, &row.fix));
+            }
+            None => self.saved += 1,
+        }
+    }
 
-impl Round {
-    /// Half the window, so that the broker can send the next round meanwhile.
-    fn is_full(&self) -> bool {
-        self.rows >= ROUND_FIXES || self.messages.len() >= usize::from(broker::WINDOW / 2)
+    fn refuse_unwanted(&mut self, unwanted: impl Iterator<Item = Serial>, held: &mut Held) {
+        for serial in unwanted {
+            let message = held.settle(serial);
+            let line = record::Line::new(message, 0, RefusalStatus::Invalid, UNWANTED);
+            self.recorder.add(&line.of_payload(None, &message.payload));
+        }
     }
 }

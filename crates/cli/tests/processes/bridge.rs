@@ -7,7 +7,10 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::ops::Range;
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 
+use convoy_formats::body::{self, BodyFormat};
+use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
 use rustix::process::Signal;
 
 use crate::support::{Listed, Running, Site, eventually, signal};
@@ -159,8 +162,9 @@ fn a_filter_of_an_earlier_run_saves_nothing_and_can_be_removed() {
     let (nodes, _broker) = (site.up("--nodes 1"), start_broker(&site));
     drop(start_named(&site, &nodes, "bridge.log", "--topic test/#"));
     let bridge = start_bridge(&site, &nodes);
-    // The second round shows that the first has been acknowledged.
     publish_with(&site, "-t test/all", &positions(900..901));
+    eventually("it is refused", || !site.read("refusals.jsonl").is_empty());
+    // The second round shows that the first has been acknowledged.
     for count in [10, 20] {
         publish(&site, &positions(count - 10..count));
         await_saved(&site, &nodes, count);
@@ -173,6 +177,8 @@ fn a_filter_of_an_earlier_run_saves_nothing_and_can_be_removed() {
     publish_with(&site, "-t test/all", &positions(901..902));
     publish(&site, &positions(30..40));
     await_saved(&site, &nodes, 40);
+    // Longer than a connection's probation, after which that message would be refused.
+    std::thread::sleep(std::time::Duration::from_secs(11));
     let record = site.read("refusals.jsonl");
     assert!(record.lines().count() == 1 && record.contains("--unsubscribe"), "{record}");
 }
@@ -201,4 +207,62 @@ fn bridges_that_evict_each_other_name_the_cause() {
     let logs = ["a.log", "b.log"];
     let _bridges = logs.map(|log| start_named(&site, &nodes, log, "--topic fleet/#"));
     eventually("both say so", || logs.iter().all(|log| site.read(log).contains("--client-id")));
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn bridges_with_one_id_do_not_refuse_each_others_messages() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1 --lateness-ms 300000"), start_broker(&site));
+    let _bridges = ["vans", "buses"]
+        .map(|name| start_named(&site, &nodes, &format!("{name}.log"), &format!("--topic {name}")));
+    publish_with(&site, "-t vans", &positions(0..10));
+    publish_with(&site, "-t buses", &positions(10..20));
+    await_saved(&site, &nodes, 20);
+    assert_eq!(site.read("refusals.jsonl"), "");
+}
+
+/// What a stand-in node has saved, and whether it takes vehicle 0.
+#[derive(Default)]
+struct Choosy {
+    saved: BTreeSet<Vec<u8>>,
+    takes_all: bool,
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn a_fix_that_must_wait_holds_up_no_other_and_is_not_acknowledged() {
+    let (site, node) = (Site::new(), Arc::new(Mutex::new(Choosy::default())));
+    let shared = node.clone();
+    let answer = async move |body: axum::body::Bytes| {
+        let parsed = body::parse(BodyFormat::Binary, &body, &Default::default()).unwrap();
+        let (mut node, mut answer) = (shared.lock().unwrap(), IngestAnswer::default());
+        for (index, (vehicle, _)) in parsed.fixes.iter().enumerate() {
+            if vehicle == b"0" && !node.takes_all {
+                answer.refused.push(Refusal {
+                    index,
+                    status: RefusalStatus::Retry,
+                    reason: "".into(),
+                });
+            } else {
+                node.saved.insert(vehicle.into());
+                answer.saved += 1;
+            }
+        }
+        axum::Json(answer)
+    };
+    let (runtime, _broker) = (tokio::runtime::Runtime::new().unwrap(), start_broker(&site));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let nodes = [Listed { url, pid: 0, folder: site.path("") }];
+
+    let bridge = start_bridge(&site, &nodes);
+    // More than the broker sends ahead of an acknowledgement.
+    publish(&site, &positions(0..20_000));
+    eventually("the others are saved", || node.lock().unwrap().saved.len() == 19_999);
+    drop(bridge);
+    let _bridge = start_bridge(&site, &nodes);
+    node.lock().unwrap().takes_all = true;
+    eventually("it is sent again", || node.lock().unwrap().saved.len() == 20_000);
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Verdict};
+use convoy_core::{Fix, FixBatch, Verdict};
 use convoy_net::Address;
 use convoy_service::SECOND_VERSION;
 use futures::future::join_all;
@@ -85,10 +85,17 @@ impl Node {
     }
 }
 
-/// The fixes of the shard's own vehicles, and which rows those are.
+/// The fixes of the shard's own vehicles, and which rows those are. A fix whose time rules it out
+/// goes with them, so that it gets its final verdict and is not retried for ever.
 pub async fn turn_away(copy: &ShardCopy, batch: &FixBatch) -> (FixBatch, Vec<bool>) {
+    let (settings, open) =
+        (copy.machine.charter.settings, copy.machine.progress.borrow().sealed + 1);
+    let timely_ms = settings.start_of(open)..=settings.close_of(open) + settings.ahead_ms_max;
     let holds = |state: &crate::shard::State| {
-        Vec::from_iter(batch.iter().map(|(vehicle, _)| state.shard.holds(vehicle)))
+        let goes_on = |(vehicle, fix): (_, Fix)| {
+            !timely_ms.contains(&fix.time_ms) || state.shard.holds(vehicle)
+        };
+        Vec::from_iter(batch.iter().map(goes_on))
     };
     let is_held = copy.machine.peek(holds).await;
     let mut rows = is_held.iter();

@@ -36,6 +36,13 @@ fn a_full_cluster_serves_its_vehicles_and_takes_others_once_those_have_gone() {
         let mixed = report(&cluster, fleet - 50..fleet + 50).await;
         assert_eq!(mixed, [[Verdict::Saved; 50], [Verdict::Retry; 50]].concat());
         assert_eq!(report(&cluster, fleet..fleet + 1).await, [Verdict::Retry]);
+        let mut untimely = FixBatch::default();
+        for off_ms in [-600_000, 600_000] {
+            let fix = Fix::new(cluster.now_ms() + off_ms, Point::from_degrees(50.0, 10.0));
+            untimely.push(b"new", &fix).unwrap();
+        }
+        let verdicts = cluster.node(0).unwrap().ingest("", untimely).await.verdicts;
+        assert_eq!(verdicts, [Verdict::Late, Verdict::Ahead]);
 
         sleep(seconds(60.0)).await;
         assert!(!is_full());
