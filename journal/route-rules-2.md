@@ -32,3 +32,6 @@ and [the manual](../docs/routes.md#accuracy) has the rest. They are for all the 
 | generator: normal trips flagged, plain, declared, and with 25 m of noise | 0.08%, 0.12%, 0.06% | 0.09%, 0.16%, 0.11% | F18 and F32: a lower threshold for depots, and the third trip on a reported road |
 | Andorra: normal trips flagged | 0.03% | 0.05% | not traced |
 | rush hour: trips in it that are flagged | 0.2% | 0.3% | F30: three slow trucks no longer excuse each other |
+
+They also cost CPU and memory. With 400,000 vehicles at 60 and 90 minutes, run side by side, looking took 603 and 453 ms a slice where it took 432 and 311, and the model
+has 75 and 96 MB where it had 61 and 79. Most of the time is in weighing companies, and the memory is F31's pairs. Meeting two sorted lists by galloping through both was slower still, at 684 ms. Nothing was run at 2M.

@@ -9,7 +9,7 @@
 
 use convoy_core::Point;
 
-use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, Posting, gallop, kind};
+use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, Posting, kind};
 use crate::plane;
 use crate::rules::Rules;
 
@@ -107,18 +107,25 @@ pub(crate) fn log2(value: f32) -> f32 {
     (value.to_bits() >> 23) as f32 - 127.0 + fraction * (1.0 + 0.346 * (1.0 - fraction))
 }
 
-/// Calls `each` with the members that a list has, and their trips there.
-fn meet(mut members: &mut [Member], mut list: &[Posting], mut each: impl FnMut(&mut Member, u8)) {
-    while let Some((member, &posting)) = members.first_mut().zip(list.first()) {
-        let flow = member.flow;
-        if flow == posting.flow() {
+/// Calls `each` with the members that a list has, and their trips there. A much longer list is searched
+/// and not read, so that the work follows the members.
+fn meet(members: &mut [Member], list: &[Posting], mut each: impl FnMut(&mut Member, u8)) {
+    if list.len() > 8 * members.len() {
+        for member in members {
+            if let Ok(at) = list.binary_search_by_key(&member.flow, |it| it.flow()) {
+                each(member, list[at].trips());
+            }
+        }
+        return;
+    }
+    let (mut at, mut listed_at) = (0, 0);
+    while let Some((member, posting)) = members.get_mut(at).zip(list.get(listed_at)) {
+        let (flow, listed) = (member.flow, posting.flow());
+        if flow == listed {
             each(member, posting.trips());
         }
-        list = &list[gallop(list, |it| it.flow() < flow)..];
-        list = &list[usize::from(flow == posting.flow())..];
-        let Some(next) = list.first() else { return };
-        let passed = gallop(members, |it| it.flow < next.flow());
-        members = &mut members[passed..];
+        at += usize::from(flow <= listed);
+        listed_at += usize::from(listed <= flow);
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) use self::grid::{CELL_M, heading, headings, opposite};
 use self::grid::{Cell, TileId, across, patch};
 pub(crate) use self::learn::{STRETCH_M, YARD_M};
 use self::pair::{Pair, Passage};
-pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Road, Usual, gallop, kind};
+pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Road, Usual, kind};
 use self::tile::{Tile, slot};
 use crate::format;
 use crate::plane::{self, Spot};
@@ -223,13 +223,11 @@ impl Model {
         took_s: f32,
     ) -> Option<Usual> {
         let nearest = heading(direction);
-        let headings =
-            std::iter::once(nearest).chain(kinds_in(headings(direction) & !(1 << nearest)));
-        let headings = Vec::from_iter(headings);
+        let others = headings(direction) & !(1 << nearest);
         let on_street = |by: [i32; 2]| {
             let (cell, within) = Cell::beside(point, by);
             let tile = self.tiles.get(&cell.tile)?;
-            headings.iter().find_map(|&heading| {
+            std::iter::once(nearest).chain(kinds_in(others)).find_map(|heading| {
                 let slot = slot(cell.index, heading);
                 let road = tile.road(slot).filter(|road| road.patches & patch(within) != 0)?;
                 let across =

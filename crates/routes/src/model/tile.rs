@@ -158,7 +158,7 @@ pub(super) struct Tile {
 
 /// [`slice::partition_point`], in a time that grows with the answer and not with the list.
 #[inline]
-pub(crate) fn gallop<T>(list: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+fn gallop<T>(list: &[T], is_before: impl Fn(&T) -> bool) -> usize {
     let mut reach = 1;
     while list.get(reach - 1).is_some_and(&is_before) {
         reach *= 2;
