@@ -35,9 +35,9 @@ impl Approaches {
         Instant::now() < self.rest_until
     }
 
-    /// Whether most members of each have come. It reads the first, and those of about the same time.
+    /// How many members of each have come. It reads the first, and those of about the same time.
     /// The rest get no answer, and nor do those whose fixes cannot be had now.
-    pub async fn read(&mut self, service: &dyn Service, all: &[Meeting<'_>]) -> Vec<Option<bool>> {
+    pub async fn read(&mut self, service: &dyn Service, all: &[Meeting<'_>]) -> Vec<Option<usize>> {
         let Some(first_ms) = all.first().map(|it| it.met_ms) else { return Vec::new() };
         let is_read = |it: &&Meeting| (it.met_ms - first_ms).abs() <= APPROACH_MS;
         let (from_ms, until_ms) = (all.iter().filter(is_read))
@@ -49,7 +49,7 @@ impl Approaches {
         let began = Instant::now();
         let tracks = locate::tracks(service, members, window, TIME_MAX).await;
         self.rest_until = began + began.elapsed() * REST_FACTOR;
-        let has_come = |meeting: &Meeting| {
+        let count = |meeting: &Meeting| {
             let mut came = 0;
             for member in meeting.members {
                 came += usize::from(tracks.get(member)?.iter().any(|fix| {
@@ -57,8 +57,8 @@ impl Approaches {
                         && fix.point.distance_m(meeting.place) > AWAY_M
                 }));
             }
-            Some(2 * came > meeting.members.len())
+            Some(came)
         };
-        all.iter().map(|it| Some(it).filter(is_read).and_then(has_come)).collect()
+        all.iter().map(|it| Some(it).filter(is_read).and_then(count)).collect()
     }
 }

@@ -29,6 +29,8 @@ const QUEUE_KMH_MAX: f64 = 15.0;
 /// A young model that finds more unknown places than this in this time is still learning the depots.
 const DISCOVERIES_MAX: usize = 20;
 const DISCOVERIES_MS: Millis = 600_000;
+/// Meanwhile, a place in which some members had long been standing gets this long to prove a depot.
+const YARD_HOLD_MS: Millis = 900_000;
 
 pub struct Concerns {
     pub places: Places,
@@ -153,20 +155,22 @@ impl Concerns {
         self.discoveries.retain(|found_ms| *found_ms > now_ms - DISCOVERIES_MS);
         self.discoveries.extend(answers.iter().flatten().map(|_| now_ms));
         let is_learning = self.discoveries.len() > DISCOVERIES_MAX;
-        for (index, ((_, _, case), has_come)) in untraced.into_iter().zip(answers).enumerate() {
+        for (index, ((_, founders, case), came)) in untraced.into_iter().zip(answers).enumerate() {
             let Some(group) = self.standings.get(&case.assessment.incident) else { continue };
             if index == 0 {
                 group.traced = Some(case.assessment.slice);
             }
-            match has_come {
+            let Some(came) = came else { continue };
+            if 2 * came <= founders.len() {
+                self.places.learn(case.assessment.place, None, now_ms);
+            } else if is_learning && !case.members.iter().any(|it| tags.of(it).watched) {
                 // Most such places are depots, which show themselves in a while.
-                Some(true) if is_learning && !case.members.iter().any(|it| tags.of(it).watched) => {
-                    group.has_come = true;
-                    group.hold(&self.settings, case.assessment.slice);
-                }
-                Some(true) => raise(case, Concern::Gathering),
-                Some(false) => self.places.learn(case.assessment.place, None, now_ms),
-                None => {}
+                let were_waiting = came < founders.len();
+                let hold_ms = if were_waiting { YARD_HOLD_MS } else { self.settings.duration_ms };
+                group.hold(&self.settings, case.assessment.slice, hold_ms);
+                group.has_come = true;
+            } else {
+                raise(case, Concern::Gathering);
             }
         }
     }

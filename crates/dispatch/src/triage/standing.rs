@@ -124,9 +124,9 @@ impl Standing {
         self.due.is_some()
     }
 
-    /// It is not raised for as long again as it took to form.
-    pub fn hold(&mut self, settings: &Settings, slice: Slice) {
-        (self.clear_from, self.has_waited) = (slice + slices(settings, settings.duration_ms), true);
+    /// It is not raised for so long.
+    pub fn hold(&mut self, settings: &Settings, slice: Slice, span_ms: Millis) {
+        (self.clear_from, self.has_waited) = (slice + slices(settings, span_ms), true);
     }
 
     /// Whether it has moved, and been free to be raised for as long as a convoy takes to form.
@@ -138,7 +138,7 @@ impl Standing {
     pub fn excuse(&mut self, settings: &Settings, slice: Slice, company: usize) {
         (self.judged, self.company) = (Some(slice), Some(company));
         self.due = self.due.map(|_| slice + slices(settings, AGAIN_MS));
-        self.hold(settings, slice);
+        self.hold(settings, slice, settings.duration_ms);
     }
 
     /// It is alone, with so many members and bystanders. Returns whether that has lasted.
