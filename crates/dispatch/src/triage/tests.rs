@@ -249,3 +249,21 @@ async fn groups_are_judged_by_the_settings_that_were_set_since_the_founding() {
     story.run(90, vec![starts(field, 20, spot(0, 0), None)]).await;
     assert_eq!(story.alert(field).await, Some((Gathering, 90)));
 }
+
+/// A known issue: only a group that still exists can be raised.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it ended while it waited")]
+async fn a_meeting_that_ends_while_it_waits_is_raised() {
+    let (story, groups) = (Story::new(), Vec::from_iter((0..30).map(|it| format!("g{it}"))));
+    let mut events = Vec::new();
+    for (road, name) in groups.iter().enumerate() {
+        story.drive(names(name, 0..5), road, arrives(0));
+        events.push(starts((name, 18), 5, spot(road, 0), None));
+    }
+    story.run(18, events).await;
+    let end = GroupChange::Ended(Ending::Dispersed);
+    story.run(33, vec![event(("g0", 18), 5, spot(0, 0), end)]).await;
+    story.run(40, Vec::new()).await;
+    assert_eq!(story.concern(("g1", 18)).await, Some(Gathering));
+    assert_eq!(story.concern(("g0", 18)).await, Some(Gathering), "it ended while it waited");
+}
