@@ -97,7 +97,7 @@ async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
 
 async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     let (path, options) = (args.file.clone(), args.read.clone());
-    let mut reader = off_thread(move || file::open(&path, &options)).await?;
+    let mut reader = off_thread(move || file::open_live(&path, &options)).await?;
     let mut census = Census::default();
     loop {
         let chunk;

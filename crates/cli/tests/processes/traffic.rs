@@ -1,8 +1,12 @@
 //! `convoy sim`, `convoy send` and `convoy bench`.
 
+use std::io::Write;
+use std::process::Stdio;
+
+use convoy_client::ConnectArgs;
 use serde_json::Value;
 
-use crate::support::Site;
+use crate::support::{Running, Site, eventually, saved};
 
 /// Each row's vehicle and place, which no shift of time changes.
 fn places(csv: &str) -> Vec<String> {
@@ -75,4 +79,38 @@ fn a_shortened_silence_still_parts_what_is_on_either_side() {
     let settings = convoy_core::Settings::default();
     assert!(apart_ms > settings.gap_ms_max + settings.lateness_ms, "{said}");
     assert!(apart_ms < 43_200_000, "{said}");
+}
+
+#[test]
+fn the_rows_of_a_pipe_are_sent_as_they_come() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1 --lateness-ms 300000")[0].url;
+    let (connect, mut count) = (ConnectArgs::of_urls([url]), 0);
+    let now_ms = jiff::Timestamp::now().as_millisecond();
+    let json = |id| format!(r#"{{"vehicle":"{id}","time":{now_ms},"lat":52,"lon":13}}"#);
+    // Each piece ends one row, and most begin the next.
+    let streams = [
+        [
+            format!(
+                "A title\nvehicle,time,lat,lon,note\na,{now_ms},52,13,\nb,{now_ms},52,13,\"two\n"
+            ),
+            "lines\"\n".into(),
+            String::new(),
+        ],
+        [format!("{}\n  ", json("c")), format!("{}\n", json("d")), String::new()],
+        [format!("[{},", json("e")), format!("{},", json("f")), format!("{}]", json("f"))],
+    ];
+    for [first, second, end] in streams {
+        let mut command = site.command(&format!("send - --url {url}"));
+        let mut send = Running(command.stdin(Stdio::piped()).spawn().unwrap());
+        let mut pipe = send.0.stdin.take().unwrap();
+        for piece in [first, second] {
+            pipe.write_all(piece.as_bytes()).unwrap();
+            count += 1;
+            eventually("the row is saved", || saved(&connect) == count);
+        }
+        pipe.write_all(end.as_bytes()).unwrap();
+        drop(pipe);
+        assert!(send.0.wait().unwrap().success());
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! The format follows from the content, not the name, so standard input works like any file.
 
+mod live;
 mod parquet;
 mod source;
 mod text;
@@ -11,6 +12,7 @@ use std::path::Path;
 
 use convoy_core::ReceivedBatch;
 
+use self::live::Live;
 use self::parquet::ParquetFile;
 use self::source::{Content, Source};
 use self::text::TextFile;
@@ -44,8 +46,22 @@ pub struct Reader {
 
 /// Opens a file, or standard input for `-`. On a terminal, a long read shows its progress.
 pub fn open(path: &Path, options: &ReadOptions) -> Result<Reader> {
-    Ok(Reader::new(match Source::open(path)?.content()? {
-        Content::Text(stream) => Box::new(TextFile::new(stream, options)?),
+    read(Source::open(path)?, options, false)
+}
+
+/// Like [`open`], but the rows of a pipe are given as they come.
+pub fn open_live(path: &Path, options: &ReadOptions) -> Result<Reader> {
+    let source = Source::open(path)?;
+    let is_live = !source.is_regular();
+    read(source, options, is_live)
+}
+
+fn read(source: Source, options: &ReadOptions, is_live: bool) -> Result<Reader> {
+    Ok(Reader::new(match source.content()? {
+        Content::Text(stream) => {
+            let stream = if is_live { Box::new(Live::new(stream)) } else { stream };
+            Box::new(TextFile::new(stream, options, is_live)?)
+        }
         Content::Parquet(file) => Box::new(ParquetFile::new(file, options)?),
     }))
 }

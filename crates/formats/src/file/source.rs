@@ -41,6 +41,10 @@ impl Source {
         open().map_err(Error::io(format!("cannot read {}", path.display())))
     }
 
+    pub fn is_regular(&self) -> bool {
+        self.regular.is_some()
+    }
+
     pub fn content(self) -> Result<Content> {
         let (file, length) = self.regular.unzip();
         let (mut magic, mut bytes) = peek(Box::new(progress(length).wrap_read(self.bytes)))?;

@@ -15,6 +15,9 @@ use crate::{Error, ReadOptions, Result};
 /// Small enough to be parsed from the cache that reading has just filled.
 const BLOCK_BYTES: usize = 512 << 10;
 
+/// At a pause, a quote that has been open for more lines than this is taken for a stray one.
+const QUOTED_LINES_MAX: usize = 16;
+
 const FORMS: &str = "the forms that are read are CSV, JSON Lines, a JSON array of flat objects, \
     and Parquet, each with one row for each fix";
 
@@ -42,14 +45,22 @@ struct Blocks {
     /// Read, but not yet part of a block.
     pending: Vec<u8>,
     ended: bool,
+    /// Whether the stream tells of its pauses, at which the rows in hand are given out.
+    is_live: bool,
+    /// Whether `pending` ends at one.
+    is_paused: bool,
     /// Parsed blocks. Reading into one saves clearing new memory, on the one thread that reads.
     spare: Vec<Vec<u8>>,
 }
 
 impl TextFile {
-    pub fn new(stream: Stream, options: &ReadOptions) -> Result<Self> {
-        let mut blocks = Blocks { stream, pending: Vec::new(), ended: false, spare: Vec::new() };
+    pub fn new(stream: Stream, options: &ReadOptions, is_live: bool) -> Result<Self> {
+        let (pending, spare) = Default::default();
+        let mut blocks = Blocks { stream, pending, ended: false, is_live, is_paused: false, spare };
         blocks.fill()?;
+        while blocks.is_paused && !has_a_row(&blocks.pending, options) {
+            blocks.fill()?;
+        }
         let text = blocks.pending.trim_ascii_start();
         let (mut above, mut keys) = (None, Keys::default());
         let mut survey = |framing, text| {
@@ -98,6 +109,38 @@ impl TextFile {
     }
 }
 
+/// Whether the start of a stream is enough to tell how it is written.
+fn has_a_row(text: &[u8], options: &ReadOptions) -> bool {
+    let text = text.trim_ascii_start();
+    let has_line = |text| whole_lines(text) > 0;
+    match text {
+        [b'{', ..] => has_line(text),
+        [b'[', rest @ ..] if json::whole_elements(rest) > 0 => true,
+        _ => csv::Layout::find(&text[..whole_lines(text)], options, true).map_or_else(
+            // The header may follow some titles.
+            |_| memchr::memchr_iter(b'\n', text).count() > csv::TITLE_LINES_MAX,
+            |layout| has_line(&text[layout.header_bytes..]),
+        ),
+    }
+}
+
+/// The length of the whole lines of CSV, less those of a record that is cut inside its quotes.
+fn closed_lines(text: &[u8]) -> usize {
+    let text = &text[..whole_lines(text)];
+    let is_odd = |text| memchr::memchr_iter(b'"', text).count() % 2 == 1;
+    if !is_odd(text) {
+        return text.len();
+    }
+    let mut start = text.len();
+    for line in text.split_inclusive(|&byte| byte == b'\n').rev().take(QUOTED_LINES_MAX) {
+        start -= line.len();
+        if is_odd(line) && !is_odd(&text[..start]) {
+            return start;
+        }
+    }
+    text.len()
+}
+
 fn parse_json(framing: Framing, text: &[u8], options: &ReadOptions, keys: &mut Keys) -> Rows {
     json::parse(framing, &json::standard(text), (options, true), keys, usize::MAX)
 }
@@ -130,9 +173,11 @@ impl Table for TextFile {
             Syntax::JsonLines => parse_json(Framing::Lines, text, options, &mut keys.clone()),
             Syntax::JsonArray => parse_json(Framing::Elements, text, options, &mut keys.clone()),
         };
-        if count == 1 {
-            let rows = waiting.iter().map(parse).collect();
+        // Reading ahead would hold these rows until more have come.
+        if count == 1 || blocks.is_live {
+            let rows = waiting.par_iter().map(parse).collect();
             blocks.spare.append(waiting);
+            blocks.spare.truncate(count);
             return Ok(rows);
         }
         let (next, rows) =
@@ -158,11 +203,15 @@ impl Blocks {
         let (mut block, mut filled) = (self.spare.pop().unwrap_or_default(), self.pending.len());
         block.resize(BLOCK_BYTES, 0);
         block[..filled].copy_from_slice(&self.pending);
-        while filled < BLOCK_BYTES && !self.ended {
+        self.is_paused = false;
+        while filled < BLOCK_BYTES && !self.ended && !self.is_paused {
             match self.stream.read(&mut block[filled..]) {
                 Ok(0) => self.ended = true,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock && self.is_live => {
+                    self.is_paused = true
+                }
                 Err(error) => return Err(Error::io("cannot read the file to its end")(error)),
             }
         }
@@ -174,12 +223,28 @@ impl Blocks {
     fn take(&mut self, count: usize, syntax: &Syntax) -> Result<Vec<Vec<u8>>> {
         let mut blocks = Vec::new();
         while blocks.len() < count && !(self.ended && self.pending.is_empty()) {
-            if !self.ended {
+            if !self.ended && !self.is_paused {
                 self.fill()?;
+            }
+            if std::mem::take(&mut self.is_paused) {
+                blocks.extend(self.cut_at_pause(syntax));
+                if blocks.is_empty() {
+                    continue;
+                }
+                break;
             }
             blocks.push(if self.ended { self.last(syntax)? } else { self.cut(syntax)? });
         }
         Ok(blocks)
+    }
+
+    fn cut_at_pause(&mut self, syntax: &Syntax) -> Option<Vec<u8>> {
+        let length = match syntax {
+            Syntax::Csv(_) => closed_lines(&self.pending),
+            Syntax::JsonLines => whole_lines(&self.pending),
+            Syntax::JsonArray => json::whole_elements(&self.pending),
+        };
+        (length > 0).then(|| self.pending.drain(..length).collect())
     }
 
     fn cut(&mut self, syntax: &Syntax) -> Result<Vec<u8>> {

@@ -13,7 +13,7 @@ use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines of titles and notes may stand above the header.
-const TITLE_LINES_MAX: usize = 50;
+pub(crate) const TITLE_LINES_MAX: usize = 50;
 
 /// What a header says about the rows below it.
 #[derive(Clone, Debug)]
