@@ -22,6 +22,6 @@ small window. A broker that objects can only close the connection and send again
 `bridge/src/held.rs` tests the order, and `node/tests/simulation/full.rs` the newcomer's verdicts.
 
 **What is left.** The stuck messages themselves fill the window. With 1,000 messages a second and one shard in twelve down, that takes about three minutes, and then the rest wait too.
-The bridge could call a row `late` by itself once its slice must have closed. But it would need the cluster's settings, which a token for ingest cannot read. A spool on disk would be a new feature.
+`tests/known-bugs/bridge/window-and-rivals.py` shows it. The bridge could call a row `late` by itself once its slice must have closed. But it would need the cluster's settings, which a token for ingest cannot read. A spool on disk would be a new feature.
 
 **Cost.** Two fixes that conflict can change places if the first one's request takes over 200 ms.

@@ -12,7 +12,7 @@ State: partly fixed
 | need over a second for a request | neither ever acknowledged anything | after two evictions in a row, a bridge stays away for 4 s |
 | feed different clusters | each cluster gets a part | **open** |
 
-**Test.** `bridges_with_one_id_do_not_refuse_each_others_messages`, in `cli/tests/processes/bridge.rs`.
+**Test.** `bridges_with_one_id_do_not_refuse_each_others_messages`, in `cli/tests/processes/bridge.rs`. `tests/known-bugs/bridge/window-and-rivals.py` shows what is open.
 
 **What we did not build.** A default ID made from the cluster and the filters would part them. But it leaves the waiting messages behind at the upgrade, and at each change of a filter or restore, for users who have done nothing wrong.
 Stopping at an eviction would be clean, but Mosquitto 2.0.11 gives no reason when it closes, so a bad network would stop a lone bridge.

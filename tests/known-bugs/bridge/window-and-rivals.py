@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Two limits of the MQTT bridge, against Mosquitto and stand-in nodes.
+
+1. Once 16,384 messages wait for a retry, the broker sends no more, and a fix that could be saved is not.
+2. Two bridges with the default client ID that feed different clusters each get a part of the messages.
+"""
+
+import atexit
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+PORT = int(os.environ.get("PORT", "26000"))
+BROKER = shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin")
+if not BROKER:
+    print("mosquitto is not installed")
+    sys.exit(2)
+FOLDER = tempfile.TemporaryDirectory()
+
+
+def spawn(*words):
+    child = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    atexit.register(child.kill)
+    time.sleep(2)
+    return child
+
+
+def bridge(port, *flags):
+    """A bridge to a node that takes every vehicle but `stuck`. Gives the bodies that it has saved."""
+    saved = []
+
+    class Node(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["content-length"]))
+            count = 0 if b"stuck" in body else body.count(b"truck")
+            saved.extend([body] if count else [])
+            self.send_response(200 if count else 503)
+            self.end_headers()
+            self.wfile.write(json.dumps({"saved": count, "refused": []}).encode())
+
+        def log_message(self, *_):
+            pass
+
+    server = ThreadingHTTPServer(("127.0.0.1", port), Node)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    broker, url = f"mqtt://127.0.0.1:{PORT}", f"http://127.0.0.1:{port}"
+    spawn(os.environ["CONVOY"], "bridge", "--broker", broker, "--url", url, *flags)
+    return saved
+
+
+def publish(topic, vehicle, count=1):
+    fix = {"vehicle": vehicle, "time": int(time.time()), "lat": 52, "lon": 13}
+    words = ["mosquitto_pub", "-h", "127.0.0.1", "-p", str(PORT), "-q", "1"]
+    lines = (json.dumps(fix) + "\n") * count
+    subprocess.run([*words, "-t", topic, "-l"], input=lines, text=True, check=True)
+
+
+with open(f"{FOLDER.name}/conf", "w") as conf:
+    conf.write(f"listener {PORT} 127.0.0.1\nallow_anonymous true\n")
+    conf.write("max_queued_messages 1000000\n")
+spawn(BROKER, "-c", conf.name)
+
+alone = bridge(PORT + 1, "--topic", "a", "--client-id", "alone")
+rivals = [bridge(PORT + step, "--topic", "b") for step in (2, 3)]
+publish("a", "stuck", 17_000)
+time.sleep(3)
+publish("a", "truck")
+publish("b", "truck")
+time.sleep(12)
+served = sum(map(bool, rivals))
+print(f"past a full window: {len(alone)} of 1 saved; clusters served: {served} of 2")
+sys.exit(int(not alone or served < 2))
