@@ -1,15 +1,17 @@
 //! How the cluster and this node are doing.
 
 use axum::Json;
-use convoy_service::{ClusterStatus, ServiceError};
+use axum::response::IntoResponse;
+use convoy_service::{ClusterStatus, ServiceError, TIMELINE_HEADER};
 
 use crate::{Allowed, ApiError, ApiState, scope};
 
 /// Show nodes, replicas, cells and lag
 #[utoipa::path(get, path = "/v1/status", operation_id = "status", tag = "cluster",
     responses((status = 200, description = "The coordinator's view", body = ClusterStatus)))]
-pub async fn get(_: Allowed<scope::Read>, api: ApiState) -> Result<Json<ClusterStatus>, ApiError> {
-    Ok(Json(api.service.status().await?))
+pub async fn get(_: Allowed<scope::Read>, api: ApiState) -> Result<impl IntoResponse, ApiError> {
+    let status = api.service.status().await?;
+    Ok(([(TIMELINE_HEADER, api.service.timeline()?)], Json(status)))
 }
 
 /// Check that the process answers

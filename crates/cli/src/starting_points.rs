@@ -10,15 +10,16 @@ use convoy_service::ClusterStatus;
 
 pub struct StartingPoints {
     folder: PathBuf,
-    /// Another cluster's points are of no use, and another release may have other rules.
+    /// Points of another cluster, or from before a restore, are of no use, and another release may have other rules.
     prefix: String,
     /// In order, the slices from which a run can go on with what the cluster still has.
     usable: Vec<Slice>,
 }
 
 impl StartingPoints {
-    pub fn open(folder: &Path, status: &ClusterStatus) -> Result<Self> {
-        let prefix = format!("{}-{}-", status.charter.cluster, env!("CARGO_PKG_VERSION"));
+    pub fn open(folder: &Path, status: &ClusterStatus, timeline: Option<String>) -> Result<Self> {
+        let timeline = timeline.as_ref().unwrap_or(&status.charter.cluster);
+        let prefix = format!("{timeline}-{}-", env!("CARGO_PKG_VERSION"));
         let entries = match folder.read_dir() {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             other => other.with_context(|| folder.display().to_string())?.flatten().collect(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use convoy_service::ClusterStatus;
+use convoy_service::{ClusterStatus, TIMELINE_HEADER};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, header, redirect};
 use serde::de::DeserializeOwned;
@@ -295,6 +295,14 @@ impl Client {
         let response = self.request_once(node, method, path, build).await?;
         let body = response.bytes().await.map_err(|error| ClientError::transport(url, error))?;
         parse(url, &body)
+    }
+
+    /// What names the cluster's history since its latest restore, if its release tells.
+    pub async fn timeline(&self) -> Result<Option<String>, ClientError> {
+        let answer = self.request(Method::GET, "/v1/status", |it| it.timeout(JSON_TIMEOUT)).await?;
+        let name = answer.headers().get(TIMELINE_HEADER).and_then(|name| name.to_str().ok());
+        // It goes into file names.
+        Ok(name.map(|name| name.replace(|c: char| !c.is_ascii_alphanumeric(), "")))
     }
 
     pub async fn status(&self) -> Result<ClusterStatus, ClientError> {

@@ -145,6 +145,10 @@ impl Service for Node {
         Ok(self.shared().ask_nearest(CONTROL, ReadPaths(origin)).await?)
     }
 
+    fn timeline(&self) -> Result<String> {
+        Ok(format!("{:016x}", self.view()?.cluster))
+    }
+
     async fn status(&self) -> Result<ClusterStatus> {
         Ok(read::status::fetch(self).await?)
     }

@@ -185,9 +185,10 @@ impl Reference {
                     rule.rejudged_at(next).map(|slice| self.fleet.segments(settings, slice, next));
                 self.waiting.push((next, segments, again));
             }
-            // By now every group has ended, and further empty slices change nothing.
-            self.next =
-                if is_empty && self.next >= self.first { through + 1 } else { self.next + 1 };
+            // By now every group has ended, and empty slices change nothing until an input applies.
+            let resume =
+                self.scorer.next_input().unwrap_or(Slice::MAX).clamp(next + 1, through + 1);
+            self.next = if is_empty && next >= self.first { resume } else { next + 1 };
             if self.waiting.len() >= at_once || is_empty {
                 self.flush(each)?;
             }

@@ -32,3 +32,21 @@ impl Reference {
         Some(self)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::{Point, Roster, RouteInput, Settings};
+
+    use super::*;
+
+    #[test]
+    fn an_input_that_came_while_no_vehicle_reported_is_in_the_point() {
+        let point = |to: Option<Point>| {
+            let mut reference = Reference::new(Settings::default(), 1_000, Roster::default());
+            reference.add_route_input(1_050, RouteInput::Destination { vehicle: "a".into(), to });
+            reference.close(1_060, &mut |_| Ok::<_, ()>(())).unwrap();
+            reference.starting_point()
+        };
+        assert_ne!(point(Some(Point::from_degrees(50.0, 10.0))), point(None));
+    }
+}

@@ -37,6 +37,11 @@ impl Scorer {
         self.inputs.insert(at, (from, input));
     }
 
+    /// The slice from which the first of the waiting inputs applies.
+    pub fn next_input(&self) -> Option<Slice> {
+        self.inputs.front().map(|(from, _)| *from)
+    }
+
     fn apply_inputs(&mut self, slice: Slice) {
         while let Some((from, input)) = self.inputs.pop_front_if(|(from, _)| *from <= slice) {
             match &input {

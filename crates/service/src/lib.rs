@@ -141,10 +141,18 @@ pub enum Order {
     Set { values: BTreeMap<String, f64>, from_slice: Option<i64> },
 }
 
+/// The header in which `/v1/status` gives [`Service::timeline`].
+pub const TIMELINE_HEADER: &str = "convoy-timeline";
+
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
     /// Fails until this node has joined its cluster.
     fn charter(&self) -> Result<Arc<Charter>>;
+
+    /// Names the cluster's history. It is the charter's ID at first, and each restore makes a new one.
+    fn timeline(&self) -> Result<String> {
+        Ok(self.charter()?.cluster.clone())
+    }
 
     /// This node's best guess at the cluster's time.
     fn now_ms(&self) -> Millis;

@@ -30,6 +30,8 @@ const STRETCH_SLICES_MAX: Slice = 360;
 const ATTEMPTS_MAX: u32 = 5;
 /// How long a node may take to learn of a slice that another has called published.
 const FEED_PATIENCE: Duration = Duration::from_secs(60);
+/// How long an erasure may have taken effect before the status tells of it.
+const STATUS_LAG: Duration = Duration::from_secs(2);
 const SHOWN_BYTES: usize = 400;
 
 #[derive(clap::Args)]
@@ -56,14 +58,24 @@ pub struct Args {
 #[error("retention deleted fixes before they could be read; give a later --from")]
 struct Overtaken;
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Difference(String);
+
 pub fn run(args: Args) -> Result<()> {
     let cluster = Cluster { client: args.connect.connect()?, runtime: Runtime::new()? };
     let mut attempts = 1;
     loop {
-        match verify(&cluster, &args) {
-            Err(error) if error.is::<Overtaken>() && attempts < ATTEMPTS_MAX => attempts += 1,
-            outcome => return outcome,
+        let status = cluster.runtime.block_on(cluster.client.status())?;
+        let Err(error) = verify(&cluster, &args, status.clone()) else { return Ok(()) };
+        if error.is::<Difference>() && cluster.has_erased_since(&status)? {
+            let cause = "a vehicle's fixes were erased during the check";
+            ensure!(attempts < ATTEMPTS_MAX, cause);
+            eprintln!("convoy: {cause}; starting again");
+        } else if !error.is::<Overtaken>() || attempts == ATTEMPTS_MAX {
+            return Err(error);
         }
+        attempts += 1;
     }
 }
 
@@ -139,12 +151,13 @@ fn reference(
     Ok(reference.with_trips_from(start.unwrap_or(first)))
 }
 
-fn verify(cluster: &Cluster, args: &Args) -> Result<()> {
-    let mut status = cluster.runtime.block_on(cluster.client.status())?;
+fn verify(cluster: &Cluster, args: &Args, mut status: ClusterStatus) -> Result<()> {
     // A window needs both.
     status.fixes_retained_from = status.fixes_retained_from.max(status.retained_from);
-    let points =
-        args.starting_points.as_ref().map(|at| StartingPoints::open(at, &status)).transpose()?;
+    let open = |folder: &std::path::Path| {
+        StartingPoints::open(folder, &status, cluster.runtime.block_on(cluster.client.timeline())?)
+    };
+    let points = args.starting_points.as_deref().map(open).transpose()?;
     let latest_point = |slice| points.as_ref().and_then(|points| points.latest(slice));
     let (settings, (first, last)) =
         (status.charter.settings, window(args, &status, latest_point(Slice::MAX))?);
@@ -225,6 +238,13 @@ struct Cluster {
 }
 
 impl Cluster {
+    fn has_erased_since(&self, earlier: &ClusterStatus) -> Result<bool> {
+        std::thread::sleep(STATUS_LAG);
+        let status = self.runtime.block_on(self.client.status());
+        let status = status.context("the alerts differ, but an erasure cannot be ruled out")?;
+        Ok(status.erased_before_ms() > earlier.erased_before_ms())
+    }
+
     /// Reads pages of route inputs from `next` on, until they reach past a slice.
     fn add_route_inputs(
         &self,
@@ -357,13 +377,13 @@ impl<'a> Feed<'a> {
         if found != expected
             && !(self.may_lack_silent && found == expected.map(as_of_old).as_deref())
         {
-            bail!(
+            bail!(Difference(format!(
                 "the first difference is in slice {slice}, which ends at {}, after {} equal events\n  cluster:   {}\n  reference: {}",
                 rfc3339(self.settings.end_of(slice)),
                 self.matched,
                 excerpt(found, expected),
                 excerpt(expected, found)
-            );
+            )));
         }
         self.matched += u64::from(found.is_some());
         Ok(())
@@ -402,4 +422,24 @@ fn excerpt(line: Option<&str>, other: Option<&str>) -> String {
     let (head, tail) = (&line[..cut(SHOWN_BYTES)], &line[cut(from)..cut(from + SHOWN_BYTES)]);
     let gap = |is_cut: bool| if is_cut { " … " } else { "" };
     format!("{head}{}{tail}{}", gap(from > SHOWN_BYTES), gap(from + SHOWN_BYTES < line.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_warning_after_route_events_that_are_not_compared_has_the_references_index() {
+        let client = ConnectArgs::of_urls(["http://127.0.0.1"]).connect().unwrap();
+        let cluster = Cluster { client, runtime: Runtime::new().unwrap() };
+        let warning = |slice, index| format!(r#"{{"slice":{slice},"index":{index}}}"#);
+        let route = r#"{"vehicle":"a","slice":5,"index":0}"#.to_owned();
+        let mut feed = Feed::new(&cluster, Settings::default(), 5, false);
+        let lines = [route, warning(5, 1), warning(6, 0), warning(6, 2)];
+        feed.lines.extend(lines.map(|line| (serde_json::from_str(&line).unwrap(), line)));
+        feed.through = 6;
+        feed.compare(5, Some(&warning(5, 0))).unwrap();
+        feed.compare(6, Some(&warning(6, 0))).unwrap();
+        assert!(feed.compare(6, Some(&warning(6, 1))).is_err());
+    }
 }

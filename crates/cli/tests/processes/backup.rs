@@ -31,6 +31,9 @@ fn a_backup_of_a_running_cluster_restores_to_one_that_carries_on() {
     published_after(7);
     drop(sim);
     let fixes_later = saved(&connect);
+    let check = || site.run(&format!("verify {urls} --starting-points points"));
+    let first_end = |summary: String| summary.split_once(" ending ").unwrap().1[..20].to_owned();
+    let first_checked = first_end(check());
 
     site.run("up --stop --data cluster");
     site.refuse(&format!("status {urls} --wait 0"), "not whole after 0 s");
@@ -43,5 +46,5 @@ fn a_backup_of_a_running_cluster_restores_to_one_that_carries_on() {
     published_after(2);
     assert!((fixes_before..fixes_later).contains(&saved(&connect)));
     assert!(site.run(&format!("alerts {urls}")).starts_with(&alerts_before));
-    site.run(&format!("verify {urls}"));
+    assert_eq!(first_end(check()), first_checked, "it went on from a discarded history");
 }

@@ -101,6 +101,17 @@ fn route_alerts_survive_a_failover_and_verify() {
         assert!(summary.contains(&format!("\n{count} {words}")), "{summary}");
     }
 
+    let detour = alerts.lines().find(|line| line.contains("route.started")).unwrap();
+    let coordinator = status(&connect).coordinator;
+    let living =
+        status(&connect).nodes.into_iter().find(|it| it.address == coordinator).unwrap().url;
+    for lie in
+        [detour.replace(r#""reason":"detour""#, r#""reason":"halt""#), format!("{detour},{detour}")]
+    {
+        let liar = crate::verify::proxy(&runtime, &living, "/v1/alerts", detour, &lie);
+        site.refuse(&format!("verify --url {liar}"), "the first difference");
+    }
+
     // The second run starts in mid-trip, with nothing but what the first has saved.
     let [before_halt, until] = [halted - 3, last].map(|slice| rfc3339(settings.end_of(slice)));
     site.run(&format!("verify {url} --starting-points points --until {before_halt}"));

@@ -1,14 +1,18 @@
 //! `convoy verify` on a real cluster, directly and through a proxy that tells lies.
 
+use std::sync::Arc;
+
 use axum::extract::Request;
-use convoy_client::ConnectArgs;
+use convoy_client::{ConnectArgs, Method};
 use convoy_core::time::rfc3339;
+use convoy_service::Order;
 use tokio::runtime::Runtime;
+use tokio::sync::OnceCell;
 
 use crate::support::{Site, eventually, status};
 
 /// Serves a node's answers with one piece of text replaced in those from one path.
-fn proxy(runtime: &Runtime, node: &str, path: &'static str, truth: &str, lie: &str) -> String {
+pub fn proxy(runtime: &Runtime, node: &str, path: &'static str, truth: &str, lie: &str) -> String {
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let [node, truth, lie] = [node, truth, lie].map(String::from);
     let forward = move |request: Request| async move {
@@ -99,6 +103,10 @@ fn settings_change_in_a_running_cluster_and_every_check_follows() {
     assert!(site.run(&format!("alerts --warnings --url {url}")).starts_with(&scanned));
     assert_eq!(site.run(&format!("reference {file} --settings status.json")), scanned);
     assert_ne!(site.run(&format!("scan {file} --duration-ms 80000")), scanned);
+    let warning = scanned.lines().find(|line| line.contains("group.forming")).unwrap();
+    let (runtime, lie) = (Runtime::new().unwrap(), warning.replace("\"lat\":", "\"lat\":1"));
+    let liar = proxy(&runtime, &url, "/v1/alerts", warning, &lie);
+    site.refuse(&format!("verify --url {liar} --until {until}"), "the first difference");
 
     let groups = site.run(&format!("alerts --groups --url {url}"));
     let ids = |slice| {
@@ -108,4 +116,32 @@ fn settings_change_in_a_running_cluster_and_every_check_follows() {
     };
     let kept = ids(from + 5).filter(|id| ids(from - 1).any(|old| old == *id)).count();
     assert!(2 * kept > ids(from - 1).count(), "only {kept} groups have kept their IDs");
+}
+
+#[test]
+fn an_erasure_during_the_check_is_no_difference() {
+    let site = Site::new();
+    let url = site.up("--nodes 1 --clock-speed 25 --duration-ms 30000").remove(0).url;
+    site.run(&format!("sim --url {url} --vehicles 300 --duration-s 150"));
+    let started = || site.run(&format!("alerts --url {url} --type group.started"));
+    eventually("a group starts", || !started().is_empty());
+    let event: serde_json::Value = started().lines().next().unwrap().parse().unwrap();
+    let order = Order::Erase { vehicle: event["vehicles"][0].as_str().unwrap().into() };
+
+    let runtime = Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let eraser = format!("http://{}", listener.local_addr().unwrap());
+    let client = ConnectArgs::of_urls([url]).connect().unwrap();
+    let erased = Arc::new(OnceCell::new());
+    let forward = move |request: Request| async move {
+        if request.uri().path() == "/v1/export" {
+            erased.get_or_init(async || client.order(&order).await.unwrap()).await;
+        }
+        let answer = client.request(Method::GET, &request.uri().to_string(), |it| it).await;
+        answer.unwrap().bytes().await.unwrap()
+    };
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(forward)).into_future());
+    let said = site.command(&format!("verify --url {eraser}")).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("erased during the check") && !said.contains("difference"), "{said}");
 }
