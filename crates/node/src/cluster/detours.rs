@@ -141,7 +141,8 @@ async fn look(node: &Node, peer: &str, round: usize) -> Way {
     let is_prompt = early.is_err()
         && timeout_at(asked + 2 * round_trip + silence, direct).await.is_ok_and(|it| it.is_ok());
     match detour {
-        Some(detour) if !is_prompt => Way::Round(detour),
+        // A node that is slow itself finds only ways that were prompt by chance.
+        Some(detour) if !is_prompt && !node.peers.is_slow() => Way::Round(detour),
         None if !is_prompt && node.peers.stands_out(peer, asked.elapsed()) => Way::Lagging,
         _ => Way::Direct,
     }
