@@ -29,7 +29,7 @@ node with which it shared no log, so it ceased to count as slow and took back it
 messages, and must go the same way as they do.
 
 A machine with 900 ms of jitter on all its links found detours too, whenever one pulse was lucky. Its calls in flight were then given up, the coordinator blamed the healthy peer that they
-were for, and the next attempt used the slow machine in that one's place: 4.0 s on seed 228. A node that is slow itself now looks for none.
+were for, and the next attempt used the slow machine in that one's place: 4.0 s on seed 228. A node that is slow itself now takes none.
 
 We did not make the logs ignore a congested link. That would make it look like a cut, which is well tested, but a log whose third copy is down would lose its majority.
 Instead a copy that hears its leader over a bad link says that it is not in step, and leaves the feed to others.

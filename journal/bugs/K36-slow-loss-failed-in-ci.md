@@ -21,6 +21,6 @@ simulation showed on seeds 81, 201 and 417 of its slow machines. That this was t
 
 **Cost.** Some calls are served twice, which all must bear anyway.
 
-**What remains.** On 576 seeds of `a_slow_machine_costs_about_what_a_dead_one_does`, SLOWSEEDS. That is far within the promised 10 s, and past that test's own 3 s.
+**What remains.** Of 576 seeds of `a_slow_machine_costs_about_what_a_dead_one_does`, three still failed. One was [a fault of the detours](../detours.md#what-failed). Seeds 417 and 503 take 3.4 and 3.2 s for an alert; the first waits for the store stage of a slow machine. That is far within the promised 10 s, and past that test's own 3 s.
 
 **The refused work** changed stored formats without a cluster version, and rewrote the fixture of 0.4.0. We started again from 0.4.0 and carried over its bug fixes. The rest is [kept as a patch](../experiments/after-0.4.0.patch).
