@@ -3,7 +3,8 @@
 Each entry records a design decision: the problem, the options that were tried, their figures, and what failed. An entry
 describes the code as it was when the entry was written, so its names and figures may be out of date. The
 [manual](../README.md#documentation) describes today's product. [experiments/](experiments/) holds the patches and scripts
-of designs that lost, and the entries link to them.
+of designs that lost, and the entries link to them. [bugs/](bugs/) has a file for each bug that was known in 0.4.0 or found since: its state, who
+found it, its cause, the fix and what that cost.
 
 ## Groups
 
@@ -25,6 +26,7 @@ of designs that lost, and the entries link to them.
 | entry | subject |
 |---|---|
 | [route-road-model](route-road-model.md) | Today's model, which learns roads from the whole fleet. |
+| [route-rules-2](route-rules-2.md) | Changing the route rules in a running cluster, and what the second rules gained and lost. |
 | [route-model](route-model.md) | The first model, of places and routes. **Replaced** by route-road-model. |
 | [route-borrowing](route-borrowing.md) | Using the trips that pass a place. **Replaced** by route-road-model. |
 | [route-young-model](route-young-model.md) | False alerts in a model's first hours. **Replaced** by route-road-model. |
@@ -43,6 +45,7 @@ of designs that lost, and the entries link to them.
 | [hedging](hedging.md) | Starting a second attempt before a silent node is known to be dead. |
 | [uneven-machines](uneven-machines.md) | Giving less work to nodes that are slower, or have just come back. |
 | [slow-machines](slow-machines.md) | One measure of lag, which takes a slow node's leads and work away. |
+| [detours](detours.md) | Taking calls round a link that is cut or congested. |
 | [annexes](annexes.md) | Spreading a large cluster's group events over several logs. |
 | [large-slices](large-slices.md) | Slices of any size, and readers that stop reading. |
 
@@ -57,6 +60,7 @@ of designs that lost, and the entries link to them.
 | [packed-entries](packed-entries.md) | Making a fix smaller in the log, and cheaper to store on followers. |
 | [restart-recovery](restart-recovery.md) | Why an empty or rolled-back disk cannot lose a write. |
 | [placement](placement.md) | Founding a cluster, and choosing where copies go. |
+| [one-timeline](one-timeline.md) | Why a seed, a restore or an old disk cannot start a second history, and where a node cannot know. |
 | [moving-a-copy-back](moving-a-copy-back.md) | A loss of data when a copy moved away and back, and its fix. |
 | [clocks](clocks.md) | Whose clock closes a slice, and what a wrong clock may cost. |
 | [archive-format](archive-format.md) | Compressing saved fixes. |
@@ -76,6 +80,7 @@ of designs that lost, and the entries link to them.
 | [parsing](parsing.md) | One reader for files, bodies and trackers. |
 | [misread-input](misread-input.md) | Files and requests that were misread in silence. |
 | [mqtt-bridge](mqtt-bridge.md) | Running several MQTT bridges. |
+| [choosing-a-node](choosing-a-node.md) | One way for every client to get past a node that does not answer. |
 
 ## Dispatch
 
@@ -86,6 +91,9 @@ of designs that lost, and the entries link to them.
 | [dispatch-mutes-and-webhooks](dispatch-mutes-and-webhooks.md) | Mutes that hold an alert back, and webhooks without a queue. |
 | [ledgers](ledgers.md) | Keeping dispatchers' actions for as long as alerts. |
 | [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
+| [standing-groups](standing-groups.md) | Judging a standing group again when its members or its place change. |
+| [whole-lives](whole-lives.md) | Deciding an incident's state from its whole life, the same on every node. |
+| [webhooks-judge-the-past](webhooks-judge-the-past.md) | Making what a webhook is sent independent of its lag. |
 
 ## Operation
 
