@@ -20,4 +20,4 @@ We found the opposite mistake in orders: one that timed out was sent again to th
 **Tests.** `client/tests/choosing.rs`, and `a_fix_that_must_wait_holds_up_no_other_and_is_not_acknowledged` for the bridge's use of the sender. The example has only the script.
 
 **Cost.** A read that takes over a second may be worked on by three nodes. An export whose first batch takes over 3 s may be entered in the log of changes more than once.
-An order that gets no answer now fails. An export whose node stops in mid-stream still fails, after 90 s, since it cannot resume.
+An order that gets no answer now fails. An export cannot resume, so a node that is paused in mid-stream still costs 90 s. A file is then begun again on another node, and a stream fails.

@@ -19,6 +19,11 @@ use crate::process::StopSignals;
 use crate::whole_file;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+const ATTEMPTS_MAX: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the export is not whole; run it again")]
+struct BrokeOff;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -79,8 +84,21 @@ async fn export_whole(client: &Client, window: Range<Millis>, args: &Args) -> Re
         let mode = earlier.permissions().mode() | 0o600;
         File::create(&unfinished)?.set_permissions(Permissions::from_mode(mode))?;
     }
+    // An export cannot resume, but unlike a stream, a file can be begun again.
+    let on_some_node = async {
+        for _ in 1..client.node_count().min(ATTEMPTS_MAX) {
+            match export(client, window.clone(), &unfinished, args).await {
+                Err(error) if error.is::<BrokeOff>() => {
+                    eprintln!("{}; starting again", error.root_cause())
+                }
+                exported => return exported,
+            }
+            client.move_on();
+        }
+        export(client, window, &unfinished, args).await
+    };
     tokio::select! {
-        exported = export(client, window, &unfinished, args) => exported?,
+        exported = on_some_node => exported?,
         () = signals.next() => anyhow::bail!("interrupted"),
     }
     whole_file::put_in_place(&unfinished, &file).with_context(unwritable)
@@ -102,9 +120,7 @@ async fn export(client: &Client, window: Range<Millis>, path: &Path, args: &Args
     let mut batches = client.export_of(args.vehicle.as_deref(), window.start, window.end).await?;
     let mut writer = Writer::create(path, args.format, Columns::ALL)?;
     let (mut count, mut reported) = (0, Instant::now());
-    while let Some(batch) =
-        batches.try_next().await.context("the export is not whole; run it again")?
-    {
+    while let Some(batch) = batches.try_next().await.context(BrokeOff)? {
         writer.write(&batch)?;
         count += batch.fixes.len();
         if reported.elapsed() >= PROGRESS_EVERY {

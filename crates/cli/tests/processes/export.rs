@@ -94,3 +94,11 @@ fn an_export_whose_reader_has_gone_fails() {
     assert!(!ended.status.success());
     assert!(String::from_utf8(ended.stderr).unwrap().contains("its reader has gone"));
 }
+
+#[test]
+fn a_file_is_begun_again_on_another_node_when_its_export_breaks_off() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    let urls = [false, true].map(|is_whole| exporting(&runtime, is_whole)).join(",");
+    site.run(&format!("export --url {urls} -o all.jsonl"));
+    assert_eq!(site.read("all.jsonl").lines().count(), 1);
+}
