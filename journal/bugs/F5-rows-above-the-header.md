@@ -27,5 +27,5 @@ require of both a body and a file that read plus refused is at least what was se
 **What failed.** The first rule took a line for a row only if it was as wide as the header. The property test found a header that a
 stray quote had widened, under which no line was.
 
-**What is left.** Line ends inside a quoted ID of up to 128 bytes are always taken as part of the ID, because an export must read
-back. A record of nothing but delimiters is a blank line, as spreadsheets write them, and has no index.
+**What is left.** F115 and F118 corrected the test for a row, and F115 says what it still lets by.
+A record of nothing but delimiters is a blank line, as spreadsheets write them, and has no index.

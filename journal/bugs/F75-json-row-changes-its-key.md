@@ -26,3 +26,5 @@ parsed twice.
 key that it has. Remembering keys between requests would make a row's fate depend on the node and on its last restart.
 `--vehicle-column`, or `?vehicle_column=`, closes that gap.
 The test `a_message_keeps_to_the_vehicle_key_of_those_before_it` in `bridge/src/payload.rs` shows it, and is expected to fail.
+
+**Since then.** That choice let one odd row cost all the others. F116 replaced it, and says what that gave up.

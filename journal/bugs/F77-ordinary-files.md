@@ -27,3 +27,5 @@ files with two of them and a full timestamp would have become ambiguous.
 
 **What is left.** A second header is known only by its names for lat and lon. A time of day as six digits, with no date column of a
 known name, is still Unix seconds.
+
+**Since then.** F117 and F119 replaced the rule for a second header.

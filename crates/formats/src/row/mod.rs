@@ -106,7 +106,7 @@ impl<'a> Fields<'a> {
         }
     }
 
-    fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
+    pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
         let Some(date) = self.get(Field::Date) else { return instant(Field::Time, text, options) };
         time::parse_on(date, text, options)

@@ -221,14 +221,6 @@ impl Mapping {
         Self { columns, rivals, speed_unit, is_plain }
     }
 
-    /// Whether these are names of columns, among them a latitude's and a longitude's.
-    pub fn names_a_point(names: &[impl AsRef<str>], options: &ReadOptions) -> bool {
-        [Field::Lat, Field::Lon].into_iter().all(|field| {
-            let mut names = names.iter().map(AsRef::as_ref);
-            names.any(|name| field.fit(name, options).is_some())
-        })
-    }
-
     #[inline]
     pub fn column(&self, field: Field) -> Option<usize> {
         self.columns[field as usize]

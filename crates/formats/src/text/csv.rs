@@ -4,11 +4,12 @@ use std::borrow::Cow;
 
 use convoy_core::VEHICLE_BYTES_MAX;
 
+use super::later_header::{Header, Line};
 use super::plain::PlainRows;
 use super::record::{self, Record};
 use super::{ROW_BYTES_MAX, split_line, whole_lines};
 use crate::refusal::Cause;
-use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id, simplify};
+use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -24,6 +25,8 @@ pub(crate) struct Layout {
     /// The length of the header and of everything above it.
     pub header_bytes: usize,
     header_lines: usize,
+    /// The fields of the first line under the header that is not blank.
+    next_line: Vec<String>,
 }
 
 impl Layout {
@@ -41,16 +44,21 @@ impl Layout {
                 if !record::take(&mut after, delimiter, None, &mut record) {
                     continue;
                 }
-                let names = record.iter();
-                let names: Vec<_> =
-                    names.map(|name| String::from_utf8_lossy(name).into()).collect();
+                let names = texts(&record);
                 let mapping = Mapping::new(&names, options, with_received);
                 let score = (mapping.required_found(), names.len());
                 if best.as_ref().is_none_or(|b| score > (b.mapping.required_found(), b.names.len()))
                 {
                     let header_bytes = text.len() - after.len();
                     let header_lines = lines(&text[..header_bytes]).count();
-                    best = Some(Self { delimiter, names, mapping, header_bytes, header_lines });
+                    best = Some(Self {
+                        delimiter,
+                        names,
+                        mapping,
+                        header_bytes,
+                        header_lines,
+                        next_line: vec![],
+                    });
                 }
                 if score.0 == Field::REQUIRED.len() {
                     break 'lines;
@@ -58,13 +66,16 @@ impl Layout {
             }
             rest = split_line(rest).1;
         }
-        let layout = best.ok_or_else(|| Error::unreadable("no CSV header was found"))?;
+        let mut layout = best.ok_or_else(|| Error::unreadable("no CSV header was found"))?;
         if layout.mapping.required_found() > 0 && layout.names.iter().any(|it| it.contains('\0')) {
             return Err(Error::unreadable(
                 "the header has zero bytes, as UTF-16 without a byte order mark has; save it as UTF-8",
             ));
         }
         layout.mapping.check(&layout.names, options).map_err(Error::Unreadable)?;
+        let mut below = text[layout.header_bytes..].trim_ascii_start();
+        record::take(&mut below, layout.delimiter, Some(layout.names.len()), &mut record);
+        layout.next_line = texts(&record);
         Ok(layout)
     }
 
@@ -84,7 +95,7 @@ impl Layout {
         rows
     }
 
-    /// Whether a line, with its quotes taken for text, has two of time, lat and lon in their columns.
+    /// Whether a line, with stray quotes taken for text, has two of time, lat and lon in their columns.
     fn is_row(&self, line: &[u8]) -> bool {
         let cells: Vec<_> = cells(line, self.delimiter).collect();
         let cell = |field| self.mapping.column(field).and_then(|at| cells.get(at));
@@ -93,16 +104,32 @@ impl Layout {
         u8::from(has_time) + u8::from(has_lat) + u8::from(has_lon) >= 2
     }
 
-    /// Whether a record of several lines could as well be several rows. An ID may hold anything,
-    /// since an export must read back.
-    fn encloses_rows(&self, record: &Record, source: &[u8]) -> bool {
-        let vehicle = self.mapping.column(Field::Vehicle);
-        let has_line_end = |(at, field): (usize, &Cow<[u8]>)| {
-            (Some(at) != vehicle || field.len() > VEHICLE_BYTES_MAX)
-                && memchr::memchr2(b'\n', b'\r', field).is_some()
+    /// The width of a line that has a readable time, and a number or nothing for lat and lon.
+    fn width_as_row(&self, line: &[u8], options: &ReadOptions) -> Option<usize> {
+        let cells: Vec<_> = cells(line, self.delimiter).collect();
+        let fields = Fields::pick(&self.mapping, |at| cells.get(at).copied().unwrap_or_default());
+        let fits = |field| {
+            self.mapping.column(field) < Some(cells.len())
+                && fields.get(field).as_ref().is_none_or(is_number)
         };
+        (fits(Field::Lat) && fits(Field::Lon) && fields.fix_time(options).is_ok())
+            .then_some(cells.len())
+    }
+
+    /// Whether a record of several lines is several rows if its quotes are stray. An ID may hold
+    /// rows, since an export must read back, unless its opening quote stands alone in its cell.
+    fn encloses_rows(&self, record: &Record, source: &[u8], options: &ReadOptions) -> bool {
+        let is_id = |at, field: &[u8]| {
+            Some(at) == self.mapping.column(Field::Vehicle)
+                && field.len() <= VEHICLE_BYTES_MAX
+                && field.first().is_none_or(|it| ![self.delimiter, b'\n', b'\r'].contains(it))
+        };
+        let has_line_end = |(at, field): (usize, &Cow<[u8]>)| {
+            !is_id(at, field) && memchr::memchr2(b'\n', b'\r', field).is_some()
+        };
+        let widths = lines(source).filter_map(|line| self.width_as_row(line, options));
         record.iter().enumerate().any(has_line_end)
-            && lines(source).filter(|line| self.is_row(line)).count() > 1
+            && widths.skip(1).any(|width| width >= self.names.len())
     }
 
     /// The delimiter is the first that cuts a line near the top into as many fields as are named.
@@ -127,6 +154,7 @@ impl Layout {
                         mapping,
                         header_bytes: 0,
                         header_lines: 0,
+                        next_line: vec![],
                     });
                 }
             }
@@ -187,7 +215,7 @@ impl Layout {
                 record::take(&mut text, self.delimiter, Some(self.names.len()), &mut record);
             let source = &start[..start.len() - text.len()];
             let length = lines(source).count();
-            if well_formed && length > 1 && self.encloses_rows(&record, source) {
+            if well_formed && length > 1 && self.encloses_rows(&record, source, options) {
                 for line in lines(source) {
                     if !line.trim_ascii().is_empty() {
                         rows.refuse(Cause::Enclosed.at(line));
@@ -224,30 +252,15 @@ impl Layout {
         if options.columns.is_some() || record.iter().filter(is_word).count() < 3 {
             return;
         }
-        let names: Vec<_> = record.iter().map(|name| String::from_utf8_lossy(name)).collect();
-        if !Mapping::names_a_point(&names, options) {
-            return;
-        }
-        let is_same = |(new, old): (&Cow<str>, &String)| simplify(new) == simplify(old);
-        let is_repeat_from = |start: usize| {
-            names.len() == start + self.names.len()
-                && names[start..].iter().zip(&self.names).skip(start.min(1)).all(is_same)
-        };
-        if is_repeat_from(0) {
-            rows.refused.pop();
-            return;
-        }
-        // After a file with no last line end, the first name is part of that file's last field.
-        let is_joined = is_repeat_from(self.names.len() - 1);
-        // A line that describes the columns in other words changes nothing.
-        let (old, new) =
-            (Mapping::new(&self.names, options, true), Mapping::new(&names, options, true));
-        let stays = |field| new.column(field).is_none_or(|at| old.column(field) == Some(at));
-        let is_alike = Field::ALL.into_iter().all(stays)
-            && (new.column(Field::Speed).is_none() || new.speed_unit == old.speed_unit);
-        if !is_joined && !is_alike {
-            rows.refused.pop();
-            rows.refuse(Cause::OtherHeader.at(source));
+        let header =
+            Header { names: &self.names, mapping: &self.mapping, next_line: &self.next_line };
+        match header.judge(&texts(record), options) {
+            Line::Harmless => {}
+            Line::Repeat => drop(rows.refused.pop()),
+            Line::OtherHeader => {
+                rows.refused.pop();
+                rows.refuse(Cause::OtherHeader.at(source));
+            }
         }
     }
 
@@ -291,9 +304,27 @@ pub(crate) fn has_lost_line_ends(text: &[u8]) -> bool {
     rest.is_empty() && !fields().take(1).any(is_number) && fields().skip(4).any(is_number)
 }
 
-/// A line's fields, if no quote holds a delimiter.
+fn texts(record: &Record) -> Vec<String> {
+    record.iter().map(|field| String::from_utf8_lossy(field).into()).collect()
+}
+
+/// A line's fields. A quote is text, unless it and the next stand at the two ends of a field.
 fn cells(line: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> {
-    line.split(move |&byte| byte == delimiter).map(unquoted)
+    let end = move |text: &[u8]| memchr::memchr(delimiter, text).unwrap_or(text.len());
+    let quoted_length = move |text: &[u8]| {
+        let spaces = text.iter().take_while(|&&byte| byte == b' ').count();
+        let length = spaces + 2 + memchr::memchr(b'"', text[spaces..].strip_prefix(b"\"")?)?;
+        let after = &text[length..];
+        after[..end(after)].trim_ascii().is_empty().then_some(length)
+    };
+    let mut rest = Some(line);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let skipped = quoted_length(text).unwrap_or(0);
+        let length = skipped + end(&text[skipped..]);
+        rest = text.get(length + 1..);
+        Some(unquoted(&text[..length]))
+    })
 }
 
 fn unquoted(field: &[u8]) -> &[u8] {

@@ -99,6 +99,7 @@ struct Shape<'a> {
     plain: Option<PlainObjects>,
     /// Why no row with these keys can be read.
     fault: Option<Fault>,
+    good_rows: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -108,7 +109,7 @@ pub(crate) enum Framing {
     Elements,
 }
 
-/// Reads rows under `keys`, or, if none are settled yet, under the best that they have.
+/// Reads rows under `keys`, which are first learned from the rows if they are not settled yet.
 pub(crate) fn parse(
     framing: Framing,
     text: &[u8],
@@ -123,6 +124,7 @@ pub(crate) fn parse(
             Framing::Lines => parser.lines(text, refused_max),
             Framing::Elements => parser.elements(text, refused_max),
         }
+        parser.keep_shapes(0);
         *keys = parser.keys;
         if keys.settle() {
             return parser.rows;
@@ -178,6 +180,13 @@ impl<'a> Parser<'a> {
         }
     }
 
+    /// Forgets all but the latest shapes, and tells `keys` of their rows.
+    fn keep_shapes(&mut self, count: usize) {
+        for shape in self.shapes.drain(count.min(self.shapes.len())..).rev() {
+            self.keys.count(shape.good_rows, &shape.keys, &shape.mapping, self.options);
+        }
+    }
+
     fn lines(&mut self, mut text: &'a [u8], refused_max: usize) {
         while !text.is_empty() && !self.rows.is_hopeless(refused_max) {
             if self.add_plain(&mut text, |byte| matches!(byte, b' ' | b'\t'), &[b"\n", b"\r\n"]) {
@@ -220,6 +229,7 @@ impl<'a> Parser<'a> {
                 && self.rows.batch.push(vehicle, &fix, received_ms).is_ok()
             {
                 (*text, self.rows.place) = (rest, self.rows.place + 1);
+                self.shapes[at].good_rows += 1;
                 return true;
             }
         }
@@ -245,18 +255,20 @@ impl<'a> Parser<'a> {
             return Err(Cause::TooLong.at(text));
         }
         self.object.reparse(text)?;
-        let Object { keys, values } = &self.object;
-        let shape = self.shapes.iter().position(|shape| shape.keys == *keys).unwrap_or_else(|| {
-            self.shapes.truncate(Self::SHAPES_MAX - 1);
-            let mapping = Mapping::new(keys, self.options, self.with_received);
-            let fault =
-                mapping.ambiguity(keys).or_else(|| self.keys.judge(keys, &mapping, self.options));
-            let plain = PlainObjects::new(keys, &mapping, self.options).filter(|_| fault.is_none());
-            self.shapes.insert(0, Shape { keys: keys.clone(), mapping, plain, fault });
+        let known = self.shapes.iter().position(|shape| shape.keys == self.object.keys);
+        let shape = known.unwrap_or_else(|| {
+            self.keep_shapes(Self::SHAPES_MAX - 1);
+            let keys = self.object.keys.clone();
+            let mapping = Mapping::new(&keys, self.options, self.with_received);
+            let fault = mapping.ambiguity(&keys).or_else(|| self.keys.judge(&keys, &mapping));
+            let plain =
+                PlainObjects::new(&keys, &mapping, self.options).filter(|_| fault.is_none());
+            self.shapes.insert(0, Shape { keys, mapping, plain, fault, good_rows: 0 });
             0
         });
         self.shapes[..=shape].rotate_right(1);
-        let Shape { mapping, fault, .. } = &self.shapes[0];
+        let (Shape { mapping, fault, good_rows, .. }, values) =
+            (&mut self.shapes[0], &self.object.values);
         if let Some(fault) = fault {
             return Err(fault.clone());
         }
@@ -270,7 +282,9 @@ impl<'a> Parser<'a> {
         if let Some(vehicle) = &self.options.vehicle {
             fields.set(Field::Vehicle, vehicle.as_bytes());
         }
+        let refused = self.rows.refused.len();
         self.rows.add(&fields, self.options, mapping.speed_unit);
+        *good_rows += usize::from(self.rows.refused.len() == refused);
         Ok(())
     }
 }

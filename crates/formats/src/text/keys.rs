@@ -1,64 +1,86 @@
-//! Which keys give JSON rows their vehicle and their time.
+//! Which keys may give JSON rows their vehicle and their time.
 //!
 //! Many writers leave out a key whose value is empty. The next best key, such as `trip_id`, must
-//! not stand in for it, so the choice is made for all rows together, as a header makes it.
+//! not stand in for it. But sources may be mixed, and an odd row may have a key too many. So a key
+//! is barred only if at least half of the good rows that have it have a better one beside it.
+
+use std::collections::BTreeMap;
 
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
 use crate::row::{Chosen, Field, Mapping, VAGUE, simplify};
 
+const FIELDS: [Field; 2] = [Field::Vehicle, Field::Time];
+
+/// How many good rows were read from a key, and how many had a better one beside it.
+#[derive(Clone, Copy, Default)]
+struct Uses {
+    taken: usize,
+    passed_over: usize,
+}
+
+impl Uses {
+    fn is_barred(self) -> bool {
+        self.passed_over >= self.taken
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Keys {
-    /// The best key seen for the vehicle and for the time: its rank and its plain name.
-    best: [Option<(usize, String)>; 2],
-    /// The keys of the first row with the best key for the vehicle.
+    /// By plain name, for the vehicle and for the time.
+    uses: [BTreeMap<String, Uses>; 2],
+    /// The keys of the most good rows, or else of the first row.
     pub chosen: Option<Chosen>,
+    chosen_rows: usize,
     is_settled: bool,
-    /// Rows have been read under different keys.
-    is_mixed: bool,
 }
 
 impl Keys {
-    /// Learns from a row's keys, or, once settled, says why such a row must be refused.
-    pub fn judge(
+    /// Why a row with these keys must be refused. Until the keys are settled, none is.
+    pub fn judge(&mut self, keys: &[impl AsRef<str>], mapping: &Mapping) -> Option<Fault> {
+        self.chosen.get_or_insert_with(|| mapping.chosen(keys));
+        FIELDS.into_iter().zip(&self.uses).filter(|_| self.is_settled).find_map(|(field, uses)| {
+            let key = keys[mapping.column(field)?].as_ref();
+            uses.get(&simplify(key))?.is_barred().then(|| Cause::OtherKey(field).at(key.as_bytes()))
+        })
+    }
+
+    /// Learns that so many rows with these keys were good.
+    pub fn count(
         &mut self,
+        rows: usize,
         keys: &[impl AsRef<str>],
         mapping: &Mapping,
         options: &ReadOptions,
-    ) -> Option<Fault> {
-        self.chosen.get_or_insert_with(|| mapping.chosen(keys));
-        let mut needed = Field::REQUIRED.into_iter().skip(usize::from(options.vehicle.is_some()));
-        if needed.any(|field| mapping.column(field).is_none()) {
-            return None;
+    ) {
+        if rows > self.chosen_rows {
+            (self.chosen, self.chosen_rows) = (Some(mapping.chosen(keys)), rows);
         }
-        for (field, best) in [Field::Vehicle, Field::Time].into_iter().zip(&mut self.best) {
-            if field == Field::Vehicle && options.vehicle.is_some() {
-                continue;
-            }
-            let key = keys[mapping.column(field)?].as_ref();
-            let (rank, plain) = (field.fit(key, options).unwrap_or(usize::MAX), simplify(key));
-            let differs = best.as_ref().is_some_and(|(_, name)| *name != plain);
+        if rows == 0 || self.is_settled {
+            return;
+        }
+        for (field, uses) in FIELDS.into_iter().zip(&mut self.uses) {
             // Every clear name for a time means the same time. Two IDs never do.
-            if self.is_settled && differs && (field == Field::Vehicle || rank >= VAGUE) {
-                return Some(Cause::OtherKey(field).at(key.as_bytes()));
-            }
-            if !self.is_settled {
-                self.is_mixed |= differs;
-                if best.as_ref().is_none_or(|(best, _)| rank < *best) {
-                    *best = Some((rank, plain));
-                    if field == Field::Vehicle {
-                        self.chosen = Some(mapping.chosen(keys));
-                    }
+            let is_in_doubt = |rank| match field {
+                Field::Vehicle => options.vehicle.is_none(),
+                _ => rank >= VAGUE,
+            };
+            for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
+                if field.fit(key, options).is_some_and(is_in_doubt) {
+                    let Uses { taken, passed_over } = uses.entry(simplify(key)).or_default();
+                    *(if mapping.column(field) == Some(at) { taken } else { passed_over }) += rows;
                 }
             }
         }
-        None
     }
 
-    /// Ends the learning, if there was a row to learn from. It says whether the rows that were
-    /// read meanwhile can stand.
+    /// Ends the learning, if there was a good row to learn from. It says whether the rows that
+    /// were read meanwhile can stand.
     pub fn settle(&mut self) -> bool {
-        self.is_settled = self.best.iter().any(Option::is_some);
-        !std::mem::take(&mut self.is_mixed)
+        if self.is_settled {
+            return true;
+        }
+        self.is_settled = std::mem::take(&mut self.chosen_rows) > 0;
+        !self.uses.iter().flat_map(BTreeMap::values).any(|uses| uses.taken > 0 && uses.is_barred())
     }
 }

@@ -144,11 +144,82 @@ fn joined_files_must_have_the_same_columns() {
     };
     assert_eq!(joined("\n", "\u{feff}Vehicle,Time,Lat,Lon,Note"), [Ok((2, 0)), Ok((2, 0))]);
     assert_eq!(joined("", HEADER), [Ok((1, 1)), Ok((1, 1))]);
-    let described = joined("\n", "Name of truck,Timestamp,Latitude,Longitude,Remarks");
-    assert_eq!(described, [Ok((2, 1)), Ok((2, 1))]);
+    let synonyms = joined("\n", "Vehicle ID,Timestamp,Latitude,Longitude,Heading");
+    assert_eq!(synonyms, [Ok((2, 1)), Ok((2, 1))]);
     for header in ["vehicle,time,lon,lat,note", "id,time,lon,lat", "n,vehicle,time,lat,lon,note"] {
         for count in [joined("\n", header), joined("", header)].concat() {
             assert!(count.unwrap_err().contains("second header"), "{header}");
         }
     }
+}
+
+#[test]
+fn a_second_header_may_put_nothing_else_in_a_column_that_is_read() {
+    for header in [
+        "driver,time,lat,lon,speed",
+        "trip_id,time,lat,lon,speed",
+        "vehicle,time,lat,lon,battery",
+        "vehicle,time,lat,lon,speed_kmh",
+        "Wagen,Zeit,lon,lat,speed",
+    ] {
+        let text =
+            format!("vehicle,time,lat,lon,speed\n{}\n{header}\n{}\n", line(0, "1"), line(1, "1"));
+        for count in counts(BodyFormat::Csv, &text) {
+            assert!(count.unwrap_err().contains("second header"), "{header}");
+        }
+    }
+    for header in ["vehicle,time,lon,lat,note", "note,time,lat,lon,registration"] {
+        let text = format!("{HEADER}\n{header}\n{}\n", line(0, "x"));
+        assert!(counts(BodyFormat::Csv, &text).iter().all(Result::is_err), "{header}");
+    }
+}
+
+#[test]
+fn labels_under_the_header_cost_no_row() {
+    for (last, labels) in [
+        ("speed", "Vehicle ID,Timestamp,Latitude,Longitude,Speed (km/h)"),
+        ("hdg", "Vehicle ID,Timestamp,Latitude,Longitude,Heading"),
+        ("note", "Name of truck,Timestamp,Latitude,Longitude,Remarks"),
+        ("trip", "Registration,Seen at,Latitude,Longitude,Trip"),
+    ] {
+        let file = format!("vehicle,time,lat,lon,{last}\n{labels}\n{}\n", line(0, "3"));
+        assert_eq!(counts(BodyFormat::Csv, &file.repeat(2)), [Ok((2, 2)), Ok((2, 2))], "{labels}");
+    }
+}
+
+#[test]
+fn a_bad_row_with_words_for_lat_and_lon_is_no_header() {
+    for bad in ["b,1780315200,,,LAT,LNG", "truck,1780315200,,,LAT,LNG", "b,,,,LAT,LNG"] {
+        let text = format!("{HEADER},fuel\n{0}\n{bad}\n{0}\n", line(0, "GER,diesel"));
+        assert_eq!(counts(BodyFormat::Csv, &text), [Ok((2, 1)), Ok((2, 1))], "{bad}");
+    }
+}
+
+#[test]
+fn an_address_of_two_lines_is_one_row_whatever_follows_it() {
+    for (names, rest) in [
+        (",speed,heading", "\"Hauptstr. 5\nBerlin\",12.5,90"),
+        (",speed,heading,satellites", "\"Hauptstr. 5\nBerlin\",12,45,7"),
+        ("", "\"Depot\nUnit 4, 12 High St, 10115, Berlin, Germany\""),
+    ] {
+        let text = format!("{HEADER}{names}\n{}\n", line(0, rest));
+        assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 0)), Ok((1, 0))], "{rest}");
+    }
+}
+
+#[test]
+fn rows_with_quoted_decimal_commas_are_counted() {
+    let row = r#"a,2026-06-01T12:00:00Z,"52,11","13,41","#;
+    for text in
+        [format!("{row}\n{row}\n{HEADER}\n{row}\n"), format!("{HEADER}\n{row}\"\n{row}\"\n{row}\n")]
+    {
+        assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 2)), Ok((1, 2))], "{text}");
+    }
+}
+
+#[test]
+fn ditto_marks_for_the_vehicle_are_counted() {
+    let rest = ",1780315200,52.5,13.4,\n";
+    let text = format!("{HEADER}\na{rest}\"{rest}\"{rest}");
+    assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 2)), Ok((1, 2))]);
 }

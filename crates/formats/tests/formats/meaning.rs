@@ -57,12 +57,9 @@ fn no_key_stands_in_for_one_that_a_row_leaves_out() {
     let whole = r#""vehicle_id":"a","trip_id":"t","gps_time":1780315200,"ts":1780315209"#;
     for (short, field) in [
         (r#""trip_id":"t","gps_time":1780315200,"ts":1780315209"#, "vehicle"),
-        (r#""device_id":"d","gps_time":1780315200"#, "vehicle"),
         (r#""vehicle_id":"b","ts":1780315209"#, "time"),
     ] {
-        let mut orders = vec![[whole, short, short, whole]];
-        orders.extend((!short.contains("device")).then_some([short, short, whole, whole]));
-        for rows in orders {
+        for rows in [[whole, short, short, whole], [short, short, whole, whole]] {
             let (vehicles, reasons) = objects(&rows);
             assert_eq!(vehicles, ["a", "a"]);
             assert_eq!(reasons.matches(&format!("gives other rows their {field}")).count(), 2);
@@ -74,10 +71,41 @@ fn no_key_stands_in_for_one_that_a_row_leaves_out() {
 #[test]
 fn the_vehicles_key_holds_through_a_long_file() {
     let row = |id| format!("{{{id}\"trip_id\":\"t\",\"time\":1780315200,\"lat\":1,\"lon\":2}}\n");
-    let text = row("") + &row("\"vehicle_id\":\"a\",") + &row("").repeat(30_000);
+    let text = row("") + &row("\"vehicle_id\":\"a\",").repeat(10_000) + &row("").repeat(30_000);
     let (rows, tally) = read(text, &ReadOptions::default()).unwrap();
-    assert_eq!((rows.len(), tally.refused()), (1, 30_001));
+    assert_eq!((rows.len(), tally.refused()), (10_000, 30_001));
     assert!(tally.to_string().contains("vehicle=\"vehicle_id\""));
+}
+
+#[test]
+fn an_odd_row_costs_no_other() {
+    let good = r#""device_id":"a","ts":1780315200"#;
+    for bad in [r#""vehicle":null"#, r#""vehicle":{"make":"MAN"}"#, r#""time":null"#] {
+        let bad = format!("{good},{bad}");
+        assert_eq!(objects(&[&bad, &bad, good]).0, ["a"], "{bad}");
+    }
+    for extra in [r#""vehicle":"Volvo FH""#, r#""timestamp":1780315200"#] {
+        assert_eq!(objects(&[&format!("{good},{extra}"), good, good]).1, "", "{extra}");
+    }
+}
+
+#[test]
+fn sources_with_different_keys_may_be_mixed() {
+    let rows = [
+        r#""vehicle":"a","timestamp":1780315200"#,
+        r#""device_id":"b","ts":1780315200"#,
+        r#""id":"c","tst":1780315200"#,
+    ];
+    assert_eq!(objects(&rows).0, ["a", "b", "c"]);
+}
+
+/// A known issue: such rows look just like good ones beside an odd row with a key too many.
+#[test]
+#[should_panic(expected = "saved under its trip")]
+fn no_key_stands_in_for_one_that_most_rows_leave_out() {
+    let short = r#""trip_id":"t","time":1780315200"#;
+    let vehicles = objects(&[&format!(r#""vehicle_id":"a",{short}"#), short, short]).0;
+    assert_eq!(vehicles, ["a"], "saved under its trip");
 }
 
 #[test]
