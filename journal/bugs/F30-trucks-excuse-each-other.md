@@ -1,6 +1,6 @@
 # F30: three trucks that were hijacked together excused each other
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), writing a customer's stories, with the script `customer/three-trucks-held-up.py`.
 
@@ -17,3 +17,5 @@ learned, two minutes after its alert or when it ends. No jam excuses a halt of a
 **Cost.** A real jam that catches only three or four vehicles now raises alerts. The input cannot tell it from a hold-up.
 
 **What remains.** Of a column that takes a detour or crawls, one is reported, and may excuse the others until they halt. That is what a closure looks like.
+
+**What remains** is [F140](F140-hijacked-a-minute-apart.md).

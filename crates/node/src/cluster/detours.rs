@@ -162,6 +162,8 @@ async fn find(node: &Node, peer: &str, round: usize) -> Option<(Detour, Duration
     let first = (node.id as usize).wrapping_add(round * GO_BETWEENS).checked_rem(ways.len())?;
     ways.rotate_left(first);
     ways.truncate(GO_BETWEENS);
+    // A detour makes two round trips, which between distant sites take longer than a silence.
+    let patience = node.config.silence + 2 * node.peers.nearest_and_lags().0;
     for ways in [Vec::from_iter(node.detour(peer)), ways] {
         let asked = Instant::now();
         let try_way = |way: Detour| {
@@ -171,7 +173,7 @@ async fn find(node: &Node, peer: &str, round: usize) -> Option<(Detour, Duration
         };
         if !ways.is_empty()
             && let Ok(Ok((way, _))) =
-                timeout(node.config.silence, select_ok(ways.into_iter().map(try_way))).await
+                timeout(patience, select_ok(ways.into_iter().map(try_way))).await
         {
             return Some((way, asked.elapsed()));
         }

@@ -213,7 +213,7 @@ impl Peers {
     }
 
     /// The round trip to the nearest peer, and the lags of all that answer.
-    fn nearest_and_lags(&self) -> (Duration, Vec<Duration>) {
+    pub(super) fn nearest_and_lags(&self) -> (Duration, Vec<Duration>) {
         let known = self.known.lock();
         let answering = known.values().filter(|peer| peer.round_trip.is_some());
         let lags = answering.filter_map(|peer| Some(peer.word.as_ref()?.vitals.lag));

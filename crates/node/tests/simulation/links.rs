@@ -146,3 +146,32 @@ fn fixes_that_are_stuck_with_a_slow_machine_go_to_its_successors() {
         assert_eq!(gateway.ingest("", probes(&cluster, 1)).await.verdicts, [Verdict::Saved; 24]);
     });
 }
+
+/// The way round takes two long round trips, and yet the coordinator is too near to count as slow.
+#[test]
+fn a_cut_between_distant_sites_is_gone_round() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 5).await;
+        let set = |cluster: &Cluster, one, others: &[usize], ms| {
+            let delay = Duration::from_millis(ms)..=Duration::from_millis(ms);
+            for (from, to) in links(cluster, one, others) {
+                let slowness = Slowness { delay: delay.clone(), ..Slowness::default() };
+                cluster.net.set_link_slowness(from, to, slowness);
+            }
+        };
+        (0..5).for_each(|one| set(&cluster, one, &Vec::from_iter(0..one), 48));
+        let (node, far) = (cluster.node(0).unwrap(), [3, 4]);
+        cluster.heal().await;
+        let coordinator = cluster.coordinator().unwrap();
+        set(&cluster, coordinator, &Vec::from_iter((0..3).filter(|it| *it != coordinator)), 108);
+        let lag = async {
+            sleep(LASTING - seconds(1.0)).await;
+            let published = node.health().published.unwrap();
+            cluster.charter().settings.closed_at(cluster.now_ms()) - published
+        };
+        let _clients = Clients::start(&cluster, seed);
+        let (lag, ()) = join(lag, cut(&cluster, coordinator, &far)).await;
+        // Five slices are 10 s, and there is less time for each than on a real clock.
+        assert!(lag < 8, "the alerts are {lag} slices behind");
+    });
+}
