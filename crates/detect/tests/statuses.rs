@@ -118,3 +118,21 @@ fn vehicles_keep_their_shards_for_ever() {
     let shards = ["a0", "truck-17", "ß"].map(|v| convoy_detect::shard_of(v.as_bytes(), 1024));
     assert_eq!(shards, [154, 848, 997]);
 }
+
+#[test]
+#[should_panic(expected = "an empty shard still holds")]
+fn a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets() {
+    let shard = &mut shard(Settings::default());
+    let mut batch = FixBatch::default();
+    for number in 0..50_000 {
+        batch.push(format!("v{number}").as_bytes(), &Fix::new(0, HERE)).unwrap();
+    }
+    shard.ingest(&batch, 0, |_, _, verdict| assert_eq!(verdict, Verdict::Saved));
+    let full = shard.memory_bytes();
+    shard.seal(60);
+    detect_until(shard, 61);
+    let restarted = Shard::load(&shard.capture().save()).unwrap();
+    assert_eq!(restarted.vehicles(), 0);
+    let empty = restarted.memory_bytes();
+    assert!(empty < full / 10, "an empty shard still holds {empty} of {full} bytes");
+}

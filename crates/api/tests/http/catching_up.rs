@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
-use convoy_core::{Ending, Event, GroupChange, GroupEvent, Kind, Slice};
+use convoy_api::{Access, ApiConfig};
+use convoy_core::{
+    Ending, Event, GroupChange, GroupEvent, Kind, Point, Slice, TripEvent, TripEventType,
+};
 use convoy_service::{SECOND_VERSION, VersionChange};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::fake::{FIRST, Node, started};
 use crate::zones::square;
@@ -52,7 +56,8 @@ async fn receiver(room: usize) -> (String, Arc<Mutex<Inbox>>) {
 
 /// The type, and the first vehicle.
 fn summary(message: &Value) -> String {
-    let [kind, vehicle] = [&message["type"], &message["data"]["vehicles"][0]].map(Value::as_str);
+    let vehicle = message["data"].get("vehicle").unwrap_or(&message["data"]["vehicles"][0]);
+    let [kind, vehicle] = [&message["type"], vehicle].map(Value::as_str);
     format!("{} {}", kind.unwrap(), vehicle.unwrap())
 }
 
@@ -352,4 +357,49 @@ async fn a_held_event_is_released_although_retention_has_deleted_it() {
     pager.catch_up().await;
     assert_eq!(pager.heard(), ["group.started old0"]);
     assert_eq!(pager.inbox.lock().taken[0].0, format!("fake_{FIRST}_0"));
+}
+
+#[test]
+#[should_panic(expected = "it was not sent (restarted: true)")]
+fn a_held_episode_that_retention_has_deleted_is_released_after_a_restart() {
+    for restarts in [false, true] {
+        let (first, second) = (Runtime::new().unwrap(), Runtime::new().unwrap());
+        let (url, inbox) = second.block_on(receiver(usize::MAX));
+        let mut node = first.block_on(open());
+        first.block_on(async {
+            let filter = json!({ "tags": ["watched"] });
+            let put = node.request(Method::PUT, "/v1/webhooks/pager");
+            json(put.json(&json!({ "url": url, "filter": filter })), 200).await;
+            let detour = TripEvent {
+                vehicle: "truck".into(),
+                event_type: TripEventType::RouteStarted,
+                since: FIRST,
+                reason: "detour".into(),
+                explanation: "1.4 km off".into(),
+                place: Point::from_degrees(0.0, 0.0),
+                origin: None,
+            };
+            node.step(vec![Event::Trip(detour)]).await;
+            node.step_to(4).await;
+            Endpoint { node: &node, name: "pager".into(), inbox: inbox.clone() }.catch_up().await;
+        });
+        node.fake.script.lock().retained_from = FIRST + 3;
+        if restarts {
+            drop(first);
+            let config = ApiConfig::new("node-0".into(), Access::Loopback);
+            node = second.block_on(Node::over(node.fake.clone(), config, None));
+        }
+        second.block_on(async {
+            let pager = Endpoint { node: &node, name: "pager".into(), inbox };
+            assert!(pager.heard().is_empty());
+            node.watch("truck", true).await;
+            node.step_to(7).await;
+            pager.catch_up().await;
+            assert_eq!(
+                pager.heard(),
+                ["route.started truck"],
+                "it was not sent (restarted: {restarts})"
+            );
+        });
+    }
 }

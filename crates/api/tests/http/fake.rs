@@ -88,6 +88,15 @@ impl Node {
         let script = Mutex::new(Script { retained_from: FIRST, ..Script::default() });
         let admission = Admission::new(Bounds { fixes_per_s_min: 10_000, fixes_max: 10_000 });
         let fake = Arc::new(Fake { script, admission, published: watch::Sender::new(FIRST - 1) });
+        Self::over(fake, config, tls).await
+    }
+
+    /// A new node of a cluster that may have run before.
+    pub async fn over(
+        fake: Arc<Fake>,
+        config: ApiConfig,
+        tls: Option<Arc<rustls::ServerConfig>>,
+    ) -> Self {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let scheme = if tls.is_some() { "https" } else { "http" };
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
