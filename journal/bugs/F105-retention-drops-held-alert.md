@@ -13,3 +13,5 @@ State: partly fixed
 **Test.** `a_held_event_is_released_although_retention_has_deleted_it`, in `api/tests/http/catching_up.rs`. Episodes have no test.
 
 **Cost.** Such a message has the present members, and an empty `from`.
+
+**Expected failure.** `a_held_episode_that_retention_has_deleted_is_released_after_a_restart`, in the same file. Its first half, with no restart, does get the episode.

@@ -18,3 +18,6 @@ since files of the last hour were among the lost. We did not strike such files o
 **Test.** `an_object_that_is_missing_or_damaged_is_lost_until_it_is_put_back` has the listing that finds an unread object, though not after a restore.
 
 **Cost.** None.
+
+**Expected failure.** `tests/known-bugs/cluster/F108-restore-lists-deleted-objects.py`. Ten seconds after the restore, a whole export gets a 409 for a file that
+retention had rightly deleted. The list and the search answered in that run, which had the fix of [B1](B1-lost-file-stops-the-list.md).

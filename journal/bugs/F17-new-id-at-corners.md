@@ -31,3 +31,5 @@ On the six SUMO sets, 8 finds the same share of groups as 3, in the same slices.
 **What remains, and what failed.** Lingering longer gains nothing. Our first version of the test had every tracker at exactly 30 s and a corner every 100 s, and gave 58 IDs for 30 convoys with 8 or 12.
 It gave 40 with no lateness at all. Each member's straight line between two fixes cuts the corner differently, by more than the slack allows, so the slice is wrong even when it is judged again.
 The group then needs 3 new minutes. Mending that needs another rule: a wider slack at turns, or forgiving a slice. Either changes the definition, and neither has been tried.
+
+**Expected failure.** `tests/known-bugs/scan/F17-slow-trackers-round-corners.py` gives 40 IDs for 30 convoys with no lateness, and 30 on a straight road.

@@ -22,3 +22,9 @@ same `memory`. Tags that 0.4.0 accepted are kept, so a cluster that is already o
 
 **Tried and failed.** Nothing was built and dropped. Keeping the words compressed in memory was considered: it would hold this
 script's padded words, but not long IDs or random text, so it needs the limit too.
+
+**The replacement was checked** by a second developer (a model), who wrote neither it nor the fix, and is as strict. It sends the same
+twenty files. The only refusal that it takes is a 409 that names memory, from the third file on. It adds that the count of tags must match
+the 200s, and that a position must be saved both before and after the restart, where either had been enough. On 0.4.0 it failed, with nodes of
+786 to 911 MiB that refused every position. With the fix it passed: 200,000 vehicles were taken, and the largest node had 368 MiB. Neither script
+asserts the nodes' size, and both pass if one node of the three saves.

@@ -13,3 +13,5 @@ State: partly fixed
 **Test.** That of F50.
 
 **What remains.** The slots are still never given back, and a folder in which a burst has already happened keeps them. Log entries name vehicles by slot, so every copy must shrink at the same entry. That needs a cluster version, and has not been tried.
+
+**Expected failure.** `a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets` in `detect/tests/statuses.rs` forgets 50,000 vehicles, saves the shard and loads it.
