@@ -16,14 +16,15 @@ use super::RETRY_GAP;
 use super::assessment::Assessment;
 use super::case::Case;
 use super::round::{EVIDENCE_TIME_MAX, latest_window};
-use super::silence::{Lookout, OPEN_MS_MAX};
+use super::silence::{Handover, Lookout, OPEN_MS_MAX};
 use crate::board::Board;
 use crate::tags::Tags;
 use crate::{Dispatch, locate, store};
 
-/// From when a successor needs the fixes.
-const HANDOVER_KEY: &str = "lookout-from";
-/// The same, counted back from now, after a coordinator that left none.
+/// The two times of a [`Handover`].
+const NEEDED_KEY: &str = "lookout-from";
+const UNJUDGED_KEY: &str = "lookout-unjudged";
+/// How far back from now they lie, after a coordinator that left none.
 const UNKNOWN_MS: Millis = 240_000;
 /// How long a round waits for the archive. What comes later counts in the next.
 const ARCHIVE_WAIT: Duration = Duration::from_millis(500);
@@ -39,9 +40,12 @@ pub struct Sentry<'a> {
 impl<'a> Sentry<'a> {
     pub async fn load(dispatch: &'a Arc<Dispatch>) -> Result<Self> {
         let service = &*dispatch.service;
-        let handover = store::get(service, HANDOVER_KEY).await?;
-        let needed_ms = handover.map_or(service.now_ms() - UNKNOWN_MS, |it| it.value);
-        let (settings, lookout) = (service.charter()?.settings, Lookout::new(needed_ms));
+        let (needed, unjudged) =
+            tokio::try_join!(store::get(service, NEEDED_KEY), store::get(service, UNJUDGED_KEY))?;
+        let needed_ms = needed.map_or(service.now_ms() - UNKNOWN_MS, |it| it.value);
+        let unjudged_ms = unjudged.map_or(needed_ms, |it| it.value);
+        let lookout = Lookout::new(Handover { needed_ms, unjudged_ms });
+        let settings = service.charter()?.settings;
         Ok(Self { dispatch, settings, lookout: Arc::new(lookout.into()), reading: JoinSet::new() })
     }
 
@@ -122,7 +126,9 @@ impl<'a> Sentry<'a> {
 
     /// Call it once the silences of a slice are on record.
     pub async fn hand_over(&self, slice: Slice) -> Result<()> {
-        let needed_ms = self.work(move |lookout, settings| lookout.handover(settings, slice)).await;
-        self.dispatch.service.change_records(vec![store::put(HANDOVER_KEY, &needed_ms)]).await
+        let Handover { needed_ms, unjudged_ms } =
+            self.work(move |lookout, settings| lookout.handover(settings, slice)).await;
+        let both = vec![store::put(NEEDED_KEY, &needed_ms), store::put(UNJUDGED_KEY, &unjudged_ms)];
+        self.dispatch.service.change_records(both).await
     }
 }

@@ -16,7 +16,7 @@ const MOVING_KMH_MIN: f64 = 15.0;
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
-/// If more than this many go silent at once, and more than still report, the feed may have failed.
+/// If more than this many go silent on the move at once, and more than still report, the feed may have failed.
 const OUTAGE_VEHICLES_MIN: usize = 20;
 /// They then get this much longer to report again, and so many of the rest are raised after a slice.
 const OUTAGE_WAIT_MS: Millis = 300_000;
@@ -36,6 +36,10 @@ struct Watch {
 impl Watch {
     fn last_ms(&self) -> Option<Millis> {
         self.fixes.last().map(|fix| fix.time_ms)
+    }
+
+    fn was_moving(&self) -> bool {
+        Course::of(&self.fixes, Millis::MAX).is_some_and(|it| it.speed_kmh() >= MOVING_KMH_MIN)
     }
 
     /// Takes all its fixes of a span that begins at `from_ms` and is complete up to `read_ms`.
@@ -64,6 +68,15 @@ impl Watch {
     }
 }
 
+/// What a successor carries on from.
+#[derive(Clone, Copy, Default)]
+pub struct Handover {
+    /// From when it needs the fixes.
+    pub needed_ms: Millis,
+    /// The same, but for the vehicles that are held or behind. It tells when the last look was.
+    pub unjudged_ms: Millis,
+}
+
 pub struct Lookout {
     watches: HashMap<Vehicle, Watch>,
     /// From when the fixes of a vehicle that has no watch yet are needed, if not only the latest.
@@ -86,20 +99,16 @@ fn reach_ms(settings: &Settings) -> Millis {
 
 impl Lookout {
     /// One that carries on from another's [`Self::handover`].
-    pub fn new(needed_ms: Millis) -> Self {
-        Self {
-            watches: HashMap::new(),
-            needed_ms: Some(needed_ms),
-            unjudged_ms: needed_ms,
-            grace_ms: None,
-        }
+    pub fn new(Handover { needed_ms, unjudged_ms }: Handover) -> Self {
+        Self { watches: HashMap::new(), needed_ms: Some(needed_ms), unjudged_ms, grace_ms: None }
     }
 
-    /// From when a successor needs the fixes, if all silences up to a slice are on record.
-    pub fn handover(&self, settings: &Settings, slice: Slice) -> Millis {
+    /// It holds once all silences up to a slice are on record.
+    pub fn handover(&self, settings: &Settings, slice: Slice) -> Handover {
         let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
         let held = self.watches.values().filter(|it| it.is_held).map(|it| it.fixes[0].time_ms);
-        behind.chain(held).fold(self.unjudged_ms, Millis::min)
+        let needed_ms = behind.chain(held).fold(self.unjudged_ms, Millis::min);
+        Handover { needed_ms, unjudged_ms: self.unjudged_ms }
     }
 
     /// Follows these vehicles and no others. New ones are followed from `from_ms` on.
@@ -149,20 +158,26 @@ impl Lookout {
         for (vehicle, watch) in &mut self.watches {
             let is_silent = watch.last_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
             if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
-                silent.push((vehicle, watch));
+                watch.is_judged = !watch.was_moving();
+                silent.extend((!watch.is_judged).then_some((vehicle, watch)));
             }
         }
-        let (is_outage, mut found) = (is_outage(silent.len(), heard), Vec::new());
+        let (mut suspect, mut found) = (0, Vec::new());
         let overdue_ms = end_ms - settings.gap_ms_max - OUTAGE_WAIT_MS;
         silent.sort_unstable_by_key(|(vehicle, watch)| (watch.last_ms(), *vehicle));
-        for (vehicle, watch) in silent {
-            let course = Course::of(&watch.fixes, Millis::MAX);
-            let moved = course.is_some_and(|it| it.speed_kmh() >= MOVING_KMH_MIN);
-            let must_wait = watch.last_ms() >= Some(overdue_ms) || found.len() >= OUTAGE_RAISED_MAX;
-            watch.is_held = moved && must_wait && (is_outage || watch.is_held);
-            watch.is_judged = !watch.is_held;
-            if moved && watch.is_judged {
-                found.push(first_assessment(settings, slice, vehicle, &watch.fixes));
+        // A successor finds the silences of many slices in one look, but they did not begin at once.
+        let due = |it: &Watch| it.last_ms().map(|ms| settings.slice_of(ms + settings.gap_ms_max));
+        for at_once in silent.chunk_by_mut(|a, b| due(a.1) == due(b.1)) {
+            let is_outage = is_outage(suspect + at_once.len(), heard);
+            for (vehicle, watch) in at_once {
+                let is_suspect = is_outage || watch.is_held;
+                suspect += usize::from(is_suspect);
+                watch.is_held = is_suspect
+                    && (watch.last_ms() >= Some(overdue_ms) || found.len() >= OUTAGE_RAISED_MAX);
+                watch.is_judged = !watch.is_held;
+                if watch.is_judged {
+                    found.push(first_assessment(settings, slice, vehicle, &watch.fixes));
+                }
             }
         }
         found
@@ -234,10 +249,11 @@ mod tests {
             };
             vehicles.iter().cloned().zip(speeds_mps.iter().map(track)).collect()
         };
-        let (mut lookout, mut handover_ms, mut found) = (Lookout::new(0), 0, Vec::new());
+        let (mut handover, mut found) = (Handover::default(), Vec::new());
+        let mut lookout = Lookout::new(handover);
         for slice in (0..70).filter(|slice| !unseen.contains(slice)) {
             if slice == unseen.end {
-                lookout = Lookout::new(handover_ms);
+                lookout = Lookout::new(handover);
             }
             let (from_ms, end_ms) = (settings.start_of(slice - 5), settings.end_of(slice));
             lookout.watch(vehicles.iter(), from_ms);
@@ -248,9 +264,52 @@ mod tests {
             found.extend(
                 lookout.look(&settings, slice, end_ms).iter().map(|it| it.incident.to_string()),
             );
-            handover_ms = lookout.handover(&settings, slice);
+            handover = lookout.handover(&settings, slice);
         }
         found
+    }
+
+    /// Vehicles each have a speed, and report every 10 s until a time. Each slice has a new coordinator.
+    /// Returns the slice in which each silence is first found.
+    fn found_by_successors(vehicles: &[(f64, Slice)]) -> HashMap<Vehicle, Slice> {
+        let (settings, mut handover) = (Settings::default(), Handover::default());
+        let mut found = HashMap::new();
+        for slice in 0..70 {
+            let track = |(number, &(speed, last)): (usize, &(f64, Slice))| {
+                let place = |tens| Point::from_degrees(0.0, speed * 10.0 * tens as f64 / 111_195.0);
+                let fixes = (0..=last.min(slice + 1)).map(|it| Fix::new(it * 10_000, place(it)));
+                let needed = fixes.filter(|fix| fix.time_ms >= handover.needed_ms);
+                (format!("v{number}").into(), needed.collect())
+            };
+            let tracks: Tracks = vehicles.iter().enumerate().map(track).collect();
+            let (mut lookout, end_ms) = (Lookout::new(handover), settings.end_of(slice));
+            lookout.watch(tracks.keys(), end_ms);
+            lookout.take(&settings, &tracks, handover.needed_ms, end_ms);
+            for silence in lookout.look(&settings, slice, end_ms) {
+                found.entry(silence.incident.vehicle).or_insert(slice);
+            }
+            handover = lookout.handover(&settings, slice);
+        }
+        found
+    }
+
+    #[test]
+    fn parked_vehicles_are_no_failure_of_the_feed() {
+        let vehicles = [vec![(20.0, 10)], vec![(0.0, 10); 300]].concat();
+        assert_eq!(found_by_successors(&vehicles), [("v0".into(), 16)].into());
+    }
+
+    #[test]
+    fn a_successor_does_not_take_the_silences_of_many_slices_for_a_failure_of_the_feed() {
+        let vehicles = Vec::from_iter((0..100).map(|number| (20.0, 10 + number / 10)));
+        let due = (0..100).map(|number| (format!("v{number}").into(), 16 + number / 10));
+        assert_eq!(found_by_successors(&vehicles), due.collect());
+    }
+
+    #[test]
+    fn a_successor_does_not_take_held_silences_for_a_break() {
+        let found = found_by_successors(&[(20.0, 10); 30]);
+        assert_eq!((found.len(), BTreeSet::from_iter(found.into_values())), (30, [46].into()));
     }
 
     #[test]
@@ -269,7 +328,8 @@ mod tests {
     #[test]
     fn a_short_failure_of_the_feed_raises_only_the_vehicle_that_stays_silent() {
         let vehicles = Vec::from_iter((0..100).map(|it| format!("v{it}").into()));
-        let (settings, mut lookout, mut found) = (Settings::default(), Lookout::new(0), Vec::new());
+        let (settings, mut lookout, mut found) =
+            (Settings::default(), Lookout::new(Handover::default()), Vec::new());
         let fix =
             |tens: i64| Fix::new(tens * 10_000, Point::from_degrees(0.0, 0.002 * tens as f64));
         for slice in 0..70 {
@@ -294,7 +354,7 @@ mod tests {
         let (settings, vehicles) = (Settings::default(), ["back".into(), "gone".into()]);
         let fix =
             |tens: i64| Fix::new(tens * 10_000, Point::from_degrees(0.0, 0.002 * tens as f64));
-        let (mut lookout, mut found) = (Lookout::new(0), Vec::new());
+        let (mut lookout, mut found) = (Lookout::new(Handover::default()), Vec::new());
         for slice in (0..10).chain(100..120) {
             let track = |again| (0..=slice).filter(move |it| *it < 10 || *it >= again).map(fix);
             let tracks = vehicles.iter().cloned().zip([103, 999].map(|it| track(it).collect()));
