@@ -11,6 +11,8 @@ use crate::locate;
 
 /// How long before they met the members must have been elsewhere.
 const APPROACH_MS: Millis = 360_000;
+/// How long after they met a fix is looked for that tells where each member stood.
+const ARRIVAL_MS: Millis = 60_000;
 const TIME_MAX: Duration = Duration::from_secs(8);
 /// Reading takes at most one part in this many of the time.
 const REST_FACTOR: u32 = 20;
@@ -44,7 +46,7 @@ impl Approaches {
             .fold((first_ms, first_ms), |(from, until), it| {
                 (from.min(it.met_ms), until.max(it.met_ms))
             });
-        let window = from_ms - APPROACH_MS..until_ms;
+        let window = from_ms - APPROACH_MS..until_ms + ARRIVAL_MS;
         let members = all.iter().filter(is_read).flat_map(|it| it.members).cloned().collect();
         let began = Instant::now();
         let tracks = locate::tracks(service, members, window, TIME_MAX).await;
@@ -52,9 +54,13 @@ impl Approaches {
         let count = |meeting: &Meeting| {
             let mut came = 0;
             for member in meeting.members {
-                came += usize::from(tracks.get(member)?.iter().any(|fix| {
+                // In a long row, it may have stood far from the group's place all along.
+                let track = tracks.get(member)?;
+                let arrival = track.iter().find(|fix| fix.time_ms >= meeting.met_ms);
+                came += usize::from(track.iter().any(|fix| {
                     (meeting.met_ms - APPROACH_MS..meeting.met_ms).contains(&fix.time_ms)
                         && fix.point.distance_m(meeting.place) > AWAY_M
+                        && arrival.is_none_or(|it| fix.point.distance_m(it.point) > AWAY_M)
                 }));
             }
             Some(came)

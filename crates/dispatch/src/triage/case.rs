@@ -183,6 +183,17 @@ impl Case {
         (2 * near > latest.len()).then_some(middle).or(stood.then_some(self.assessment.place))
     }
 
+    /// Whether it has left a place. The middle of a long row is far from its ends, so a group is
+    /// still where one of its members is.
+    pub fn has_left(&self, place: Point, tracks: &Tracks) -> bool {
+        let is_there = |member: &Vehicle| {
+            let latest = tracks.get(member).and_then(|track| track.last());
+            latest.is_some_and(|fix| fix.point.distance_m(place) <= AWAY_M / 2.0)
+        };
+        self.latest_place(tracks).is_some_and(|latest| latest.distance_m(place) > AWAY_M)
+            && !self.sample().iter().any(is_there)
+    }
+
     pub fn is_due(&self) -> bool {
         self.previous.as_ref().is_none_or(|it| it.slice + RENEW_SLICES <= self.assessment.slice)
     }

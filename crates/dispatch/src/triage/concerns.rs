@@ -76,7 +76,7 @@ impl Concerns {
         else {
             return false;
         };
-        if !group.pass(settings, slice, place) {
+        if !group.pass(settings, slice, case.has_left(group.place, tracks).then_some(place)) {
             return false;
         }
         let is_slow = |vehicle: &&Vehicle| {
@@ -198,10 +198,7 @@ fn raise(case: &mut Case, concern: Concern) {
 /// Raises a crowd that drives, and keeps the alert on a group that still creeps from lapsing.
 pub fn follow(case: &mut Case, tracks: &Tracks) {
     let (assessment, speed_kmh) = (&case.assessment, speed_kmh(case));
-    let has_left = || {
-        let places = assessment.raised_at.zip(case.latest_place(tracks));
-        places.is_some_and(|(raised_at, place)| raised_at.distance_m(place) > AWAY_M)
-    };
+    let has_left = || assessment.raised_at.is_some_and(|place| case.has_left(place, tracks));
     match (case.kind, assessment.concern) {
         _ if case.has_closed => {}
         (IncidentKind::Crowd, _) if speed_kmh >= CROWD_KMH_MIN => raise(case, Concern::MovingCrowd),

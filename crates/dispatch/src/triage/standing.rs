@@ -30,7 +30,7 @@ const SETTLED_MS: Millis = 3_600_000;
 
 /// What is known of one group.
 pub struct Standing {
-    /// Where it is, to within [`AWAY_M`], and since when.
+    /// Where it is, or a part of it, to within [`AWAY_M`], and since when.
     pub place: Point,
     since: Slice,
     /// Whether it has been seen somewhere else.
@@ -113,10 +113,10 @@ impl Standing {
             && left.iter().any(|it| incident.vehicles.binary_search(it).is_err());
     }
 
-    /// Takes where it has just been seen. Returns whether it is to be judged there.
-    pub fn pass(&mut self, settings: &Settings, slice: Slice, place: Point) -> bool {
+    /// Takes where it has just been seen, if it has left its place. Returns whether it is to be judged.
+    pub fn pass(&mut self, settings: &Settings, slice: Slice, moved_to: Option<Point>) -> bool {
         self.may_have_moved = false;
-        if place.distance_m(self.place) > AWAY_M {
+        if let Some(place) = moved_to {
             (self.place, self.since, self.has_moved) = (place, slice, true);
             self.due = Some(self.due.map_or(slice, |due| due.min(slice)));
             self.clear_from = self.clear_from.min(slice + slices(settings, AGAIN_MS));

@@ -149,6 +149,21 @@ async fn a_depot_has_not_moved_when_some_of_its_vehicles_drive_off() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_row_is_a_gathering_only_if_it_has_driven_there_and_does_not_creep() {
+    let (story, parked, came) = (Story::new(), ("parked", 18), ("came", 18));
+    for member in 0..15 {
+        let east_m = 55 * member as i64;
+        story.drive(names("parked", member..member + 1), 0, move |_| east_m);
+        story.drive(names("came", member..member + 1), 1, move |s| arrives(0)(s) + east_m);
+    }
+    story
+        .run(18, vec![starts(parked, 15, spot(0, 0), None), starts(came, 15, spot(1, 0), None)])
+        .await;
+    story.run(60, Vec::new()).await;
+    assert_eq!([story.concern(parked).await, story.concern(came).await], [None, Some(Gathering)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn on_the_first_day_a_place_where_vehicles_come_and_go_is_a_depot() {
     let (story, yard) = (Story::new(), ("yard", 18));
     story.drive(names("yard", 0..9), 0, arrives(0));
