@@ -13,6 +13,8 @@ use crate::triage::facts::Tracks;
 
 /// With three members, one wild fix cannot move a group out of its zone.
 pub const WITNESSES: usize = 3;
+/// A vehicle that drives off stays a member for a while, so a standing group is where most of these are.
+pub const STANDING_WITNESSES: usize = 9;
 /// Longer than the gap between two reports, and short enough that shards answer from memory.
 const LOOK_BACK_MS: Millis = 40_000;
 /// The most that the service takes in one call.

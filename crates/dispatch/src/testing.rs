@@ -8,6 +8,7 @@ use crate::input::stamp;
 use crate::rules::Rules;
 use crate::rules::mutes::Mute;
 use crate::rules::shape::GeoJson;
+use crate::triage::assessment::Assessment;
 
 pub const DEPOT: f64 = 10.5;
 pub const ROAD: f64 = 12.0;
@@ -39,6 +40,25 @@ pub fn turns(name: &str, was: Kind, kind: Kind, lon: f64) -> Event {
 
 pub fn ends(name: &str, kind: Kind, lon: f64) -> Event {
     event(name, kind, lon, GroupChange::Ended(convoy_core::Ending::Dispersed))
+}
+
+/// Of a group that was raised at its birth.
+pub fn assessment(name: &str, slice: Slice, raised_lon: f64, lon: f64) -> Assessment {
+    Assessment {
+        incident: (&id(name)).into(),
+        slice,
+        raised: 1,
+        raised_at: Some(at(raised_lon)),
+        called: slice,
+        place: at(lon),
+        concern: None,
+        silence: None,
+        motion: None,
+        others_near: None,
+        reasons: Vec::new(),
+        earlier: Vec::new(),
+        ruling: None,
+    }
 }
 
 pub fn trip(event_type: TripEventType, lon: f64) -> Event {

@@ -439,7 +439,11 @@ impl Incident {
             self.raised_unseen = raised_at.is_none();
         }
         if raised == self.raised.0 {
-            self.pass(rules, place, settings.close_of(slice));
+            let time_ms = settings.close_of(slice);
+            self.pass(rules, place, time_ms);
+            // Only the ruling may tell that it was outside between two assessments.
+            self.escaped |= assessment.ruling.as_ref().is_some_and(|it| !it.muted)
+                && raised_at.is_some_and(|at| rules.mutes_places(at, place, time_ms));
         }
         self.alarm.hear(called, assessment.concern.is_some());
         if let Some((ended, why)) = assessment.silence.and_then(|it| it.ended)
@@ -459,7 +463,7 @@ impl Incident {
     pub fn may_move(&self) -> bool {
         self.ended.is_none()
             && match self.kind {
-                IncidentKind::Stationary => matches!(self.alarm, Alarm::Concerned(_)),
+                IncidentKind::Stationary => self.is_alert(),
                 kind => kind != IncidentKind::Silent,
             }
     }

@@ -29,13 +29,13 @@ use convoy_service::{Charter, SECOND_VERSION};
 use self::alarm::lapse_slices;
 use self::backlog::Backlog;
 pub use self::follow::{Beat, Shared, catch_up, follow, read_assessments, show_own_change};
-use self::incident::{Happening, Incident, IncidentId};
+use self::incident::{Happening, Incident, IncidentId, IncidentKind};
 use self::query::{Listing, Page};
 use self::verdict::Judge;
 use crate::actions::Action;
 use crate::incidents::trace::Wanted;
 use crate::ledger::{Found, hour_of};
-use crate::locate::WITNESSES;
+use crate::locate::{STANDING_WITNESSES, WITNESSES};
 use crate::rules::Rules;
 use crate::triage::assessment::Assessment;
 
@@ -416,14 +416,19 @@ impl Board {
     }
 
     /// The incidents to look up, each with the vehicles to ask about. Muted ones come first, since
-    /// their place decides whether anybody is told; then the newest.
+    /// their place decides whether anybody is told; then the newest. Lapsed alerts that stand come last.
     pub fn moving(&self) -> (Vec<IncidentId>, Vec<Vec<Vehicle>>) {
         let moving = self.incidents.iter().rev().filter(|(_, incident)| incident.may_move());
         let mut moving: Vec<_> = moving.collect();
-        moving.sort_by_key(|(_, incident)| !incident.muted);
+        let stands = |incident: &Incident| incident.kind == IncidentKind::Stationary;
+        moving.sort_by_key(|(_, it)| (stands(it) && self.closed(it).is_some(), !it.muted));
         let mut left = LOCATED_MAX;
         let witnessed = moving.into_iter().map_while(|(id, incident)| {
-            let count = if incident.muted { WITNESSES } else { 1 };
+            let count = match incident.muted {
+                true if stands(incident) => STANDING_WITNESSES.min(incident.vehicles.len()),
+                true => WITNESSES,
+                false => 1,
+            };
             left = left.checked_sub(count)?;
             Some((id.clone(), incident.vehicles.iter().take(count).cloned().collect()))
         });

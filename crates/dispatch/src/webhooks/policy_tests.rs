@@ -189,3 +189,21 @@ fn warnings_go_only_to_endpoints_that_ask_and_are_not_held() {
     assert_eq!(sent(asks(), Vec::new()), 1);
     assert_eq!(sent(asks(), vec![mute(0..99, Vec::new())]), 0);
 }
+
+#[test]
+fn a_zone_selects_a_concern_by_where_it_was_raised() {
+    let is_sent = |raised_lon, lon| {
+        let judge = Judge {
+            filter: &Filter { zones: vec!["depot".into()], ..Filter::default() },
+            rules: &rules(Vec::new()),
+            settings: Settings::default(),
+            slice: 9,
+            heeds_members: true,
+            assessed: &Default::default(),
+            before: &Roster::default(),
+        };
+        let assessment = assessment("a", 9, raised_lon, lon);
+        Memory::default().hear(&judge, &assessment, IncidentKind::Crowd, &five("a"))
+    };
+    assert_eq!([is_sent(ROAD, DEPOT), is_sent(DEPOT, ROAD)], [false, true]);
+}

@@ -5,12 +5,12 @@ mod stories;
 use convoy_core::Kind::{Convoy, Crowd, Stationary};
 use convoy_core::TripEventType::{PaceStarted, RouteEnded, RouteStarted};
 
-use super::incident::IncidentKind;
 use super::query::{Filter, Section};
 use super::*;
 use crate::actions::State;
 use crate::rules::mutes::Mute;
 use crate::testing::*;
+use crate::triage::ruling::Ruling;
 
 impl Board {
     fn under(mutes: Vec<Mute>) -> Self {
@@ -136,6 +136,34 @@ fn a_zone_does_not_take_back_an_alert_that_is_waiting_in_new() {
     board.publish(4, places.map(|(name, _)| ends(name, Convoy, DEPOT)).into());
     assert_eq!(board.waiting(), ["1-gate0", "1-out0"]);
     assert_eq!(board.ids(&Filter::default(), Section::Muted), ["1-seen0"]);
+}
+
+#[test]
+fn a_board_that_did_not_see_a_convoy_outside_its_muted_zone_goes_by_the_ruling() {
+    let mut board = Board::under(vec![mute(2..100, Vec::new())]);
+    board.publish(1, vec![starts("back", Convoy, DEPOT), starts("stays", Convoy, DEPOT)]);
+    let ruled = |(name, anchor)| {
+        let time_ms = board.settings.close_of(3);
+        let ruling = Ruling::new(&board.rules, &five(name), anchor, at(DEPOT), time_ms);
+        Assessment { ruling: Some(ruling), ..assessment(name, 3, DEPOT, DEPOT) }
+    };
+    let assessments = [("back", None), ("stays", Some(at(DEPOT)))].map(ruled);
+    board.expect(assessments.into());
+    board.publish(3, Vec::new());
+    assert_eq!(board.waiting(), ["1-back0"]);
+}
+
+#[test]
+fn a_convoy_that_has_parked_in_a_muted_depot_alerts_when_it_creeps_out() {
+    let mut board = Board::under(vec![mute(0..100, Vec::new())]);
+    board.publish(1, vec![starts("a", Convoy, DEPOT)]);
+    board.publish(2, vec![turns("a", Convoy, Stationary, DEPOT)]);
+    assert!(board.waiting().is_empty());
+    let (ids, witnesses) = board.moving();
+    assert_eq!(witnesses, [five("a")]);
+    board.relocate(&ids, &[Some(at(ROAD))]);
+    board.settle(board.now_ms());
+    assert_eq!(board.waiting(), ["1-a0"]);
 }
 
 #[test]
