@@ -167,6 +167,7 @@ calls! {
     90 => crate::history::erasure::FindBound,
     91 => crate::history::erasure::EraseBefore,
     92 => crate::history::lease::Lease,
+    93 => crate::history::missed::FindObject,
     80 => cluster::invitations::Claim,
     81 => cluster::hosting::AskLatestEpoch,
     110 => routes::inputs::NewestDigest,

@@ -402,5 +402,7 @@ impl Compactor<'_> {
         !of_log.any(|from_ms| catalog.is_erasing(from_ms))
             && !state.retired.iter().any(|(segment, _)| state.holds_up_erasure(segment))
             && (self.node.env.remote.is_none() || state.is_swept())
+            // Otherwise this node may have swept the wrong bucket.
+            && state.missed_objects().all(|segment| state.is_lost(segment))
     }
 }

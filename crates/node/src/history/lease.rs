@@ -1,25 +1,32 @@
 //! Holds retention back for the exports that are under way.
 //!
 //! A shard's leader logs how far its fixes may go, and stays short of what an export still needs.
-//! Every holder is told, since any may lead next. A disk that is nearly full waits for no export.
+//! Every holder is told, since any may lead next. One that was down or cut off has not heard, so a
+//! new leader first waits for the leases to be renewed. A disk that is nearly full waits for no export.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
+use convoy_replica::Replica;
 use convoy_service::SECOND_VERSION;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::read::tell_holders;
+use super::read::{HEAD_START, tell_holders};
 use super::{GRACE, History};
 use crate::Node;
 use crate::cluster::topology::group_of;
 use crate::control::records::Token;
 use crate::rpc::{Call, Result};
+
+const RENEWAL_PAUSE: Duration = Duration::from_secs(2);
+/// Two renewals, each of which may wait for a holder that does not answer.
+const HEARING: Duration = RENEWAL_PAUSE.saturating_add(HEAD_START).saturating_mul(2);
 
 /// Asks a holder to keep a shard's fixes for a while.
 #[derive(Serialize, Deserialize)]
@@ -43,8 +50,28 @@ impl Call for Lease {
 }
 
 impl History {
+    /// How far a shard's leader may log that its fixes expire, if they are due to up to `due_ms`.
+    pub async fn expiry_ms(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        due_ms: Millis,
+    ) -> Result<Millis> {
+        if self.has_heard_all_leases(replica) || node.disk_is_nearly_full() {
+            return Ok(self.keep_from_ms(node, due_ms));
+        }
+        let logged_ms = self.log.keep_from_ms(&node.known_charter()?.settings).await;
+        Ok(logged_ms.min(due_ms))
+    }
+
+    fn has_heard_all_leases(&self, replica: &Replica) -> bool {
+        let (now, led) = (replica.state(), &mut self.state.lock().led);
+        led.take_if(|(term, _)| *term != now.term);
+        now.leading && led.get_or_insert((now.term, Instant::now())).1.elapsed() >= HEARING
+    }
+
     /// How far retention may go now, if it is due to go to `due_ms`.
-    pub fn keep_from_ms(&self, node: &Node, due_ms: Millis) -> Millis {
+    pub(super) fn keep_from_ms(&self, node: &Node, due_ms: Millis) -> Millis {
         let leased_ms = {
             let state = self.state.lock();
             let running = state.leases.values().filter(|(_, until)| *until > Instant::now());
@@ -69,7 +96,7 @@ pub async fn take(node: Arc<Node>, shards: Range<usize>, from_ms: Millis) -> Dro
     };
     tell(Some(from_ms)).await;
     spawner.spawn(async move {
-        while ended.run_until_cancelled(sleep(GRACE / 3)).await.is_some() {
+        while ended.run_until_cancelled(sleep(RENEWAL_PAUSE)).await.is_some() {
             tell(Some(from_ms)).await;
         }
         tell(None).await;

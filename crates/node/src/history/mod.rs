@@ -14,6 +14,7 @@ pub mod lease;
 pub mod logs;
 mod loss;
 pub mod machine;
+pub mod missed;
 pub mod read;
 pub mod remote;
 mod room;
@@ -101,18 +102,21 @@ struct State {
     erased_but_for_lost: usize,
     /// From when on each running export needs the fixes, and when its word lapses.
     leases: BTreeMap<Token, (Millis, Instant)>,
+    /// The latest term in which this copy has led, and since when.
+    led: Option<(u64, Instant)>,
     /// The jobs that wait for room on the disk, each under its name.
     cramped: BTreeSet<&'static str>,
     /// What is going wrong.
     trouble: BTreeMap<Job, String>,
 }
 
+/// A job's trouble may be the cause of that of a later one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
     Upkeep,
+    RemoteCheck,
     Compaction,
     Remote,
-    RemoteCheck,
 }
 
 impl State {
@@ -230,7 +234,7 @@ impl History {
             upkeep::scrub(&self),
             compaction::run(&node, &self, &replica),
             remote::run(&node, &self, &replica),
-            remote::check_suspects(&node, &self, &replica),
+            missed::run(&node, &self, &replica),
         );
     }
 }
@@ -274,8 +278,8 @@ impl Histories {
     /// whatever waits for room.
     pub fn problem(&self) -> Vec<String> {
         let copies = self.copies.lock();
-        let trouble =
-            copies.values().find_map(|it| it.state.lock().trouble.values().next().cloned());
+        let troubles = copies.values().flat_map(|it| it.state.lock().trouble.clone());
+        let trouble = troubles.min_by_key(|(job, _)| *job).map(|(_, what)| what);
         let mut cramped =
             BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().cramped.clone()));
         let is_refused = self.log_refused.lock().is_some_and(|at| at.elapsed() < REFUSAL_AGE_MAX);

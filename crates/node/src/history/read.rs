@@ -17,13 +17,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{Folder, PIECE_BYTES};
 use super::logs::date_of;
-use super::{GRACE, lost_file, remote};
+use super::{GRACE, lost_file, missed, remote};
 use crate::Node;
-use crate::rpc::{Call, Fault, Result, Tagged, unavailable};
+use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged, unavailable};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a holder has a read to itself. One whose disk hangs still takes calls.
-const HEAD_START: Duration = Duration::from_secs(2);
+pub(super) const HEAD_START: Duration = Duration::from_secs(2);
 const READ_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Asks for bytes of a file, unchecked. Any node that has the file answers, current or not.
@@ -237,11 +237,15 @@ impl Reader {
                 Ok(good)
             }
         };
+        let mut is_absent = false;
         loop {
             let found = match self.segment.remote {
                 None => first_to_have(node, group, from_holder).await,
                 Some(_) => match remote::read(node, group, &self.segment, bytes.clone()).await {
-                    Ok(found) => Ok(good(found).await),
+                    Ok(found) => {
+                        is_absent = found.is_none();
+                        Ok(good(found).await)
+                    }
                     Err(fault) => Err(fault),
                 },
             };
@@ -256,6 +260,13 @@ impl Reader {
             tell_holders(node, group, suspect).await;
         }
         let file = lost_file(&node.view()?.topology, group, &self.segment);
+        if is_absent {
+            let asked = missed::ask_others(node, group, &self.segment, false);
+            let answer = timeout(self.patience.max(PATIENCE), asked).await;
+            if let Some(doubt) = answer.map_err(|_| Fault::Slow(file.log.clone()))? {
+                return Err(doubt.into_fault());
+            }
+        }
         Err(ServiceError::Rejected(file.to_string()).into())
     }
 }

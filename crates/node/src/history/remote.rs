@@ -19,7 +19,6 @@ use convoy_history::Segment;
 use convoy_replica::{GroupId, Replica};
 use convoy_service::Service;
 use futures::TryStreamExt;
-use futures::future::join_all;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore};
 use tokio::time::{Instant, sleep, timeout};
@@ -33,11 +32,9 @@ use crate::rpc::{Result, unavailable};
 /// S3 wants at least 5 MiB in each part but the last.
 const PART_BYTES: u64 = 8 << 20;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
-const INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const INTERVAL: Duration = Duration::from_secs(2);
 /// Listing the objects also shows whether the store still answers.
-const SWEEP_EVERY: Duration = Duration::from_secs(600);
-/// How soon a lost object is sought again, if it is absent, and if it must be read in full.
-const SEEK_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(30), SWEEP_EVERY];
+pub(super) const SWEEP_EVERY: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub struct RemoteStore {
@@ -97,7 +94,7 @@ pub(super) async fn has(node: &Node, group: GroupId, segment: &Segment) -> Resul
 }
 
 /// Whether the store gives back a segment's very bytes.
-async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> Result<bool> {
+pub(super) async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> Result<bool> {
     let mut checksum = Xxh3::new();
     for bytes in pieces(segment.length) {
         let Some(piece) = read(node, group, segment, bytes).await? else { return Ok(false) };
@@ -105,37 +102,6 @@ async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> Result<bool
         node.give_way_to_alerts().await;
     }
     Ok(checksum.digest() == segment.checksum)
-}
-
-/// Finds out whether the objects that a read or a sweep has missed are lost, or have been put back.
-pub(super) async fn check_suspects(node: &Node, history: &History, replica: &Replica) {
-    loop {
-        let suspects: Vec<_> = {
-            let state = history.state.lock();
-            let is_suspect = |it: &&Segment| {
-                let name = it.file_name();
-                it.remote.is_some() && state.damaged.contains(&name) && state.is_due(&name)
-            };
-            let all = if state.damaged.is_empty() { &[][..] } else { &state.catalog.segments };
-            all.iter().filter(is_suspect).cloned().collect()
-        };
-        let mut losses = Vec::new();
-        let check = async {
-            for segment in &suspects {
-                let is_there = has(node, history.group, segment).await?;
-                if is_there && is_sound(node, history.group, segment).await? {
-                    history.state.lock().note_found(&segment.file_name());
-                } else {
-                    let rest = SEEK_AGAIN_AFTER[usize::from(is_there)];
-                    losses.push(history.note_lost(replica, segment, rest));
-                }
-            }
-            Result::Ok(())
-        };
-        history.note_trouble(Job::RemoteCheck, check.await.err().map(|it| it.to_string()));
-        join_all(losses).await;
-        node.next_tick(INTERVAL).await;
-    }
 }
 
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {

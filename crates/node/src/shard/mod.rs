@@ -87,10 +87,11 @@ impl Call for Propose {
     type Reply = ();
 
     async fn serve(mut self, node: &Arc<Node>, body: Bytes) -> Result<()> {
+        let copy = node.shard_copy(self.shard)?;
         if let Command::Advance { keep_from_ms, .. } = &mut self.command {
-            *keep_from_ms =
-                node.histories.of(group_of(self.shard))?.keep_from_ms(node, *keep_from_ms);
+            let history = node.histories.of(group_of(self.shard))?;
+            *keep_from_ms = history.expiry_ms(node, &copy.replica, *keep_from_ms).await?;
         }
-        node.shard_copy(self.shard)?.propose(self.command, &body).await.map(drop)
+        copy.propose(self.command, &body).await.map(drop)
     }
 }

@@ -33,6 +33,8 @@ pub struct Server {
     pub disk_nearly_full: Arc<AtomicBool>,
     /// How long each piece of work waits for a processor.
     pub job_delay: Arc<Mutex<Duration>>,
+    /// The store that its next node is given in place of the cluster's.
+    pub other_store: Mutex<Option<RemoteStore>>,
     /// Whether the disk has been made to fail, so that the node may stop.
     doomed: Arc<AtomicBool>,
     node: Mutex<Option<(Arc<Node>, AbortOnDropHandle<()>)>>,
@@ -128,6 +130,7 @@ impl Cluster {
             clock_error_ms: Arc::default(),
             disk_nearly_full: Arc::default(),
             job_delay: Arc::default(),
+            other_store: Mutex::default(),
             node: Mutex::default(),
         };
         Self {
@@ -215,7 +218,7 @@ impl Cluster {
             fresh_id: xxhash_rust::xxh3::xxh3_64(&self.ids.fetch_add(1, Relaxed).to_le_bytes()),
             chunk_bytes: self.chunk_bytes,
             history_limits: self.history_limits,
-            remote: self.remote.clone(),
+            remote: server.other_store.lock().clone().or(self.remote.clone()),
         };
         Node::start(config, env).await.unwrap()
     }

@@ -1,9 +1,13 @@
 //! Files that are damaged, lost, or only fail to be read.
 
+use std::sync::Arc;
+
 use convoy_core::time::TIME_END_MS;
+use convoy_node::RemoteStore;
 use convoy_service::{ClusterStatus, Order, Service, ServiceError};
 use futures::TryStreamExt;
 use object_store::ObjectStore;
+use object_store::memory::InMemory;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -101,6 +105,48 @@ fn an_object_that_is_missing_or_damaged_is_lost_until_it_is_put_back() {
         store.put(path, good.into()).await.unwrap();
         cluster.within(seconds(620.0), "it is back", |status| status.lost_files().is_empty()).await;
         assert_eq!(export(&cluster).await.unwrap(), all);
+    });
+}
+
+#[test]
+fn a_leader_with_the_wrong_store_loses_no_object_and_ends_no_erasure() {
+    run_all(0..1, async |_| {
+        let (cluster, clients, store) = found(1, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        sleep(seconds(150.0)).await;
+        let (mut all, odd) = (export(&cluster).await.unwrap(), shard_leader(&cluster).await);
+        let restart_with = async |store| {
+            *cluster.servers[odd].other_store.lock() = store;
+            cluster.stop(odd).await;
+            cluster.start(odd).await;
+        };
+        restart_with(Some(RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 }))
+            .await;
+        let address = Some(&cluster.servers[odd].address);
+        cluster.until("it leads", |status| status.replicas[1].leader.as_ref() == address).await;
+        sleep(seconds(10.0)).await;
+        let read =
+            async |server| rows(cluster.node(server).unwrap().export(0, TIME_END_MS).await?).await;
+        assert_eq!(read((odd + 1) % 3).await.unwrap(), all);
+        assert!(matches!(read(odd).await, Err(ServiceError::Unavailable(_))));
+
+        let vehicle = super::vehicle_of_shard_0(&all);
+        cluster.node(odd).unwrap().order(Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+        sleep(seconds(200.0)).await;
+        let status = cluster.until("it answers", |_| true).await;
+        assert!(status.lost_files().is_empty() && sum(&status, |it| it.erasures_pending) > 0);
+        assert!(status.problems.iter().any(|it| it.contains("history_store")), "{status:?}");
+
+        restart_with(None).await;
+        let is_done = |status: &ClusterStatus| {
+            Cluster::is_whole(status) && sum(status, |it| it.erasures_pending) == 0
+        };
+        cluster.within(seconds(300.0), "it is erased", is_done).await;
+        sleep(seconds(100.0)).await;
+        all.retain(|row| row.0 != vehicle.as_bytes());
+        assert_eq!(export(&cluster).await.unwrap(), all);
+        assert_eq!(files_with(vehicle.as_bytes(), &cluster, &store).await, [""; 0]);
     });
 }
 

@@ -145,6 +145,27 @@ fn retention_waits_for_an_export_that_is_under_way_and_no_longer() {
 }
 
 #[test]
+fn an_export_holds_retention_back_through_restarts_of_a_shards_leader() {
+    run_all(0..1, async |seed| {
+        let (cluster, clients, _) = found(seed, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        let (all, leader) = (export(&cluster).await.unwrap(), super::shard_leader(&cluster).await);
+        let node = cluster.node((leader + 1) % 3).unwrap();
+        let unread = node.export(0, TIME_END_MS).await.unwrap();
+        node.order(Order::RetainFixes { seconds: 600 }).await.unwrap();
+        sleep(seconds(150.0)).await;
+        // Expiry takes effect at a checkpoint, which only some of the restarts come just before.
+        for _ in 0..8 {
+            cluster.stop(leader).await;
+            cluster.start(leader).await;
+            sleep(seconds(23.0)).await;
+        }
+        assert_eq!(rows(unread).await.unwrap(), all);
+    });
+}
+
+#[test]
 fn the_groups_of_the_oldest_slice_are_found_as_retention_moves_on() {
     run_all(0..1, async |seed| {
         let (cluster, _clients, _) = found(seed, 3).await;
