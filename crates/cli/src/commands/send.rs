@@ -99,11 +99,20 @@ async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     let (path, options) = (args.file.clone(), args.read.clone());
     let mut reader = off_thread(move || file::open_live(&path, &options)).await?;
     let mut census = Census::default();
+    let (mut told_at, mut told_refused) = (Instant::now(), 0);
     loop {
         let chunk;
         (chunk, reader) = off_thread(move || (reader.next(), reader)).await;
         let Some(chunk) = chunk else { break };
         let chunk = chunk?;
+        // A pipe may never end.
+        if reader.tally().refused() > told_refused && told_at.elapsed() >= PROGRESS_EVERY {
+            (told_at, told_refused) = (Instant::now(), reader.tally().refused());
+            eprintln!("so far: {}", reader.tally());
+        }
+        if chunk.fixes.is_empty() {
+            continue;
+        }
         census.add(std::slice::from_ref(&chunk));
         let (fixes, mut rows) = (chunk.fixes, 0..);
         let batch = args.send.batch as usize;

@@ -26,6 +26,11 @@ trait Table: Send {
 
     fn chosen(&self) -> Option<Chosen>;
 
+    /// Whether a slow pipe has yet to give as much as a file's first read, to judge it by.
+    fn is_opening(&self) -> bool {
+        false
+    }
+
     /// What a row's place counts.
     fn unit(&self) -> &'static str;
 }
@@ -42,6 +47,7 @@ pub struct Reader {
     /// Rows refused for the way in which a whole column is written.
     misread: u64,
     ended: bool,
+    is_live: bool,
 }
 
 /// Opens a file, or standard input for `-`. On a terminal, a long read shows its progress.
@@ -49,7 +55,8 @@ pub fn open(path: &Path, options: &ReadOptions) -> Result<Reader> {
     read(Source::open(path)?, options, false)
 }
 
-/// Like [`open`], but the rows of a pipe are given as they come.
+/// Like [`open`], but the rows of a pipe are given as they come. If all that came were refused,
+/// the batch is empty.
 pub fn open_live(path: &Path, options: &ReadOptions) -> Result<Reader> {
     let source = Source::open(path)?;
     let is_live = !source.is_regular();
@@ -57,20 +64,22 @@ pub fn open_live(path: &Path, options: &ReadOptions) -> Result<Reader> {
 }
 
 fn read(source: Source, options: &ReadOptions, is_live: bool) -> Result<Reader> {
-    Ok(Reader::new(match source.content()? {
+    let table: Box<dyn Table> = match source.content()? {
         Content::Text(stream) => {
             let stream = if is_live { Box::new(Live::new(stream)) } else { stream };
             Box::new(TextFile::new(stream, options, is_live)?)
         }
         Content::Parquet(file) => Box::new(ParquetFile::new(file, options)?),
-    }))
+    };
+    Ok(Reader { is_live, ..Reader::new(table) })
 }
 
 impl Reader {
     fn new(table: Box<dyn Table>) -> Self {
         let mut tally = Tally::default();
         tally.columns = table.chosen();
-        Self { table, ready: VecDeque::new(), tally, places_read: 0, misread: 0, ended: false }
+        let ready = VecDeque::new();
+        Self { table, ready, tally, places_read: 0, misread: 0, ended: false, is_live: false }
     }
 
     /// The rows read so far.
@@ -87,6 +96,9 @@ impl Reader {
         self.ended = true;
         let runs = self.table.read()?;
         self.ended = runs.is_empty();
+        if self.is_live {
+            self.tally.columns = self.table.chosen();
+        }
         let unit = self.table.unit();
         for rows in runs {
             for row in rows.refused {
@@ -104,9 +116,9 @@ impl Reader {
             }
             self.places_read += rows.place;
             self.tally.accepted += rows.batch.fixes.len() as u64;
-            self.ready.extend(Some(rows.batch).filter(|batch| !batch.fixes.is_empty()));
+            self.ready.extend(Some(rows.batch).filter(|it| self.is_live || !it.fixes.is_empty()));
         }
-        if self.misread > self.tally.accepted {
+        if self.misread > self.tally.accepted && (self.ended || !self.table.is_opening()) {
             self.ended = true;
             self.ready.clear();
             return Err(Error::unreadable(format!(
@@ -133,3 +145,6 @@ impl Iterator for Reader {
         self.ready.pop_front().map(Ok)
     }
 }
+
+#[cfg(test)]
+mod pipe_tests;

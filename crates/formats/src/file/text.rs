@@ -9,7 +9,7 @@ use super::source::Stream;
 use crate::row::{Chosen, Rows};
 use crate::text::json::Framing;
 use crate::text::keys::Keys;
-use crate::text::{csv, json, whole_lines};
+use crate::text::{csv, json, split_line, whole_lines};
 use crate::{Error, ReadOptions, Result};
 
 /// Small enough to be parsed from the cache that reading has just filled.
@@ -33,6 +33,10 @@ pub(super) struct TextFile {
     chosen: Option<Chosen>,
     /// For JSON: those of the first block.
     keys: Keys,
+    /// If a pause cut the first block short: the JSON so far, until there is a block's worth.
+    sample: Option<Vec<u8>>,
+    /// How much is missing to a block's worth of any rows.
+    opening_left: usize,
     /// What stands above a CSV header, until it has been reported.
     above: Option<Rows>,
     blocks: Blocks,
@@ -102,10 +106,35 @@ impl TextFile {
             options: options.clone(),
             chosen,
             keys,
+            sample: blocks.is_paused.then(Vec::new),
+            opening_left: if blocks.is_paused { BLOCK_BYTES } else { 0 },
             above,
             blocks,
             waiting: Vec::new(),
         })
+    }
+
+    /// Chooses the keys anew, as for a file that ends with the waiting blocks.
+    fn extend_opening(&mut self) {
+        for text in &self.waiting {
+            self.opening_left = self.opening_left.saturating_sub(text.len());
+            let framing = match self.syntax {
+                Syntax::Csv(_) => continue,
+                Syntax::JsonLines => Framing::Lines,
+                Syntax::JsonArray => Framing::Elements,
+            };
+            let Some(sample) = &mut self.sample else { continue };
+            // A feed may send nothing but heartbeats for hours.
+            if parse_json(framing, text, &self.options, &mut Keys::default()).batch.fixes.is_empty()
+            {
+                continue;
+            }
+            sample.extend_from_slice(text);
+            self.keys = Keys::default();
+            parse_json(framing, sample, &self.options, &mut self.keys);
+            self.chosen = self.keys.chosen.clone();
+            self.sample.take_if(|sample| sample.len() >= BLOCK_BYTES);
+        }
     }
 }
 
@@ -114,7 +143,11 @@ fn has_a_row(text: &[u8], options: &ReadOptions) -> bool {
     let text = text.trim_ascii_start();
     let has_line = |text| whole_lines(text) > 0;
     match text {
-        [b'{', ..] => has_line(text),
+        // Only what follows tells a greeting from an object that holds all the rows.
+        [b'{', ..] if split_line(text).1.trim_ascii().is_empty() => {
+            has_line(text) && !json::is_document(text, options)
+        }
+        [b'{', ..] => true,
         [b'[', rest @ ..] if json::whole_elements(rest) > 0 => true,
         _ => csv::Layout::find(&text[..whole_lines(text)], options, true).map_or_else(
             // The header may follow some titles.
@@ -163,11 +196,12 @@ impl Table for TextFile {
         if let Some(above) = self.above.take().filter(|above| above.place > 0) {
             return Ok(vec![above]);
         }
-        let Self { syntax, options, keys, blocks, waiting, .. } = self;
         let count = (rayon::current_num_threads() * 4 - 3).min(64);
-        if waiting.is_empty() {
-            *waiting = blocks.take(count, syntax)?;
+        if self.waiting.is_empty() {
+            self.waiting = self.blocks.take(count, &self.syntax)?;
+            self.extend_opening();
         }
+        let Self { syntax, options, keys, blocks, waiting, .. } = self;
         let parse = |text: &Vec<u8>| match &*syntax {
             Syntax::Csv(layout) => layout.parse(Rows::default(), text, options, usize::MAX),
             Syntax::JsonLines => parse_json(Framing::Lines, text, options, &mut keys.clone()),
@@ -188,6 +222,10 @@ impl Table for TextFile {
 
     fn chosen(&self) -> Option<Chosen> {
         self.chosen.clone()
+    }
+
+    fn is_opening(&self) -> bool {
+        self.opening_left > 0
     }
 
     fn unit(&self) -> &'static str {

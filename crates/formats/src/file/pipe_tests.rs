@@ -1,0 +1,74 @@
+//! Slow pipes, with a pause after each lot.
+
+use std::io::{self, ErrorKind, Read};
+
+use super::*;
+
+struct Lots(VecDeque<VecDeque<u8>>);
+
+impl Read for Lots {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(lot) = self.0.front_mut() else { return Ok(0) };
+        if lot.is_empty() {
+            self.0.pop_front();
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        lot.read(buffer)
+    }
+}
+
+fn pipe(lots: &[&str]) -> Result<Reader> {
+    let lots = Lots(lots.iter().map(|lot| lot.bytes().collect()).collect());
+    let table = TextFile::new(Box::new(lots), &ReadOptions::default(), true)?;
+    Ok(Reader { is_live: true, ..Reader::new(Box::new(table)) })
+}
+
+fn vehicles(lots: &[&str]) -> Result<Vec<String>> {
+    let mut vehicles = Vec::new();
+    for batch in pipe(lots)? {
+        vehicles.extend(batch?.fixes.iter().map(|(vehicle, _)| vehicle.escape_ascii().to_string()));
+    }
+    Ok(vehicles)
+}
+
+const GOOD: &str =
+    "{\"vehicle_id\":\"v\",\"trip_id\":\"t\",\"time\":1780315200,\"lat\":1,\"lon\":2}\n";
+const NO_ID: &str = "{\"trip_id\":\"t\",\"time\":1780315200,\"lat\":1,\"lon\":2}\n";
+const NO_ZONE: &str = "a,2026-06-01 14:00:00,1,2\n";
+const HEADER: &str = "vehicle,time,lat,lon\n";
+
+#[test]
+fn a_first_row_does_not_choose_the_keys_for_good() {
+    let read = vehicles(&[NO_ID, GOOD, GOOD, GOOD, NO_ID]).unwrap();
+    assert_eq!(read[1..], ["v"; 3]);
+    let key_too_many = GOOD.replace("vehicle_id", "vehicle").replace("trip_id", "device_id");
+    let usual = NO_ID.replace("trip_id", "device_id").repeat(2);
+    assert_eq!(vehicles(&[&key_too_many, &usual, &usual]).unwrap()[1..], ["t"; 4]);
+}
+
+#[test]
+fn keys_are_learned_after_any_number_of_heartbeats() {
+    let heartbeat = "{\"status\":\"connected\"}\n";
+    for more in [1, 30_000] {
+        let lots = [heartbeat, &heartbeat.repeat(more), GOOD, GOOD, NO_ID];
+        assert_eq!(vehicles(&lots).unwrap(), ["v"; 2]);
+    }
+}
+
+#[test]
+fn an_odd_first_row_does_not_end_the_stream() {
+    let good = "v,1780315200,1,2\n";
+    assert_eq!(vehicles(&[HEADER, NO_ZONE, good, good]).unwrap(), ["v"; 2]);
+    assert_eq!(vehicles(&["{\"subscribed\":[\"fleet\"]}\n", GOOD, GOOD]).unwrap(), ["v"; 2]);
+}
+
+#[test]
+fn a_stream_that_is_wrong_as_a_whole_still_fails() {
+    let complaint = |lots| vehicles(lots).unwrap_err().to_string();
+    assert!(complaint(&["{\"rows\":[]}\n"]).contains("one JSON object"));
+    assert!(complaint(&[HEADER, NO_ZONE, NO_ZONE, "v,1780315200,1,2\n"]).contains("most rows"));
+    // It does not wait for the end, which may never come.
+    let (bad, good) = (NO_ZONE.repeat(30_000), "v,1780315200,1,2\n".repeat(40_000));
+    let mut reader = pipe(&[HEADER, NO_ZONE, &bad, &good]).unwrap();
+    assert!(reader.any(|batch| batch.is_err()));
+}
