@@ -3,20 +3,33 @@
 //! Requests share the link to the cluster. If they hold more than it carries within their time
 //! limit, all run out of time together, and begin again. So a sender has no more under way than
 //! the link has lately carried in a few seconds. On a fast link that doubles with each round trip.
+//!
+//! A request that takes far longer than one that was answered beside it is waiting for a node, not
+//! for the link, and no longer counts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 /// Longer than a node waits for a shard's leader, and well within a request's time limit.
 const SPAN: Duration = Duration::from_secs(3);
 /// What may be under way whatever has been carried: at first, and after many time-outs.
 const FLOOR_MAX: usize = 10_000;
 const FLOOR_MIN: usize = 50;
+/// A request is stuck after so many times what its neighbour took, for its size.
+const STUCK_FACTOR: f64 = 4.0;
+const STUCK_AFTER_MIN: Duration = Duration::from_secs(1);
+
+struct Request {
+    began: Instant,
+    fixes: usize,
+    /// Set by the first answer to another.
+    stuck_at: Option<Instant>,
+}
 
 struct Answer {
     at: Instant,
@@ -24,18 +37,42 @@ struct Answer {
     fixes: usize,
 }
 
+#[derive(Default)]
 struct State {
     floor: usize,
     /// Those of the span up to the latest outcome. Silence alone says nothing about the link.
     answers: VecDeque<Answer>,
     /// Their fixes.
     carried: usize,
+    /// Those that count, by the order in which they began.
+    requests: BTreeMap<u64, Request>,
+    begun: u64,
+    /// Their fixes.
     under_way: usize,
 }
 
 impl State {
     fn allowance(&self) -> usize {
         self.floor.max(self.carried)
+    }
+
+    /// Stops counting the stuck requests, and says when the next one will be.
+    fn forget_stuck(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        self.requests.retain(|_, request| request.stuck_at.is_none_or(|at| at > now));
+        self.under_way = self.requests.values().map(|request| request.fixes).sum();
+        self.requests.values().filter_map(|request| request.stuck_at).min()
+    }
+
+    fn begin(&mut self, wanted: usize) -> Option<(u64, usize)> {
+        let fixes = wanted.min(self.allowance());
+        (self.under_way + fixes <= self.allowance()).then(|| {
+            self.under_way += fixes;
+            self.begun += 1;
+            let request = Request { began: Instant::now(), fixes, stuck_at: None };
+            self.requests.insert(self.begun, request);
+            (self.begun, fixes)
+        })
     }
 
     fn forget_old(&mut self) {
@@ -55,12 +92,13 @@ pub struct Link {
 /// Leave to have so many fixes under way.
 pub struct Room {
     link: Arc<Link>,
+    id: u64,
     pub fixes: usize,
 }
 
 impl Default for Link {
     fn default() -> Self {
-        let state = State { floor: FLOOR_MAX, answers: VecDeque::new(), carried: 0, under_way: 0 };
+        let state = State { floor: FLOOR_MAX, ..State::default() };
         Self { state: state.into(), turn: Default::default(), freed: Notify::new() }
     }
 }
@@ -79,15 +117,17 @@ impl Link {
     pub async fn room(self: &Arc<Self>, wanted: usize) -> Room {
         let _turn = self.turn.lock().await;
         loop {
-            {
+            let (begun, next_stuck) = {
                 let mut state = self.state.lock();
-                let fixes = wanted.min(state.allowance());
-                if state.under_way + fixes <= state.allowance() {
-                    state.under_way += fixes;
-                    return Room { link: self.clone(), fixes };
-                }
+                let begun = state.begin(wanted);
+                let next_stuck = if begun.is_none() { state.forget_stuck() } else { None };
+                (begun.or_else(|| state.begin(wanted)), next_stuck)
+            };
+            match (begun, next_stuck) {
+                (Some((id, fixes)), _) => return Room { link: self.clone(), id, fixes },
+                (None, Some(at)) => timeout_at(at, self.freed.notified()).await.unwrap_or(()),
+                (None, None) => self.freed.notified().await,
             }
-            self.freed.notified().await;
         }
     }
 
@@ -96,6 +136,11 @@ impl Link {
         state.forget_old();
         state.answers.push_back(Answer { at: Instant::now(), took, fixes });
         state.carried += fixes;
+        for request in state.requests.values_mut().rev().take_while(|it| it.stuck_at.is_none()) {
+            let size = (request.fixes as f64 / fixes.max(1) as f64).max(1.0);
+            let patience = took.mul_f64(STUCK_FACTOR * size).max(STUCK_AFTER_MIN);
+            request.stuck_at = Some(request.began + patience);
+        }
         if took < SPAN {
             state.floor = FLOOR_MAX.min(state.floor + fixes);
         }
@@ -110,7 +155,10 @@ impl Link {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.link.state.lock().under_way -= self.fixes;
+        let mut state = self.link.state.lock();
+        if state.requests.remove(&self.id).is_some() {
+            state.under_way -= self.fixes;
+        }
         self.link.freed.notify_one();
     }
 }
@@ -156,6 +204,27 @@ mod tests {
         let all = join_all((0..batches).map(send));
         timeout(Duration::from_secs_f64(10.0 * needed_s), all).await.expect("it makes headway");
         began.elapsed().as_secs_f64() / needed_s
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_hang_on_one_node_leave_room_for_the_others() {
+        const TOOK: Duration = Duration::from_millis(10);
+        let link = Arc::<Link>::default();
+        for turn in 0..2_000 {
+            let room = timeout(2 * STUCK_AFTER_MIN, link.room(400)).await.expect("there is room");
+            let link = link.clone();
+            tokio::spawn(async move {
+                if turn % 3 == 0 {
+                    sleep(ATTEMPT_TIMEOUT).await;
+                    link.timed_out();
+                } else {
+                    sleep(TOOK).await;
+                    link.carried(room.fixes, TOOK);
+                }
+                drop(room);
+            });
+            sleep(2 * TOOK).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]
