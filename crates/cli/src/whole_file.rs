@@ -1,8 +1,8 @@
 //! Replaces a file so that a power loss leaves either the old one or the new, whole.
 
-use std::fs::{DirBuilder, File, Permissions};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -23,6 +23,20 @@ pub fn write(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> Result<()> {
         Ok(())
     };
     written().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes an empty file for the readers of an earlier one, as far as we may, and for no others.
+pub fn create_like(path: &Path, earlier: &Metadata) -> io::Result<()> {
+    let (file, mut mode) = (File::create(path)?, earlier.mode() & 0o777 | 0o600);
+    if fchown(&file, None, Some(earlier.gid())).is_err() {
+        // The group is another one, so it and the rest get only what both had.
+        let common = mode & (mode >> 3) & 0o7;
+        mode = mode & 0o700 | common << 3 | common;
+    }
+    file.set_permissions(Permissions::from_mode(mode))?;
+    // Only root may give a file away.
+    fchown(&file, Some(earlier.uid()), None).ok();
+    Ok(())
 }
 
 /// Gives a finished file its name, on the same file system.
@@ -47,4 +61,22 @@ pub fn replaceable(path: &Path) -> io::Result<Option<PathBuf>> {
         }
     }
     Err(io::Error::other("too many levels of symbolic links"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_file_is_for_the_readers_of_the_earlier_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| folder.path().join(name));
+        let file = File::create(&old).unwrap();
+        file.set_permissions(Permissions::from_mode(0o640)).unwrap();
+        // Without root, the owner and group stay our own.
+        fchown(&file, Some(1234), Some(2345)).ok();
+        create_like(&new, &old.metadata().unwrap()).unwrap();
+        let access = |path: &Path| path.metadata().map(|it| (it.uid(), it.gid(), it.mode()));
+        assert_eq!(access(&new).unwrap(), access(&old).unwrap());
+    }
 }

@@ -1,9 +1,7 @@
 //! `convoy export`: a cluster's saved fixes, in a form that `scan` and `reference` read back exactly.
 
-use std::fs::{File, Permissions};
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -80,9 +78,7 @@ async fn export_whole(client: &Client, window: Range<Millis>, args: &Args) -> Re
     let folder = folder.with_context(unwritable)?;
     let unfinished = folder.path().join(name);
     if let Ok(earlier) = file.metadata() {
-        // Nobody may read the new export who could not read the old one.
-        let mode = earlier.permissions().mode() | 0o600;
-        File::create(&unfinished)?.set_permissions(Permissions::from_mode(mode))?;
+        whole_file::create_like(&unfinished, &earlier).with_context(unwritable)?;
     }
     // An export cannot resume, but unlike a stream, a file can be begun again.
     let on_some_node = async {
