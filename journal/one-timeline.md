@@ -28,7 +28,7 @@ cluster that is no older refuses positions from then on, is not ready, and says 
 |---|---|
 | The node keeps running | Its saved positions can be exported and sent again. An exit would also be undone by systemd within seconds. |
 | Only a coordinator's call stops a cluster | Otherwise one forgotten machine of a cluster that was given up could stop its successor. |
-| The older one wins | It has the history. Two restores of one backup are equally old, and if each has a coordinator that claims the other's nodes, both stop. |
+| The older one wins | It has the history. A restore claims with the time of the restore, so [a drill stops no cluster that was there before](bugs/F121-drill-stops-the-live-cluster.md). |
 
 We did not build a flag that a founding would need, which is what etcd and CockroachDB have. It is the only complete cure, and it
 would break every documented first start.

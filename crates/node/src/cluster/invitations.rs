@@ -5,7 +5,8 @@
 //!
 //! If the calls come too late, there are two clusters. The coordinator's [`Claim`] then shows that
 //! to both, and the younger takes no more fixes. It still answers readers, so that what it has
-//! saved can be exported.
+//! saved can be exported. A restored cluster claims with the age of its restore, not of its backup,
+//! so that trying out a backup stops no cluster that was there before.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::founding::Hello;
 use super::topology::{CONTROL, Standing, View};
 use crate::Node;
-use crate::codec::encode;
+use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result};
 
 /// How long a node that may be the last to know listens for a cluster's calls.
@@ -30,6 +31,9 @@ pub(super) const LISTENING: Duration = Duration::from_secs(1);
 const INTERVAL: Duration = Duration::from_millis(250);
 /// How long the coordinator reports an address at which it found another cluster.
 const REPORTED_FOR: Duration = Duration::from_secs(3);
+/// The note that holds a restored cluster's ID, and when this node was first in it. Its name carries
+/// the format's version.
+const RESTORED_NOTE: &str = "restored-1";
 
 /// What a node has heard of clusters that it is not in.
 #[derive(Default)]
@@ -88,7 +92,8 @@ impl Call for Invite {
 pub struct Claim {
     coordinator: Address,
     cluster: u64,
-    founded_ms: Millis,
+    /// See [`begun_ms`].
+    begun_ms: Millis,
 }
 
 impl Call for Claim {
@@ -99,8 +104,8 @@ impl Call for Claim {
         let Some(view) = node.view().ok().filter(|view| view.cluster != self.cluster) else {
             return Ok(false);
         };
-        // Two restores of one backup are of the same age, and nothing says which is meant.
-        let is_older = founded_ms(&view).is_some_and(|ours_ms| ours_ms < self.founded_ms);
+        // A restore has its original's founding. So it yields to that, and to no other restore of it.
+        let is_older = founded_ms(&view).is_some_and(|ours_ms| ours_ms < self.begun_ms);
         if !is_older
             && !super::restore::is_pending(node)
             && node.callers.lock().rival.replace(self.coordinator.clone()).is_none()
@@ -113,6 +118,29 @@ impl Call for Claim {
 
 fn founded_ms(view: &View) -> Option<Millis> {
     view.topology.charter.as_ref().map(|charter| charter.clock_origin_ms)
+}
+
+/// Whether the cluster has had another ID since its founding.
+fn is_restored(view: &View) -> bool {
+    let charter = view.topology.charter.as_ref();
+    charter.is_some_and(|charter| charter.cluster != format!("{:016x}", view.cluster))
+}
+
+/// A time by which the cluster had been founded or, if it is a restore, restored.
+fn begun_ms(node: &Node, view: &View) -> Option<Millis> {
+    if !is_restored(view) {
+        return founded_ms(view);
+    }
+    let (cluster, restored_ms): (u64, Millis) = decode(&node.host.store().note(RESTORED_NOTE)?);
+    (cluster == view.cluster).then_some(restored_ms.max(founded_ms(view)? + 1))
+}
+
+async fn note_restore(node: &Node, view: &View) {
+    if is_restored(view) && begun_ms(node, view).is_none() && !super::restore::is_pending(node) {
+        let note = encode(&(view.cluster, node.wall_ms()));
+        // An error is the node's failure, and is reported as that.
+        node.host.store().set_note(RESTORED_NOTE, note).await.ok();
+    }
 }
 
 /// The coordinator calls the members and seeds that it does not hear. While there is none, the control
@@ -140,8 +168,8 @@ async fn invite(node: Arc<Node>, view: Arc<View>, address: Address) {
     let coordinator = node.config.address.clone();
     let may_claim =
         node.leading_control().is_ok() && view.topology.version_in_force() >= Some(SECOND_VERSION);
-    if let Some(founded_ms) = founded_ms(&view).filter(|_| may_claim) {
-        let claim = Claim { coordinator, cluster: view.cluster, founded_ms };
+    if let Some(begun_ms) = begun_ms(&node, &view).filter(|_| may_claim) {
+        let claim = Claim { coordinator, cluster: view.cluster, begun_ms };
         if let Ok(true) = node.call(&address, &claim, Bytes::new()).await {
             node.callers.lock().strays.insert(address.clone(), Instant::now());
         }
@@ -173,6 +201,7 @@ async fn part_if_outgrown(node: Arc<Node>, inviter: Address) {
 pub async fn run(node: Arc<Node>) {
     loop {
         if let Ok(view) = node.view() {
+            note_restore(&node, &view).await;
             for address in silent(&node, &view) {
                 if node.callers.lock().calling.insert(address.clone()) {
                     node.spawn(invite(node.clone(), view.clone(), address));

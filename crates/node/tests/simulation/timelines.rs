@@ -230,3 +230,65 @@ fn a_node_that_cannot_drain_gets_its_copies_back_on_a_new_disk() {
         cluster.until("there are three copies", Cluster::is_redundant).await;
     });
 }
+
+/// The drill runs on machines 0 to 2 and has the live nodes as its seeds. With an odd seed, the live
+/// cluster was founded anew after the backup.
+#[test]
+fn a_restore_drill_does_not_stop_the_live_cluster() {
+    run_all(0..4, async |seed| {
+        let (cluster, images) = backed_up_before_growing(seed, 6).await;
+        if seed % 2 == 0 {
+            for server in 3..6 {
+                cluster.start(server).await;
+            }
+            cluster.until("all have joined", |status| status.nodes.len() == 6).await;
+            for retired in &cluster.servers[..3] {
+                let drain = Order::Drain { node: retired.address.clone() };
+                cluster.node(3).unwrap().order(drain).await.unwrap();
+            }
+            sleep(seconds(60.0)).await;
+        }
+        (0..3).for_each(|server| cluster.crash(server));
+        *cluster.seeds.lock() = 3..6;
+        for server in 3..6 {
+            cluster.crash(server);
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        for retired in cluster.servers[..3].iter().filter(|_| seed % 2 == 0) {
+            let remove = Order::Remove { node: retired.address.clone() };
+            cluster.node(3).unwrap().order(remove).await.unwrap();
+        }
+        assert!(saves(&cluster, 4).await);
+
+        for (server, image) in images[..3].iter().enumerate() {
+            cluster.servers[server].disk.roll_back(image);
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        let problems = cluster.node(0).unwrap().status().await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains("in another cluster")), "{problems:?}");
+        assert!((3..6).all(|server| cluster.node(server).unwrap().health().ready));
+        assert!(saves(&cluster, 4).await);
+    });
+}
+
+#[test]
+fn a_restored_cluster_stops_one_that_its_emptied_seed_founds_later() {
+    run_all(0..2, async |seed| {
+        let (cluster, _) = grown(seed, 3).await;
+        restart_from(&cluster, &back_up(&cluster, "grown").await).await;
+        cluster.heal().await;
+        sleep(seconds(5.0)).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        cluster.servers[0].disk.wipe();
+        cluster.start(0).await;
+        sleep(seconds(10.0)).await;
+        assert!(saves(&cluster, 0).await);
+        for server in 1..3 {
+            cluster.start(server).await;
+        }
+        sleep(seconds(10.0)).await;
+        assert!(says(&cluster, 0, "there are two clusters") && !saves(&cluster, 0).await);
+    });
+}
