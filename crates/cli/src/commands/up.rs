@@ -12,12 +12,14 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::detection::SettingsArgs;
-use crate::local_cluster::{Files, Layout, Life, LocalCluster, POLL_GAP};
+use crate::local_cluster::{Files, Layout, Life, LocalCluster, LocalNode, POLL_GAP};
 use crate::{config, whole_file};
 
 const LAYOUT_FILE: &str = "up.toml";
 /// Longer than a node takes to give up on handing over.
 const STOP_TIME_MAX: Duration = Duration::from_secs(20);
+/// How long after one node's exit the others may take to refuse the same flags.
+const REFUSAL_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(
@@ -73,11 +75,19 @@ pub fn run(args: Args) -> Result<()> {
         ready = runtime.block_on(cluster.wait_until_ready(Duration::from_secs(args.wait)));
     }
     if let Some(before) = before.filter(|_| ready.is_err() && cluster.keep_running().is_err()) {
-        // Flags that the nodes may have refused must not spoil the next start. Those that have
-        // joined stay members.
-        layout = Layout { nodes: layout.nodes, port: layout.port, ..before };
-        layout.add_seeds()?;
-        remember(&layout, &layout_file)?;
+        // Flags that the nodes may have refused must not spoil the next start. Nodes that have joined
+        // stay members, and the keys were checked beforehand.
+        let founded = before.nodes.map_or(0, usize::from);
+        let mut earlier = Layout { nodes: layout.nodes, port: layout.port, ..before };
+        earlier.common.keys.clone_from(&layout.common.keys);
+        earlier.add_seeds()?;
+        if toml::to_string(&earlier)? != toml::to_string(&layout)?
+            && all_exit(cluster.nodes.iter().take(founded))?
+        {
+            layout = earlier;
+            remember(&layout, &layout_file)?;
+            eprintln!("No node runs with the new flags, so {LAYOUT_FILE} keeps the earlier ones.");
+        }
     }
     if layout.common.seeds.is_some_and(|seeds| seeds.len() == 1) {
         eprintln!("This cluster has one seed, so it keeps only one copy of its data.");
@@ -85,6 +95,20 @@ pub fn run(args: Args) -> Result<()> {
     cluster.list(&mut io::stdout())?;
     eprintln!("To stop: convoy up --stop --data {}", args.data.display());
     ready
+}
+
+/// Whether these nodes have all exited, or soon do.
+fn all_exit<'a>(nodes: impl Iterator<Item = &'a LocalNode>) -> Result<bool> {
+    let started = Instant::now();
+    for node in nodes {
+        while node.files.pid()?.is_some() {
+            if started.elapsed() > REFUSAL_TIME_MAX {
+                return Ok(false);
+            }
+            std::thread::sleep(POLL_GAP);
+        }
+    }
+    Ok(true)
 }
 
 fn remember(layout: &Layout, file: &Path) -> Result<()> {

@@ -129,3 +129,24 @@ fn a_taken_port_starts_nothing() {
     site.refuse(&format!("up --data cluster --port {}", site.port), &expected);
     assert!(!site.path("cluster/node-0.log").exists());
 }
+
+#[test]
+fn nodes_that_exit_for_reasons_of_their_own_cost_no_flag() {
+    let site = Site::new();
+    let nodes = site.up("--nodes 3");
+    site.run("up --stop --data cluster");
+    let lose_disk = |node: &Listed| {
+        fs::remove_dir_all(&node.folder).unwrap();
+        fs::write(&node.folder, "not a folder").unwrap();
+    };
+    lose_disk(&nodes[2]);
+    site.refuse("up --data cluster --memory 3GiB", "stopped");
+    let flags = site.read("cluster/up.toml");
+    assert!(flags.contains("memory = \"3"), "{flags}");
+
+    site.run("up --stop --data cluster");
+    nodes[..2].iter().for_each(lose_disk);
+    site.run("keys 127.0.0.1");
+    site.refuse("up --data cluster --keys keys/hosts/127.0.0.1", "stopped");
+    assert!(site.read("cluster/up.toml").contains("keys/hosts/127.0.0.1"));
+}
