@@ -166,6 +166,7 @@ fn parked_for(slices: usize, rest: &[Event]) -> Vec<(Option<Event>, f64)> {
 fn the_end_of_a_mute_releases_a_convoy_that_has_parked_unless_its_alert_has_lapsed() {
     let (muted, end) = (|until| vec![mute(0..until, Vec::new())], [ends("a", Stationary, DEPOT)]);
     assert_eq!(play(Filter::default(), muted(3), parked_for(1, &end)), [(3, 1), (4, 4)]);
+    assert_eq!(play(every_kind(), muted(3), parked_for(1, &end)), [(3, 1), (4, 4)]);
     assert_eq!(play(Filter::default(), muted(390), parked_for(400, &end)), []);
 }
 

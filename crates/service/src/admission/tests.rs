@@ -211,6 +211,18 @@ async fn a_paused_window_refuses_and_opens_by_itself() {
     assert!(model.offer(100_000, 1).await.saved >= 100_000);
 }
 
+#[test]
+fn nothing_passes_in_the_first_half_second_of_a_pause() {
+    let now = Instant::now();
+    let mut window = Window::new(Bounds { fixes_per_s_min: 1_000, fixes_max: 1_000 }, now);
+    window.pause(now + 8 * SECOND, now);
+    let id = window.arrive(Source::default(), 1);
+    assert_eq!(window.grant(now), Some(id), "it may be read");
+    window.ready(id, 1, SECOND, now);
+    let sent = [0, 250, 499, 500].map(|ms| window.grant(now + Duration::from_millis(ms)));
+    assert_eq!(sent, [None, None, None, Some(id)]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_light_load_goes_on_through_a_pause() {
     let model = Model::new(200_000);
