@@ -51,10 +51,17 @@ impl<S: AsyncRead + Unpin> AsyncRead for HalfClose<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        if Pin::new(&mut self.stream).poll_read(context, buffer)?.is_pending() {
-            (self.is_awaited, self.is_stale) = (true, false);
-            return Poll::Pending;
-        }
+        let read = match Pin::new(&mut self.stream).poll_read(context, buffer) {
+            Poll::Pending => {
+                (self.is_awaited, self.is_stale) = (true, false);
+                return Poll::Pending;
+            }
+            Poll::Ready(Err(why)) if why.kind() != io::ErrorKind::UnexpectedEof => {
+                return Poll::Ready(Err(why));
+            }
+            // TLS reports an end without its `close_notify` as that error, at every read.
+            Poll::Ready(read) => read,
+        };
         let now = Instant::now();
         let is_soon = now - self.read_at <= GAP_MAX;
         if buffer.filled().len() > before {
@@ -65,7 +72,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for HalfClose<S> {
         let is_prompt = self.is_holding || (is_soon && !self.is_stale);
         self.is_holding = is_prompt && self.client.is_owed_statuses();
         if !self.is_holding {
-            return Poll::Ready(Ok(()));
+            return Poll::Ready(read);
         }
         self.client.note_input_ended();
         // The flush of the answer wakes the reader.
@@ -138,5 +145,31 @@ mod tests {
         assert!(!is_hang_up([long, none, none]).await);
         assert!(is_hang_up([none, none, long]).await);
         assert!(is_hang_up([none, long, none]).await);
+    }
+
+    /// A stream that ends as TLS does without a `close_notify`.
+    struct Cut;
+
+    impl AsyncRead for Cut {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context<'_>,
+            _: &mut ReadBuf<'_>,
+        ) -> Poll<io::Result<()>> {
+            Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_end_that_tls_did_not_announce_is_held_back_too() {
+        for (pause, is_held) in [(Duration::ZERO, true), (2 * GAP_MAX, false)] {
+            let client = Arc::<Client>::default();
+            let mut stream = HalfClose::new(b"a".chain(Cut), client.clone());
+            stream.read_u8().await.unwrap();
+            client.note_request(true);
+            tokio::time::advance(pause).await;
+            let read = stream.read(&mut [0]).now_or_never();
+            assert_eq!(read.map(|read| read.is_err()), (!is_held).then_some(true));
+        }
     }
 }
