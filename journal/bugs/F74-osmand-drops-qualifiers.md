@@ -22,3 +22,6 @@ position silently replaced a form's. A zone given as `time_zone=+02:00`, whose p
 
 **What was ruled out.** `/v1/traccar` does not take aliases from `attributes`: Traccar has already signed the degrees, and puts
 there whatever a device sent.
+
+**Since then.** An independent tester (a model) saw that `?accuracy=5` hid a `horizontal_accuracy` of 2000 in `coords`. An outer name no
+longer hides an inner level's best mark, unless that is `acc`; `an_outer_accuracy_does_not_hide_the_positions_own` tests it.

@@ -18,3 +18,6 @@ common. An accuracy of `1500 m`, `1.5km`, or `1,500` in a row with decimal point
 refusal says so. Rows with `_type` do not take the fast path.
 
 **What was ruled out.** Refusing every `_type` but `location`: search engines' exports have `_type: "_doc"` on good rows.
+
+**Since then.** An independent tester (a model) saw that `ACC`, the ignition, beside `acc` made a file ambiguous, which 0.4.0 read.
+The name in lower case now wins; `owntracks_messages` tests it.

@@ -29,3 +29,5 @@ files with two of them and a full timestamp would have become ambiguous.
 known name, is still Unix seconds.
 
 **Since then.** F117 and F119 replaced the rule for a second header.
+An independent tester (a model) also saw that an empty `gps_date` hid a filled `date`, which 0.4.0 read. `date` now counts in such a
+row; `a_time_of_day_finds_its_day` tests it.

@@ -11,7 +11,7 @@ use convoy_core::{Fix, Millis, Vehicle, check_vehicle};
 
 use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, Mapping, decimal};
+use crate::row::{Field, Fields, Mapping, VAGUE, decimal};
 use crate::text::decoded;
 use crate::text::json::{self, Object, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
@@ -240,13 +240,18 @@ impl<'a> Request<'a> {
     /// Adds what a level inside this one says. Its time is the position's, and not the request's.
     fn take_level(&mut self, mut level: Self, options: &ReadOptions) {
         level.take_aliases(options);
+        let (outer, inner) = (self.best_ranks(), level.best_ranks());
         if !level.texts[Field::Time as usize].is_empty() {
             (self.texts[Field::Time as usize], self.time_fault) = ("".into(), level.time_fault);
         }
         for (field, text) in Field::ALL.into_iter().zip(level.texts) {
             self.set(field, text);
         }
-        self.marks.extend(level.marks);
+        // No outer name hides the level's best mark, unless that is a last resort.
+        self.marks.extend(level.marks.into_iter().map(|(field, rank, text)| {
+            let counts = rank == inner[field as usize] && rank <= VAGUE;
+            (field, if counts { rank.min(outer[field as usize]) } else { rank }, text)
+        }));
         self.others.extend(level.others);
         self.means_position |= level.means_position;
         self.fault = level.fault.or(self.fault.take());
@@ -285,7 +290,7 @@ impl<'a> Request<'a> {
         }
         let names: Vec<_> = self.others.iter().map(|(name, _)| name).collect();
         let mapping = Mapping::new(&names, options, false);
-        for field in [Field::Time, Field::Date, Field::Lat, Field::Lon] {
+        for field in [Field::Time, Field::Date, Field::SpareDate, Field::Lat, Field::Lon] {
             let (Some(at), "") = (mapping.column(field), &*self.texts[field as usize]) else {
                 continue;
             };
@@ -321,6 +326,19 @@ impl<'a> Request<'a> {
         }
     }
 
+    fn given_marks(&self) -> impl Iterator<Item = &(Field, usize, Cow<'a, str>)> {
+        self.marks.iter().filter(|(_, _, text)| !text.is_empty())
+    }
+
+    /// For each field, the rank of the best name among its marks.
+    fn best_ranks(&self) -> [usize; Field::COUNT] {
+        let mut best = [usize::MAX; Field::COUNT];
+        for &(field, rank, _) in self.given_marks() {
+            best[field as usize] = rank.min(best[field as usize]);
+        }
+        best
+    }
+
     /// Reads the fix. As in a file, a mark counts unless one with a better name is there. Of those
     /// that count, any can refuse it.
     fn read<'b>(
@@ -329,10 +347,10 @@ impl<'a> Request<'a> {
         options: &ReadOptions,
         unit: SpeedUnit,
     ) -> Result<Fix, Fault> {
-        let given = || self.marks.iter().filter(|(_, _, text)| !text.is_empty());
-        let mut best = [usize::MAX; Field::COUNT];
-        given().for_each(|&(field, rank, _)| best[field as usize] = rank.min(best[field as usize]));
-        for (field, _, text) in given().filter(|&&(field, rank, _)| rank == best[field as usize]) {
+        let best = self.best_ranks();
+        for (field, _, text) in
+            self.given_marks().filter(|&&(field, rank, _)| rank == best[field as usize])
+        {
             let differs = |known: &[u8]| !known.eq_ignore_ascii_case(text.trim().as_bytes());
             if Field::HEMISPHERES.contains(field) && fields.get(*field).is_some_and(differs) {
                 return Err(Cause::Twice(*field).at(text.as_bytes()));

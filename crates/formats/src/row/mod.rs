@@ -108,7 +108,9 @@ impl<'a> Fields<'a> {
 
     pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
-        let Some(date) = self.get(Field::Date) else { return instant(Field::Time, text, options) };
+        let Some(date) = self.get(Field::Date).or_else(|| self.get(Field::SpareDate)) else {
+            return instant(Field::Time, text, options);
+        };
         time::parse_on(date, text, options)
             .map_err(|why| Cause::Time(Field::Time, why).at(&[date, b" ", text].concat()))
     }

@@ -30,6 +30,8 @@ pub(crate) enum Field {
     EastWest,
     /// The type of an OwnTracks message.
     Kind,
+    /// A plain `date`, for rows in which the time's own date is empty.
+    SpareDate,
 }
 
 /// The rank of a name that may well mean something else.
@@ -38,7 +40,7 @@ pub(crate) const VAGUE: usize = 2;
 const LAST_RESORT: usize = 3;
 
 impl Field {
-    pub const COUNT: usize = 14;
+    pub const COUNT: usize = 15;
     pub const REQUIRED: [Self; 4] = [Self::Vehicle, Self::Time, Self::Lat, Self::Lon];
     pub const ALL: [Self; Self::COUNT] = [
         Self::Vehicle,
@@ -55,6 +57,7 @@ impl Field {
         Self::NorthSouth,
         Self::EastWest,
         Self::Kind,
+        Self::SpareDate,
     ];
     /// Those that say whether a position may be used.
     pub const QUALITIES: [Self; 4] = [Self::Valid, Self::Accuracy, Self::Approximate, Self::Kind];
@@ -89,6 +92,8 @@ impl Field {
             Self::NorthSouth => &["ns", "northsouth latns latdir latdirection lathemisphere"],
             Self::EastWest => &["ew", "eastwest lonew londir londirection lonhemisphere"],
             Self::Kind => &["_type"],
+            // No plain name has a hyphen, so no column is this by its name.
+            Self::SpareDate => &["spare-date"],
         }
     }
 
@@ -104,7 +109,11 @@ impl Field {
             Self::Valid => options.valid_column.as_deref(),
             Self::Date => options.date_column.as_deref(),
             Self::Accuracy => options.accuracy_column.as_deref(),
-            Self::Approximate | Self::NorthSouth | Self::EastWest | Self::Kind => None,
+            Self::Approximate
+            | Self::NorthSouth
+            | Self::EastWest
+            | Self::Kind
+            | Self::SpareDate => None,
         }
     }
 
@@ -120,6 +129,10 @@ impl Field {
             None if Self::ALL.iter().any(|other| other.flagged(options) == Some(name)) => None,
             // A plain `type` is anybody's.
             None if self == Self::Kind => (name == self.names()[0]).then_some(0),
+            // OwnTracks' `acc` is in lower case, and `ACC` may be the ignition.
+            None if self == Self::Accuracy && plain == "acc" && name != plain => {
+                Some(LAST_RESORT + 1)
+            }
             None => self
                 .names()
                 .iter()
@@ -200,7 +213,7 @@ impl Mapping {
             let day = plain[time].replace("time", "date");
             let is_day = |&at: &usize| plain[at] == day && !columns.contains(&Some(at));
             if let Some(at) = (0..names.len()).find(is_day) {
-                columns[Field::Date as usize] = Some(at);
+                columns[Field::SpareDate as usize] = columns[Field::Date as usize].replace(at);
             }
         }
         if columns[Field::Time as usize].is_none() && options.time_column.is_none() {

@@ -121,6 +121,8 @@ fn owntracks_messages() {
     }
     assert_eq!(with_column("type", "waypoint"), only_a());
     assert_eq!(with_column("acc", "ON"), only_a());
+    assert_eq!(with_column("ACC,acc", "1,20"), only_a());
+    assert!(with_column("ACC,acc", "1,2500").1.contains("too poor"));
     assert_eq!(with_column("accuracy,acc", "5,90000"), only_a());
 }
 
@@ -168,6 +170,7 @@ fn a_time_of_day_finds_its_day() {
     }
     assert_eq!(table("date,time", "2026-06-01 00:30:00,12:00:00".into()).0, [""; 0]);
     assert_eq!(table("gps_date,gps_time", "2026-06-01,120000".into()), only_a());
+    assert_eq!(table("date,gps_date,gps_time", "2026-06-01,,12:00:00".into()), only_a());
     assert_eq!(table("date,date_utc,time_utc", "2026-06-02,2026-06-01,120000".into()), only_a());
 }
 

@@ -168,3 +168,15 @@ fn a_second_position_is_never_dropped_unseen() {
         [Report::Position { .. }]
     ));
 }
+
+#[test]
+fn an_outer_accuracy_does_not_hide_the_positions_own() {
+    let with = |mark| {
+        let body = format!(r#"{{"location":{{"coords":{{"latitude":1,"longitude":2,{mark}}}}}}}"#);
+        osmand("id=a&accuracy=5", &body)
+    };
+    assert!(reason(&with(r#""horizontal_accuracy":2000"#)).contains("too poor"));
+    for mark in [r#""acc":2000"#, r#""horizontal_accuracy":5,"gps_accuracy":2000"#] {
+        assert!(matches!(with(mark)[0], Report::Position { .. }), "{mark}");
+    }
+}
