@@ -11,7 +11,8 @@ The fix of F5 brought this; no release had it.
 speed passed for a time and the heading for a latitude.
 
 **Fix.** A line counts as a row only if the reader can read its time, and lat and lon are numbers or empty. A record needs two such
-lines, the later as wide as the header. The rest of a row behind a line end is narrower than that, unless the text has many commas.
+lines, the later as wide as the header or with all three inside the quotes.
+The rest of a row behind a line end is narrower than that, unless the text has many commas.
 With so strict a test, ditto marks in the vehicle's column are now caught too: the tester saw three rows give "read 2, refused 0".
 
 **Test.** `formats/tests/formats/accounting.rs`: `an_address_of_two_lines_is_one_row_whatever_follows_it` and
@@ -19,5 +20,8 @@ With so strict a test, ditto marks in the vehicle's column are now caught too: t
 
 **Cost.** A note that quotes a whole row of the same file is still refused. So is an ID that starts with the delimiter or a line end
 and holds a whole row: its bytes are those of two ditto marks. A swallowed line that is itself unreadable is not counted.
+
+**What failed.** Width alone. Repeated runs of F5's property test found a header that a stray quote had widened, under which a swallowed
+row was too narrow to count. `a_row_inside_stray_quotes_is_counted_if_it_is_narrower_than_the_header` keeps that case.
 
 **What was ruled out.** Taking the guard out: two ditto marks would again lose all rows between them without a word.

@@ -2,13 +2,14 @@
 
 use std::borrow::Cow;
 
-use convoy_core::VEHICLE_BYTES_MAX;
+use convoy_core::{Millis, VEHICLE_BYTES_MAX};
 
 use super::later_header::{Header, Line};
 use super::plain::PlainRows;
 use super::record::{self, Record};
 use super::{ROW_BYTES_MAX, split_line, whole_lines};
 use crate::refusal::Cause;
+use crate::row::time::is_beyond_a_day;
 use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
 
@@ -104,16 +105,15 @@ impl Layout {
         u8::from(has_time) + u8::from(has_lat) + u8::from(has_lon) >= 2
     }
 
-    /// The width of a line that has a readable time, and a number or nothing for lat and lon.
-    fn width_as_row(&self, line: &[u8], options: &ReadOptions) -> Option<usize> {
+    /// The time of a line that has a readable one, and a number or nothing for lat and lon.
+    fn time_as_row(&self, line: &[u8], options: &ReadOptions) -> Option<Millis> {
         let cells: Vec<_> = cells(line, self.delimiter).collect();
         let fields = Fields::pick(&self.mapping, |at| cells.get(at).copied().unwrap_or_default());
         let fits = |field| {
             self.mapping.column(field) < Some(cells.len())
                 && fields.get(field).as_ref().is_none_or(is_number)
         };
-        (fits(Field::Lat) && fits(Field::Lon) && fields.fix_time(options).is_ok())
-            .then_some(cells.len())
+        fields.fix_time(options).ok().filter(|_| fits(Field::Lat) && fits(Field::Lon))
     }
 
     /// Whether a record of several lines is several rows if its quotes are stray. An ID may hold
@@ -127,9 +127,14 @@ impl Layout {
         let has_line_end = |(at, field): (usize, &Cow<[u8]>)| {
             !is_id(at, field) && memchr::memchr2(b'\n', b'\r', field).is_some()
         };
-        let widths = lines(source).filter_map(|line| self.width_as_row(line, options));
-        record.iter().enumerate().any(has_line_end)
-            && widths.skip(1).any(|width| width >= self.names.len())
+        // In a narrow line, numbers behind the closing quote are only the record's later fields.
+        let is_whole = |line: &[u8]| {
+            let quoted = &line[..memchr::memchr(b'"', line).unwrap_or(line.len())];
+            cells(line, self.delimiter).count() >= self.names.len()
+                || self.time_as_row(quoted, options).is_some_and(is_beyond_a_day)
+        };
+        let rows = lines(source).filter(|line| self.time_as_row(line, options).is_some());
+        record.iter().enumerate().any(has_line_end) && rows.skip(1).any(is_whole)
     }
 
     /// The delimiter is the first that cuts a line near the top into as many fields as are named.

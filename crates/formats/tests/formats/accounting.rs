@@ -109,6 +109,12 @@ fn rows_between_stray_quotes_are_counted_whatever_their_width() {
 }
 
 #[test]
+fn a_row_inside_stray_quotes_is_counted_if_it_is_narrower_than_the_header() {
+    let text = format!("{HEADER},a,b\n{}\n{}\n{},,\n", line(0, ",,\""), line(1, "\""), line(2, ""));
+    assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 2)), Ok((1, 2))]);
+}
+
+#[test]
 fn a_note_of_several_lines_is_one_row() {
     let text = format!("{HEADER}\n{}\n", line(0, "\"Gate 4,\n12, High Street\""));
     assert_eq!(counts(BodyFormat::Csv, &text), [Ok((1, 0)), Ok((1, 0))]);
