@@ -13,9 +13,11 @@ assessments, and none fell in those 25 s.
 
 **Fix.** The ruling already has the answer. If it says "not muted" while a muted zone holds both the raising and the assessment's place,
 the alert has been outside, and every board now concludes that. Coming back changes the ruling's zones, so such an assessment is written at once.
+So is one when the mute begins while the convoy is outside, in case the coordinator's own board is built anew before it is back.
 A field of its own in the ruling would do the same, but change what is stored.
 
-**Test.** `a_board_that_did_not_see_a_convoy_outside_its_muted_zone_goes_by_the_ruling`, in `dispatch/src/board/tests/mod.rs`.
+**Test.** `a_board_that_did_not_see_a_convoy_outside_its_muted_zone_goes_by_the_ruling`, in `dispatch/src/board/tests/mod.rs`, and
+`a_convoy_that_is_outside_its_zone_when_that_is_muted_is_assessed_at_once`, in `dispatch/src/triage/case.rs`.
 
-**Cost.** None. One gap is left, by reading: if the coordinator's own board is built anew within those seconds, it has not seen the convoy outside under
-the mute either, and rules it muted, while a board that did see it keeps it in New until it closes.
+**Cost.** One more assessment of each such convoy. By reading, boards can still differ over a trip outside that lies wholly in a failover,
+when nothing is assessed.

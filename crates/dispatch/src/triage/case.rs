@@ -33,6 +33,8 @@ pub struct Case {
     raised_at: Point,
     /// The raising that no zone can mute any more, if there is one.
     out_of_zones: Option<Slice>,
+    /// Whether it is outside a zone that was muted since its last assessment. Only a new one shows that.
+    evades_new_mute: bool,
     /// Whether today's fixes say anything about it.
     pub is_live: bool,
     pub is_alert: bool,
@@ -106,6 +108,7 @@ impl Case {
             on_trip_alert: Such::of(incident.vehicles.iter().filter(has_other)),
             raised_at: incident.raised.1,
             out_of_zones: incident.zone_anchor().is_none().then_some(incident.raised.0),
+            evades_new_mute: false,
             is_live: slice + 1 >= board.published,
             is_alert: incident.is_alert(),
             has_closed: board.closed(incident).is_some(),
@@ -142,6 +145,7 @@ impl Case {
             on_trip_alert: None,
             raised_at: assessment.place,
             out_of_zones: None,
+            evades_new_mute: false,
             is_live: false,
             is_alert: true,
             has_closed: false,
@@ -249,6 +253,10 @@ impl Case {
         let anchor = (self.out_of_zones != Some(raised)).then_some(raised_at);
         let mut ruling = Ruling::new(rules, &self.members, anchor, place, settings.close_of(slice));
         ruling.closed = is_over;
+        let was_in_muted_zone = |slice| rules.mutes_place(raised_at, settings.close_of(slice));
+        self.evades_new_mute = anchor.is_none()
+            && was_in_muted_zone(slice)
+            && self.previous.as_ref().is_some_and(|it| !was_in_muted_zone(it.slice));
         self.assessment.ruling = Some(ruling);
     }
 
@@ -257,6 +265,7 @@ impl Case {
         let new = &self.assessment;
         self.is_due()
             || self.has_closed
+            || self.evades_new_mute
             || self.previous.as_deref().is_some_and(|old| {
                 old.slice < new.raised
                     || (&old.reasons, old.concern, old.silence)
@@ -264,5 +273,30 @@ impl Case {
                     || (old.others_near, &old.earlier) != (new.others_near, &new.earlier)
                     || old.ruling != new.ruling
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::{Kind, Roster, SliceEvents};
+
+    use super::*;
+    use crate::testing::*;
+
+    #[test]
+    fn a_convoy_that_is_outside_its_zone_when_that_is_muted_is_assessed_at_once() {
+        let (settings, id) = (Settings::default(), IncidentId::from(&id("a")));
+        let rules = Arc::new(rules(vec![mute(3..100, Vec::new())]));
+        let mut board = Board::new(settings, 0, &Roster::default(), rules.clone());
+        let events = vec![starts("a", Kind::Convoy, DEPOT)];
+        board.advance(&[Arc::new(SliceEvents { slice: 1, events })], 1);
+        let assessed = (1..=5).filter(|slice| {
+            board.advance(&[], *slice);
+            board.relocate(std::slice::from_ref(&id), &[Some(at(ROAD))]);
+            let mut case = Case::new(&board, &TripAlerts::on(&board), &id, board.get(&id).unwrap());
+            case.rank(&settings, &rules, &Tracks::new());
+            case.is_news().then(|| board.expect(vec![case.assessment])).is_some()
+        });
+        assert_eq!(Vec::from_iter(assessed), [1, 3]);
     }
 }
