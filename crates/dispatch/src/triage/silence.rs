@@ -238,8 +238,8 @@ mod tests {
     use super::*;
 
     /// Vehicles report every 10 s until 100 s. Nobody looks during some slices, and then a successor
-    /// does. Returns the silences that are found.
-    fn found(settings: Settings, speeds_mps: &[f64], unseen: Range<Slice>) -> Vec<String> {
+    /// does. Returns the silences that are found, each with the slice in which it is.
+    fn found(settings: Settings, speeds_mps: &[f64], unseen: Range<Slice>) -> Vec<(Slice, String)> {
         let vehicles = Vec::from_iter((0..speeds_mps.len()).map(|it| format!("v{it}").into()));
         let saved = |from_ms: Millis, slice: Slice| -> Tracks {
             let track = |speed: &f64| {
@@ -262,7 +262,10 @@ mod tests {
                 lookout.take(&settings, &saved(from_ms, slice), from_ms, end_ms);
             }
             found.extend(
-                lookout.look(&settings, slice, end_ms).iter().map(|it| it.incident.to_string()),
+                lookout
+                    .look(&settings, slice, end_ms)
+                    .iter()
+                    .map(|it| (slice, it.incident.to_string())),
             );
             handover = lookout.handover(&settings, slice);
         }
@@ -314,14 +317,21 @@ mod tests {
 
     #[test]
     fn only_a_vehicle_that_was_moving_is_missed() {
-        assert_eq!(found(Settings::default(), &[20.0, 0.5], 0..0), ["silent-16-v0"]);
+        assert_eq!(found(Settings::default(), &[20.0, 0.5], 0..0), [(16, "silent-16-v0".into())]);
     }
 
     #[test]
     fn many_silences_at_once_are_all_raised_in_the_end_even_by_a_successor() {
         for unseen in [0..0, 18..18, 30..33, 47..47] {
-            let found = found(Settings::default(), &[20.0; 250], unseen);
-            assert_eq!(BTreeSet::from_iter(found).len(), 250);
+            let found = found(Settings::default(), &[20.0; 250], unseen.clone());
+            assert_eq!(BTreeSet::from_iter(found.iter().map(|it| &it.1)).len(), 250);
+            let slices = found.chunk_by(|a, b| a.0 == b.0).map(|it| (it[0].0, it.len()));
+            // A successor finds again what was raised beside those still held. The sentry drops that.
+            let expected: &[_] = match unseen.end {
+                47 => &[(46, 100), (47, 100), (48, 100), (49, 50)],
+                _ => &[(46, 100), (47, 100), (48, 50)],
+            };
+            assert_eq!(Vec::from_iter(slices), expected);
         }
     }
 
@@ -346,7 +356,7 @@ mod tests {
     #[test]
     fn a_silence_is_found_once_although_the_shards_still_have_its_last_fixes() {
         let settings = Settings { gap_ms_max: 30_000, ..Settings::default() };
-        assert_eq!(found(settings, &[20.0], 0..0), ["silent-13-v0"]);
+        assert_eq!(found(settings, &[20.0], 0..0), [(13, "silent-13-v0".into())]);
     }
 
     #[test]
@@ -369,7 +379,10 @@ mod tests {
     fn a_successor_finds_the_same_silence_whenever_it_takes_over() {
         for (first, length) in (0..25).flat_map(|first| [0, 2, 30].map(|length| (first, length))) {
             let found = found(Settings::default(), &[20.0, 0.5], first..first + length);
-            assert_eq!(BTreeSet::from_iter(found), ["silent-16-v0".to_owned()].into());
+            assert_eq!(
+                BTreeSet::from_iter(found.into_iter().map(|it| it.1)),
+                ["silent-16-v0".to_owned()].into()
+            );
         }
     }
 }
