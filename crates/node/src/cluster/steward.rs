@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_replica::NodeId;
-use convoy_service::{Charter, ClusterVersion, Order, ServiceError, VersionChange};
+use convoy_service::{Charter, ClusterVersion, Order, SECOND_VERSION, ServiceError, VersionChange};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::founding::Hello;
@@ -20,7 +21,7 @@ use super::{placement, reconfigure, version};
 use crate::Node;
 use crate::control::ControlCopy;
 use crate::control::retention::Periods;
-use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
 
 /// How long a node may be silent before its copies are made again elsewhere.
 const REPLACE_AFTER: Duration = Duration::from_secs(60);
@@ -182,7 +183,8 @@ fn settle_groups(topology: &mut Topology, reports: &BTreeMap<NodeId, Arc<Heartbe
     }
 }
 
-/// An operator's order, on its way to the coordinator.
+/// An operator's order, on its way to the coordinator. From cluster version 2 on, the call's body is
+/// its number: see [`super::receipts`].
 #[derive(Serialize, Deserialize)]
 pub struct Command {
     order: Order,
@@ -191,11 +193,18 @@ pub struct Command {
 }
 
 pub async fn give_order(node: &Node, order: Order) -> Result<()> {
-    let mut command = Command { order, version: node.view()?.topology.version };
+    let topology = &node.view()?.topology;
+    let is_numbered = topology.version_in_force() >= Some(SECOND_VERSION);
+    let number = if is_numbered { node.number_order() } else { Bytes::new() };
+    let removes_member =
+        matches!(&order, Order::Remove { node } if topology.node_at(node).is_some());
+    let mut command = Command { order, version: topology.version };
     for _ in 0..ORDER_TRIES_MAX {
-        match node.ask(CONTROL, &command).await? {
-            None => return Ok(()),
-            Some(version) => command.version = version,
+        match node.call_group(CONTROL, &command, number.clone(), PATIENCE).await {
+            Ok(Some(version)) => command.version = version,
+            // It has gone meanwhile, as by this order under an earlier coordinator.
+            Err(Fault::Service(ServiceError::NotFound(_))) if removes_member => return Ok(()),
+            reply => return reply.map(|_| ()),
         }
     }
     Err(unavailable("the topology keeps changing"))
@@ -205,7 +214,24 @@ impl Call for Command {
     /// The present version, if the order was for another.
     type Reply = Option<u64>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<u64>> {
+    async fn serve(self, node: &Arc<Node>, number: Bytes) -> Result<Option<u64>> {
+        let mut is_done = node.receipt(&number).lock_owned().await;
+        if *is_done {
+            return Ok(None);
+        }
+        // The receipt must be filled in even if the caller gives up.
+        let ((answer, reply), coordinator) = (oneshot::channel(), node.clone());
+        node.spawn(async move {
+            let outcome = self.carry_out(&coordinator).await;
+            *is_done = matches!(outcome, Ok(None));
+            answer.send(outcome).ok();
+        });
+        reply.await.map_err(|_| Fault::Elsewhere(None))?
+    }
+}
+
+impl Command {
+    async fn carry_out(self, node: &Arc<Node>) -> Result<Option<u64>> {
         let control = node.leading_control()?;
         let mut next = node.view()?.topology.clone();
         if next.version != self.version {

@@ -18,6 +18,7 @@ mod leaderless;
 mod links;
 mod losses;
 mod moves;
+mod orders;
 mod pair;
 mod promises;
 mod repeats;

@@ -1,0 +1,124 @@
+//! Orders whose answer is lost on its way from the coordinator.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use convoy_net::Handler;
+use convoy_node::Node;
+use convoy_service::{Order, Service, ServiceError};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::runner::run_all;
+use crate::seconds;
+
+const ORDER_TAG: u8 = 3;
+
+/// A coordinator that carries out the first order about `address`, and holds the answer back.
+struct Mute {
+    node: Arc<Node>,
+    address: String,
+    has_obeyed: AtomicBool,
+}
+
+#[async_trait]
+impl Handler for Mute {
+    async fn handle(&self, head: Bytes, body: Bytes) -> Bytes {
+        let is_order = head[0] == ORDER_TAG
+            && head.windows(self.address.len()).any(|it| it == self.address.as_bytes());
+        let reply = self.node.handle(head, body).await;
+        if is_order && !self.has_obeyed.swap(true, Relaxed) {
+            sleep(seconds(60.0)).await;
+        }
+        reply
+    }
+
+    fn hear(&self, head: Bytes, body: Bytes) {
+        self.node.hear(head, body);
+    }
+}
+
+/// Gives an order about the fourth server through a node that is not the coordinator. Once it has been
+/// carried out, `mishap` is called with the coordinator and that node. It is mended after the answer.
+async fn order_unanswered(
+    cluster: &Cluster,
+    order: Order,
+    mishap: impl AsyncFnOnce(usize, usize),
+) -> Result<(), ServiceError> {
+    let coordinator = cluster.coordinator().unwrap();
+    let gateway = (coordinator + 1) % 3;
+    let (node, address) = (cluster.node(coordinator).unwrap(), cluster.servers[3].address.clone());
+    let mute = Arc::new(Mute { node, address, has_obeyed: AtomicBool::new(false) });
+    cluster.net.serve(&cluster.servers[coordinator].address, mute.clone());
+    let befall = async {
+        while !mute.has_obeyed.load(Relaxed) {
+            sleep(seconds(0.01)).await;
+        }
+        mishap(coordinator, gateway).await;
+    };
+    let node = cluster.node(gateway).unwrap();
+    let (answer, ()) = tokio::join!(node.order(order), befall);
+    cluster.net.heal();
+    if cluster.node(coordinator).is_none() {
+        cluster.start(coordinator).await;
+    }
+    answer
+}
+
+#[test]
+fn a_removal_whose_answer_is_lost_is_not_refused() {
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        let (node, address) = (cluster.node(0).unwrap(), |at: usize| &cluster.servers[at].address);
+        node.order(Order::Drain { node: address(3).clone() }).await.unwrap();
+        sleep(seconds(30.0)).await;
+        cluster.stop(3).await;
+        sleep(seconds(10.0)).await;
+        let remove = || Order::Remove { node: address(3).clone() };
+        let mishap = async |coordinator, gateway| match seed % 2 {
+            0 => cluster.net.cut(address(coordinator), address(gateway)),
+            _ => cluster.crash(coordinator),
+        };
+        order_unanswered(&cluster, remove(), mishap).await.unwrap();
+        assert_eq!(cluster.heal().await.nodes.len(), 3);
+        let again = cluster.node(0).unwrap().order(remove()).await;
+        assert!(matches!(again, Err(ServiceError::NotFound(_))), "{again:?}");
+    });
+}
+
+#[test]
+fn an_order_whose_answer_is_lost_does_not_undo_a_later_one() {
+    drain_after_unanswered_undrain(false);
+}
+
+/// A known bug: the next coordinator has no receipt, and carries the order out again.
+#[test]
+#[should_panic(expected = "failing seeds")]
+fn an_order_whose_coordinator_dies_does_not_undo_a_later_one() {
+    drain_after_unanswered_undrain(true);
+}
+
+fn drain_after_unanswered_undrain(coordinator_dies: bool) {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        sleep(seconds(30.0)).await;
+        let address = |at: usize| cluster.servers[at].address.clone();
+        let mishap = async |coordinator, gateway| {
+            let drain = Order::Drain { node: address(3) };
+            cluster.node(coordinator).unwrap().order(drain).await.unwrap();
+            if coordinator_dies {
+                cluster.crash(coordinator);
+            } else {
+                cluster.net.cut(&address(coordinator), &address(gateway));
+            }
+        };
+        order_unanswered(&cluster, Order::Undrain { node: address(3) }, mishap).await.unwrap();
+        cluster.heal().await;
+        sleep(seconds(30.0)).await;
+        let replicas = cluster.heal().await.replicas;
+        assert!(replicas.iter().all(|group| !group.wanted.contains(&address(3))));
+    });
+}
