@@ -1,6 +1,6 @@
 # F137: behind a load balancer, one paused node stops all sending
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on the fixes to the clients, with the script `client-fixes/balancer-one-paused-node-stalls-all.py`.
 

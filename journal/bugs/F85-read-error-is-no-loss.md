@@ -18,6 +18,9 @@ bad sector stop all later adoption and every erasure of that shard.
 **Tests.** `a_file_that_fails_to_be_read_is_not_left_behind_by_a_move` and `the_only_copy_of_a_file_is_kept_if_it_fails_to_be_read_as_history_takes_it_over`, in
 `node/tests/simulation/compaction/lost.rs`. Their error is one of `open`, and the scripts' one of `pread`.
 
+The first script passed with this fix alone. Since [F88](F88-second-node-takes-only-copies.md) a second node takes no copy, so the script waits in vain for a move and cannot set its scene.
+With `--four` it grows the cluster to three copies instead, and passes with some 4,000 failed reads.
+
 **Cost.** An only copy that can never be read again is a problem in status, and no longer `LOST`, until the operator deletes it.
 
 ## A reader that outlasts its copy
