@@ -22,3 +22,6 @@ come from there. And a long row that was rightly a gathering turned into a creep
 The table in the design was not measured again.
 
 **Other ways.** Starting from the first middle that triage sees would miss a move before that, and the middle also shifts when members join.
+
+**A first version was wrong.** It took each member's place from its first fix after the meeting. Five trucks that met on the road, and drove on together for a minute to a lay-by,
+then seemed to have been there all along, and raised nothing. The browser test of gatherings, in `dispatch/browser/triage.test.js`, failed on that. The place is now the member's last fix in the three minutes after the meeting.

@@ -11,8 +11,9 @@ use crate::locate;
 
 /// How long before they met the members must have been elsewhere.
 const APPROACH_MS: Millis = 360_000;
-/// How long after they met a fix is looked for that tells where each member stood.
-const ARRIVAL_MS: Millis = 60_000;
+/// How long after they met a fix is looked for that tells where each member stood. They may have
+/// met on the road, and driven on together for a while.
+const ARRIVAL_MS: Millis = 180_000;
 const TIME_MAX: Duration = Duration::from_secs(8);
 /// Reading takes at most one part in this many of the time.
 const REST_FACTOR: u32 = 20;
@@ -56,7 +57,7 @@ impl Approaches {
             for member in meeting.members {
                 // In a long row, it may have stood far from the group's place all along.
                 let track = tracks.get(member)?;
-                let arrival = track.iter().find(|fix| fix.time_ms >= meeting.met_ms);
+                let arrival = track.last().filter(|fix| fix.time_ms >= meeting.met_ms);
                 came += usize::from(track.iter().any(|fix| {
                     (meeting.met_ms - APPROACH_MS..meeting.met_ms).contains(&fix.time_ms)
                         && fix.point.distance_m(meeting.place) > AWAY_M
