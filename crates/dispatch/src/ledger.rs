@@ -1,7 +1,7 @@
 //! Typed entries in the service's ledgers.
 
 use convoy_core::{Settings, Slice};
-use convoy_service::{HOUR_MS, Hour, LedgerEntry, LedgerPage, LedgerQuery, Result, Service};
+use convoy_service::{HOUR_MS, Hour, LedgerEntry, LedgerPage, LedgerQuery, Result, Service, ServiceError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -27,13 +27,21 @@ pub struct Found<T> {
 /// Reads until `query.limit` entries have passed `keep`, or the ledger ends.
 pub async fn scan<T>(
     service: &dyn Service,
+    query: LedgerQuery,
+    keep: impl Fn(u64, &LedgerEntry) -> Option<T>,
+) -> Result<Found<T>> {
+    gather(|query| service.ledger(query), query, keep).await
+}
+
+async fn gather<T, F: Future<Output = Result<LedgerPage>>>(
+    page: impl Fn(LedgerQuery) -> F,
     mut query: LedgerQuery,
     keep: impl Fn(u64, &LedgerEntry) -> Option<T>,
 ) -> Result<Found<T>> {
     let mut entries = Vec::new();
     loop {
         let LedgerPage { entries: page, through, expired, last } =
-            service.ledger(query.clone()).await?;
+            page(query.clone()).await?;
         let before = entries.len();
         entries.extend(page.iter().filter_map(|(number, entry)| keep(*number, entry)));
         (query.after, query.limit) = (through, query.limit - (entries.len() - before));
@@ -43,10 +51,30 @@ pub async fn scan<T>(
     }
 }
 
-/// The entries that [`entry`] has made.
+/// A page, which is empty and ends with that file if it begins with one that no copy has.
+async fn page_past_loss(service: &dyn Service, query: LedgerQuery) -> Result<LedgerPage> {
+    let loss = match service.ledger(query.clone()).await {
+        Err(ServiceError::Rejected(loss)) => loss,
+        page => return page,
+    };
+    let ends = service.ledger(LedgerQuery::after(query.ledger, u64::MAX)).await?;
+    let (mut lost, mut past) = (query.after, ends.last);
+    while past.saturating_sub(lost) > 1 {
+        let after = lost.midpoint(past);
+        // The refusal names its file.
+        match service.ledger(LedgerQuery { after, limit: 1, ..query.clone() }).await {
+            Err(ServiceError::Rejected(other)) if other == loss => lost = after,
+            Ok(_) | Err(ServiceError::Rejected(_)) => past = after,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(LedgerPage { through: past, ..ends })
+}
+
+/// The entries that [`entry`] has made, but for those of a lost file.
 pub async fn read<T: DeserializeOwned>(
     service: &dyn Service,
     query: LedgerQuery,
 ) -> Result<Found<T>> {
-    scan(service, query, |_, entry| store::from_bytes(&entry.value)).await
+    gather(|query| page_past_loss(service, query), query, |_, it| store::from_bytes(&it.value)).await
 }

@@ -16,6 +16,7 @@ mod incidents;
 mod input;
 mod ledger;
 mod locate;
+mod losses;
 mod rules;
 mod store;
 mod tags;

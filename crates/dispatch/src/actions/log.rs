@@ -42,7 +42,8 @@ pub async fn actions(
     dispatch: Shared,
     Params(query): Params<ActionsQuery>,
 ) -> Result<Json<ActionsPage>, ApiError> {
-    let actions = ledger::read(&*dispatch.service, query.of_ledger()?).await?.entries;
+    let read = |_, entry: &LedgerEntry| store::from_bytes(&entry.value);
+    let actions = ledger::scan(&*dispatch.service, query.of_ledger()?, read).await?.entries;
     Ok(Json(ActionsPage { actions }))
 }
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Board;
 use super::alarm::lapse_slices;
-use super::follow::read_records;
+use super::follow::{read_assessments, read_records};
 use super::incident::IncidentId;
 use crate::actions::{Action, log};
 use crate::incidents::trace::Wanted;
@@ -40,6 +40,8 @@ pub struct Backlog {
     failed: VecDeque<Hour>,
     /// Hours of which some have had to leave the board.
     pub crowded_out: BTreeSet<Hour>,
+    /// Hours of which a file of alerts is lost. It may yet be put back.
+    pub with_losses: BTreeSet<Hour>,
     /// Whether it knows that no hour is left to read.
     is_read: bool,
     /// Whether it has looked for the old alerts that somebody acted on just before it was built.
@@ -63,7 +65,7 @@ impl Backlog {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.is_read && self.knows_actions && self.crowded_out.is_empty() && self.wanted.is_empty()
+        self.is_read && self.knows_actions && self.crowded_out.is_empty() && self.with_losses.is_empty() && self.wanted.is_empty()
     }
 
     pub fn want(&mut self, id: IncidentId, needed: Slice) {
@@ -202,9 +204,12 @@ async fn read_next(dispatch: &Dispatch) -> Result<bool> {
 async fn record(dispatch: &Dispatch) -> Result<()> {
     let (service, key) = (&*dispatch.service, handled_key(&*dispatch.service)?);
     let (version, known) = store::get_or_default::<BTreeSet<Hour>>(service, key).await?;
-    read_records(dispatch).await?;
-    let look = |board: &mut Board| {
-        let Backlog { followed_from, read, failed, crowded_out, .. } = &board.backlog;
+    tokio::try_join!(read_records(dispatch), read_assessments(dispatch))?;
+    let status = service.status().await?;
+    let oldest = hour_of(&status.charter.settings, status.retained_from);
+    let look = move |board: &mut Board| {
+        board.backlog.with_losses.retain(|hour| *hour >= oldest);
+        let Backlog { followed_from, read, failed, crowded_out, with_losses, .. } = &board.backlog;
         // What has yet to be traced has closed, if it has, at some time since its birth.
         let unsure = board.lacking().map(|(id, _)| id.born).min().unwrap_or(Slice::MAX);
         let past = ..hour_of(&board.settings, board.recent().min(unsure));
@@ -217,7 +222,7 @@ async fn record(dispatch: &Dispatch) -> Result<()> {
         let in_use = BTreeSet::from_iter(found_by.map(|slice| hour_of(&board.settings, slice)));
         let seen = read.range(past).copied().chain(*followed_from..past.end);
         BTreeSet::from_iter(seen.filter(|hour| {
-            !in_use.contains(hour) && !crowded_out.contains(hour) && !failed.contains(hour)
+            [&in_use, crowded_out, with_losses].iter().all(|it| !it.contains(hour)) && !failed.contains(hour)
         }))
     };
     let handled = dispatch.board.work(look).await?;

@@ -18,7 +18,7 @@ use super::{Board, RECENT_MS, backlog};
 use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
 use crate::triage::assessment;
-use crate::{Dispatch, locate};
+use crate::{Dispatch, locate, losses};
 
 /// How long the board is kept after the last request.
 const LINGER: Duration = Duration::from_secs(300);
@@ -186,13 +186,7 @@ pub async fn follow(dispatch: Arc<Dispatch>) {
 }
 
 async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
-    match build(dispatch, Start::HourAgo).await {
-        Err(ServiceError::Rejected(loss)) => {
-            tracing::warn!(loss, "the list of alerts starts without the last hour");
-            build(dispatch, Start::Now).await?;
-        }
-        built => built?,
-    }
+    build(dispatch).await?;
     let feed = async {
         loop {
             match read_feed(dispatch, FEED_WAIT).await {
@@ -223,28 +217,19 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
     }
 }
 
-enum Start {
-    HourAgo,
-    /// For when a file of that hour is lost. New alerts must not wait until it has aged.
-    Now,
-}
-
 /// Starts from the groups of one slice, and reads the feed since.
-async fn build(dispatch: &Arc<Dispatch>, start: Start) -> Result<()> {
+async fn build(dispatch: &Arc<Dispatch>) -> Result<()> {
     let (service, shared, began) = (&*dispatch.service, &dispatch.board, Instant::now());
     let status = service.status().await?;
     let settings = status.charter.settings;
     let oldest = (status.retained_from - 1).min(status.published);
-    let (start, after) = match start {
-        Start::HourAgo => (oldest.max(status.published - RECENT_MS / settings.slice_ms), 0),
-        Start::Now => (status.published, u64::MAX),
-    };
+    let start = oldest.max(status.published - RECENT_MS / settings.slice_ms);
     let hours = ledger::hour_of(&settings, start)..=Hour::MAX;
-    let ((_, roster), rules, assessments, (actions, pins)) = tokio::try_join!(
-        service.groups(Some(start)),
+    let (roster, rules, assessments, (actions, pins)) = tokio::try_join!(
+        losses::groups(dispatch, start),
         dispatch.rules.current(service),
-        assessment::read(service, after, hours.clone(), Vec::new()),
-        actions_in(service, after, hours),
+        assessment::read(service, 0, hours.clone(), Vec::new()),
+        actions_in(service, hours),
     )?;
     let begin = move || {
         let mut board = Board::new(settings, start, &roster, rules.clone());
@@ -273,13 +258,12 @@ async fn build(dispatch: &Arc<Dispatch>, start: Start) -> Result<()> {
     Ok(())
 }
 
-/// The actions after a number that lie in some hours, together with the pinned ones, and the pins alone.
+/// The actions that lie in some hours, together with the pinned ones, and the pins alone.
 async fn actions_in(
     service: &dyn Service,
-    after: u64,
     hours: RangeInclusive<Hour>,
 ) -> Result<(Found<Action>, Vec<Action>)> {
-    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, after) };
+    let query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, 0) };
     let mut found = ledger::read::<Action>(service, query).await?;
     let (retained, pins) = (found.expired + 1..=found.through, pins::all(service).await?);
     found.entries.extend(pins.iter().filter(|it| retained.contains(&it.number)).cloned());
@@ -291,7 +275,7 @@ async fn actions_in(
 /// Takes one page of the feed. Returns whether the board has caught up.
 async fn read_feed(dispatch: &Dispatch, wait: Duration) -> Result<bool> {
     let after = dispatch.board.work(|board| board.published).await?;
-    let page = dispatch.service.feed(Some(after), wait).await?;
+    let page = losses::feed(dispatch, after, wait).await?;
     let (caught_up, now_ms) = (page.through >= page.published, dispatch.service.now_ms());
     let charter = dispatch.service.charter()?;
     let advance = move |board: &mut Board, _: &mut Beat| {

@@ -451,6 +451,11 @@ impl Incident {
         {
             self.note(ended, Happening::Ended { reason: why.words().into(), into: None });
         }
+        let is_episode = matches!(self.kind, IncidentKind::Route | IncidentKind::Pace);
+        if is_episode && self.ended.is_none() && assessment.ruling.as_ref().is_some_and(|it| it.closed) {
+            self.ended = Some(slice);
+            self.note(slice, Happening::Ended { reason: "its end is in a lost file".into(), into: None });
+        }
         self.assessment = Some(assessment);
     }
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::history;
 use super::trace::Wanted;
-use crate::Dispatch;
+use crate::{Dispatch, losses};
 use crate::board::alarm::lapse_slices;
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::{Board, Dossier};
@@ -92,8 +92,8 @@ async fn rebuild(
     through: Slice,
 ) -> Result<Period> {
     let service = &*dispatch.service;
-    let ((_, roster), rules) =
-        (service.groups(Some(start)).await?, dispatch.rules.current(service).await?);
+    let (roster, rules) =
+        (losses::groups(dispatch, start).await?, dispatch.rules.current(service).await?);
     let assessments =
         assessment::read(service, 0, hour_of(&settings, start)..=hour, Vec::new()).await?;
     let charter = service.charter()?;
@@ -107,7 +107,7 @@ async fn rebuild(
     let (built, whole, partial) = (Instant::now(), BTreeMap::new(), Wanted::new());
     let mut period = Period { hour, through, built, whole, partial, open: Vec::new() };
     while board.published < through {
-        let page = service.feed(Some(board.published), Duration::from_secs(1)).await?;
+        let page = losses::feed(dispatch, board.published, Duration::from_secs(1)).await?;
         let fold = move || {
             let wanted = page.slices.partition_point(|it| it.slice <= through);
             board.replay(&page.slices[..wanted], page.through.min(through));

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Event, GroupChange, Millis, Roster, Slice, SliceEvents};
-use convoy_service::{Result, Service};
+use convoy_service::Result;
 
 use super::period;
-use crate::Dispatch;
+use crate::{Dispatch, losses};
 use crate::board::Board;
 use crate::board::alarm::lapse_slices;
 use crate::board::incident::{Incident, IncidentId, Subject};
@@ -75,20 +75,20 @@ impl Trace {
         let (service, settings, mut assessed) = (&*dispatch.service, self.board.settings, None);
         while let Some(after) = self.next().filter(|next| *next <= through) {
             self.board.replay(&[], after);
-            self.resume(service).await?;
+            self.resume(dispatch).await?;
             if after == through {
                 break;
             }
             let hour = hour_of(&settings, after + 1);
             let hour_end = period::before(&settings, hour + 1).min(through);
             if assessed.replace(hour) != Some(hour) {
-                self.skip_ahead(service, through).await?;
+                self.skip_ahead(dispatch, through).await?;
                 let born = self.wanted.keys().filter(|id| id.born <= hour_end);
                 let keys = BTreeSet::from_iter(born.map(IncidentId::to_string));
                 let found = assessment::read(service, 0, hour..=hour, Vec::from_iter(keys)).await?;
                 self.board.expect(found.entries);
             }
-            let page = service.feed(Some(after), Duration::from_secs(1)).await?;
+            let page = losses::feed(dispatch, after, Duration::from_secs(1)).await?;
             let stop = self.resting.keys().next().map_or(hour_end, |it| hour_end.min(*it));
             let fold = move || {
                 self.take(&page.slices, stop.min(page.through));
@@ -115,10 +115,10 @@ impl Trace {
     }
 
     /// Takes up the groups that are due, as they are in the roster.
-    async fn resume(&mut self, service: &dyn Service) -> Result<()> {
+    async fn resume(&mut self, dispatch: &Dispatch) -> Result<()> {
         let slice = self.board.published;
         let Some(due) = self.resting.remove(&slice) else { return Ok(()) };
-        let (_, roster) = service.groups(Some(slice)).await?;
+        let roster = losses::groups(dispatch, slice).await?;
         for (id, known) in due {
             let Some(group) = id.group().and_then(|it| roster.groups.get(&it)) else { continue };
             let incident = match known {
@@ -131,7 +131,7 @@ impl Trace {
     }
 
     /// Sets aside the groups whose first span has been read, until their last.
-    async fn skip_ahead(&mut self, service: &dyn Service, through: Slice) -> Result<()> {
+    async fn skip_ahead(&mut self, dispatch: &Dispatch, through: Slice) -> Result<()> {
         let (settings, now) = (self.board.settings, self.board.published);
         let span = SPAN_MS / settings.slice_ms;
         let is_due = |id: &&IncidentId| {
@@ -140,7 +140,7 @@ impl Trace {
                 && !self.in_last_span.contains(*id)
         };
         for id in Vec::from_iter(self.open().filter(is_due).cloned()) {
-            let last = last_seen(service, &id, now..through, span / 4).await?.min(self.wanted[&id]);
+            let last = last_seen(dispatch, &id, now..through, span / 4).await?.min(self.wanted[&id]);
             // Groups that go on at the same hour share a roster.
             let from = period::before(&settings, hour_of(&settings, last.max(now) - span));
             if from > now {
@@ -155,14 +155,14 @@ impl Trace {
 
 /// Bisects some slices for one that has the group, and is within `precision` of its end.
 async fn last_seen(
-    service: &dyn Service,
+    dispatch: &Dispatch,
     id: &IncidentId,
     mut slices: Range<Slice>,
     precision: Slice,
 ) -> Result<Slice> {
     while let Some(group) = id.group().filter(|_| slices.end - slices.start > precision) {
         let middle = slices.start.midpoint(slices.end);
-        match service.groups(Some(middle)).await?.1.groups.contains_key(&group) {
+        match losses::groups(dispatch, middle).await?.groups.contains_key(&group) {
             true => slices.start = middle,
             false => slices.end = middle,
         }

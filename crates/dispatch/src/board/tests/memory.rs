@@ -34,6 +34,10 @@ pub struct Stored {
     pub pages_read: usize,
     /// A slice whose file no copy has.
     pub lost: Option<Slice>,
+    /// Slices of which not even the groups can be read.
+    pub lost_groups: std::ops::Range<Slice>,
+    /// The numbers in each lost file of assessments.
+    pub lost_assessments: Vec<std::ops::RangeInclusive<u64>>,
 }
 
 pub struct Memory {
@@ -175,6 +179,9 @@ impl Service for Memory {
 
     async fn groups(&self, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
         let (slice, stored) = (slice.unwrap_or(self.latest()), self.stored.lock());
+        if stored.lost_groups.contains(&slice) {
+            return Err(ServiceError::Rejected("a file of alerts is lost".into()));
+        }
         let roster = stored.rosters.range(..=slice).next_back().map(|(_, it)| it.clone());
         Ok((slice, roster.unwrap_or_default()))
     }
@@ -192,12 +199,18 @@ impl Service for Memory {
 
     async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
         let mut stored = self.stored.lock();
+        let lost = stored.lost_assessments.iter().filter(|_| query.ledger == Ledger::Assessments);
+        let lost = lost.filter(|it| *it.end() > query.after).min_by_key(|it| *it.start()).cloned();
+        if let Some(lost) = lost.as_ref().filter(|it| *it.start() <= query.after + 1) {
+            return Err(ServiceError::Rejected(format!("the file of {lost:?} is lost")));
+        }
+        let readable = lost.map_or(u64::MAX, |it| it.start() - 1);
         let all = stored.ledgers.entry(query.ledger).or_default();
-        let later = (1..).zip(all.iter()).skip(query.after as usize);
+        let later = (1..=readable).zip(all.iter()).skip(query.after as usize);
         let wanted = later.filter(|(_, entry)| query.wants(entry)).take(query.limit);
         let entries = Vec::from_iter(wanted.map(|(number, entry)| (number, entry.clone())));
         let last = all.len() as u64;
-        let through = entries.get(query.limit - 1).map_or(last, |(number, _)| *number);
+        let through = entries.get(query.limit - 1).map_or(last.min(readable), |(number, _)| *number);
         Ok(LedgerPage { entries, through, expired: 0, last })
     }
 

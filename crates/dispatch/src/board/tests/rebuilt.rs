@@ -379,9 +379,7 @@ async fn a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours() {
     assert_eq!(node.dispatch.board.read(look).await, Ok((2, false)));
 }
 
-/// A known issue: the past is read by whole hours.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the alert is missing")]
 async fn an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board() {
     let cluster = Memory::new();
     cluster.tell(1, starts("a", Kind::Convoy, ROAD));
@@ -392,4 +390,43 @@ async fn an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board() {
     sleep(Duration::from_secs(30)).await;
     let waiting = node.dispatch.board.read(|board| board.attention().0).await.unwrap();
     assert_eq!(waiting, 1, "the alert is missing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_that_began_or_ended_in_a_lost_file_are_listed_and_found() {
+    let (cluster, lost) = (Memory::new(), FIRST + 60);
+    let born_in_it = |mut event| {
+        let Event::Group(group) = &mut event else { unreachable!() };
+        group.id.born = lost;
+        event
+    };
+    cluster.tell(1, starts("ended", Kind::Convoy, ROAD));
+    cluster.tell(50, ends("ended", Kind::Convoy, ROAD));
+    cluster.publish(lost, vec![born_in_it(starts("began", Kind::Convoy, ROAD))]);
+    cluster.publish(lost + 9, vec![born_in_it(ends("began", Kind::Convoy, ROAD))]);
+    cluster.publish(FIRST + 5 * HOUR, Vec::new());
+    cluster.stored.lock().lost = Some(lost);
+    cluster.stored.lock().lost_groups = FIRST + 2..lost;
+    let node = cluster.node(false);
+    sleep(Duration::from_secs(30)).await;
+    let look = |board: &Board| {
+        let all = board.iter().map(|(id, it)| (id.born, it.ended, it.is_unhandled()));
+        (Vec::from_iter(all), board.is_complete())
+    };
+    let expected = vec![(FIRST + 1, Some(lost), true), (lost, Some(lost + 9), true)];
+    assert_eq!(node.dispatch.board.read(look).await, Ok((expected, false)));
+    let query = serde_json::from_value(serde_json::json!({})).unwrap();
+    let page = crate::incidents::search::page(&node.dispatch, query).await.unwrap();
+    assert_eq!(serde_json::json!(page)["incidents"].as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_ledger_is_read_past_its_lost_files() {
+    use convoy_service::{Append, Ledger, LedgerQuery, Service};
+    let (cluster, ledger) = (Memory::new(), Ledger::Assessments);
+    let entries = (1..=40_u64).map(|it| crate::ledger::entry(0, String::new(), &it)).collect();
+    cluster.append(Vec::new(), Append { ledger, if_last: None, entries }).await.unwrap();
+    cluster.stored.lock().lost_assessments = vec![2..=9, 12..=38];
+    let found = crate::ledger::read::<u64>(&*cluster, LedgerQuery::after(ledger, 0)).await;
+    assert_eq!(found.unwrap().entries, [1, 10, 11, 39, 40]);
 }
