@@ -1,7 +1,9 @@
 //! Typed entries in the service's ledgers.
 
 use convoy_core::{Settings, Slice};
-use convoy_service::{HOUR_MS, Hour, LedgerEntry, LedgerPage, LedgerQuery, Result, Service, ServiceError};
+use convoy_service::{
+    HOUR_MS, Hour, LedgerEntry, LedgerPage, LedgerQuery, Result, Service, ServiceError,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -40,8 +42,7 @@ async fn gather<T, F: Future<Output = Result<LedgerPage>>>(
 ) -> Result<Found<T>> {
     let mut entries = Vec::new();
     loop {
-        let LedgerPage { entries: page, through, expired, last } =
-            page(query.clone()).await?;
+        let LedgerPage { entries: page, through, expired, last } = page(query.clone()).await?;
         let before = entries.len();
         entries.extend(page.iter().filter_map(|(number, entry)| keep(*number, entry)));
         (query.after, query.limit) = (through, query.limit - (entries.len() - before));
@@ -76,5 +77,6 @@ pub async fn read<T: DeserializeOwned>(
     service: &dyn Service,
     query: LedgerQuery,
 ) -> Result<Found<T>> {
-    gather(|query| page_past_loss(service, query), query, |_, it| store::from_bytes(&it.value)).await
+    gather(|query| page_past_loss(service, query), query, |_, it| store::from_bytes(&it.value))
+        .await
 }

@@ -99,7 +99,8 @@ fn between(before: &Roster, later: &Roster, slice: Slice) -> BTreeMap<Slice, Vec
                 (id.born, group, GroupChange::Started { vehicles, from })
             }
         };
-        let (id, size, Group { kind, place, .. }) = (id.clone(), group.vehicles.len() as u32, group);
+        let (id, size, Group { kind, place, .. }) =
+            (id.clone(), group.vehicles.len() as u32, group);
         let event = GroupEvent { id, kind: *kind, size, place: *place, change };
         events.entry(slice).or_default().push(Event::Group(event));
     }

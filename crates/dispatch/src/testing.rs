@@ -58,6 +58,7 @@ pub fn assessment(name: &str, slice: Slice, raised_lon: f64, lon: f64) -> Assess
         reasons: Vec::new(),
         earlier: Vec::new(),
         ruling: None,
+        bygone: None,
     }
 }
 

@@ -65,7 +65,11 @@ impl Backlog {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.is_read && self.knows_actions && self.crowded_out.is_empty() && self.with_losses.is_empty() && self.wanted.is_empty()
+        self.is_read
+            && self.knows_actions
+            && self.crowded_out.is_empty()
+            && self.with_losses.is_empty()
+            && self.wanted.is_empty()
     }
 
     pub fn want(&mut self, id: IncidentId, needed: Slice) {
@@ -222,7 +226,8 @@ async fn record(dispatch: &Dispatch) -> Result<()> {
         let in_use = BTreeSet::from_iter(found_by.map(|slice| hour_of(&board.settings, slice)));
         let seen = read.range(past).copied().chain(*followed_from..past.end);
         BTreeSet::from_iter(seen.filter(|hour| {
-            [&in_use, crowded_out, with_losses].iter().all(|it| !it.contains(hour)) && !failed.contains(hour)
+            [&in_use, crowded_out, with_losses].iter().all(|it| !it.contains(hour))
+                && !failed.contains(hour)
         }))
     };
     let handled = dispatch.board.work(look).await?;

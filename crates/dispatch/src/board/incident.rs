@@ -321,13 +321,17 @@ impl Incident {
         Some(Self::new(IncidentKind::of(event), vehicles, trip.since, trip.place).begun_earlier())
     }
 
-    /// The silence or the episode that an assessment tells of, to a board that has read the slices
+    /// The silence, the episode or the bygone gathering that an assessment tells of, to a board that has read the slices
     /// after `began`. Assess it next.
     pub fn assessed(assessment: &Assessment, began: Slice) -> Option<Self> {
         let IncidentId { born, vehicle, subject } = &assessment.incident;
         let new = |kind| Self::new(kind, vec![vehicle.clone()], *born, assessment.place);
         match subject {
-            Subject::Group => None,
+            Subject::Group => assessment.bygone.as_ref().map(|it| {
+                let (kind, members) = (IncidentKind::Stationary, it.members.clone());
+                let ended = Some(assessment.slice);
+                Self { ended, ..Self::new(kind, members, *born, assessment.place).begun_earlier() }
+            }),
             Subject::Route => Some(new(IncidentKind::Route).begun_earlier()),
             Subject::Pace => Some(new(IncidentKind::Pace).begun_earlier()),
             Subject::Silent => {
@@ -452,9 +456,15 @@ impl Incident {
             self.note(ended, Happening::Ended { reason: why.words().into(), into: None });
         }
         let is_episode = matches!(self.kind, IncidentKind::Route | IncidentKind::Pace);
-        if is_episode && self.ended.is_none() && assessment.ruling.as_ref().is_some_and(|it| it.closed) {
+        if is_episode
+            && self.ended.is_none()
+            && assessment.ruling.as_ref().is_some_and(|it| it.closed)
+        {
             self.ended = Some(slice);
-            self.note(slice, Happening::Ended { reason: "its end is in a lost file".into(), into: None });
+            self.note(
+                slice,
+                Happening::Ended { reason: "its end is in a lost file".into(), into: None },
+            );
         }
         self.assessment = Some(assessment);
     }

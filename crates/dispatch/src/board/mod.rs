@@ -167,7 +167,7 @@ impl Board {
         {
             let id = assessment.incident.clone();
             // The incident of an older one may have ended, and left the board.
-            if !self.incidents.contains_key(&id) && assessment.slice > self.began.max(self.recent())
+            if !self.incidents.contains_key(&id) && assessment.due() > self.began.max(self.recent())
             {
                 let told = Incident::assessed(&assessment, self.began);
                 self.incidents.extend(told.map(|it| (id.clone(), it)));

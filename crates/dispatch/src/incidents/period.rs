@@ -13,12 +13,12 @@ use tokio::time::Instant;
 
 use super::history;
 use super::trace::Wanted;
-use crate::{Dispatch, losses};
 use crate::board::alarm::lapse_slices;
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::{Board, Dossier};
 use crate::ledger::hour_of;
 use crate::triage::assessment;
+use crate::{Dispatch, losses};
 
 const PERIODS_KEPT: usize = 4;
 /// Assessments may still be added, so a period is rebuilt after this long.

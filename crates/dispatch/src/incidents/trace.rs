@@ -12,12 +12,12 @@ use convoy_core::{Event, GroupChange, Millis, Roster, Slice, SliceEvents};
 use convoy_service::Result;
 
 use super::period;
-use crate::{Dispatch, losses};
 use crate::board::Board;
 use crate::board::alarm::lapse_slices;
 use crate::board::incident::{Incident, IncidentId, Subject};
 use crate::ledger::hour_of;
 use crate::triage::assessment;
+use crate::{Dispatch, losses};
 
 /// A group can stand for months. This much is read of the start of its life, and of the end.
 const SPAN_MS: Millis = 48 * 3_600_000;
@@ -140,7 +140,8 @@ impl Trace {
                 && !self.in_last_span.contains(*id)
         };
         for id in Vec::from_iter(self.open().filter(is_due).cloned()) {
-            let last = last_seen(dispatch, &id, now..through, span / 4).await?.min(self.wanted[&id]);
+            let last =
+                last_seen(dispatch, &id, now..through, span / 4).await?.min(self.wanted[&id]);
             // Groups that go on at the same hour share a roster.
             let from = period::before(&settings, hour_of(&settings, last.max(now) - span));
             if from > now {

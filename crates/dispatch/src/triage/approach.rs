@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use convoy_core::{Millis, Point, Vehicle};
+use convoy_core::{Millis, Point, Settings, Vehicle};
 use convoy_service::Service;
 use tokio::time::Instant;
 
+use super::case::Case;
 use super::standing::AWAY_M;
 use crate::locate;
 
@@ -20,9 +21,16 @@ const REST_FACTOR: u32 = 20;
 
 pub struct Meeting<'a> {
     /// Those that have been members from the start.
-    pub members: &'a [Vehicle],
-    pub place: Point,
-    pub met_ms: Millis,
+    members: &'a [Vehicle],
+    place: Point,
+    met_ms: Millis,
+}
+
+impl<'a> Meeting<'a> {
+    pub fn of(settings: &Settings, case: &Case, members: &'a [Vehicle]) -> Self {
+        let met_ms = settings.end_of(case.assessment.incident.born) - case.lead_ms;
+        Self { members, place: case.assessment.place, met_ms }
+    }
 }
 
 pub struct Approaches {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Point, Slice};
+use convoy_core::{Ending, Millis, Point, Slice, Vehicle};
 use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -48,6 +48,18 @@ impl SilenceEnd {
     }
 }
 
+/// A gathering that had ended when it was judged. Its assessment is dated at its end, and says all
+/// that is needed by a board or a webhook that has long passed that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bygone {
+    /// The latest slice published when it was judged.
+    pub found: Slice,
+    pub members: Vec<Vehicle>,
+    /// Its end's place in its slice.
+    pub index: u32,
+    pub ending: Ending,
+}
+
 /// Each replaces the one before on its incident.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Assessment {
@@ -71,9 +83,15 @@ pub struct Assessment {
     pub earlier: Vec<(IncidentId, Slice)>,
     /// Release 0.4.0 recorded none.
     pub ruling: Option<Ruling>,
+    pub bygone: Option<Bygone>,
 }
 
 impl Assessment {
+    /// The slice after which webhooks take it.
+    pub fn due(&self) -> Slice {
+        self.bygone.as_ref().map_or(self.slice, |it| it.found)
+    }
+
     pub fn priority(&self) -> u32 {
         self.reasons.iter().map(|(_, points)| points).sum()
     }

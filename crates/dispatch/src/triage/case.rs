@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
+use convoy_core::{Group, Millis, Point, Settings, Slice, Vehicle};
 
-use super::assessment::Assessment;
+use super::assessment::{Assessment, Concern};
 use super::facts::{self, Tracks};
 use super::priority::{self, Reason, Signs, Such};
 use super::ruling::Ruling;
@@ -99,6 +99,7 @@ impl Case {
             reasons: Vec::new(),
             earlier: kept.map(|it| it.earlier.clone()).unwrap_or_default(),
             ruling: None,
+            bygone: None,
         };
         Self {
             kind: incident.kind,
@@ -133,6 +134,19 @@ impl Case {
             ..case.assessment
         };
         Self { is_live: true, is_alert: false, has_closed: false, assessment, ..case }
+    }
+
+    /// A group that has ended, as a gathering of those who stood in `group`.
+    pub fn bygone(board: &Board, id: &IncidentId, incident: &Incident, group: Group) -> Self {
+        let case = Self::new(board, &TripAlerts(HashMap::new()), id, incident);
+        let assessment = Assessment {
+            raised: id.born,
+            raised_at: Some(group.place),
+            place: group.place,
+            concern: Some(Concern::Gathering),
+            ..case.assessment
+        };
+        Self { members: group.vehicles, is_live: false, is_alert: true, assessment, ..case }
     }
 
     /// A vehicle that has just gone silent.

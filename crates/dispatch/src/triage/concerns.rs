@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Settings, Vehicle};
+use convoy_core::{Millis, Settings, Slice, Vehicle};
 use convoy_service::{Service, Sighting};
 
 use super::approach::{Approaches, Meeting};
@@ -14,9 +14,9 @@ use super::assessment::Concern;
 use super::case::{Case, TripAlerts};
 use super::facts::{self, Course, Tracks};
 use super::places::Places;
-use super::standing::{self, AWAY_M, Patrol, Standings};
+use super::standing::{self, AWAY_M, Debt, Departed, Patrol, Standings};
 use crate::board::Board;
-use crate::board::incident::IncidentKind;
+use crate::board::incident::{IncidentId, IncidentKind};
 use crate::tags::Tags;
 
 /// A crowd that is slower than this is a jam.
@@ -61,6 +61,11 @@ impl Concerns {
         self.standings.note_patrol(patrol, tracks);
     }
 
+    /// See [`Standings::take_departed`].
+    pub fn take_departed(&mut self) -> (Vec<(IncidentId, Departed)>, Slice) {
+        self.standings.take_departed()
+    }
+
     /// Raises a suspect that moves. Returns whether it may be a gathering instead. One that lacks
     /// evidence stays due.
     pub fn judge(
@@ -79,11 +84,7 @@ impl Concerns {
         if !group.pass(settings, slice, case.has_left(group.place, tracks).then_some(place)) {
             return false;
         }
-        let is_slow = |vehicle: &&Vehicle| {
-            let course = tracks.get(*vehicle).and_then(|track| Course::of(track, Millis::MAX));
-            course.is_none_or(|course| course.speed_kmh() < QUEUE_KMH_MAX)
-        };
-        let bystanders = others(case, around).filter(is_slow).count();
+        let bystanders = bystanders(case, around, tracks);
         let vehicles = case.members.len() + bystanders;
         if bystanders >= QUEUE_VEHICLES_MIN {
             group.excuse(settings, slice, vehicles);
@@ -108,6 +109,9 @@ impl Concerns {
             let stays = case.members.iter().filter(is_here).count() >= settings.group_size as usize
                 && speeds_kmh[1] < *CREEPING_KMH.start();
             if stays || !group.has_waited {
+                if !group.has_come {
+                    group.debt = Debt::Alone { bystanders, held_until: None };
+                }
                 return true;
             }
         }
@@ -146,34 +150,64 @@ impl Concerns {
         }
         // They take turns to be first, so that fixes which cannot be read hold up no other group.
         untraced.sort_by_key(|(traced, ..)| *traced);
-        let meetings = Vec::from_iter(untraced.iter().map(|(_, founders, case)| Meeting {
-            members: founders,
-            place: case.assessment.place,
-            met_ms: self.settings.end_of(case.assessment.incident.born) - case.lead_ms,
-        }));
-        let answers = self.approaches.read(service, &meetings).await;
-        self.discoveries.retain(|found_ms| *found_ms > now_ms - DISCOVERIES_MS);
-        self.discoveries.extend(answers.iter().flatten().map(|_| now_ms));
-        let is_learning = self.discoveries.len() > DISCOVERIES_MAX;
+        let meetings =
+            untraced.iter().map(|(_, founders, case)| Meeting::of(&self.settings, case, founders));
+        let answers = self.approaches.read(service, &Vec::from_iter(meetings)).await;
+        self.discover(answers.iter().flatten().count(), now_ms);
         for (index, ((_, founders, case), came)) in untraced.into_iter().zip(answers).enumerate() {
+            let hold_ms =
+                came.and_then(|came| self.weigh_approach(tags, case, came, founders.len(), now_ms));
             let Some(group) = self.standings.get(&case.assessment.incident) else { continue };
             if index == 0 {
                 group.traced = Some(case.assessment.slice);
             }
-            let Some(came) = came else { continue };
-            if 2 * came <= founders.len() {
-                self.places.learn(case.assessment.place, None, now_ms);
-            } else if is_learning && !case.members.iter().any(|it| tags.of(it).watched) {
-                // Most such places are depots, which show themselves in a while.
-                let were_waiting = came < founders.len();
-                let hold_ms = if were_waiting { YARD_HOLD_MS } else { self.settings.duration_ms };
-                group.hold(&self.settings, case.assessment.slice, hold_ms);
-                group.has_come = true;
-            } else {
-                raise(case, Concern::Gathering);
+            match hold_ms {
+                None => {}
+                Some(0) => raise(case, Concern::Gathering),
+                Some(hold_ms) => {
+                    group.hold(&self.settings, case.assessment.slice, hold_ms);
+                    group.has_come = true;
+                }
             }
         }
     }
+
+    /// Notes that so many groups have been found alone in unknown places.
+    pub fn discover(&mut self, count: usize, now_ms: Millis) {
+        self.discoveries.retain(|found_ms| *found_ms > now_ms - DISCOVERIES_MS);
+        self.discoveries.extend(std::iter::repeat_n(now_ms, count));
+    }
+
+    /// For how long a group must wait, if so many of its founders came from elsewhere. `None` if its
+    /// place is a depot.
+    pub fn weigh_approach(
+        &mut self,
+        tags: &Tags,
+        case: &Case,
+        came: usize,
+        founders: usize,
+        now_ms: Millis,
+    ) -> Option<Millis> {
+        if 2 * came <= founders {
+            self.places.learn(case.assessment.place, None, now_ms);
+            return None;
+        }
+        let is_learning = self.discoveries.len() > DISCOVERIES_MAX;
+        if !is_learning || case.members.iter().any(|it| tags.of(it).watched) {
+            return Some(0);
+        }
+        // Most such places are depots, which show themselves in a while.
+        Some(if came < founders { YARD_HOLD_MS } else { self.settings.duration_ms })
+    }
+}
+
+/// How many of the others around a group stand or crawl.
+pub fn bystanders(case: &Case, around: &Sighting, tracks: &Tracks) -> usize {
+    let is_slow = |vehicle: &&Vehicle| {
+        let course = tracks.get(*vehicle).and_then(|track| Course::of(track, Millis::MAX));
+        course.is_none_or(|course| course.speed_kmh() < QUEUE_KMH_MAX)
+    };
+    others(case, around).filter(is_slow).count()
 }
 
 fn speed_kmh(case: &Case) -> u32 {

@@ -9,6 +9,7 @@
 
 mod approach;
 pub mod assessment;
+mod bygone;
 mod case;
 mod concerns;
 pub mod facts;
@@ -151,6 +152,10 @@ async fn while_wanted(dispatch: &Arc<Dispatch>, pulse: &Mutex<Option<Pulse>>) ->
     let service = &*dispatch.service;
     if !is_wanted(service).await? {
         *pulse.lock() = None;
+        // What ends while nobody wants alerts is not raised later.
+        if store::get::<()>(service, bygone::HANDOVER_KEY).await?.is_some() {
+            service.change_records(vec![store::remove(bygone::HANDOVER_KEY)]).await?;
+        }
         // Saving tags or a webhook counts as a use.
         while !is_used(service).await? {
             sleep(IDLE_GAP).await;

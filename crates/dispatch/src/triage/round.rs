@@ -1,6 +1,6 @@
 //! What triage does after each slice: first the new and closed alerts, which webhooks wait for, then the rest.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::RETRY_GAP;
 use super::assessment::Assessment;
+use super::bygone::Bygones;
 use super::case::{self, Case, TripAlerts};
 use super::concerns::{self, Concerns};
 use super::facts::Tracks;
@@ -23,7 +24,7 @@ use super::standing::Patrol;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::{self, Board};
 use crate::rules::Rules;
-use crate::{Dispatch, ledger, locate};
+use crate::{Dispatch, ledger, locate, store};
 
 /// The most alerts that are assessed after one slice. Those that have waited longest come first.
 const CASES_MAX: usize = 4_000;
@@ -41,6 +42,7 @@ pub struct Triage<'a> {
     settings: Settings,
     concerns: Arc<tokio::sync::Mutex<Concerns>>,
     sentry: Sentry<'a>,
+    bygones: Bygones,
     meetings: Arc<Mutex<Meetings>>,
     _recalling: JoinSet<()>,
     looks: Arc<Mutex<Looks>>,
@@ -90,10 +92,12 @@ impl<'a> Triage<'a> {
         recalling.spawn(Meetings::recall(meetings.clone(), dispatch.clone(), count));
         timeout(MEETINGS_WAIT, recalling.join_next()).await.ok();
         let settings = service.charter()?.settings;
+        let concerns = Arc::new(tokio::sync::Mutex::new(Concerns::new(places, settings)));
         Ok(Self {
             dispatch,
             settings,
-            concerns: Arc::new(Concerns::new(places, settings).into()),
+            bygones: Bygones::load(dispatch, concerns.clone()).await?,
+            concerns,
             sentry,
             meetings,
             _recalling: recalling,
@@ -118,14 +122,37 @@ impl<'a> Triage<'a> {
 
         board::read_assessments(dispatch).await?;
         dispatch.board.beat(PLACES_WAIT, |beat| beat.located >= slice).await?;
-        let (looked, more_met) = self.assess_the_rest(rules).await?;
+        let (looked, more_met) = self.assess_the_rest(rules.clone()).await?;
+        let bygone_met = self.raise_bygones(rules, looked).await?;
         dispatch.triage.done.send_modify(|done| done.all = slice);
-        self.append(Ledger::Meetings, [met, more_met].concat()).await?;
-        self.sentry.hand_over(looked).await?;
+        self.append(Ledger::Meetings, [met, more_met, bygone_met].concat()).await?;
+        let mut handover = self.sentry.hand_over(looked).await;
+        handover.extend(self.bygones.hand_over(&*dispatch.service)?);
+        dispatch.service.change_records(handover).await?;
         board::read_assessments(dispatch).await?;
         self.concerns.lock().await.places.save(&*dispatch.service).await?;
         tracing::debug!(slice, ?new_took, took = ?began.elapsed(), "triaged");
         Ok(())
+    }
+
+    /// Returns the entries of new meetings.
+    async fn raise_bygones(&mut self, rules: Arc<Rules>, slice: Slice) -> Result<Vec<LedgerEntry>> {
+        let (service, cases) = (&*self.dispatch.service, self.bygones.look(slice).await);
+        let hours = cases.iter().map(|it| ledger::hour_of(&self.settings, it.assessment.slice));
+        let hours =
+            BTreeSet::from_iter(hours.filter(|it| *it < ledger::hour_of(&self.settings, slice)));
+        let met = self.record(rules, cases, Tracks::new()).await?;
+        if !hours.is_empty() {
+            let reopen = || async {
+                Result::Ok(
+                    service
+                        .change_records(vec![board::backlog::reopen(service, &hours).await?])
+                        .await,
+                )
+            };
+            store::retry(reopen).await?;
+        }
+        Ok(met)
     }
 
     /// The fixes that the shards still have in memory.
@@ -229,7 +256,11 @@ impl<'a> Triage<'a> {
                 }
                 case.rank(&settings, &rules, &tracks);
                 if case.is_news() {
-                    assessed.push(ledger::entry(hour, incident.to_string(), &case.assessment));
+                    // A webhook reads the hours from where it is.
+                    let hours =
+                        BTreeSet::from([hour, ledger::hour_of(&settings, case.assessment.due())]);
+                    let entry = |hour| ledger::entry(hour, incident.to_string(), &case.assessment);
+                    assessed.extend(hours.into_iter().map(entry));
                 }
             }
             (assessed, met)

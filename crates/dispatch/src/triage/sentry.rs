@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Millis, Settings, Slice};
-use convoy_service::Result;
+use convoy_service::{RecordChange, Result};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -124,11 +124,10 @@ impl<'a> Sentry<'a> {
         timeout(ARCHIVE_WAIT, self.reading.join_next()).await.ok();
     }
 
-    /// Call it once the silences of a slice are on record.
-    pub async fn hand_over(&self, slice: Slice) -> Result<()> {
+    /// Make these changes once the silences of a slice are on record.
+    pub async fn hand_over(&self, slice: Slice) -> Vec<RecordChange> {
         let Handover { needed_ms, unjudged_ms } =
             self.work(move |lookout, settings| lookout.handover(settings, slice)).await;
-        let both = vec![store::put(NEEDED_KEY, &needed_ms), store::put(UNJUDGED_KEY, &unjudged_ms)];
-        self.dispatch.service.change_records(both).await
+        vec![store::put(NEEDED_KEY, &needed_ms), store::put(UNJUDGED_KEY, &unjudged_ms)]
     }
 }

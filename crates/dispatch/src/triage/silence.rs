@@ -225,6 +225,7 @@ fn first_assessment(
         reasons: Vec::new(),
         earlier: Vec::new(),
         ruling: None,
+        bygone: None,
     }
 }
 

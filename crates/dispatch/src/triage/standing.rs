@@ -2,6 +2,7 @@
 //!
 //! No verdict is final. A group in company is judged again every minute and whenever it changes, and
 //! any group when it has moved. So a successor needs none of this: it judges them all once more.
+//! One that ends before its verdict is left to [`super::bygone`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use crate::board::incident::{Happening, Incident, IncidentId, IncidentKind};
 /// A standing group of over this many times the least size is a depot or a jam by itself.
 const SIZE_FACTOR_MAX: usize = 3;
 /// So many groups are judged after a slice. The rest wait.
-const JUDGED_MAX: usize = 500;
+pub const JUDGED_MAX: usize = 500;
 /// So many others are looked up after each slice, in turn, in case they have moved.
 const PATROL_GROUPS: usize = 2_000;
 /// A vehicle that is this far from a place is somewhere else.
@@ -27,6 +28,26 @@ const AGAIN_MS: Millis = 60_000;
 const HEAD_START_MS: Millis = 600_000;
 /// A group that has stood for this long makes its place usual.
 const SETTLED_MS: Millis = 3_600_000;
+
+/// Whether a group would be owed a verdict if it ended now.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Debt {
+    Unjudged,
+    /// It has been seen alone, but for so many bystanders. It waits for its approach to be read, or
+    /// that has been, and it is held.
+    Alone {
+        bystanders: usize,
+        held_until: Option<Slice>,
+    },
+    Settled,
+}
+
+/// What was known of a group that has ended.
+pub struct Departed {
+    pub debt: Debt,
+    /// Whether it has yet to count towards a usual place.
+    pub is_visit: bool,
+}
 
 /// What is known of one group.
 pub struct Standing {
@@ -56,6 +77,7 @@ pub struct Standing {
     /// When it was last due, the members that had never joined it, and whether others had come and gone.
     pub founders: Vec<Vehicle>,
     pub has_turnover: bool,
+    pub debt: Debt,
 }
 
 /// Some groups, each with the one member that is looked up for it.
@@ -68,16 +90,29 @@ pub struct Standings {
     began: Option<Slice>,
     /// The last group that was patrolled.
     patrolled: Option<IncidentId>,
+    /// The slice of the last look.
+    reviewed: Option<Slice>,
+    departed: Vec<(IncidentId, Departed)>,
 }
 
-fn slices(settings: &Settings, span_ms: Millis) -> Slice {
+pub fn slices(settings: &Settings, span_ms: Millis) -> Slice {
     (span_ms + settings.slice_ms - 1) / settings.slice_ms
 }
 
-/// Whether it formed by itself, rather than being a piece or the remains of a larger group.
-fn is_whole(incident: &Incident) -> bool {
+/// Whether it formed by itself, rather than being a piece of a larger group.
+pub fn has_formed_alone(incident: &Incident) -> bool {
     matches!(incident.timeline.front(), Some((_, Happening::Started { from, .. })) if from.count == 0)
-        && incident.timeline.iter().all(|(_, what)| what.left().is_empty())
+}
+
+/// Whether it is not the remains of a larger group either.
+fn is_whole(incident: &Incident) -> bool {
+    has_formed_alone(incident) && incident.timeline.iter().all(|(_, what)| what.left().is_empty())
+}
+
+/// Whether a group stands, and is no depot or jam by itself.
+pub fn is_small(settings: &Settings, kind: IncidentKind, members: &[Vehicle]) -> bool {
+    kind == IncidentKind::Stationary
+        && members.len() <= SIZE_FACTOR_MAX * settings.group_size as usize
 }
 
 impl Standing {
@@ -99,6 +134,7 @@ impl Standing {
             has_come: false,
             founders: Vec::new(),
             has_turnover: false,
+            debt: if incident.is_alert() { Debt::Settled } else { Debt::Unjudged },
         }
     }
 
@@ -116,6 +152,10 @@ impl Standing {
     /// Takes where it has just been seen, if it has left its place. Returns whether it is to be judged.
     pub fn pass(&mut self, settings: &Settings, slice: Slice, moved_to: Option<Point>) -> bool {
         self.may_have_moved = false;
+        // A late look does not show how it stood at its birth.
+        if self.debt == Debt::Unjudged && slice <= self.since && !self.has_moved {
+            self.debt = Debt::Settled;
+        }
         if let Some(place) = moved_to {
             (self.place, self.since, self.has_moved) = (place, slice, true);
             self.due = Some(self.due.map_or(slice, |due| due.min(slice)));
@@ -124,9 +164,17 @@ impl Standing {
         self.due.is_some()
     }
 
+    /// Whether it may yet be raised with no change around it.
+    fn is_undecided(&self) -> bool {
+        self.due.is_some() && self.company.is_none()
+    }
+
     /// It is not raised for so long.
     pub fn hold(&mut self, settings: &Settings, slice: Slice, span_ms: Millis) {
         (self.clear_from, self.has_waited) = (slice + slices(settings, span_ms), true);
+        if let Debt::Alone { held_until, .. } = &mut self.debt {
+            *held_until = Some(self.clear_from);
+        }
     }
 
     /// Whether it has moved, and been free to be raised for as long as a convoy takes to form.
@@ -136,7 +184,7 @@ impl Standing {
 
     /// It is in a depot or a jam of so many vehicles, so its time alone has yet to begin.
     pub fn excuse(&mut self, settings: &Settings, slice: Slice, company: usize) {
-        (self.judged, self.company) = (Some(slice), Some(company));
+        (self.judged, self.company, self.debt) = (Some(slice), Some(company), Debt::Settled);
         self.due = self.due.map(|_| slice + slices(settings, AGAIN_MS));
         self.hold(settings, slice, settings.duration_ms);
     }
@@ -166,7 +214,7 @@ impl Standings {
     ) -> (Vec<(&'a IncidentId, &'a Incident)>, Patrol) {
         let (slice, settings) = (board.published, &board.settings_at(board.published));
         let (now_ms, began) = (settings.close_of(slice), *self.began.get_or_insert(slice));
-        let size_max = SIZE_FACTOR_MAX * settings.group_size as usize;
+        let has_missed = self.reviewed.replace(slice).is_some_and(|last| last + 1 < slice);
         let (mut earlier, mut due, mut patrol) = (std::mem::take(&mut self.groups), vec![], vec![]);
         for (id, incident) in board.iter().filter(|(_, it)| is_at_rest(board, it)) {
             let mut group = earlier.remove(id).unwrap_or_else(|| {
@@ -175,7 +223,7 @@ impl Standings {
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
             let is_standing = incident.kind == IncidentKind::Stationary;
-            let is_small = is_standing && incident.vehicles.len() <= size_max;
+            let is_small = is_small(settings, incident.kind, &incident.vehicles);
             let is_excused = !is_small || places.is_usual(group.place, now_ms);
             if is_excused {
                 group.excuse(settings, slice, usize::MAX);
@@ -208,13 +256,28 @@ impl Standings {
             self.groups.insert(id.clone(), group);
         }
         for (id, group) in earlier {
-            if let Some(place) = group.visit {
+            let has_ended = board.get(&id).is_none_or(|it| it.ended.is_some());
+            // It may have stood alone since its last verdict, if triage has missed some slices.
+            let debt = match group.debt {
+                Debt::Settled if has_missed && group.is_undecided() => Debt::Unjudged,
+                debt => debt,
+            };
+            if let Some(place) = group.visit.filter(|_| !has_ended || debt == Debt::Settled) {
                 places.learn(place, Some(&id.vehicle), now_ms);
+            }
+            if has_ended {
+                self.departed.push((id, Departed { debt, is_visit: group.visit.is_some() }));
             }
         }
         self.patrolled = patrol.get(PATROL_GROUPS - 1).map(|(id, _)| id.clone());
         due.sort_unstable_by_key(|&(turn, id, _)| (turn, -id.born, id));
         (due.into_iter().take(JUDGED_MAX).map(|(_, id, it)| (id, it)).collect(), patrol)
+    }
+
+    /// The groups that have ended since the last call, and the first birth of those that are undecided.
+    pub fn take_departed(&mut self) -> (Vec<(IncidentId, Departed)>, Slice) {
+        let undecided = self.groups.iter().find(|(_, group)| group.is_undecided());
+        (std::mem::take(&mut self.departed), undecided.map_or(Slice::MAX, |(id, _)| id.born))
     }
 
     pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {

@@ -265,9 +265,7 @@ async fn groups_are_judged_by_the_settings_that_were_set_since_the_founding() {
     assert_eq!(story.alert(field).await, Some((Gathering, 90)));
 }
 
-/// A known issue: only a group that still exists can be raised.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it ended while it waited")]
 async fn a_meeting_that_ends_while_it_waits_is_raised() {
     let (story, groups) = (Story::new(), Vec::from_iter((0..30).map(|it| format!("g{it}"))));
     let mut events = Vec::new();
@@ -281,4 +279,73 @@ async fn a_meeting_that_ends_while_it_waits_is_raised() {
     story.run(40, Vec::new()).await;
     assert_eq!(story.concern(("g1", 18)).await, Some(Gathering));
     assert_eq!(story.concern(("g0", 18)).await, Some(Gathering), "it ended while it waited");
+}
+
+fn ends(group: Name, size: usize, place: Point) -> Event {
+    event(group, size, place, GroupChange::Ended(Ending::Dispersed))
+}
+
+impl Story {
+    /// The first members of the alerts in New, on the coordinator's board and on a new one.
+    async fn unhandled(&self) -> Vec<Vehicle> {
+        let other = self.cluster.node(false);
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        let read = |board: &Board| {
+            let all = board.iter().filter(|(_, it)| it.is_unhandled());
+            Vec::from_iter(all.map(|(_, it)| it.vehicles[0].clone()))
+        };
+        let found = self.node.dispatch.board.read(read).await.unwrap();
+        assert_eq!(other.dispatch.board.read(read).await.unwrap(), found);
+        found
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_meeting_that_comes_and_goes_without_a_coordinator_is_raised_but_no_depot_or_jam() {
+    for back_in in [40, 1_000] {
+        let mut story = Story::new();
+        story.drive(names("field", 0..5), 0, arrives(0));
+        story.drive(names("depot", 0..5), 1, |_| 0);
+        story.drive(names("head", 0..5), 2, arrives(0));
+        story.drive(names("tail", 0..20), 2, |s| arrives(0)(s) - 200);
+        story.run(3, Vec::new()).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        story.node = story.cluster.node(false);
+        let groups = [
+            ("field", 5, spot(0, 0)),
+            ("depot", 5, spot(1, 0)),
+            ("head", 5, spot(2, 0)),
+            ("tail", 20, spot(2, -200)),
+        ];
+        let born = groups.map(|(name, size, place)| starts((name, 18), size, place, None));
+        story.cluster.publish(FIRST + 18, born.into());
+        story
+            .cluster
+            .publish(FIRST + 22, groups.map(|(name, size, at)| ends((name, 18), size, at)).into());
+        story.cluster.publish(FIRST + back_in, Vec::new());
+        story.fail_over();
+        story.run(back_in + 5, Vec::new()).await;
+        assert_eq!(story.unhandled().await, ["field-00"], "back in {back_in}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_raises_a_meeting_that_ended_in_its_wait_unless_others_have_come_to_stand_there()
+ {
+    let (mut story, groups) = (Story::new(), Vec::from_iter((0..30).map(|it| format!("g{it}"))));
+    let (mut born, mut ended) = (Vec::new(), Vec::new());
+    for (road, name) in groups.iter().enumerate() {
+        story.drive(names(name, 0..5), road, |s| arrives(0)(s) + 15 * (s - 200).max(0));
+        born.push(starts((name, 18), 5, spot(road, 0), None));
+        ended.push(ends((name, 18), 5, spot(road, 0)));
+    }
+    story.drive(names("next", 0..1), 7, arrives(300));
+    story.run(18, born).await;
+    story.run(24, ended).await;
+    story.run(26, Vec::new()).await;
+    assert!(story.unhandled().await.is_empty());
+    story.fail_over();
+    story.run(45, Vec::new()).await;
+    let raised = story.unhandled().await;
+    assert!(raised.len() == 29 && !raised.contains(&"g7-00".into()), "{raised:?}");
 }

@@ -33,6 +33,8 @@ pub struct Assessed {
     pub latest: Arc<Latest>,
     /// The open silences that `latest` had, and now has as ended.
     pub overtaken: Vec<Arc<Assessment>>,
+    /// The bygone gatherings that `latest` has dropped.
+    pub dropped: Vec<IncidentId>,
 }
 
 impl Assessed {
@@ -44,8 +46,8 @@ impl Assessed {
             limit: PAGE_ENTRIES,
             ..LedgerQuery::after(Ledger::Assessments, 0)
         };
-        let (ahead, latest, overtaken) = Default::default();
-        let mut assessed = Self { query, ahead, latest, overtaken };
+        let (ahead, latest, overtaken, dropped) = Default::default();
+        let mut assessed = Self { query, ahead, latest, overtaken, dropped };
         assessed.reach(service, slice, Depth::All).await?;
         assessed.overtaken.clear();
         Ok(assessed)
@@ -65,20 +67,22 @@ impl Assessed {
         if self.ahead.is_empty() {
             self.read(service).await?;
         }
-        Ok(self.ahead.front().map(|it| it.slice))
+        Ok(self.ahead.front().map(Assessment::due))
     }
 
     /// Takes in what has been entered of the slices up to this one, and drops the alerts that have
     /// long closed.
     pub async fn reach(&mut self, service: &dyn Service, slice: Slice, depth: Depth) -> Result<()> {
-        Arc::make_mut(&mut self.latest).retain(|_, it| it.slice > slice - KEPT_SLICES);
+        let old =
+            Arc::make_mut(&mut self.latest).extract_if(.., |_, it| it.due() <= slice - KEPT_SLICES);
+        self.dropped.extend(old.filter(|(_, it)| it.bygone.is_some()).map(|(id, _)| id));
         let (mut deferred, mut is_read) = (Vec::new(), false);
         loop {
-            while let Some(assessment) = self.ahead.pop_front_if(|it| it.slice <= slice) {
+            while let Some(assessment) = self.ahead.pop_front_if(|it| it.due() <= slice) {
                 let known = self.latest.get(&assessment.incident).map(|it| it.slice);
                 if depth == Depth::First && known == Some(slice) {
                     deferred.push(assessment);
-                } else if assessment.slice > slice - KEPT_SLICES && known <= Some(assessment.slice)
+                } else if assessment.due() > slice - KEPT_SLICES && known <= Some(assessment.slice)
                 {
                     self.put(assessment);
                 }

@@ -1,7 +1,9 @@
 //! What is posted.
 
 use convoy_core::time::rfc3339;
-use convoy_core::{Event, Group, GroupChange, GroupEvent, Point, Slice, SliceEvents, Vehicle};
+use convoy_core::{
+    Event, Group, GroupChange, GroupEvent, Kind, Point, Slice, SliceEvents, Vehicle,
+};
 use convoy_service::Charter;
 use convoy_service::wire::Cursor;
 use serde_json::{Value, json};
@@ -12,7 +14,7 @@ use super::memory::Entry;
 use super::policy::Notice;
 use crate::board::incident::{IncidentId, is_end};
 use crate::rules::Rules;
-use crate::triage::assessment::{Assessment, Silence};
+use crate::triage::assessment::{Assessment, Bygone, Silence};
 use crate::triage::ranking::Ranking;
 
 pub struct Message {
@@ -118,6 +120,22 @@ impl Writer<'_> {
         Some(self.of_triage(assessment, *raised, data))
     }
 
+    /// A gathering that was judged after its end, as its concern and that end.
+    pub fn of_bygone(&self, assessment: &Assessment, bygone: &Bygone) -> Option<[Message; 2]> {
+        let (kind, place, vehicles) = (Kind::Stationary, assessment.place, bygone.members.clone());
+        let concern =
+            self.of_concern(assessment, &Group { kind, vehicles: vehicles.clone(), place })?;
+        let (id, size) = (assessment.incident.group()?, vehicles.len() as u32);
+        let change = GroupChange::Ended(bygone.ending.clone());
+        let event = Event::Group(GroupEvent { id, kind, size, place, change });
+        let (slice, index) = (assessment.slice, bygone.index);
+        let end = self.of_event(
+            &event,
+            Notice { slice, index, vehicles, released_at: None, learnt: Vec::new() },
+        );
+        Some([concern, Message { receipt: Receipt::default(), ..end }])
+    }
+
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence) -> Message {
         let Assessment { incident, place, .. } = assessment;
         let (slice, name) = match silence.ended {
@@ -163,6 +181,7 @@ mod tests {
             reasons: vec![(Reason::EmptyRoad, 50)],
             earlier: Vec::new(),
             ruling: None,
+            bygone: None,
         }
     }
 

@@ -295,7 +295,8 @@ impl Memory {
         }
         let alarm = if kind.is_alert() { Alarm::Calling } else { Alarm::Concerned(*called) };
         let places = [assessment.raised_at.unwrap_or(*place), *place];
-        let is_due = !alarm.has_lapsed(&judge.settings, judge.slice)
+        let is_due = (assessment.bygone.is_some()
+            || !alarm.has_lapsed(&judge.settings, judge.slice))
             && judge.selects(kind, true, places[0])
             && !judge.mutes(ruling.as_ref(), places, members)
             && !judge.falls_short(Some(assessment), members);

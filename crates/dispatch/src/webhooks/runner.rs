@@ -280,6 +280,9 @@ impl<'a> Runner<'a> {
     ) -> Result<Vec<Message>> {
         let (assessed, overtaken) =
             (self.assessed.latest.clone(), std::mem::take(&mut self.assessed.overtaken));
+        for id in self.assessed.dropped.drain(..).filter(|id| !assessed.contains_key(id)) {
+            memory.told.remove(&id);
+        }
         let has_concern = assessed.values().any(|it| it.concern.is_some());
         let roster = if has_concern { self.roster(slice).await? } else { Arc::default() };
         let filter = &self.endpoint.filter;
@@ -288,6 +291,7 @@ impl<'a> Runner<'a> {
         let wants =
             |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
         let (mut messages, mut rosters) = (Vec::new(), BTreeMap::from([(slice, roster.clone())]));
+        let mut late = Vec::new();
         let mut add = |mut message: Message, memory: &Memory| {
             message.receipt.learnt.push(memory.entry(&message.incident));
             messages.push(message);
@@ -298,6 +302,21 @@ impl<'a> Runner<'a> {
                 let members = std::slice::from_ref(&id.vehicle);
                 if wants(None) && memory.hear(&judge, assessment, IncidentKind::Silent, members) {
                     add(writer.of_silence(assessment, silence), memory);
+                }
+                continue;
+            }
+            if let Some(bygone) = &assessment.bygone {
+                if memory.hear(&judge, assessment, IncidentKind::Stationary, &bygone.members) {
+                    let both = writer.of_bygone(assessment, bygone).into_iter().flatten();
+                    let types = [EventType::GroupChanged, EventType::GroupEnded];
+                    let wanted = both.zip(types).filter(|it| wants(Some(it.1)));
+                    let mut wanted = Vec::from_iter(wanted.map(|it| it.0));
+                    // The endpoint has been told only once it has the last.
+                    wanted
+                        .last_mut()
+                        .into_iter()
+                        .for_each(|it| it.receipt.learnt.push(memory.entry(id)));
+                    late.extend(wanted);
                 }
                 continue;
             }
@@ -319,6 +338,7 @@ impl<'a> Runner<'a> {
                 writer.of_concern(assessment, then).into_iter().for_each(|it| add(it, memory));
             }
         }
+        messages.extend(late);
         Ok(messages)
     }
 

@@ -210,7 +210,8 @@ impl Service for Memory {
         let wanted = later.filter(|(_, entry)| query.wants(entry)).take(query.limit);
         let entries = Vec::from_iter(wanted.map(|(number, entry)| (number, entry.clone())));
         let last = all.len() as u64;
-        let through = entries.get(query.limit - 1).map_or(last.min(readable), |(number, _)| *number);
+        let through =
+            entries.get(query.limit - 1).map_or(last.min(readable), |(number, _)| *number);
         Ok(LedgerPage { entries, through, expired: 0, last })
     }
 

@@ -267,6 +267,7 @@ fn silence() -> Assessment {
         reasons: Vec::new(),
         earlier: Vec::new(),
         ruling: None,
+        bygone: None,
     }
 }
 

@@ -1,0 +1,343 @@
+//! Judges the standing groups that ended before their verdict: while they waited for it, or between
+//! two of triage's looks, as during a failover.
+//!
+//! It follows the feed in the background, and takes its evidence from the stored groups and fixes.
+//! A successor goes on from the [`Handover`], so no limit and no failover loses such a group.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use convoy_core::{Ending, Event, Group, GroupChange, GroupId, Kind, Millis, Settings, Slice};
+use convoy_service::{RecordChange, Result, SECOND_VERSION, Service, ServiceError};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::approach::{Approaches, Meeting};
+use super::assessment::Bygone;
+use super::case::Case;
+use super::concerns::{self, Concerns};
+use super::round::{EVIDENCE_TIME_MAX, latest_window};
+use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX};
+use crate::board::incident::{Incident, IncidentId};
+use crate::board::{Board, Dossier};
+use crate::incidents::history;
+use crate::{Dispatch, locate, losses, store};
+
+pub const HANDOVER_KEY: &str = "standing-unjudged";
+/// How long a round waits for the verdicts. Those that come later count in the next.
+const VERDICTS_WAIT: Duration = Duration::from_millis(500);
+/// A group whose members' approach cannot be read for this long is raised without it.
+const APPROACH_WAIT_MS: Millis = 3_600_000;
+
+/// Every standing group that was born or has ended earlier has had its verdict.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Handover {
+    born: Slice,
+    ended: Slice,
+}
+
+struct Pending {
+    id: GroupId,
+    ended: Slice,
+    /// Its end's place in that slice, and its cause.
+    end: (u32, Ending),
+    /// When it was found to have ended.
+    since: Slice,
+    /// Its verdict is due from this slice on.
+    due: Slice,
+    /// Whether its members are known to have come from elsewhere.
+    has_come: bool,
+    /// If it has been seen alone, how many others stood around it.
+    bystanders: Option<usize>,
+    /// Whether it counts towards a usual place.
+    is_visit: bool,
+}
+
+struct Inquest {
+    dispatch: Arc<Dispatch>,
+    concerns: Arc<Mutex<Concerns>>,
+    approaches: Approaches,
+    /// The ends in this slice and later have yet to be read, and earlier births have had their verdicts.
+    unread: Handover,
+    /// What was known of the groups whose ends have yet to be read.
+    departed: BTreeMap<IncidentId, Departed>,
+    pending: VecDeque<Pending>,
+}
+
+pub struct Bygones {
+    idle: Option<Inquest>,
+    busy: JoinSet<(Inquest, Vec<Case>)>,
+    handover: Handover,
+}
+
+impl Bygones {
+    pub async fn load(dispatch: &Arc<Dispatch>, concerns: Arc<Mutex<Concerns>>) -> Result<Self> {
+        let service = &*dispatch.service;
+        let handover = match store::get(service, HANDOVER_KEY).await? {
+            Some(left) => left.value,
+            None => service.published().await.map(|it| Handover { born: it, ended: it + 1 })?,
+        };
+        let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover);
+        let (departed, pending) = Default::default();
+        let inquest = Inquest { dispatch, concerns, approaches, unread, departed, pending };
+        Ok(Self { idle: Some(inquest), busy: JoinSet::new(), handover })
+    }
+
+    /// The groups that have been found to be gatherings, as of a slice.
+    pub async fn look(&mut self, slice: Slice) -> Vec<Case> {
+        if let Some(mut inquest) = self.idle.take() {
+            let (departed, undecided_from) = inquest.concerns.lock().await.take_departed();
+            inquest.departed.extend(departed);
+            self.busy.spawn(async move {
+                let judged = async {
+                    inquest.read_ends(slice, undecided_from).await?;
+                    inquest.judge(slice).await
+                };
+                let failed = |error: &_| tracing::debug!(%error, "ended groups must wait");
+                let cases = judged.await.inspect_err(failed).unwrap_or_default();
+                (inquest, cases)
+            });
+        }
+        let Ok(Some(done)) = timeout(VERDICTS_WAIT, self.busy.join_next()).await else {
+            return Vec::new();
+        };
+        let (inquest, mut cases) = done.expect("it is never cancelled");
+        self.handover = inquest.pending.iter().fold(inquest.unread, |all, it| Handover {
+            born: all.born.min(it.id.born),
+            ended: all.ended.min(it.ended),
+        });
+        self.idle = Some(inquest);
+        cases.iter_mut().flat_map(|it| &mut it.assessment.bygone).for_each(|it| it.found = slice);
+        cases
+    }
+
+    /// Make this change once the cases are on record.
+    pub fn hand_over(&self, service: &dyn Service) -> Result<Option<RecordChange>> {
+        let is_kept = service.charter()?.version() >= SECOND_VERSION;
+        Ok(is_kept.then(|| store::put(HANDOVER_KEY, &self.handover)))
+    }
+}
+
+impl Inquest {
+    /// Takes in the groups that have ended up to a slice. Of those that still stood then, none that
+    /// was born before `undecided_from` waits for anything.
+    async fn read_ends(&mut self, slice: Slice, undecided_from: Slice) -> Result<()> {
+        let (service, charter) = (&*self.dispatch.service, self.dispatch.service.charter()?);
+        while self.unread.ended <= slice {
+            let page =
+                match losses::feed(&self.dispatch, self.unread.ended - 1, Duration::from_secs(1))
+                    .await
+                {
+                    Err(expired @ ServiceError::NotFound(_)) => {
+                        self.unread.ended =
+                            self.unread.ended.max(service.status().await?.retained_from);
+                        return Err(expired);
+                    }
+                    page => page?,
+                };
+            // A node of an earlier release would not show such an alert.
+            let is_due = |it: Slice| it <= slice && charter.version_at(it) >= SECOND_VERSION;
+            for events in page.slices.iter().filter(|it| is_due(it.slice)) {
+                for (index, event) in (0..).zip(&events.events) {
+                    let Event::Group(event) = event else { continue };
+                    // The members of a group that has merged are judged in its heir.
+                    let GroupChange::Ended(why @ (Ending::Dispersed | Ending::Silent)) =
+                        &event.change
+                    else {
+                        continue;
+                    };
+                    let known = self.departed.remove(&(&event.id).into());
+                    let Departed { debt, is_visit } =
+                        known.unwrap_or(Departed { debt: Debt::Unjudged, is_visit: true });
+                    let (due, has_come, bystanders) = match debt {
+                        Debt::Unjudged if event.id.born >= self.unread.born => (slice, false, None),
+                        Debt::Alone { held_until, bystanders } => {
+                            (held_until.unwrap_or(slice), held_until.is_some(), Some(bystanders))
+                        }
+                        Debt::Unjudged | Debt::Settled => continue,
+                    };
+                    if event.kind == Kind::Stationary {
+                        let (id, ended, end) =
+                            (event.id.clone(), events.slice, (index, why.clone()));
+                        let since = slice;
+                        self.pending.push_back(Pending {
+                            id,
+                            ended,
+                            end,
+                            since,
+                            due,
+                            has_come,
+                            bystanders,
+                            is_visit,
+                        });
+                    }
+                }
+            }
+            self.unread.ended = page.through.min(slice) + 1;
+        }
+        self.departed.clear();
+        self.unread.born = self.unread.born.max(undecided_from.min(slice + 1));
+        Ok(())
+    }
+
+    /// Judges those that are due. After a failure all are still pending, and others are first.
+    async fn judge(&mut self, slice: Slice) -> Result<Vec<Case>> {
+        self.pending.rotate_left(self.pending.len().min(1));
+        let due = self.pending.iter().filter(|it| it.due <= slice).take(JUDGED_MAX);
+        let ends = BTreeMap::from_iter(due.map(|it| (IncidentId::from(&it.id), it.ended)));
+        if ends.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (dispatch, charter) = (self.dispatch.clone(), self.dispatch.service.charter()?);
+        let (service, settings) = (&*dispatch.service, charter.at(slice).settings);
+        let mut found = history::whole(&dispatch, ends.clone()).await?;
+        // In order, so that each roster is carried forward from the one before.
+        found.sort_by(|a, b| a.id.cmp(&b.id));
+        let mut alone = Vec::new();
+        for Dossier { id, incident, .. } in found.into_iter().filter(|it| !it.incident.is_alert()) {
+            let group = self.when_alone(&charter.at(id.born).settings, &id, &incident).await?;
+            alone.extend(group.map(|group| (id, incident, group)));
+        }
+        let describe = move |board: &Board| {
+            let case = |(id, incident, group)| Case::bygone(board, &id, &incident, group);
+            Vec::from_iter(alone.into_iter().map(case))
+        };
+        let mut cases = dispatch.board.read(describe).await?;
+        let (now_ms, tags) =
+            (service.now_ms(), dispatch.rules.current(service).await?.tags.clone());
+        let is_young = {
+            let places = &self.concerns.lock().await.places;
+            cases.retain(|case| !places.is_usual(case.assessment.place, now_ms));
+            places.is_young(now_ms)
+        };
+        let came =
+            if is_young { self.approaches(&settings, &cases).await } else { BTreeMap::new() };
+        let others = match is_young {
+            true => self.standing_around(&settings, slice, &cases).await?,
+            false => Vec::new(),
+        };
+
+        let mut concerns = self.concerns.lock().await;
+        concerns.discover(came.len(), now_ms);
+        let (mut raised, mut waiting) = (Vec::new(), BTreeSet::new());
+        for (number, mut case) in cases.into_iter().enumerate() {
+            let (id, place) = (case.assessment.incident.clone(), case.assessment.place);
+            let Some(group) = self.pending.iter_mut().find(|it| IncidentId::from(&it.id) == id)
+            else {
+                continue;
+            };
+            let has_waited = (slice - group.since) * settings.slice_ms > APPROACH_WAIT_MS;
+            if is_young && !group.has_come && !has_waited {
+                let Some(&came) = came.get(&id) else {
+                    waiting.insert(id);
+                    continue;
+                };
+                let Some(hold_ms) =
+                    concerns.weigh_approach(&tags, &case, came, case.members.len(), now_ms)
+                else {
+                    continue;
+                };
+                if hold_ms > 0 {
+                    let over = id.born + standing::slices(&settings, hold_ms);
+                    (group.due, group.has_come) = (over, true);
+                    waiting.insert(id);
+                    continue;
+                }
+            } else if is_young && group.has_come && others[number] > group.bystanders.unwrap_or(0) {
+                // Some have left and others have come.
+                concerns.places.learn(place, None, now_ms);
+                continue;
+            }
+            if group.is_visit {
+                concerns.places.learn(place, Some(&id.vehicle), now_ms);
+            }
+            let ((index, ending), members) = (group.end.clone(), case.members.clone());
+            case.assessment.bygone = Some(Bygone { found: slice, members, index, ending });
+            raised.push(case);
+        }
+        self.pending.retain(|it| {
+            let id = IncidentId::from(&it.id);
+            !ends.contains_key(&id) || waiting.contains(&id)
+        });
+        Ok(raised)
+    }
+
+    /// The group as it was when it stood alone, if it did: at its birth, if it formed by itself, or
+    /// else for the last `duration_ms` of its life. Only other groups can be seen beside it.
+    async fn when_alone(
+        &self,
+        settings: &Settings,
+        id: &IncidentId,
+        incident: &Incident,
+    ) -> Result<Option<Group>> {
+        let (Some(id), Some(ended)) = (id.group(), incident.ended) else { return Ok(None) };
+        let alone_in = async |slice| {
+            let roster = match losses::groups(&self.dispatch, slice).await {
+                Err(ServiceError::NotFound(_)) => return Ok(None),
+                roster => roster?,
+            };
+            let is_alone = |group: &&Group| {
+                let is_near = |other: &Group| {
+                    other.kind != Kind::Convoy && other.place.distance_m(group.place) <= AWAY_M
+                };
+                standing::is_small(settings, group.kind.into(), &group.vehicles)
+                    && !roster.groups.iter().any(|(other, it)| *other != id && is_near(it))
+            };
+            Result::Ok(roster.groups.get(&id).filter(is_alone).cloned())
+        };
+        if standing::has_formed_alone(incident)
+            && let Some(group) = alone_in(id.born).await?
+        {
+            return Ok(Some(group));
+        }
+        let last = ended - 1 - Slice::from(settings.linger_slices);
+        let first = last - standing::slices(settings, settings.duration_ms);
+        if first < id.born || alone_in(first).await?.is_none() {
+            return Ok(None);
+        }
+        alone_in(last).await
+    }
+
+    /// How many members came from elsewhere, for some of the groups of which that is not known.
+    async fn approaches(
+        &mut self,
+        settings: &Settings,
+        cases: &[Case],
+    ) -> BTreeMap<IncidentId, usize> {
+        let unknown =
+            self.pending.iter().filter(|it| !it.has_come && !self.approaches.is_resting());
+        let case_of = |it: &Pending| {
+            cases.binary_search_by(|case| case.assessment.incident.cmp(&(&it.id).into())).ok()
+        };
+        let cases = Vec::from_iter(unknown.filter_map(case_of).map(|number| &cases[number]));
+        let meetings =
+            Vec::from_iter(cases.iter().map(|it| Meeting::of(settings, it, &it.members)));
+        let answers = self.approaches.read(&*self.dispatch.service, &meetings).await;
+        let ids = cases.iter().map(|case| case.assessment.incident.clone());
+        ids.zip(answers).filter_map(|(id, came)| Some((id, came?))).collect()
+    }
+
+    /// How many others now stand where each group stood.
+    async fn standing_around(
+        &self,
+        settings: &Settings,
+        slice: Slice,
+        cases: &[Case],
+    ) -> Result<Vec<usize>> {
+        let service = &*self.dispatch.service;
+        let around =
+            service.neighbours(cases.iter().map(|it| it.assessment.place).collect()).await?;
+        let others = cases.iter().zip(&around).flat_map(|(case, it)| concerns::others(case, it));
+        let (others, (window, _)) =
+            (others.cloned().collect(), latest_window(service, settings, slice));
+        let tracks = locate::tracks(service, others, window, EVIDENCE_TIME_MAX).await;
+        Ok(cases
+            .iter()
+            .zip(&around)
+            .map(|(case, it)| concerns::bystanders(case, it, &tracks))
+            .collect())
+    }
+}
