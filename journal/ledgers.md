@@ -38,5 +38,5 @@ if that has moved. So the state in each action is exact, and `if_state` can be c
 ## Exports
 
 An export of positions is the way to rescue data, and did not need a coordinator. So it waits a second
-for its entry and then goes ahead, with a warning in the node's log. The console's replay reads the same
-tracks as an export after every slice, and is not entered.
+for its entry and then goes ahead, with a warning in the node's log, and is entered later. The console's replay reads the same
+tracks as an export after every slice, so it is entered only once in ten minutes.

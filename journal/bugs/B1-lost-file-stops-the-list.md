@@ -1,6 +1,6 @@
 # B1: a lost file of the last hour stops the list of alerts
 
-State: partly fixed
+State: fixed
 
 **Found by** a developer (a model) who was mending restores, with the tester's script `tools/restore_with_store_and_retention.py`.
 
@@ -9,14 +9,14 @@ was over an hour old. Triage works from the same board, so it stopped too.
 
 **Cause.** A new board reads the last hour, and started again at any error.
 
-**Fix.** If that hour has a lost file, the board starts from the present groups and the pinned actions, and follows the feed from
-there. Its backlog puts aside the hours that it cannot read, and goes on to older ones. `complete` stays false.
+**Fix.** Each file of alerts has a file of the groups at its start. `dispatch/src/losses.rs` takes those on both sides of a lost one, and makes
+up the events between: a start in the slice that the ID names, and changes and ends in the file's last slice. The board, the search and an
+incident's page all read through it. An episode whose end was in the file ends with triage's last assessment. A ledger is read on after a lost
+file, whose end is found by bisection. `complete` stays false while an hour lacks a file of alerts, and such an hour is never marked as settled, since the file may be put back.
 
-**What remains.** The backlog and the search read whole hours, each with the hour before. So the alerts that closed in the hour of a
-lost file, or in the next, are not listed again by a new board, and a search that comes to those hours stops with the file's name.
-Give it an `until` before them. The alert feed still has all but that file's events.
+**Tried first.** A board that met a loss started from the present groups, and put aside the hours that it could not read. Those are read whole, each with
+the hour before, so one file of three minutes hid two hours of alerts and stopped every search that came to them.
 
-**Test.** `dispatch/src/board/tests/rebuilt.rs`: `a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours`. What remains
-is shown by `an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board`, which is expected to fail.
+**Tests.** `a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours` and the three after it, in `dispatch/src/board/tests/rebuilt.rs`.
 
-**Cost.** None while no file is lost.
+**Cost.** None while no file is lost. What began and ended within a lost file is gone with it. An alert whose actions were in a lost file is New again.

@@ -1,6 +1,6 @@
 # F105: an open alert that is older than the retention is not sent when its hold lifts
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on connectors, with the script `connectors/retention-drops-held-alert.py`.
 
@@ -8,10 +8,10 @@ State: partly fixed
 
 **Cause.** A held event is only a place in the feed.
 
-**Fix.** If that is gone, the event is made anew under its own `webhook-id`: a group's from its present members, and an episode's from the board. If the board lacks the episode's start too, as one built since may, it still only counts in `lost_slices`.
+**Fix.** If that is gone, the event is made anew under its own `webhook-id`: a group's from its present members, and an episode's from a copy of its start, which the endpoint saves in a record of its own from cluster version 2 on.
 
-**Test.** `a_held_event_is_released_although_retention_has_deleted_it`, in `api/tests/http/catching_up.rs`. Episodes have no test.
+**Tried and failed.** The first fix took an episode's start from the board. A board that was built after the deletion lacks it too, so a restart still lost the alert. That way remains for what was held before version 2.
 
-**Cost.** Such a message has the present members, and an empty `from`.
+**Tests.** `a_held_event_is_released_although_retention_has_deleted_it` and `a_held_episode_that_retention_has_deleted_is_released_after_a_restart`, in `api/tests/http/catching_up.rs`.
 
-**Expected failure.** `a_held_episode_that_retention_has_deleted_is_released_after_a_restart`, in the same file. Its first half, with no restart, does get the episode.
+**Cost.** A group's message has the present members, and an empty `from`. Each held episode takes a record of about 200 bytes.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** An endpoint remembered only that it had been told of the ID.
 
-**Fix.** It also keeps the members that it was told of, and applies the board's rule to each change, from cluster version 2. For an alert that it holds, was not told of, or was told of by 0.4.0, it goes by the raising in triage's assessment. That path misses a takeover whose assessment comes over 250 ms late.
+**Fix.** It also keeps the members that it was told of, and applies the board's rule to each change, from cluster version 2. For an alert that it holds, was not told of, or was told of by 0.4.0, it goes by the raising in triage's assessment. That path missed a takeover whose assessment came late, which is [F170](F170-takeover-assessed-late.md).
 
 **Test.** `a_convoy_that_others_take_over_one_by_one_is_sent_again`, in `dispatch/src/webhooks/policy_tests.rs`.
 

@@ -1,6 +1,6 @@
 # K18: limits drop alerts in silence
 
-State: partly fixed
+State: fixed
 
 **Found by** reading the manual's own limits. An independent tester (a model) saw it happen to silences.
 
@@ -24,7 +24,24 @@ raised 9 alerts in 0.4.0, and now raise 30.
 **Cost.** A feed that is down for over seven minutes raises every watched vehicle that was moving. A large fleet's first day has
 false gatherings in yards, where it had no gatherings at all.
 
-**Still open.** A group that ends while it waits is never raised. On a large fleet's first day that loses an unwatched meeting of under
-about six minutes, or 18 if a member was there long before. `a_meeting_that_ends_while_it_waits_is_raised` shows it, and is expected to fail.
-Raising without the wait was tried, and made 239 false alerts in 20 minutes. Raising such groups when they end should make as many, since
-ending soon is just what a yard's groups do. Whether all left together or only one did might tell them apart. That was not tried.
+## Groups that end before their verdict
+
+That first fix could only raise a group that still existed. So a meeting was lost if it ended while it waited, which on a large fleet's
+first day meant one of under six minutes, or 18 if a member had long been there. So was one that came and went between two of triage's looks, as in a failover.
+
+**Fix.** `triage/bygone.rs` follows the ends in the feed. A group that is owed a verdict is judged from what is stored: the groups around it
+at its birth, or through its last `duration_ms`, and its members' approach. One that was waiting sits out its wait. It is then a depot if its place has
+become usual, or if more outsiders stand there than before, which is the old rule about members that come and go. Two slices in one record tell a successor
+which births and ends are unjudged, so no list has to fit anywhere.
+
+The assessment is dated at the group's end, so that a search or a new board finds it where it looks for any other. It also carries the members and the slice in
+which it was made, for the boards and webhooks that have passed that end. Dating it at the verdict was considered and dropped: an hour that is rebuilt has let the group go by then.
+
+**Tests.** `a_meeting_that_ends_while_it_waits_is_raised`, which was the expected failure, and the two after it in `triage/tests.rs`;
+`a_gathering_that_ended_without_a_coordinator_is_sent_once_with_its_end` in `api/tests/http/catching_up.rs`.
+
+**Cost.** More yards are raised on a first day; [the table](../standing-groups.md) has the count. Single vehicles around a group that triage never saw
+cannot be looked up afterwards, so a short queue may be raised after a failover. For the same reason, a group that was last seen in a jam, and ends before the next look, is not.
+Nothing is raised this way before cluster version 2.
+
+**Tried and failed.** Raising without the wait made 239 false alerts in 20 minutes.

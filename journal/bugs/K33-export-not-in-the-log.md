@@ -1,6 +1,6 @@
 # K33: a replay, or an export without a coordinator, leaves no entry in the log
 
-State: open
+State: partly fixed
 
 **Found by** the developers (models), while designing [the ledgers](../ledgers.md#exports).
 
@@ -9,6 +9,11 @@ State: open
 **Cause.** An export must be able to rescue data while the control log is down. It waits a second for its entry and then goes ahead, with a warning in the
 node's own log, and nothing enters it later. The console's replay reads the tracks again after every slice, and was left out.
 
-**Fix.** None has been tried, for lack of time. A node could keep the entry until there is a coordinator, and a replay could be entered once.
+**Fix.** An export still waits only a second, but its node then keeps the entry, and makes it once the log answers. It is dated when it is entered, since the log
+is searched by bisection, and its detail says when the export was made. A replay of an incident or a vehicle is entered the same way, once in ten minutes for each token, subject and node.
 
-**Expected failure.** `tests/known-bugs/cluster/K33-export-not-in-the-log.py` showed both. It takes seven nodes and one shard, so that the control log can lose its majority while the shard keeps its own.
+**Test.** `replays_are_logged_once_and_an_export_when_the_log_is_back`, in `api/tests/http/catching_up.rs`. The script that showed both, with seven nodes and one shard so that
+the control log can lose its majority while the shard keeps its own, now passes.
+
+**What remains.** The entry waits in memory. If that node stops before the coordinator is back, only its own log has the export. Keeping it on the node's disk was not tried, for lack of time.
+An append that fails may still take effect, so a failover can enter a read twice.

@@ -4,8 +4,6 @@
 //! connection is cut without HTTP's last chunk, which every client reports as an error, and the
 //! binary form also lacks its end frame.
 
-use std::time::Duration;
-
 use axum::body::Body;
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
@@ -18,10 +16,7 @@ use serde::Deserialize;
 
 use crate::extract::vehicle_id;
 use crate::limits::Lane;
-use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, Params, Time, scope};
-
-/// An export must be possible while the control log is down, so it does not wait long for that.
-const LOG_TIME_MAX: Duration = Duration::from_secs(1);
+use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, Params, Time, log_read, scope};
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -94,15 +89,12 @@ pub struct ExportQuery {
     format: ExportFormat,
 }
 
-/// Enters an export in the cluster's log, or failing that in the node's.
+/// Enters an export in the cluster's log.
 async fn log(api: &ApiState, by: Option<String>, vehicle: &str, window: [Option<Time>; 2]) {
     let [from, until] = window.map(|end| end.map_or("any time".into(), |it| rfc3339(it.0)));
     let change = Change::new(by, api.service.now_ms(), "positions.exported", vehicle)
         .with(format!("received from {from} until {until}"));
-    let appended = api.service.append(Vec::new(), change.append());
-    if tokio::time::timeout(LOG_TIME_MAX, appended).await != Ok(Ok(())) {
-        tracing::warn!(by = change.by, change.detail, "an export is not in the cluster's log");
-    }
+    log_read(&api.service, change).await;
 }
 
 /// Read every saved fix

@@ -36,7 +36,7 @@ use convoy_service::Service;
 
 pub use access::{Access, Allowed, scope, tokens};
 pub use budget::{Places, Share};
-pub use change::Change;
+pub use change::{Change, log_read};
 pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
 pub use limits::{Lane, Limits};

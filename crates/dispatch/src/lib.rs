@@ -52,6 +52,7 @@ pub struct Dispatch {
     overview: console::map::Overview,
     history: incidents::history::History,
     last_saved: console::last_saved::LastSaved,
+    replays: console::replays::Replays,
     gaps: vehicles::last_seen::Gaps,
     /// Taken to add actions, which would otherwise refuse each other.
     acting: tokio::sync::Mutex<()>,
@@ -116,6 +117,7 @@ impl Dispatch {
             history: incidents::history::History::new(REPLAYS_MAX),
             pulses: Places::new(PULSES_MAX, "consoles"),
             last_saved: Default::default(),
+            replays: Default::default(),
             gaps: Default::default(),
             acting: Default::default(),
             uploads: Places::new(1, "large file"),
@@ -209,6 +211,7 @@ impl Dispatch {
                 () = webhooks::run_endpoints(self) => {}
                 () = triage::run(self) => {}
                 () = console::writes::sweep_for_ever(&*self.service) => {}
+                () = tags::former::sweep_for_ever(&*self.service) => {}
                 () = actions::pins::sweep_for_ever(&*self.service) => {}
             }
         }

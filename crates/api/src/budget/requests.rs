@@ -75,7 +75,7 @@ impl Requests {
         let wants_events = accept.is_some_and(|accept| accept.contains(EVENT_STREAM));
         let (place, body) = match kind.admit(request.body().size_hint()).await {
             Err(refusal) if wants_events && route == "/v1/alerts" => {
-                return events::answer(Err(refusal));
+                return events::answer(request.headers(), Err(refusal));
             }
             admitted => admitted?,
         };

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use convoy_service::wire::Progress;
+use convoy_service::wire::{Cursor, Progress};
 
 use super::body::{self, Run};
 use super::reader::Reader;
@@ -19,16 +19,23 @@ use crate::{ApiError, ErrorBody};
 /// An event stream repeats its `published` event this often, so silence means a dead connection.
 const HEARTBEAT: Duration = Duration::from_secs(15);
 
-pub fn answer(first_step: Result<(Progress, Reader), ApiError>) -> Result<Response, ApiError> {
+pub fn answer(
+    request: &HeaderMap,
+    first_step: Result<(Progress, Reader), ApiError>,
+) -> Result<Response, ApiError> {
     let passing = [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE];
+    // On a new connection, a block without an `id` would make a client forget its last one.
+    let last = request.get("last-event-id").and_then(|id| id.to_str().ok()?.parse::<Cursor>().ok());
+    let id = last.map(|cursor| format!("id: {cursor}\n")).unwrap_or_default();
     let body = match first_step {
         Ok((progress, reader)) => {
-            let (opening, closing) = (Some(Run::of("retry: 500\n\n")), Some(published(&progress)));
+            let (opening, closing) =
+                (Some(Run::of(format!("retry: 500\n{id}\n"))), Some(published(&progress)));
             let step = Framed { opening, reader, closing };
             Body::from_stream(body::plain(Events { step, has_ended: false }))
         }
         Err(error) if passing.contains(&error.status) => {
-            format!("retry: 1000\n\n{}", problem(error)).into()
+            format!("retry: 1000\n{id}\n{}", problem(error)).into()
         }
         Err(error) => return Err(error),
     };

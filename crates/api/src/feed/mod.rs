@@ -134,7 +134,7 @@ pub async fn get(
         Ok((reader.step(wait).await?, reader))
     };
     if streams {
-        return events::answer(first_step.await);
+        return events::answer(&headers, first_step.await);
     }
     let (progress, reader) = first_step.await?;
     // Some clients that list zstd among other codings read only its first frame. A filtered page

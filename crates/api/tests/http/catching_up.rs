@@ -7,9 +7,9 @@ use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use convoy_api::{Access, ApiConfig};
 use convoy_core::{
-    Ending, Event, GroupChange, GroupEvent, Kind, Point, Slice, TripEvent, TripEventType,
+    Ending, Event, GroupChange, GroupEvent, Kind, Point, Slice, TripEvent, TripEventType, Warning,
 };
-use convoy_service::{SECOND_VERSION, VersionChange};
+use convoy_service::{SECOND_VERSION, Service, VersionChange};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -310,7 +310,6 @@ async fn any_number_of_events_are_held_and_stay_so_when_the_cursor_moves() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "judged by today's tags")]
 async fn a_late_endpoint_judges_a_standing_group_by_its_tags_of_then() {
     let node = open().await;
     node.watch("parked0", true).await;
@@ -360,7 +359,6 @@ async fn a_held_event_is_released_although_retention_has_deleted_it() {
 }
 
 #[test]
-#[should_panic(expected = "it was not sent (restarted: true)")]
 fn a_held_episode_that_retention_has_deleted_is_released_after_a_restart() {
     for restarts in [false, true] {
         let (first, second) = (Runtime::new().unwrap(), Runtime::new().unwrap());
@@ -402,4 +400,130 @@ fn a_held_episode_that_retention_has_deleted_is_released_after_a_restart() {
             );
         });
     }
+}
+
+#[tokio::test]
+async fn a_late_endpoint_judges_early_warnings_by_their_tags_of_then() {
+    let node = open().await;
+    node.watch("was0", true).await;
+    let filter = json!({ "tags": ["watched"], "warnings": true });
+    let pager = Endpoint::new(&node, "pager", &filter, 0).await;
+    node.step(vec![start(0, "first")]).await;
+    pager.fail().await;
+    let warning = |name| {
+        let Event::Group(GroupEvent {
+            id,
+            place,
+            change: GroupChange::Started { vehicles, .. },
+            ..
+        }) = start(1, name)
+        else {
+            unreachable!()
+        };
+        Event::Warning(Warning { id, vehicles, place })
+    };
+    node.step(vec![warning("is"), warning("was")]).await;
+    node.watch("was0", false).await;
+    node.watch("is0", true).await;
+    node.depose().await;
+    pager.inbox.lock().room = usize::MAX;
+    node.elect();
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started first0", "group.forming was0"]);
+}
+
+#[tokio::test]
+async fn an_alert_that_ends_before_it_is_assessed_is_judged_by_its_priority() {
+    let node = open().await;
+    node.watch("brief0", true).await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "min_priority": 40 }), usize::MAX).await;
+    node.step(Vec::new()).await;
+    node.depose().await;
+    node.close(vec![start(1, "brief"), start(1, "dull")]).await;
+    node.close(vec![end(1, "brief"), end(1, "dull"), start(2, "later")]).await;
+    node.close(Vec::new()).await;
+    node.elect();
+    node.step_to(6).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started brief0", "group.ended brief0"]);
+}
+
+#[tokio::test]
+async fn a_takeover_is_sent_however_late_its_assessment_is_and_a_lesser_change_is_not() {
+    let node = open().await;
+    node.step(vec![start(0, "kept"), start(0, "taken")]).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.depose().await;
+    let grows = |name, count| {
+        let joined = (0..count).map(|it| format!("z{name}{it}").into()).collect();
+        change(
+            0,
+            name,
+            Kind::Convoy,
+            GroupChange::Changed { joined, left: vec![], was: Kind::Convoy },
+        )
+    };
+    node.close(vec![grows("kept", 1), grows("taken", 5)]).await;
+    node.close(Vec::new()).await;
+    node.elect();
+    node.step_to(12).await;
+    node.step(vec![change(0, "kept", Kind::Convoy, GroupChange::Ended(Ending::Dispersed))]).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.changed taken0", "group.ended kept0"]);
+}
+
+#[tokio::test]
+async fn a_gathering_that_ended_without_a_coordinator_is_sent_once_with_its_end() {
+    let node = open().await;
+    (0..5).for_each(|member| node.drive(&format!("field{member}"), -50..0));
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step(Vec::new()).await;
+    node.depose().await;
+    node.close(vec![started(FIRST + 1, "field", Kind::Stationary)]).await;
+    node.close(vec![end(1, "field")]).await;
+    for _ in 0..30 {
+        node.close(Vec::new()).await;
+    }
+    node.elect();
+    let deadline = FIRST + 400;
+    while pager.heard().len() < 2 && node.fake.published().await.unwrap() < deadline {
+        node.step(Vec::new()).await;
+    }
+    for _ in 0..20 {
+        node.step(Vec::new()).await;
+    }
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.changed field0", "group.ended field0"]);
+    assert_eq!(pager.listed().await["delivered"], 2);
+    assert!(node.fake.script.lock().records.keys().all(|key| !key.starts_with("told/")));
+}
+
+#[tokio::test]
+async fn replays_are_logged_once_and_an_export_when_the_log_is_back() {
+    let node = open().await;
+    node.step(vec![start(0, "a")]).await;
+    for path in [
+        format!("/console/replay/{FIRST}-a0"),
+        "/console/track/id-a1?from=1700000000000&until=1700000001000".into(),
+    ] {
+        for _ in 0..2 {
+            assert_eq!(status(node.get(&path)).await, 200);
+        }
+    }
+    node.fake.script.lock().refuses_appends = true;
+    assert_eq!(status(node.get("/v1/export")).await, 200);
+    node.fake.script.lock().refuses_appends = false;
+    let logged = async {
+        loop {
+            let log = json(node.get("/v1/log"), 200).await;
+            let all = log["entries"].as_array().unwrap().iter().skip(1);
+            let all = Vec::from_iter(all.map(|it| it["what"].as_str().unwrap().to_owned()));
+            if all.iter().any(|it| it == "positions.exported") {
+                return all;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let logged = tokio::time::timeout(Duration::from_secs(60), logged).await.expect("no export");
+    assert_eq!(logged, ["incident.replayed", "vehicle.replayed", "positions.exported"]);
 }

@@ -278,7 +278,13 @@ async fn a_stream_tells_of_a_passing_trouble_in_an_event_and_of_a_lasting_one_by
         assert_eq!(response.text().await.unwrap(), expected);
         assert!(matches!(status(node.get("/v1/alerts")).await, 429 | 503));
     }
+    // A client takes the `id` that holds at the end of each block, and there is none on a new connection.
+    let resumed = || stream("").header("last-event-id", FIRST.to_string()).send();
+    let refused = resumed().await.unwrap().text().await.unwrap();
+    assert!(refused.starts_with(&format!("retry: 1000\nid: {FIRST}\n\n")), "{refused}");
     node.fake.script.lock().failure = None;
+    let opening = resumed().await.unwrap().chunk().await.unwrap().unwrap();
+    assert!(opening.starts_with(format!("retry: 500\nid: {FIRST}\n\n").as_bytes()));
     node.fake.script.lock().retained_from = FIRST + 4;
     json(stream("after=1"), 404).await;
     json(stream("after=x"), 400).await;

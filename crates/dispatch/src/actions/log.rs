@@ -101,7 +101,7 @@ pub struct LogPage {
 /// List what people have done, oldest first
 ///
 /// The log has the actions on incidents, the changes to zones, mutes, tags, priorities and
-/// webhooks, and the exports.
+/// webhooks, and the exports and replays.
 #[utoipa::path(get, path = "/v1/log", operation_id = "log", tag = "incidents", params(LogQuery),
     responses((status = 200, description = "One page; empty after the last", body = LogPage)))]
 pub async fn log(

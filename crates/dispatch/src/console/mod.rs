@@ -8,6 +8,7 @@ mod files;
 pub mod last_saved;
 pub mod map;
 pub mod origins;
+pub mod replays;
 mod settings;
 pub mod writes;
 

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use super::export::Replay;
 use crate::board::incident::IncidentKind;
 use crate::board::query::Detail;
+use crate::console::replays;
 use crate::input::Named;
 use crate::{Dispatch, Shared};
 
@@ -98,14 +99,16 @@ pub async fn get(
     Ok(render(&dispatch, replay, query.format).await)
 }
 
-/// The same for the console's replay, which asks after every slice and is not an export.
+/// The same for the console's replay.
 pub async fn show(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::Read>,
     dispatch: Shared,
     Named(id): Named,
     Params(query): Params<TracksQuery>,
 ) -> Result<Response, ApiError> {
-    Ok(render(&dispatch, read(&dispatch, &id, &query).await?, None).await)
+    let replay = read(&dispatch, &id, &query).await?;
+    replays::log(&dispatch, caller.name, "incident.replayed", &replay.detail.summary.id).await;
+    Ok(render(&dispatch, replay, None).await)
 }
 
 pub async fn tracks(

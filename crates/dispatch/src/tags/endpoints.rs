@@ -13,6 +13,7 @@ use futures::StreamExt;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::former::{self, Changes};
 use super::rows::{self, Edits, Row};
 use super::{BUCKETS, Bucket, HEAD_KEY, Tags};
 use crate::console::writes;
@@ -33,7 +34,12 @@ pub struct TagsSaved {
 }
 
 /// The changes that bring the next few buckets from `old` to `new`, and the first that is left.
-fn step(old: &Tags, new: &Tags, mut next: usize) -> (Vec<RecordChange>, Tags, usize) {
+fn step(
+    old: &Tags,
+    new: &Tags,
+    mut next: usize,
+    mut former: Changes,
+) -> (Vec<RecordChange>, Tags, usize) {
     let (mut changes, mut bytes, mut reached) = (Vec::new(), 0, old.clone());
     reached.buckets.resize(BUCKETS, Default::default());
     while next < BUCKETS && bytes < COMMIT_BYTES {
@@ -41,10 +47,12 @@ fn step(old: &Tags, new: &Tags, mut next: usize) -> (Vec<RecordChange>, Tags, us
             reached.buckets[next] = new.buckets[next].clone();
             let record = new.buckets[next].1.record(next);
             bytes += record.value.as_ref().map_or(0, |value| value.len());
+            bytes += former.add(old, new, next);
             changes.push(record);
         }
         next += 1;
     }
+    changes.extend(former.record(old.version));
     let counts = Vec::from_iter(reached.buckets.iter().map(|(count, _)| *count));
     changes.push(store::swap(HEAD_KEY, old.version, &counts));
     (changes, reached, next)
@@ -56,7 +64,9 @@ async fn save(
     edits: &Arc<Edits>,
 ) -> convoy_service::Result<convoy_service::Result<Arc<Tags>>> {
     let service = &*dispatch.service;
-    let mut old = dispatch.rules.current(service).await?.tags.clone();
+    let rules = dispatch.rules.current(service).await?;
+    let (needed, mut old) = (former::needed(service, &rules).await?, rules.tags.clone());
+    drop(rules);
     let (before, edits) = (old.clone(), edits.clone());
     let memory_bytes = dispatch.memory_bytes.load(Ordering::Relaxed);
     let edit = move || {
@@ -67,7 +77,9 @@ async fn save(
     let (new, mut next) = (Arc::new(new.map_err(ServiceError::Rejected)?), 0);
     while next < BUCKETS {
         let (from, to) = (old.clone(), new.clone());
-        let (changes, mut reached, left) = dispatch.bulk.run(move || step(&from, &to, next)).await;
+        let former = Changes::new(&needed, service.now_ms());
+        let (changes, mut reached, left) =
+            dispatch.bulk.run(move || step(&from, &to, next, former)).await;
         if let Err(refusal) = service.change_records(changes).await {
             return Ok(Err(refusal));
         }

@@ -5,6 +5,7 @@
 //! counts each bucket's changes, so a node fetches only those that it lacks.
 
 pub mod endpoints;
+pub mod former;
 mod rows;
 
 use std::fmt;

@@ -16,7 +16,7 @@ use crate::locate;
 use crate::rules::Rules;
 
 /// An open alert is assessed anew at least this often, so a new board soon finds it.
-const RENEW_SLICES: Slice = 6;
+pub const RENEW_SLICES: Slice = 6;
 /// So many members of a group are looked up.
 const SAMPLE_MAX: usize = 40;
 /// For this long, a member that has left is still missed if it is silent.

@@ -37,6 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 #[cfg(doc)]
 use self::assessment::Assessment;
+pub use self::case::RENEW_SLICES;
 use self::round::Triage;
 use crate::tags::Tags;
 use crate::{Dispatch, store, webhooks};

@@ -9,7 +9,7 @@ use convoy_core::{Millis, Point, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::Rules;
-use crate::tags::{Tag, Tagged, Tags};
+use crate::tags::{Tag, Tagged};
 
 /// The most owners, the most cargoes and the most zones that are recorded.
 const NAMES_MAX: usize = 16;
@@ -52,13 +52,13 @@ impl Ruling {
         }
     }
 
-    /// Whether a member had a tag. Where there were too many to record, today's tags stand in.
-    pub fn has(&self, tag: &Tag, today: &Tags, members: &[Vehicle]) -> bool {
+    /// Whether a member had a tag. Where there were too many to record, `otherwise` tells.
+    pub fn has(&self, tag: &Tag, otherwise: impl FnOnce() -> bool) -> bool {
         let none = Tagged::default();
         let is_abridged = self.owners.len().max(self.cargoes.len()) == NAMES_MAX;
         Tagged { watched: self.watched, ..none }.has(tag)
             || self.owners.iter().any(|owner| Tagged { owner, ..none }.has(tag))
             || self.cargoes.iter().any(|cargo| Tagged { cargo, ..none }.has(tag))
-            || (is_abridged && today.any_has(members, tag))
+            || (is_abridged && otherwise())
     }
 }

@@ -335,15 +335,15 @@ async fn a_successor_raises_a_meeting_that_ended_in_its_wait_unless_others_have_
     let (mut story, groups) = (Story::new(), Vec::from_iter((0..30).map(|it| format!("g{it}"))));
     let (mut born, mut ended) = (Vec::new(), Vec::new());
     for (road, name) in groups.iter().enumerate() {
-        story.drive(names(name, 0..5), road, |s| arrives(0)(s) + 15 * (s - 200).max(0));
+        story.drive(names(name, 0..5), road, |s| arrives(0)(s) + 15 * (s - 260).max(0));
         born.push(starts((name, 18), 5, spot(road, 0), None));
         ended.push(ends((name, 18), 5, spot(road, 0)));
     }
     story.drive(names("next", 0..1), 7, arrives(300));
     story.run(18, born).await;
-    story.run(24, ended).await;
-    story.run(26, Vec::new()).await;
-    assert!(story.unhandled().await.is_empty());
+    story.run(29, ended).await;
+    story.run(31, Vec::new()).await;
+    assert_eq!(story.unhandled().await, [""; 0]);
     story.fail_over();
     story.run(45, Vec::new()).await;
     let raised = story.unhandled().await;

@@ -127,12 +127,13 @@ pub struct TrackQuery {
 
 /// A vehicle's track, in the form of an incident's replay.
 pub async fn track(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::Read>,
     dispatch: Shared,
     Named(id): Named,
     Params(TrackQuery { from, until }): Params<TrackQuery>,
 ) -> Result<Json<serde_json::Value>, ApiError> {
     let window: Range<Millis> = from.0..until.0;
     let tracks = replay::tracks(&dispatch, vec![checked(&id)?], &window).await?;
+    crate::console::replays::log(&dispatch, caller.name, "vehicle.replayed", &id).await;
     Ok(Json(serde_json::json!({ "features": Vec::from_iter(export::track_features(&tracks)) })))
 }

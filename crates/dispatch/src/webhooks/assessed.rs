@@ -8,7 +8,7 @@ use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service};
 
 use crate::board::incident::IncidentId;
 use crate::ledger::{self, hour_of};
-use crate::triage::assessment::Assessment;
+use crate::triage::assessment::{self, Assessment};
 
 /// An open alert is assessed anew well within this many slices.
 const KEPT_SLICES: Slice = 18;
@@ -94,6 +94,25 @@ impl Assessed {
         }
         deferred.into_iter().rev().for_each(|assessment| self.ahead.push_front(assessment));
         Ok(())
+    }
+
+    /// Takes in the assessments with which some alerts closed in a slice, and returns those alerts.
+    /// They may lie behind those of later slices, if triage has missed some.
+    pub async fn fetch_closing(
+        &mut self,
+        service: &dyn Service,
+        settings: &Settings,
+        slice: Slice,
+        ids: &[IncidentId],
+    ) -> Result<Vec<IncidentId>> {
+        let (hour, keys) =
+            (hour_of(settings, slice), BTreeSet::from_iter(ids.iter().map(ToString::to_string)));
+        let found = assessment::read(service, 0, hour..=hour, Vec::from_iter(keys)).await?.entries;
+        let closing = found.into_iter().filter(|it| it.slice == slice);
+        let closing = Latest::from_iter(closing.map(|it| (it.incident.clone(), Arc::new(it))));
+        let ids = closing.keys().cloned().collect();
+        Arc::make_mut(&mut self.latest).extend(closing);
+        Ok(ids)
     }
 
     /// The alerts that were open in the slice that has been reached. Each is assessed again and again,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, scope};
+use convoy_core::Slice;
 use convoy_service::wire::Cursor;
 use convoy_service::{RecordChange, Result, Service, WebhookStatus};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,12 @@ pub async fn by_zone(service: &dyn Service) -> Result<BTreeMap<String, String>> 
         value.filter.zones.into_iter().map(move |zone| (zone, name.clone()))
     });
     Ok(uses.collect())
+}
+
+/// The last slice that every endpoint has passed, if there is an endpoint.
+pub async fn rearmost(service: &dyn Service) -> Result<Option<Slice>> {
+    let all = store::all::<Progress>(service, PROGRESS_PREFIX).await?;
+    Ok(all.iter().map(|it| it.value.after.through()).min())
 }
 
 /// What any reader of the cluster's status may know of the endpoints.

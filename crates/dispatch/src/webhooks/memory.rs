@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use convoy_core::{Point, Slice, Vehicle};
+use convoy_core::{Point, Slice, TripEvent, Vehicle};
 use convoy_service::wire::Cursor;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,16 @@ pub struct Held {
     pub event: HeldEvent,
     /// How the incident has fared since.
     pub alarm: Alarm,
+    /// The event itself, if it starts an episode. No roster could tell it once retention has deleted it.
+    pub start: Option<Box<TripEvent>>,
+    /// If triage has yet to say whether a convoy's changes have raised it anew, the first one's slice.
+    pub doubted_from: Option<Slice>,
+}
+
+impl Held {
+    pub fn new(event: HeldEvent, alarm: Alarm) -> Self {
+        Self { event, alarm, start: None, doubted_from: None }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -24,6 +24,8 @@ use crate::board::alarm::{self, Alarm};
 use crate::board::incident::{IncidentId, IncidentKind, change_members, is_end};
 use crate::rules::Rules;
 use crate::tags::Tag;
+use crate::tags::former::Past;
+use crate::triage::RENEW_SLICES;
 use crate::triage::assessment::Assessment;
 use crate::triage::ruling::Ruling;
 
@@ -64,9 +66,11 @@ pub struct Notice {
 pub struct Judge<'a> {
     pub filter: &'a Filter,
     pub rules: &'a Rules,
+    pub past: &'a Past,
     pub settings: Settings,
     pub slice: Slice,
-    /// Whether the cluster's version has a convoy raised anew when others take it over.
+    /// Whether the cluster's version has a convoy raised anew when others take it over, and all of a
+    /// [`Held`] saved.
     pub heeds_members: bool,
     pub assessed: &'a Latest,
     /// The groups of the slice before.
@@ -82,14 +86,14 @@ pub fn members_in(roster: &Roster, id: &IncidentId) -> Vec<Vehicle> {
 impl<'a> Judge<'a> {
     pub fn new(
         charter: &Charter,
-        (filter, rules): (&'a Filter, &'a Rules),
+        (filter, rules, past): (&'a Filter, &'a Rules, &'a Past),
         slice: Slice,
         assessed: &'a Latest,
         before: &'a Roster,
     ) -> Self {
         let heeds_members = charter.version_at(slice) >= SECOND_VERSION;
         let settings = charter.at(slice).settings;
-        Self { filter, rules, settings, slice, heeds_members, assessed, before }
+        Self { filter, rules, past, settings, slice, heeds_members, assessed, before }
     }
 
     /// The members after an event; for an end, before it.
@@ -114,9 +118,12 @@ impl<'a> Judge<'a> {
     /// Whether an incident lacks the tag or the priority that the filter asks for.
     fn falls_short(&self, assessment: Option<&Assessment>, members: &[Vehicle]) -> bool {
         let (Filter { tags, min_priority, .. }, today) = (self.filter, &*self.rules.tags);
-        let has = |tag| match assessment.and_then(|it| it.ruling.as_ref()) {
-            Some(ruling) => ruling.has(tag, today, members),
-            None => today.any_has(members, tag),
+        let had = |tag| members.iter().any(|it| self.past.had(today, it, tag, self.time_ms()));
+        // Triage does not follow an episode of which a new board finds nothing retained.
+        let current = assessment.filter(|it| it.due() + RENEW_SLICES >= self.slice);
+        let has = |tag| match current.and_then(|it| it.ruling.as_ref()) {
+            Some(ruling) => ruling.has(tag, || had(tag)),
+            None => had(tag),
         };
         !(tags.is_empty() || tags.iter().any(has))
             || assessment.map_or(0, Assessment::priority) < *min_priority
@@ -125,7 +132,7 @@ impl<'a> Judge<'a> {
     fn mutes(&self, ruling: Option<&Ruling>, places: [Point; 2], members: &[Vehicle]) -> bool {
         let by_rules = || {
             self.rules.mutes_places(places[0], places[1], self.time_ms())
-                || self.rules.mutes_vehicles(members, self.time_ms())
+                || self.rules.muted_vehicles(members, self.time_ms(), self.past)
         };
         ruling.map_or_else(by_rules, |it| it.muted)
     }
@@ -144,9 +151,10 @@ impl<'a> Judge<'a> {
 
     /// Whether only a held incident's present place can tell if it is to be released.
     pub fn must_locate(&self, id: &IncidentId, held: &Held, members: &[Vehicle]) -> bool {
-        self.ruling_since(id, held.event.slice).is_none()
+        held.doubted_from.is_none()
+            && self.ruling_since(id, held.event.slice).is_none()
             && !self.falls_short(self.assessment(id), members)
-            && !self.rules.mutes_vehicles(members, self.time_ms())
+            && !self.rules.muted_vehicles(members, self.time_ms(), self.past)
     }
 
     fn selects(&self, kind: IncidentKind, is_alert: bool, place: Point) -> bool {
@@ -218,6 +226,21 @@ impl Memory {
         turns || is_raised_anew
     }
 
+    /// Holds the change of a convoy if only triage can tell whether it raises it anew, and has yet to.
+    fn doubt(&mut self, judge: &Judge, id: &IncidentId, event: HeldEvent) {
+        let first = self.held.get(id).map_or(Some(event.slice), |held| held.doubted_from);
+        let is_known = !judge.heeds_members
+            || self.told.get(id).is_some_and(|told| !told.members.is_empty())
+            || (first == Some(event.slice)
+                && judge.assessment(id).is_some_and(|it| it.slice >= event.slice));
+        if first.is_some() && !is_known && judge.selects(IncidentKind::Convoy, true, event.place) {
+            self.held.insert(
+                id.clone(),
+                Held { doubted_from: first, ..Held::new(event, Alarm::Calling) },
+            );
+        }
+    }
+
     /// Returns the incident's members if the event is to be sent.
     fn judge(
         &mut self,
@@ -242,7 +265,7 @@ impl Memory {
         let (was_told, is_end) = (self.told.contains_key(id), is_end(event));
         if is_end {
             self.told.remove(id);
-            if self.held.remove(id).is_some() && !was_told {
+            if self.held.remove(id).is_some_and(|it| it.doubted_from.is_none()) && !was_told {
                 return None;
             }
         }
@@ -254,6 +277,13 @@ impl Memory {
         };
         let is_news =
             raises || is_end || (judge.filter.every_change && !self.held.contains_key(id));
+        if !is_news && kind == IncidentKind::Convoy {
+            self.doubt(
+                judge,
+                id,
+                HeldEvent { slice, index, is_alert: true, raised_at: place, place },
+            );
+        }
         if !is_news || !(was_told || judge.selects(kind, kind.is_alert(), place)) {
             return None;
         }
@@ -263,8 +293,12 @@ impl Memory {
         if !(was_told && is_end) && withholds(ruling, &members) {
             if raises && kind != IncidentKind::Stationary {
                 let is_alert = kind.is_alert();
+                let start = match event {
+                    Event::Trip(start) if judge.heeds_members => Some(Box::new(start.clone())),
+                    _ => None,
+                };
                 let event = HeldEvent { slice, index, is_alert, raised_at: place, place };
-                self.held.insert(id.clone(), Held { event, alarm });
+                self.held.insert(id.clone(), Held { start, ..Held::new(event, alarm) });
             }
             return None;
         }
@@ -315,9 +349,15 @@ impl Memory {
         members: &[Vehicle],
         seen_at: Option<Point>,
     ) -> Option<HeldEvent> {
-        let Held { event, alarm } = self.held.get_mut(id)?;
-        if alarm.has_lapsed(&judge.settings, judge.slice) {
+        let Held { event, alarm, doubted_from, .. } = self.held.get_mut(id)?;
+        let assessment = judge.assessment(id);
+        doubted_from.take_if(|first| assessment.is_some_and(|it| it.raised >= *first));
+        let is_refuted =
+            doubted_from.is_some() && assessment.is_some_and(|it| it.slice >= event.slice);
+        if is_refuted || alarm.has_lapsed(&judge.settings, judge.slice) {
             self.held.remove(id);
+            return None;
+        } else if doubted_from.is_some() {
             return None;
         }
         event.place = seen_at.unwrap_or(event.place);

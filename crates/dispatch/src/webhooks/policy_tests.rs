@@ -17,6 +17,7 @@ fn play(filter: Filter, mutes: Vec<Mute>, story: Vec<(Option<Event>, f64)>) -> V
         let (settings, before, assessed) =
             (&Settings::default(), &roster.clone(), &Default::default());
         let judge = Judge {
+            past: &Default::default(),
             filter: &filter,
             rules: &rules,
             settings: *settings,
@@ -195,6 +196,7 @@ fn warnings_go_only_to_endpoints_that_ask_and_are_not_held() {
 fn a_zone_selects_a_concern_by_where_it_was_raised() {
     let is_sent = |raised_lon, lon| {
         let judge = Judge {
+            past: &Default::default(),
             filter: &Filter { zones: vec!["depot".into()], ..Filter::default() },
             rules: &rules(Vec::new()),
             settings: Settings::default(),

@@ -28,6 +28,7 @@ use crate::board::incident::{IncidentId, IncidentKind, is_end};
 use crate::locate::{self, WITNESSES};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
+use crate::tags::former::Past;
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long the latest slice's messages wait for their priorities and facts, and how long the
@@ -63,6 +64,8 @@ struct Runner<'a> {
     endpoint: &'a Arc<Endpoint>,
     charter: Arc<Charter>,
     assessed: Assessed,
+    /// The former tags, with the version of the tags that they reach to.
+    past: (u64, Arc<Past>),
     delivery: Delivery,
     state: State<'a>,
     /// The groups of the last slice judged, from the first time that they were needed.
@@ -84,7 +87,18 @@ impl<'a> Runner<'a> {
         let state = State::load(service, name).await?;
         let (charter, through) = (service.charter()?, state.progress.after.through());
         let assessed = Assessed::load(service, charter.settings, through).await?;
-        Ok(Self { dispatch, rosters, endpoint, charter, assessed, delivery, state, roster: None })
+        let past = Default::default();
+        Ok(Self {
+            dispatch,
+            rosters,
+            endpoint,
+            charter,
+            assessed,
+            past,
+            delivery,
+            state,
+            roster: None,
+        })
     }
 
     /// Goes on for as long as the endpoint has this version.
@@ -103,6 +117,10 @@ impl<'a> Runner<'a> {
             // comes after both have been read.
             if store::get::<()>(service, &key).await?.is_none_or(|it| it.version != version) {
                 return Ok(());
+            }
+            let passed_ms = self.charter.settings.close_of(after);
+            if self.past.0 != rules.tags.version || self.past.1.is_over(passed_ms) {
+                self.past = (rules.tags.version, Arc::new(Past::load(service, passed_ms).await?));
             }
             self.follow_move(&rules).await?;
             let mut slices = page.slices.into_iter().peekable();
@@ -158,7 +176,8 @@ impl<'a> Runner<'a> {
         };
         self.assessed.next_slice(&*self.dispatch.service).await?;
         let (filter, assessed) = (&self.endpoint.filter, &self.assessed.latest);
-        let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, before);
+        let judge =
+            Judge::new(&self.charter, (filter, rules, &self.past.1), slice, assessed, before);
         memory.move_to(&judge, &self.assessed.open_at(slice), is_forward);
         Ok(memory)
     }
@@ -205,11 +224,17 @@ impl<'a> Runner<'a> {
         let (charter, assessed) = (self.charter.clone(), self.assessed.latest.clone());
         let (mut memory, lane) = (self.state.memory().clone(), &self.dispatch.lane);
         let (endpoint, rules, judged) = (self.endpoint.clone(), rules.clone(), events.clone());
+        let past = self.past.1.clone();
         let remembered = self.state.progress.remembered();
         let after = remembered.index.filter(|_| remembered.slice == events.slice);
         let decide = move || {
-            let judge =
-                Judge::new(&charter, (&endpoint.filter, &rules), judged.slice, &assessed, &before);
+            let judge = Judge::new(
+                &charter,
+                (&endpoint.filter, &rules, &past),
+                judged.slice,
+                &assessed,
+                &before,
+            );
             (memory.take(&judge, &judged, after), memory)
         };
         let decided = lane.run(decide).await;
@@ -231,7 +256,11 @@ impl<'a> Runner<'a> {
         if is_latest && !events.events.is_empty() {
             triage.wait(RANKING_WAIT, |done| done.new >= slice).await;
         }
+        let unassessed = self.ending_unassessed(&events);
         self.assessed.reach(service, slice, Depth::First).await?;
+        if !unassessed.is_empty() {
+            self.release_at_end(rules, slice, &unassessed).await?;
+        }
         let (mut notices, mut memory) = self.judge(rules, &events).await?;
         let progress = &mut self.state.progress;
         if progress.after.slice < slice {
@@ -255,11 +284,43 @@ impl<'a> Runner<'a> {
         }
         self.assessed.reach(service, slice, Depth::All).await?;
         if !memory.held.is_empty() {
-            self.release(rules, slice, &mut memory).await?;
+            let (held, roster) =
+                (Vec::from_iter(memory.held.keys().cloned()), self.roster(slice).await?);
+            self.release(rules, slice, &roster, &held, &mut memory).await?;
         }
         let messages = self.triaged(rules, slice, &mut memory).await?;
         self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await?;
         self.state.advance(&memory, Cursor::after_slice(slice));
+        Ok(())
+    }
+
+    /// The held alerts that end in a slice, and have had no assessment since they were held.
+    fn ending_unassessed(&self, events: &SliceEvents) -> Vec<IncidentId> {
+        let held = &self.state.memory().held;
+        let is_unassessed = |id: &IncidentId| {
+            let assessed = self.assessed.latest.get(id).map(|it| it.slice);
+            held.get(id).is_some_and(|it| it.event.is_alert && assessed < Some(it.event.slice))
+        };
+        let ends = events.events.iter().filter(|event| !held.is_empty() && is_end(event));
+        ends.map(IncidentId::of).filter(is_unassessed).collect()
+    }
+
+    /// Judges such alerts by the one assessment that they get, before their ends drop them.
+    async fn release_at_end(
+        &mut self,
+        rules: &Rules,
+        slice: Slice,
+        ids: &[IncidentId],
+    ) -> Result<()> {
+        if self.endpoint.filter.min_priority > 0 {
+            // It can be sent no new alert without triage, so waiting holds up none.
+            self.dispatch.triage.wait(Duration::MAX, |done| done.new >= slice).await;
+        }
+        let (service, settings) = (&*self.dispatch.service, self.charter.settings);
+        let ids = self.assessed.fetch_closing(service, &settings, slice, ids).await?;
+        let (mut memory, before) = (self.state.memory().clone(), self.roster(slice - 1).await?);
+        self.release(rules, slice, &before, &ids, &mut memory).await?;
+        self.state.learn(ids.iter().map(|id| memory.entry(id)).collect());
         Ok(())
     }
 
@@ -286,7 +347,8 @@ impl<'a> Runner<'a> {
         let has_concern = assessed.values().any(|it| it.concern.is_some());
         let roster = if has_concern { self.roster(slice).await? } else { Arc::default() };
         let filter = &self.endpoint.filter;
-        let judge = Judge::new(&self.charter, (filter, rules), slice, &assessed, &roster);
+        let judge =
+            Judge::new(&self.charter, (filter, rules, &self.past.1), slice, &assessed, &roster);
         let writer = Writer { charter: &self.charter, rules, assessed: &assessed };
         let wants =
             |wanted| filter.types.is_empty() || filter.types.iter().any(|it| Some(*it) == wanted);
@@ -342,13 +404,20 @@ impl<'a> Runner<'a> {
         Ok(messages)
     }
 
-    async fn release(&mut self, rules: &Rules, slice: Slice, memory: &mut Memory) -> Result<()> {
+    /// Delivers those of some held events that are no longer withheld.
+    async fn release(
+        &mut self,
+        rules: &Rules,
+        slice: Slice,
+        roster: &Roster,
+        ids: &[IncidentId],
+        memory: &mut Memory,
+    ) -> Result<()> {
         let (service, settings) = (&*self.dispatch.service, self.charter.settings);
-        let roster = self.roster(slice).await?;
-        let held: Vec<_> =
-            memory.held.keys().map(|id| (id.clone(), members_in(&roster, id))).collect();
+        let held = Vec::from_iter(ids.iter().map(|id| (id.clone(), members_in(roster, id))));
         let (filter, assessed) = (&self.endpoint.filter, &*self.assessed.latest);
-        let judge = Judge::new(&self.charter, (filter, rules), slice, assessed, &roster);
+        let judge =
+            Judge::new(&self.charter, (filter, rules, &self.past.1), slice, assessed, roster);
         let witnesses = held.iter().map(|(id, members)| {
             let count =
                 if judge.must_locate(id, &memory.held[id], members) { WITNESSES } else { 0 };
@@ -372,13 +441,13 @@ impl<'a> Runner<'a> {
                 Err(ServiceError::NotFound(_)) => {
                     let (mut known, mut events) = (Vec::new(), Vec::new());
                     for (id, held) in of_slice {
-                        if let Some(event) = self.remade(id, held, &roster).await? {
+                        if let Some(event) = self.remade(id, held, roster).await? {
                             known.push(held.clone());
                             events.push(event);
                         }
                     }
                     self.state.progress.lost_slices += i64::from(known.len() < held.len());
-                    self.deliver_held(rules, &known, &events, &roster, memory).await?;
+                    self.deliver_held(rules, &known, &events, roster, memory).await?;
                 }
                 Err(error) => return Err(error),
             }
@@ -394,6 +463,10 @@ impl<'a> Runner<'a> {
         now: &Roster,
     ) -> Result<Option<Event>> {
         let Some(id) = id.group() else {
+            if let Some(start) = self.state.memory().held.get(id).and_then(|it| it.start.clone()) {
+                return Ok(Some(Event::Trip(*start)));
+            }
+            // It was held before cluster version 2.
             let id = id.clone();
             let start = move |board: &Board| Some(Event::Trip(*board.get(&id)?.trip.clone()?));
             return Ok(self.dispatch.board.read(start).await?.filter(|event| !is_end(event)));
@@ -431,7 +504,13 @@ impl<'a> Runner<'a> {
     ) -> Result<()> {
         let Some(&HeldEvent { slice, .. }) = released.first() else { return Ok(()) };
         let (charter, assessed) = (&*self.charter, &*self.assessed.latest);
-        let judge = Judge::new(charter, (&self.endpoint.filter, rules), slice, assessed, before);
+        let judge = Judge::new(
+            charter,
+            (&self.endpoint.filter, rules, &self.past.1),
+            slice,
+            assessed,
+            before,
+        );
         let wanted = released.iter().zip(events).filter(|it| judge.wants_type(it.1));
         let messages = wanted.map(|(held, event)| {
             let (id, index) = (IncidentId::of(event), held.index);

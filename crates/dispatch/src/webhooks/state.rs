@@ -4,7 +4,8 @@
 //! again. Every save is a compare-and-set, so a deposed coordinator stops at its next one.
 //!
 //! Each open alert that the endpoint was told of has a record of its own, and so has each held event
-//! past the first few thousand. So there is no limit to their number.
+//! past the first few thousand, or that has more than release 0.4.0 knew of.
+//! So there is no limit to their number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -189,7 +190,7 @@ impl<'a> State<'a> {
         for (number, (id, event)) in held.into_iter().enumerate() {
             let unknown = if event.is_alert { Alarm::Calling } else { Alarm::Quiet };
             let alarm = alarms.get(number).copied().unwrap_or(unknown);
-            memory.held.insert(id, Held { event, alarm });
+            memory.held.insert(id, Held::new(event, alarm));
         }
         for id in told {
             let alarm = if parked.contains(&id) { Alarm::Resting(0) } else { Alarm::Calling };
@@ -227,9 +228,8 @@ impl<'a> State<'a> {
             return self.commit(Vec::new(), self.progress.clone()).await;
         }
         let (mut kept, mut apart) = (Kept::default(), self.memory.clone());
-        while kept.held.len() < KEPT_MAX
-            && let Some((id, Held { event, alarm })) = apart.held.pop_first()
-        {
+        let is_plain = |_: &_, it: &mut Held| it.start.is_none() && it.doubted_from.is_none();
+        for (id, Held { event, alarm, .. }) in apart.held.extract_if(.., is_plain).take(KEPT_MAX) {
             kept.held.insert(id, event);
             kept.alarms.push(alarm);
         }

@@ -395,19 +395,19 @@ async fn an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board() {
 
 #[tokio::test(start_paused = true)]
 async fn alerts_that_began_or_ended_in_a_lost_file_are_listed_and_found() {
-    let (cluster, lost) = (Memory::new(), FIRST + 60);
+    let (cluster, lost) = (Memory::new(), FIRST + 120);
     let born_in_it = |mut event| {
         let Event::Group(group) = &mut event else { unreachable!() };
         group.id.born = lost;
         event
     };
     cluster.tell(1, starts("ended", Kind::Convoy, ROAD));
-    cluster.tell(50, ends("ended", Kind::Convoy, ROAD));
+    cluster.tell(70, ends("ended", Kind::Convoy, ROAD));
     cluster.publish(lost, vec![born_in_it(starts("began", Kind::Convoy, ROAD))]);
     cluster.publish(lost + 9, vec![born_in_it(ends("began", Kind::Convoy, ROAD))]);
     cluster.publish(FIRST + 5 * HOUR, Vec::new());
     cluster.stored.lock().lost = Some(lost);
-    cluster.stored.lock().lost_groups = FIRST + 2..lost;
+    cluster.stored.lock().lost_groups = FIRST + 61..lost;
     let node = cluster.node(false);
     sleep(Duration::from_secs(30)).await;
     let look = |board: &Board| {
