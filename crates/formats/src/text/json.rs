@@ -109,7 +109,7 @@ pub(crate) enum Framing {
     Elements,
 }
 
-/// Reads rows under `keys`, which are first learned from the rows if they are not settled yet.
+/// Reads rows under `keys`, which first learn from the rows any key that is new to them.
 pub(crate) fn parse(
     framing: Framing,
     text: &[u8],

@@ -84,9 +84,10 @@ fn an_odd_row_costs_no_other() {
         let bad = format!("{good},{bad}");
         assert_eq!(objects(&[&bad, &bad, good]).0, ["a"], "{bad}");
     }
-    for extra in [r#""vehicle":"Volvo FH""#, r#""timestamp":1780315200"#] {
-        assert_eq!(objects(&[&format!("{good},{extra}"), good, good]).1, "", "{extra}");
-    }
+    assert_eq!(objects(&[&format!(r#"{good},"timestamp":1780315200"#), good, good]).1, "");
+    let (vehicles, reason) = objects(&[&format!(r#"{good},"vehicle":"Volvo FH""#), good, good]);
+    assert_eq!(vehicles, ["a", "a"], "one truck has one ID");
+    assert!(reason.contains("vehicle and device_id") && reason.contains("--vehicle-column"));
 }
 
 #[test]
@@ -99,13 +100,39 @@ fn sources_with_different_keys_may_be_mixed() {
     assert_eq!(objects(&rows).0, ["a", "b", "c"]);
 }
 
-/// A known issue: such rows look just like good ones beside an odd row with a key too many.
 #[test]
-#[should_panic(expected = "saved under its trip")]
 fn no_key_stands_in_for_one_that_most_rows_leave_out() {
     let short = r#""trip_id":"t","time":1780315200"#;
     let vehicles = objects(&[&format!(r#""vehicle_id":"a",{short}"#), short, short]).0;
     assert_eq!(vehicles, ["a"], "saved under its trip");
+    assert_eq!(objects(&[short, short]).0, ["t", "t"]);
+}
+
+#[test]
+fn no_vehicle_gets_two_ids_from_keys_that_come_late_in_a_file() {
+    let rows =
+        |ids, count| format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n").repeat(count);
+    let (vehicle, trip, imei) = (r#""vehicle":"a""#, r#""trip":"t""#, r#""imei":"i""#);
+    let [with_trip, with_imei] = [trip, imei].map(|other| format!("{vehicle},{other}"));
+    for (first, then, expected) in [
+        (vehicle, rows(&*with_trip, 1) + &rows(trip, 5), "a"),
+        (vehicle, rows(&*with_imei, 5) + &rows(imei, 1), "a"),
+        (trip, rows(&*with_trip, 5), "t"),
+        (imei, rows(&*with_imei, 5), "i"),
+    ] {
+        let (read, tally) = read(rows(first, 30_000) + &then, &ReadOptions::default()).unwrap();
+        assert!(read.len() >= 30_000 && tally.refused() > 0, "{then}");
+        assert!(read.iter().all(|(id, ..)| id == expected), "{then}");
+    }
+}
+
+/// A known issue: a request is judged alone, and a trip is a documented name for the vehicle.
+#[test]
+#[should_panic(expected = "saved under its trip")]
+fn a_request_keeps_to_the_vehicle_key_of_those_before_it() {
+    let short = r#""trip_id":"t","time":1780315200"#;
+    objects(&[&format!(r#""vehicle_id":"a",{short}"#)]);
+    assert!(objects(&[short]).0.is_empty(), "saved under its trip");
 }
 
 #[test]
