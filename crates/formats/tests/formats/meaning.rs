@@ -71,10 +71,12 @@ fn no_key_stands_in_for_one_that_a_row_leaves_out() {
 #[test]
 fn the_vehicles_key_holds_through_a_long_file() {
     let row = |id| format!("{{{id}\"trip_id\":\"t\",\"time\":1780315200,\"lat\":1,\"lon\":2}}\n");
-    let text = row("") + &row("\"vehicle_id\":\"a\",").repeat(10_000) + &row("").repeat(30_000);
-    let (rows, tally) = read(text, &ReadOptions::default()).unwrap();
-    assert_eq!((rows.len(), tally.refused()), (10_000, 30_001));
-    assert!(tally.to_string().contains("vehicle=\"vehicle_id\""));
+    for named in [1, 10_000] {
+        let text = row("") + &row("\"vehicle_id\":\"a\",").repeat(named) + &row("").repeat(30_000);
+        let (rows, tally) = read(text, &ReadOptions::default()).unwrap();
+        assert_eq!((rows.len(), tally.refused()), (named, 30_001));
+        assert!(tally.to_string().contains("vehicle=\"vehicle_id\""));
+    }
 }
 
 #[test]
