@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fs::File;
+use std::io::ErrorKind::{InvalidInput, PermissionDenied};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -98,7 +99,7 @@ impl Recorder {
             _ if lines.is_empty() => Ok(()),
             Some(file) => file.write_all(&lines).and_then(|()| match file.sync_data() {
                 // A pipe or a terminal cannot be synced.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+                Err(error) if error.kind() == InvalidInput => Ok(()),
                 synced => synced,
             }),
             None => io::stdout().write_all(&lines),
@@ -116,6 +117,16 @@ fn open_for_lines(path: &Path) -> io::Result<File> {
     }
     if last != [b'\n'] {
         file.write_all(b"\n")?;
+    }
+    // A new file's name must outlast a loss of power too. A pipe has no folder.
+    if file.metadata()?.is_file()
+        && let Some(folder) = path.canonicalize().ok().as_deref().and_then(Path::parent)
+    {
+        match File::open(folder).and_then(|folder| folder.sync_all()) {
+            // A folder may be closed to reading, and not every file system syncs one.
+            Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput) => {}
+            synced => synced?,
+        }
     }
     Ok(file)
 }
