@@ -1,6 +1,6 @@
 # F137: behind a load balancer, one paused node stops all sending
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on the fixes to the clients, with the script `client-fixes/balancer-one-paused-node-stalls-all.py`.
 
@@ -15,7 +15,10 @@ It still runs to its time limit. On a slow link all requests are slow alike, so 
 **Test.** `requests_that_hang_on_one_node_leave_room_for_the_others`, in `client/src/send/link.rs`, beside the unchanged test of slow links.
 
 **Cost.** When a link suddenly slows, the requests of that moment stop counting, so twice the allowance may be under way once.
-If all that is under way hangs and nothing is answered beside it, the sender cannot tell that from a slow link, and waits the 10 s.
-That can happen to the first batches of a file, each of which fills the allowance alone.
+
+**The first batches.** If all that was under way hung, nothing was answered beside it, and the sender still waited the 10 s. A file's first batch fills the allowance alone, so one choice of the
+balancer was enough. Now, after 1 s with no answer at all, a scout with an eighth of the allowance goes beyond it, up to four times. Its answer is the evidence that the rule above needs.
+The test is `first_requests_that_all_hang_leave_room_for_the_others`. A slow link can carry half as much again for a moment, and the test of slow links passes unchanged.
+A batch that has reached the hung node is still sent again only after its 10 s, as in 0.4.0: behind one URL, a repeat of every slow request would double the load of a busy cluster.
 
 **What was ruled out.** Freeing the room after a fixed time, or by answers from before the request began. Either floods a link that has become slow, which was F102.

@@ -83,7 +83,7 @@ impl Client {
         let attempt = |node| {
             untried.lock().retain(|&other| other != node);
             attempt(node).inspect(move |answer| {
-                if !answer.as_ref().is_err_and(ClientError::is_retryable) {
+                if !answer.as_ref().is_err_and(|it| it.is_retryable() || it.may_be_local()) {
                     self.preferred.store(node, Relaxed);
                 }
             })
@@ -118,7 +118,7 @@ impl Client {
 
     /// Asks the nodes `firsts`. While one of them owes its answer, it calls `rescuers` at each
     /// `check_every` with the nodes at work, and also asks one of those that it names. The first
-    /// success or final refusal wins.
+    /// success or final refusal wins, but one that may be its node's alone waits for the living.
     pub(crate) async fn race<T, F>(
         &self,
         firsts: &[usize],
@@ -134,6 +134,7 @@ impl Client {
         attempts.extend(firsts.iter().copied().map(start));
         let (mut asked, mut owing) = (firsts.to_vec(), firsts.to_vec());
         let (mut rests, mut failure) = (Vec::<(usize, Instant)>::new(), None);
+        let (mut refusers, mut refusal) = (Vec::new(), None);
         loop {
             let rescue = async {
                 loop {
@@ -141,10 +142,16 @@ impl Client {
                     let is_resting =
                         |node| rests.iter().any(|&(it, end)| it == node && Instant::now() < end);
                     let mut others = rescuers(&asked);
-                    others.retain(|&node| !asked.contains(&node) && !is_resting(node));
+                    others.retain(|node| !asked.contains(node) && !refusers.contains(node));
+                    others.retain(|&node| !is_resting(node));
                     if let Some(node) = self.rescuer(&asked, &others).await {
                         return node;
                     }
+                }
+            };
+            let all_hang = async {
+                while self.first_alive(&asked).await.is_some() {
+                    sleep(WATCH_EVERY).await;
                 }
             };
             tokio::select! {
@@ -156,15 +163,25 @@ impl Client {
                         rests.push((node, Instant::now() + error.retry_after().unwrap_or(PAUSE)));
                         failure = Some(more_telling(failure, error));
                     }
+                    Some((node, Err(error))) if error.may_be_local() => {
+                        asked.retain(|&other| other != node);
+                        owing.retain(|&other| other != node);
+                        refusers.push(node);
+                        refusal = Some(error);
+                    }
                     Some((_, answer)) => return answer,
-                    None => return Err(failure.expect("a race has a node")),
+                    None => break,
                 },
+                () = all_hang, if refusal.is_some() => break,
                 node = rescue, if !owing.is_empty() => {
                     asked.push(node);
                     attempts.push(start(node));
                 }
             }
         }
+        // A node that has asked for patience may yet serve.
+        let failure = failure.filter(|it| refusal.is_none() || it.status().is_some());
+        Err(failure.or(refusal).expect("a race has a node"))
     }
 
     /// One of the others that lives, unless the request has all its racers and one of those does.

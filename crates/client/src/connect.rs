@@ -71,6 +71,11 @@ impl ClientError {
         matches!(self, Self::Unavailable { .. })
     }
 
+    /// Whether another node might not refuse, as while tokens or releases are changed node by node.
+    pub(crate) fn may_be_local(&self) -> bool {
+        matches!(self, Self::Refused { status, .. } if matches!(status.as_u16(), 401 | 403 | 404))
+    }
+
     /// How long the node asked to be left alone.
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
@@ -106,7 +111,9 @@ impl ClientError {
 struct Endpoint {
     /// Without a trailing slash.
     url: String,
-    http: reqwest::Client,
+    /// Each has its own connections, and requests take them in turn.
+    pools: Arc<[reqwest::Client]>,
+    turn: Arc<AtomicUsize>,
     /// When it last began a good answer.
     heard_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -128,18 +135,34 @@ impl ConnectArgs {
 
     /// Checks the flags and makes a client. Nothing is sent yet.
     pub fn connect(&self) -> Result<Client, ClientError> {
+        self.connect_over(1)
+    }
+
+    /// The same, for a client that keeps at least so many connections in use.
+    pub fn connect_over(&self, connections: usize) -> Result<Client, ClientError> {
         if self.urls.is_empty() {
             let hint = "name a node with --url, such as --url http://127.0.0.1:7700";
             return Err(ClientError::Setup(hint.into()));
         }
-        let endpoints: Result<_, String> = self.urls.iter().map(|url| self.endpoint(url)).collect();
+        let pools = connections.div_ceil(self.urls.len()).max(1);
+        let endpoints: Result<_, String> =
+            self.urls.iter().map(|url| self.endpoint(url, pools)).collect();
         let endpoints = endpoints.map_err(ClientError::Setup)?;
         Ok(Client { endpoints, preferred: Arc::default(), patience: PATIENCE })
     }
 
-    fn endpoint(&self, text: &str) -> Result<Endpoint, String> {
+    fn endpoint(&self, text: &str, pools: usize) -> Result<Endpoint, String> {
         let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let url = url.ok_or(format!("--url {text}: expected http://HOST:PORT or https://…"))?;
+        Ok(Endpoint {
+            url: url.as_str().trim_end_matches('/').to_owned(),
+            pools: (0..pools).map(|_| self.pool(text, &url)).collect::<Result<_, _>>()?,
+            turn: Arc::default(),
+            heard_at: Arc::default(),
+        })
+    }
+
+    fn pool(&self, text: &str, url: &Url) -> Result<reqwest::Client, String> {
         let mut builder = reqwest::Client::builder()
             // Another crate turns on HTTP/2 and the system's roots, which must not change this client.
             .http1_only()
@@ -148,11 +171,11 @@ impl ConnectArgs {
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(SILENCE_TIMEOUT)
             .redirect(redirect::Policy::none());
-        if is_loopback(&url) {
+        if is_loopback(url) {
             builder = builder.no_proxy();
         }
         if let Some(token) = &self.token {
-            if url.scheme() == "http" && !is_loopback(&url) {
+            if url.scheme() == "http" && !is_loopback(url) {
                 return Err(format!("--url {text}: a token needs https beyond loopback"));
             }
             let mut value = header::HeaderValue::try_from(format!("Bearer {}", token.trim()))
@@ -171,12 +194,7 @@ impl ConnectArgs {
             builder = builder.tls_built_in_root_certs(false);
             builder = roots.into_iter().fold(builder, reqwest::ClientBuilder::add_root_certificate);
         }
-        let http = builder.build().map_err(|error| format!("--url {text}: {error}"))?;
-        Ok(Endpoint {
-            url: url.as_str().trim_end_matches('/').to_owned(),
-            http,
-            heard_at: Arc::default(),
-        })
+        builder.build().map_err(|error| format!("--url {text}: {error}"))
     }
 }
 
@@ -230,8 +248,9 @@ impl Client {
     }
 
     pub(crate) fn draft(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
-        let Endpoint { url, http, .. } = &self.endpoints[node];
-        http.request(method, format!("{url}{path}"))
+        let Endpoint { url, pools, turn, .. } = &self.endpoints[node];
+        pools[turn.fetch_add(1, Ordering::Relaxed) % pools.len()]
+            .request(method, format!("{url}{path}"))
     }
 
     pub(crate) async fn outcome(

@@ -11,12 +11,13 @@ use axum::Router;
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::routing::{any, get};
-use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs, Start};
+use axum::serve::ListenerExt;
+use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs, Method, Start};
 use convoy_service::Order;
 use convoy_service::wire::export;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const PAGE: &str = r#"{"events":[],"next":"5","published":5,"published_slice_end":""}"#;
 const PATIENCE: Duration = Duration::from_secs(19);
@@ -48,6 +49,37 @@ async fn a_paused_machine_holds_up_no_page_however_many_nodes_it_has() {
         let page = timeout(PATIENCE, client.alerts(&mut query, Duration::from_secs(wait_s)));
         assert_eq!(page.await.unwrap().unwrap().published, 5);
     }
+}
+
+#[tokio::test]
+async fn one_nodes_refusal_ends_no_follower_while_another_serves() {
+    let follow = async |nodes: Vec<Router>| {
+        let (client, mut query) = (cluster(nodes).await, AlertQuery::default());
+        timeout(PATIENCE, client.alerts(&mut query, Duration::from_secs(60))).await.unwrap()
+    };
+    for status in [StatusCode::UNAUTHORIZED, StatusCode::NOT_FOUND] {
+        let refusing = Router::new().fallback(async move || status);
+        let next_slice = async || sleep(Duration::from_millis(300)).map(|()| PAGE).await;
+        let sound = living().route("/v1/alerts", get(next_slice));
+        assert_eq!(follow(vec![refusing.clone(), sound]).await.unwrap().published, 5);
+        let error = follow(vec![refusing.clone(), paused(), refusing]).await.unwrap_err();
+        assert!(matches!(error, ClientError::Refused { .. }), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn many_connections_are_still_one_node() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let count = Arc::<AtomicUsize>::default();
+    let counted = count.clone();
+    let listener = listener.tap_io(move |_| _ = counted.fetch_add(1, SeqCst));
+    tokio::spawn(axum::serve(listener, living()).into_future());
+    let client = ConnectArgs::of_urls([url]).connect_over(20).unwrap();
+    for _ in 0..20 {
+        client.request(Method::GET, "/healthz", |it| it).await.unwrap();
+    }
+    assert_eq!((client.node_count(), count.load(SeqCst)), (1, 20));
 }
 
 #[tokio::test]

@@ -5,9 +5,11 @@
 //! the link has lately carried in a few seconds. On a fast link that doubles with each round trip.
 //!
 //! A request that takes far longer than one that was answered beside it is waiting for a node, not
-//! for the link, and no longer counts.
+//! for the link, and no longer counts. If none is answered at all, a small scout goes beyond the
+//! allowance to tell the two apart: behind a balancer, all may have reached one node that hangs.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,9 @@ const FLOOR_MIN: usize = 50;
 /// A request is stuck after so many times what its neighbour took, for its size.
 const STUCK_FACTOR: f64 = 4.0;
 const STUCK_AFTER_MIN: Duration = Duration::from_secs(1);
+/// A scout has at most this part of the allowance.
+const SCOUT_SHARE: usize = 8;
+const SCOUTS_MAX: usize = 4;
 
 struct Request {
     began: Instant,
@@ -64,9 +69,28 @@ impl State {
         self.requests.values().filter_map(|request| request.stuck_at).min()
     }
 
+    /// When a scout may begin, if nothing has been answered since the latest request began.
+    fn scout_at(&self) -> Option<Instant> {
+        let latest = self.requests.values().next_back().filter(|it| it.stuck_at.is_none())?;
+        Some(latest.began + STUCK_AFTER_MIN.max(2 * self.round_trip()))
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.answers.iter().map(|it| it.took).min().unwrap_or_default()
+    }
+
+    fn begin_scout(&mut self, wanted: &RangeInclusive<usize>) -> Option<(u64, usize)> {
+        let share = self.allowance() / SCOUT_SHARE;
+        let is_due = *wanted.start() <= share && self.scout_at()? <= Instant::now();
+        is_due.then(|| self.begin_within(share.min(*wanted.end()), SCOUTS_MAX * share))?
+    }
+
     fn begin(&mut self, wanted: usize) -> Option<(u64, usize)> {
-        let fixes = wanted.min(self.allowance());
-        (self.under_way + fixes <= self.allowance()).then(|| {
+        self.begin_within(wanted.min(self.allowance()), 0)
+    }
+
+    fn begin_within(&mut self, fixes: usize, extra: usize) -> Option<(u64, usize)> {
+        (self.under_way + fixes <= self.allowance() + extra).then(|| {
             self.under_way += fixes;
             self.begun += 1;
             let request = Request { began: Instant::now(), fixes, stuck_at: None };
@@ -110,20 +134,32 @@ impl Link {
 
     /// How long the quickest of the latest answers took.
     pub fn round_trip(&self) -> Duration {
-        self.state.lock().answers.iter().map(|it| it.took).min().unwrap_or_default()
+        self.state.lock().round_trip()
     }
 
-    /// Room for so many fixes, or for all that the link allows.
+    /// Room for so many fixes, or for as many of them as the link allows.
     pub async fn room(self: &Arc<Self>, wanted: usize) -> Room {
+        self.room_for(1..=wanted).await
+    }
+
+    /// The same, for fixes that will not be split.
+    pub async fn whole_room(self: &Arc<Self>, wanted: usize) -> Room {
+        self.room_for(wanted..=wanted).await
+    }
+
+    async fn room_for(self: &Arc<Self>, wanted: RangeInclusive<usize>) -> Room {
         let _turn = self.turn.lock().await;
         loop {
-            let (begun, next_stuck) = {
-                let mut state = self.state.lock();
-                let begun = state.begin(wanted);
+            let (begun, next_chance) = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                let begun = state.begin(*wanted.end());
                 let next_stuck = if begun.is_none() { state.forget_stuck() } else { None };
-                (begun.or_else(|| state.begin(wanted)), next_stuck)
+                let begun = begun.or_else(|| state.begin(*wanted.end()));
+                let begun = begun.or_else(|| state.begin_scout(&wanted));
+                let scout_at = begun.is_none().then(|| state.scout_at()).flatten();
+                (begun, next_stuck.into_iter().chain(scout_at.filter(|&at| at > now)).min())
             };
-            match (begun, next_stuck) {
+            match (begun, next_chance) {
                 (Some((id, fixes)), _) => return Room { link: self.clone(), id, fixes },
                 (None, Some(at)) => timeout_at(at, self.freed.notified()).await.unwrap_or(()),
                 (None, None) => self.freed.notified().await,
@@ -225,6 +261,22 @@ mod tests {
             });
             sleep(2 * TOOK).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn first_requests_that_all_hang_leave_room_for_the_others() {
+        const TOOK: Duration = Duration::from_millis(10);
+        let link = Arc::<Link>::default();
+        let mut hung = vec![link.room(FLOOR_MAX).await];
+        let others = async {
+            hung.push(link.room(FLOOR_MAX).await);
+            let scout = link.room(FLOOR_MAX).await;
+            sleep(TOOK).await;
+            link.carried(scout.fixes, TOOK);
+            drop(scout);
+            link.room(FLOOR_MAX).await.fixes
+        };
+        assert_eq!(timeout(3 * STUCK_AFTER_MIN, others).await, Ok(FLOOR_MAX));
     }
 
     #[tokio::test(start_paused = true)]

@@ -157,7 +157,7 @@ impl Sender {
     /// Makes one attempt, for a caller that keeps track of each fix and retries by itself. It
     /// should hold no more than the [`Self::allowance`].
     pub async fn attempt(&self, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
-        let _room = self.shared.link.room(fixes.len()).await;
+        let _room = self.shared.link.whole_room(fixes.len()).await;
         self.shared.attempt(self.shared.nodes.next(), fixes).await
     }
 

@@ -149,7 +149,7 @@ async fn measure(
     let status = client.status().await?;
     let (clock, settings) = (Clock::of(&status.charter), status.charter.settings);
     let clock_offset_ms = (clock.now_ms() - status.now_ms) / Millis::from(clock.speed());
-    let spread = spread(connect, args.connections).connect()?;
+    let spread = connect.connect_over(args.connections.into())?;
     let live = Live::new(world, clock, Some(args.warm_up_s.saturating_add(args.duration_s)));
     let span_ms = live.span_ms();
     let window_ms = span_ms.start + Millis::from(args.warm_up_s) * 1_000..span_ms.end;
@@ -214,13 +214,6 @@ fn observed_sender(
     let (run, observers) = (run.clone(), acks.clone());
     let observe = move |receipt| observers.iter().for_each(|acks| acks.record(&run, &receipt));
     (Sender::observed(client, options, observe), acks)
-}
-
-/// Each mention of a URL has its own connections, and the sender takes them in turn.
-fn spread(connect: &ConnectArgs, connections: u16) -> ConnectArgs {
-    let count = usize::from(connections).next_multiple_of(connect.urls.len());
-    let urls = connect.urls.iter().cycle().take(count.max(connect.urls.len())).cloned().collect();
-    ConnectArgs { urls, ..connect.clone() }
 }
 
 /// Runs in a process of its own, since the reference takes much memory.
