@@ -13,3 +13,5 @@ fixes expire. A point that was saved after the erased vehicle's last fix would b
 
 **Tests.** `verify_passes_the_truth_and_names_a_lie` holds it to saying so. An earlier false difference under `--no-routes`, in the index of a warning that follows a route event, had been fixed without a test. It now has
 `a_warning_after_route_events_that_are_not_compared_has_the_references_index`, in `cli/src/commands/verify.rs`.
+
+**Expected failure.** `verify_names_a_false_route_event_after_an_erasure`, in `cli/tests/processes/verify.rs`, plants a route event after an erasure, and `verify` only counts it.

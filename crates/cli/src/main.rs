@@ -8,6 +8,7 @@ mod detection;
 mod history_store;
 mod key_folder;
 mod local_cluster;
+mod node_feeds;
 mod process;
 mod starting_points;
 mod whole_file;

@@ -21,6 +21,7 @@ use futures::TryStreamExt;
 use tokio::runtime::Runtime;
 
 use crate::detection::{self, parse_time};
+use crate::node_feeds::{self, Digests};
 use crate::starting_points::StartingPoints;
 
 /// One export is sized to hold about this many fixes.
@@ -197,6 +198,7 @@ fn verify(cluster: &Cluster, args: &Args, mut status: ClusterStatus) -> Result<(
     reference.close(last, &mut |report| feed.expect(report))?;
     reference.flush(&mut |report| feed.expect(report))?;
     feed.compare(last, None)?;
+    let unread = cluster.compare_nodes(&feed.digests, first, last)?;
     if let Some(points) = points.filter(|_| routes) {
         points.save(last + 1, &reference)?;
     }
@@ -212,6 +214,9 @@ fn verify(cluster: &Cluster, args: &Args, mut status: ClusterStatus) -> Result<(
             println!("{} route and pace events were NOT compared: {reason}", feed.trip_events)
         }
         None => println!("{} of them are route and pace events", feed.trip_events),
+    }
+    for (url, cause) in unread {
+        println!("the feed of {url} was NOT compared: {cause:#}");
     }
     Ok(())
 }
@@ -243,6 +248,32 @@ impl Cluster {
         let status = self.runtime.block_on(self.client.status());
         let status = status.context("the alerts differ, but an erasure cannot be ruled out")?;
         Ok(status.erased_before_ms() > earlier.erased_before_ms())
+    }
+
+    /// Fails if a node serves other events than those checked. Gives the nodes that it cannot read.
+    fn compare_nodes(
+        &self,
+        checked: &Digests,
+        first: Slice,
+        last: Slice,
+    ) -> Result<Vec<(&str, anyhow::Error)>> {
+        let mut unread = Vec::new();
+        if self.client.node_count() == 1 {
+            return Ok(unread);
+        }
+        let outcomes = node_feeds::compare(&self.client, checked, first..=last);
+        for (node, outcome) in self.runtime.block_on(outcomes).into_iter().enumerate() {
+            let url = self.client.url(node);
+            match outcome {
+                Ok(None) => {}
+                Ok(Some(slice)) => bail!(Difference(format!(
+                    "{url} serves other events in slice {slice} than those that were checked; \
+                     give only that --url to see them"
+                ))),
+                Err(cause) => unread.push((url, cause)),
+            }
+        }
+        Ok(unread)
     }
 
     /// Reads pages of route inputs from `next` on, until they reach past a slice.
@@ -296,6 +327,8 @@ struct Feed<'a> {
     lines: VecDeque<(Key, String)>,
     /// Every event up to this slice has been read.
     through: Slice,
+    /// Of all that has been read.
+    digests: Digests,
     matched: u64,
     with_trips: bool,
     /// The route and pace events passed so far, compared or not.
@@ -325,6 +358,7 @@ impl<'a> Feed<'a> {
             query,
             lines,
             through: first - 1,
+            digests: Digests::default(),
             matched: 0,
             with_trips,
             trip_events: 0,
@@ -397,7 +431,8 @@ impl<'a> Feed<'a> {
             std::thread::sleep(Duration::from_millis(200));
         }
         for event in page.events() {
-            let key = serde_json::from_str(event).context("an event has no slice")?;
+            let key: Key = serde_json::from_str(event).context("an event has no slice")?;
+            self.digests.add(key.slice, event);
             self.lines.push_back((key, event.to_owned()));
         }
         self.through = page.next.through();

@@ -60,8 +60,15 @@ fn verify_passes_the_truth_and_names_a_lie() {
     for (truth, lie) in
         [(event, &*changed), (event, &format!("{event},{event}")), (&format!(",{event}"), "")]
     {
-        site.refuse(&verify(&proxy(&runtime, &url, "/v1/alerts", truth, lie), ""), &named);
+        let liar = proxy(&runtime, &url, "/v1/alerts", truth, lie);
+        site.refuse(&verify(&liar, ""), &named);
+        let slice = format!("in slice {}", slice_of(event).unwrap());
+        site.refuse(&verify(&format!("{url},{liar}"), ""), &slice);
     }
+    let dead = format!("http://127.0.0.1:{}", site.port + 40);
+    let summary = site.run(&verify(&format!("{url},{url},{dead}"), ""));
+    assert_eq!(summary.matches("NOT compared").count(), 1, "{summary}");
+    assert!(summary.contains(&format!("{dead} was NOT compared")), "{summary}");
 
     let [truth, lie] = [first, first + 2].map(|slice| format!("\"retained_from\":{slice}"));
     let pruned = proxy(&runtime, &url, "/v1/status", &truth, &lie);
@@ -144,4 +151,28 @@ fn an_erasure_during_the_check_is_no_difference() {
     let said = site.command(&format!("verify --url {eraser}")).output().unwrap().stderr;
     let said = String::from_utf8(said).unwrap();
     assert!(said.contains("erased during the check") && !said.contains("difference"), "{said}");
+}
+
+/// A known issue: the model that judged the trip has learned from fixes that are gone.
+#[test]
+#[should_panic(expected = "a false route event passes")]
+fn verify_names_a_false_route_event_after_an_erasure() {
+    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
+    let url = site.up("--nodes 1 --clock-speed 25 --duration-ms 60000").remove(0).url;
+    let connect = ConnectArgs::of_urls([&url]);
+    // Too short for a group, so the feed stays empty.
+    site.run(&format!("sim --url {url} --vehicles 100 --duration-s 20"));
+    let export = || site.run(&format!("export --url {url}"));
+    eventually("a fix is exported", || export().lines().count() > 1);
+    let vehicle = export().lines().nth(1).unwrap().split(',').next().unwrap().into();
+    let erase = Order::Erase { vehicle };
+    runtime.block_on(connect.connect().unwrap().order(&erase)).unwrap();
+    eventually("it is erased", || status(&connect).erased_before_ms().is_some());
+    let verify = |url: &str| site.command(&format!("verify --url {url}")).output().unwrap();
+    eventually("there are slices to check", || verify(&url).status.success());
+    let slice = status(&connect).published;
+    let lie = format!(r#""events":[{{"slice_end":"","vehicle":"a","slice":{slice},"index":0}}]"#);
+    let checked = verify(&proxy(&runtime, &url, "/v1/alerts", r#""events":[]"#, &lie));
+    let said = String::from_utf8(checked.stdout).unwrap();
+    assert!(!said.contains("\n1 route and pace events were NOT"), "a false route event passes");
 }
