@@ -130,6 +130,7 @@ calls! {
     9 => cluster::hosting::AskEpoch,
     10 => ingest::Append,
     115 => ingest::newcomers::AskRoom,
+    120 => ingest::ahead::AskBounds,
     18 => cluster::holdover::AskTime,
     19 => cluster::invitations::Invite,
     20 => slice::survey::Survey,

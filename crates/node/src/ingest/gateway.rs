@@ -201,6 +201,7 @@ async fn deal(
     ticket: Ticket,
     fixes: FixBatch,
 ) -> convoy_service::Result<Ingested> {
+    let (fixes, withheld) = super::ahead::screen(node, fixes).await?;
     let (came, left) = (Instant::now(), node.time_left(&fixes));
     ticket.take_turn(fixes.len(), left).await?;
     let (parts, homes) = split(fixes, gateway.is_leaderless.len(), ticket);
@@ -215,7 +216,7 @@ async fn deal(
             Err(fault) => cause = Some(fault.into()),
         }
     }
-    let verdicts = gather(&homes, by_shard);
+    let verdicts = withheld.merge(gather(&homes, by_shard));
     let put_off = || {
         let cause = "a slice is being closed, or the cluster can take no more vehicles";
         ServiceError::Unavailable(cause.into())

@@ -5,8 +5,10 @@
 //! merge what is waiting (`queue`), so the calls and log entries do not grow with the requests.
 //!
 //! A gateway's batch `interval` grows with the cluster, under load, and near a [`close`]. No fix
-//! waits for a batch when its own close is near. The fleet has a limit (`newcomers`).
+//! waits for a batch when its own close is near. The fleet has a limit (`newcomers`). A fix that is
+//! [`ahead`] of the clock is not sent on.
 
+pub mod ahead;
 pub mod close;
 pub mod gateway;
 mod interval;

@@ -1,8 +1,10 @@
 //! Fixes near the limit of how far ahead they may be. A refusal for good must be true, and stay true.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{Fix, FixBatch, Millis, Point, Verdict};
-use convoy_service::Service;
+use convoy_service::{Order, Service};
 use futures::TryStreamExt;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -50,29 +52,53 @@ fn late_readings_of_the_other_clocks_refuse_no_good_fix() {
     });
 }
 
-/// The first sending waits in a cut link, and arrives when its fixes are no longer ahead.
+/// The first sending waits in a cut link, and arrives when its fixes are no longer ahead. The sender
+/// tries again meanwhile, through the same node or another. A fourth node is drained, and has no copies.
 #[test]
-fn a_fix_is_not_refused_for_good_while_an_earlier_sending_may_arrive() {
-    let saved_later = run_all(0..6, async |seed| {
-        let (cluster, from) = (settled(seed).await, seed as usize % 3);
-        let (node, to) = (cluster.node(from).unwrap(), (from + 1 + seed as usize / 3) % 3);
+fn a_fix_that_is_refused_for_good_is_not_saved_by_an_earlier_sending() {
+    run_all(0..12, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        let address = |at: usize| &cluster.servers[at].address;
+        cluster.node(0).unwrap().order(Order::Drain { node: address(3).clone() }).await.unwrap();
+        sleep(seconds(40.0)).await;
+        let from = seed as usize % 4;
+        let (node, to) = (cluster.node(from).unwrap(), (from + 1 + seed as usize / 4 % 2) % 3);
         // This teaches the gateway who leads.
-        node.ingest("", beyond_limit(&cluster, 1_000_000)).await;
-        cluster.net.cut(&cluster.servers[from].address, &cluster.servers[to].address);
-        let batch = beyond_limit(&cluster, 5_000);
-        let verdicts = node.ingest("", batch.clone()).await.verdicts;
-        sleep(seconds(1.0)).await;
+        node.ingest("", beyond_limit(&cluster, -1_000_000)).await;
+        cluster.net.cut(address(from), address(to));
+        let batch = beyond_limit(&cluster, 20_000);
+        let first = node.ingest("", batch.clone()).await.verdicts;
+        let other = if seed < 8 { cluster.node(to).unwrap() } else { node.clone() };
+        let second = other.ingest("", batch.clone()).await.verdicts;
+        assert!(second.contains(&Verdict::Ahead), "{second:?}");
+        sleep(seconds(4.0)).await;
         cluster.net.heal();
         sleep(seconds(3.0)).await;
 
         let export: Vec<_> =
             node.export(0, TIME_END_MS).await.unwrap().try_collect().await.unwrap();
         let saved: Vec<_> = export.iter().flat_map(|rows| rows.iter()).map(|row| row.0).collect();
-        let answers =
-            batch.iter().zip(verdicts).filter(|((vehicle, _), _)| saved.contains(vehicle));
-        answers.map(|(_, verdict)| verdict).collect::<Vec<_>>()
+        for (row, (vehicle, _)) in batch.iter().enumerate() {
+            let is_refused = [first[row], second[row]].contains(&Verdict::Ahead);
+            assert!(!(is_refused && saved.contains(&vehicle)), "a refused fix is saved");
+        }
     });
-    let verdicts = saved_later.concat();
-    assert!(verdicts.contains(&Verdict::Retry), "no sending arrived late");
-    assert!(!verdicts.contains(&Verdict::Ahead), "a fix that was refused for good is saved");
+}
+
+#[test]
+fn a_gateway_with_a_wrong_clock_judges_by_the_clusters() {
+    run_all(0..4, async |seed| {
+        let cluster = settled(seed).await;
+        let error_ms = if seed % 2 == 0 { 3_600_000 } else { -3_600_000 };
+        cluster.servers[0].clock_error_ms.store(error_ms, Relaxed);
+        sleep(seconds(5.0)).await;
+        let mut batch = FixBatch::default();
+        for by_ms in [5_000, -5_000] {
+            beyond_limit(&cluster, by_ms)
+                .iter()
+                .for_each(|(id, fix)| batch.push(id, &fix).unwrap());
+        }
+        let verdicts = cluster.node(0).unwrap().ingest("", batch).await.verdicts;
+        assert_eq!(verdicts, [[Verdict::Ahead; 32], [Verdict::Saved; 32]].concat());
+    });
 }

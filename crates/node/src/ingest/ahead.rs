@@ -1,0 +1,90 @@
+//! Keeps a fix that is ahead of the clock from leaving its gateway.
+//!
+//! That is the one refusal that time undoes, and a call can be under way for any length of time. So
+//! no call may carry such a fix: it could be saved after a later try has been refused for good.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use convoy_core::{FixBatch, Millis, Verdict};
+use convoy_service::{Charter, SECOND_VERSION};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::Node;
+use crate::clock::{Bounds, TOLERANCE_MS, real_span};
+use crate::cluster::topology::CONTROL;
+use crate::rpc::{Call, Fault, Result};
+
+/// The verdict of each row that was held back. It is empty if none was.
+#[derive(Default)]
+pub struct Withheld(Vec<Option<Verdict>>);
+
+impl Withheld {
+    /// The verdicts of all rows, given those of the rows that were sent.
+    pub fn merge(self, sent: Vec<Verdict>) -> Vec<Verdict> {
+        if self.0.is_empty() {
+            return sent;
+        }
+        let mut sent = sent.into_iter();
+        self.0
+            .into_iter()
+            .map(|own| own.or_else(|| sent.next()).unwrap_or(Verdict::Retry))
+            .collect()
+    }
+}
+
+/// Asks for the real time, on behalf of a node whose own copies have none.
+#[derive(Serialize, Deserialize)]
+pub struct AskBounds;
+
+impl Call for AskBounds {
+    type Reply = Bounds;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bounds> {
+        own_bounds_ms(node).ok_or(Fault::Elsewhere(None))
+    }
+}
+
+fn own_bounds_ms(node: &Node) -> Option<Bounds> {
+    node.replicas().iter().find_map(|(_, replica)| node.wall_bounds_ms(&replica.state().voters))
+}
+
+fn limit_ms(charter: &Charter, wall_ms: Millis) -> Millis {
+    charter.clock_ms(wall_ms) + charter.settings.ahead_ms_max
+}
+
+/// Returns the fixes that are surely not ahead by now.
+pub async fn screen(node: &Node, fixes: FixBatch) -> Result<(FixBatch, Withheld)> {
+    let charter = node.known_charter()?;
+    let times_ms = || fixes.iter().map(|(_, fix)| fix.time_ms);
+    // One of the two may be a wrong clock's.
+    let clear_ms = limit_ms(&charter, node.wall_ms().min(node.guessed_wall_ms()) - TOLERANCE_MS);
+    if times_ms().all(|time_ms| time_ms <= clear_ms) {
+        return Ok((fixes, Withheld::default()));
+    }
+    let wall_ms = match own_bounds_ms(node) {
+        Some(wall_ms) => Some(wall_ms),
+        None if charter.version() < SECOND_VERSION => return Ok((fixes, Withheld::default())),
+        None => node.ask(CONTROL, &AskBounds).await.ok(),
+    };
+    let (mut passed_ms, mut refused_ms) = (clear_ms, Millis::MAX);
+    if let Some((earliest_ms, latest_ms)) = wall_ms.map(Bounds::into_inner) {
+        (passed_ms, refused_ms) = (limit_ms(&charter, earliest_ms), limit_ms(&charter, latest_ms));
+        // A short doubt is waited out.
+        let waitable_ms =
+            passed_ms + 1..=refused_ms.min(limit_ms(&charter, earliest_ms + TOLERANCE_MS));
+        if let Some(time_ms) = times_ms().filter(|time_ms| waitable_ms.contains(time_ms)).max() {
+            sleep(real_span(time_ms - passed_ms, charter.clock_speed)).await;
+            passed_ms = time_ms;
+        }
+    }
+    let verdict = |time_ms| {
+        let refusal = if time_ms > refused_ms { Verdict::Ahead } else { Verdict::Retry };
+        (time_ms > passed_ms).then_some(refusal)
+    };
+    let withheld = Vec::from_iter(times_ms().map(verdict));
+    let mut rows = withheld.iter();
+    let passed = fixes.split(2, |_| usize::from(rows.next() == Some(&None))).swap_remove(1);
+    Ok((passed, Withheld(withheld)))
+}
