@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ pub struct Node {
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
     pub(crate) holdover: Mutex<Holdover>,
     pub(crate) callers: Mutex<invitations::Callers>,
-    pub(crate) receipts: crate::cluster::receipts::Receipts,
+    pub(crate) orders_taken: AtomicU64,
     pub(crate) ingest: Ingest,
     pub(crate) mailbox: Mailbox,
     pub(crate) hedge: Hedge,
@@ -99,7 +99,7 @@ impl Node {
             coordinator_clock: Mutex::default(),
             holdover: Mutex::default(),
             callers: Mutex::default(),
-            receipts: Default::default(),
+            orders_taken: AtomicU64::new(0),
             ingest: Ingest::default(),
             mailbox: Mailbox::default(),
             hedge: Hedge::default(),

@@ -23,7 +23,6 @@ pub mod leadership;
 pub mod losses;
 pub mod peers;
 pub mod placement;
-pub mod receipts;
 pub mod reconfigure;
 pub mod restore;
 pub mod steward;

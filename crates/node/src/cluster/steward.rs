@@ -11,7 +11,6 @@ use convoy_replica::NodeId;
 use convoy_service::{Charter, ClusterVersion, Order, SECOND_VERSION, ServiceError, VersionChange};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::founding::Hello;
@@ -19,8 +18,10 @@ use super::heartbeat::{self, Heartbeat};
 use super::topology::{CONTROL, Standing, Topology, View};
 use super::{placement, reconfigure, version};
 use crate::Node;
-use crate::control::ControlCopy;
+use crate::codec::encode;
+use crate::control::receipts::{Effect, OrderNumber};
 use crate::control::retention::Periods;
+use crate::control::{self, ControlCopy};
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
 
 /// How long a node may be silent before its copies are made again elsewhere.
@@ -184,7 +185,7 @@ fn settle_groups(topology: &mut Topology, reports: &BTreeMap<NodeId, Arc<Heartbe
 }
 
 /// An operator's order, on its way to the coordinator. From cluster version 2 on, the call's body is
-/// its number: see [`super::receipts`].
+/// its number: see [`control::receipts`].
 #[derive(Serialize, Deserialize)]
 pub struct Command {
     order: Order,
@@ -195,7 +196,7 @@ pub struct Command {
 pub async fn give_order(node: &Node, order: Order) -> Result<()> {
     let topology = &node.view()?.topology;
     let is_numbered = topology.version_in_force() >= Some(SECOND_VERSION);
-    let number = if is_numbered { node.number_order() } else { Bytes::new() };
+    let number = if is_numbered { encode(&node.number_order()).into() } else { Bytes::new() };
     let removes_member =
         matches!(&order, Order::Remove { node } if topology.node_at(node).is_some());
     let mut command = Command { order, version: topology.version };
@@ -215,44 +216,38 @@ impl Call for Command {
     type Reply = Option<u64>;
 
     async fn serve(self, node: &Arc<Node>, number: Bytes) -> Result<Option<u64>> {
-        let mut is_done = node.receipt(&number).lock_owned().await;
-        if *is_done {
+        let (control, number) =
+            (node.leading_control()?, postcard::from_bytes::<OrderNumber>(&number).ok());
+        // In this order, so that a topology which shows the order's effect comes with its receipt.
+        let mut next = node.view()?.topology.clone();
+        if number.is_some_and(|number| control.machine.state.lock().has_obeyed(number)) {
             return Ok(None);
         }
-        // The receipt must be filled in even if the caller gives up.
-        let ((answer, reply), coordinator) = (oneshot::channel(), node.clone());
-        node.spawn(async move {
-            let outcome = self.carry_out(&coordinator).await;
-            *is_done = matches!(outcome, Ok(None));
-            answer.send(outcome).ok();
-        });
-        reply.await.map_err(|_| Fault::Elsewhere(None))?
-    }
-}
-
-impl Command {
-    async fn carry_out(self, node: &Arc<Node>) -> Result<Option<u64>> {
-        let control = node.leading_control()?;
-        let mut next = node.view()?.topology.clone();
         if next.version != self.version {
             return Ok(Some(next.version));
         }
-        let outcome = if let Order::TrustClock = self.order {
+        next.version += 1;
+        let effect = if let Order::TrustClock = self.order {
             node.trust_clocks(&control.replica.state().voters).await?;
             control.tally(node, Duration::ZERO, true).await?;
             // This changes only the version, so that a late copy of the call is refused.
-            control.change_topology(next).await
+            Effect::Topology(next)
         } else if let Some(periods) = Periods::of(&self.order, self.version)? {
-            control.propose(&crate::control::Command::Retain(periods), &[]).await
+            Effect::Retain(periods)
         } else if let Order::Set { values, from_slice } = &self.order {
             reconfigure::set((node, &control), &mut next, values, *from_slice)?;
-            control.change_topology(next).await
+            Effect::Topology(next)
         } else {
             let up = node.fresh_reports().into_keys().collect();
             obey(&mut next, self.order, &up)?;
-            control.change_topology(next).await
+            Effect::Topology(next)
         };
-        match outcome {
+        let entry = match (number, effect) {
+            (Some(number), effect) => control::Command::Order(number, effect),
+            (None, Effect::Topology(next)) => control::Command::Topology(next),
+            (None, Effect::Retain(periods)) => control::Command::Retain(periods),
+        };
+        match control.propose(&entry, &[]).await {
             Err(Fault::Service(ServiceError::Unavailable(_))) => {
                 Ok(Some(node.view()?.topology.version))
             }

@@ -4,6 +4,7 @@
 pub mod alerts;
 pub mod annex;
 pub mod ledgers;
+pub mod receipts;
 pub mod records;
 pub mod retention;
 
@@ -25,6 +26,7 @@ use tokio::sync::watch;
 
 use self::alerts::{AlertLog, Keeper, Shelf};
 use self::ledgers::{AppendEntries, Ledgers};
+use self::receipts::{Effect, OrderNumber, Receipts};
 use self::records::{ChangeRecords, Records};
 use self::retention::{FixRetention, Periods, Tally, Uptime};
 use crate::chunks::Proposer;
@@ -36,7 +38,9 @@ use crate::rpc::Result;
 use crate::{Compute, Node};
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 6;
+const STATE_VERSION: u8 = 7;
+/// That of release 0.4.0, which has no receipts. It is written as long as there are none.
+const PLAIN_STATE_VERSION: u8 = 6;
 /// That of release 0.3.0, which has no ledgers.
 const PARTED_STATE_VERSION: u8 = 5;
 /// That of release 0.2.0, which has the whole route model in it.
@@ -65,6 +69,8 @@ pub enum Command {
     Append(AppendEntries),
     Tally(Tally),
     Retain(Periods),
+    /// From cluster version 2 on.
+    Order(OrderNumber, Effect),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -76,6 +82,9 @@ pub struct State {
     ledgers: Ledgers,
     uptime: Uptime,
     fixes: FixRetention,
+    /// Stored after the rest.
+    #[serde(skip)]
+    receipts: Receipts,
 }
 
 pub struct ControlMachine {
@@ -223,7 +232,7 @@ impl ControlMachine {
             let knowledge = filed.school.knowledge.clone().get().await;
             let parts = school::save_parts(&knowledge, &compute);
             filed.school.forget_lessons();
-            let save = move || encode(&(STATE_VERSION, &filed, Bytes::from(knowledge.save_head())));
+            let save = move || save(&filed, knowledge.save_head().into());
             Checkpoint { state: compute.run(save).await, parts, add_files, remove_files }
         };
         save.boxed()
@@ -243,6 +252,13 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
     outcome
 }
 
+fn save(state: &State, head: Bytes) -> Vec<u8> {
+    if state.receipts.is_empty() {
+        return encode(&(PLAIN_STATE_VERSION, state, head));
+    }
+    encode(&(STATE_VERSION, state, head, &state.receipts))
+}
+
 /// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
 fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     if saved.first() == Some(&WHOLE_STATE_VERSION) {
@@ -253,8 +269,11 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     let (state, head): (State, Bytes) = if saved.first() == Some(&PARTED_STATE_VERSION) {
         let (topology, alerts, records, school, head) = decode_stored(PARTED_STATE_VERSION, saved)?;
         (State::upgraded(topology, alerts, records, school), head)
+    } else if saved.first() == Some(&PLAIN_STATE_VERSION) {
+        decode_stored(PLAIN_STATE_VERSION, saved)?
     } else {
-        decode_stored(STATE_VERSION, saved)?
+        let (state, head, receipts) = decode_stored(STATE_VERSION, saved)?;
+        (State { receipts, ..state }, head)
     };
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
@@ -295,6 +314,7 @@ impl Machine for ControlMachine {
                 Command::Skip { from, through } => state.alerts.skip(from, through),
                 Command::Records(changes) => reply = state.change_records(changes),
                 Command::Retain(periods) => reply = state.set_periods(periods),
+                Command::Order(number, effect) => reply = state.obey(number, effect),
                 Command::Tally(tally) => state.tally(tally),
                 Command::Append(entries) => reply = state.append(entries),
                 Command::RouteInputs => reply = state.school.inputs.push(&payload, room),
@@ -324,6 +344,19 @@ mod tests {
     use convoy_core::Point;
 
     use super::*;
+
+    #[test]
+    fn receipts_outlast_a_checkpoint_whose_format_changes_only_with_the_first() {
+        let head = Bytes::from(Knowledge::new(Default::default()).save_head());
+        let mut state = State::default();
+        assert_eq!(save(&state, head.clone())[0], PLAIN_STATE_VERSION);
+        let change = |version| Effect::Topology(Topology { version, ..Topology::default() });
+        state.obey(7, change(1)).unwrap();
+        state.obey(8, change(1)).unwrap_err();
+        let (mut state, ..) = load(&save(&state, head)).unwrap();
+        state.obey(7, change(2)).unwrap();
+        assert_eq!((state.topology.version, state.has_obeyed(8)), (1, false));
+    }
 
     /// That release was taught 30 trips of 3.8 km from one place: half east, and half east and north.
     /// It also saw one that halted after 900 m.

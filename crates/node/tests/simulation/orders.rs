@@ -94,9 +94,7 @@ fn an_order_whose_answer_is_lost_does_not_undo_a_later_one() {
     drain_after_unanswered_undrain(false);
 }
 
-/// A known bug: the next coordinator has no receipt, and carries the order out again.
 #[test]
-#[should_panic(expected = "failing seeds")]
 fn an_order_whose_coordinator_dies_does_not_undo_a_later_one() {
     drain_after_unanswered_undrain(true);
 }
