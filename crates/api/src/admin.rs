@@ -1,6 +1,7 @@
 //! Operators' orders.
 
 use axum::Json;
+use axum::http::HeaderMap;
 use convoy_service::Order;
 
 use crate::extract::vehicle_id;
@@ -20,6 +21,7 @@ const RETENTION_S_MAX: u64 = 36_525 * 86_400;
 pub async fn post(
     admin: Allowed<scope::Admin>,
     api: ApiState,
+    headers: HeaderMap,
     JsonBody(order): JsonBody<Order>,
 ) -> Result<Json<Order>, ApiError> {
     if let Order::Erase { vehicle } = &order {
@@ -37,7 +39,8 @@ pub async fn post(
         let why = format!("seconds may be at most {RETENTION_S_MAX}; 0 keeps everything");
         return Err(ApiError::bad_request(why));
     }
-    api.service.order(order.clone()).await?;
+    let key = headers.get("idempotency-key").map_or(&[][..], |key| key.as_bytes());
+    api.service.order_once(order.clone(), key).await?;
     tracing::info!(?order, by = admin.name, "took an order");
     Ok(Json(order))
 }

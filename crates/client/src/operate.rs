@@ -1,6 +1,7 @@
 //! Operators' orders and questions.
 
-use std::time::Duration;
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, SystemTime};
 
 use convoy_service::Order;
 use convoy_service::wire::RefusalLookup;
@@ -18,15 +19,17 @@ const LOOKUP_TIME_MAX: Duration = Duration::from_secs(5);
 impl Client {
     /// Gives an order. [`Order::TrustDisk`] is for the node that takes it, so it needs a client of
     /// exactly one node. An order that got no answer may yet be carried out, so it is not repeated.
+    /// One that got a 503 may be too, so all its tries have one key.
     pub async fn order(&self, order: &Order) -> Result<(), ClientError> {
         if matches!(order, Order::TrustDisk) && self.node_count() > 1 {
             return Err(ClientError::Setup("give only the URL of the node to be trusted".into()));
         }
         let is_backup = matches!(order, Order::Backup { .. });
         let time_max = if is_backup { BACKUP_TIME_MAX } else { ORDER_TIME_MAX };
+        let key = RandomState::new().hash_one(SystemTime::now());
         let give = |node| async move {
             let request = self.draft(node, Method::POST, "/v1/admin").json(order);
-            let sent = request.timeout(time_max).send().await;
+            let sent = request.header("idempotency-key", key).timeout(time_max).send().await;
             let is_in_doubt = match &sent {
                 Ok(answer) => {
                     matches!(answer.status(), StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT)

@@ -132,3 +132,22 @@ async fn an_order_whose_answer_is_lost_is_not_sent_again() {
     assert!(matches!(error, ClientError::InDoubt { .. }), "{error}");
     assert_eq!(counts.iter().map(|it| it.load(SeqCst)).sum::<usize>(), 1);
 }
+
+#[tokio::test]
+async fn the_tries_of_one_order_have_one_key() {
+    let keys = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let nodes = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::OK].map(|status| {
+        let keys = keys.clone();
+        let take = async move |headers: axum::http::HeaderMap| {
+            keys.lock().unwrap().push(headers["idempotency-key"].clone());
+            status
+        };
+        living().route("/v1/admin", any(take))
+    });
+    let client = cluster(nodes).await;
+    for _ in 0..2 {
+        client.order(&Order::TrustClock).await.unwrap();
+    }
+    let keys = keys.lock().unwrap();
+    assert!(keys[0] == keys[1] && keys[1] != keys[2], "{keys:?}");
+}

@@ -154,6 +154,10 @@ impl Service for Node {
     }
 
     async fn order(&self, order: Order) -> Result<()> {
+        self.order_once(order, &[]).await
+    }
+
+    async fn order_once(&self, order: Order, key: &[u8]) -> Result<()> {
         match order {
             Order::TrustDisk => {
                 tracing::warn!("trusting this disk on the operator's order");
@@ -164,7 +168,7 @@ impl Service for Node {
                 Ok(crate::history::erasure::erase(self, vehicle.into()).await?)
             }
             Order::Backup { name } => Ok(backup::take(self, name).await?),
-            order => Ok(steward::give_order(self, order).await?),
+            order => Ok(steward::give_order(self, order, key).await?),
         }
     }
 }

@@ -254,4 +254,10 @@ pub trait Service: Send + Sync + 'static {
     async fn status(&self) -> Result<ClusterStatus>;
 
     async fn order(&self, order: Order) -> Result<()>;
+
+    /// Likewise, but a repeat under the same key changes no node, setting or retention again,
+    /// whichever node takes it.
+    async fn order_once(&self, order: Order, _key: &[u8]) -> Result<()> {
+        self.order(order).await
+    }
 }

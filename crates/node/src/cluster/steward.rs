@@ -193,10 +193,11 @@ pub struct Command {
     version: u64,
 }
 
-pub async fn give_order(node: &Node, order: Order) -> Result<()> {
+pub async fn give_order(node: &Node, order: Order, key: &[u8]) -> Result<()> {
     let topology = &node.view()?.topology;
     let is_numbered = topology.version_in_force() >= Some(SECOND_VERSION);
-    let number = if is_numbered { encode(&node.number_order()).into() } else { Bytes::new() };
+    let number =
+        if is_numbered { encode(&node.number_order(&order, key)).into() } else { Bytes::new() };
     let removes_member =
         matches!(&order, Order::Remove { node } if topology.node_at(node).is_some());
     let mut command = Command { order, version: topology.version };

@@ -6,12 +6,15 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_service::Order;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::State;
 use super::retention::Periods;
 use crate::Node;
 use crate::cluster::topology::Topology;
+use crate::codec::encode;
 
 /// How many of the latest orders are known again.
 const RECEIPTS_MAX: usize = 1_024;
@@ -52,8 +55,12 @@ impl State {
 }
 
 impl Node {
-    /// A number that no other order has, on any node or in any run.
-    pub(crate) fn number_order(&self) -> OrderNumber {
+    /// A number that no other order has, on any node or in any run. With a client's key, which may be
+    /// empty, it is that of the client's other tries.
+    pub(crate) fn number_order(&self, order: &Order, key: &[u8]) -> OrderNumber {
+        if !key.is_empty() {
+            return xxh3_128(&encode(&(order, key)));
+        }
         u128::from(self.env.fresh_id) << 64 | u128::from(self.orders_taken.fetch_add(1, Relaxed))
     }
 }

@@ -120,3 +120,25 @@ fn drain_after_unanswered_undrain(coordinator_dies: bool) {
         assert!(replicas.iter().all(|group| !group.wanted.contains(&address(3))));
     });
 }
+
+#[test]
+fn an_order_that_its_client_repeats_through_another_node_does_not_undo_a_later_one() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let retain = async |server, seconds, key: &[u8]| {
+            cluster.node(server).unwrap().order_once(Order::Retain { seconds }, key).await.unwrap();
+            cluster.heal().await.retention_s
+        };
+        assert_eq!(retain(0, 600, b"first").await, 600);
+        assert_eq!(retain(1, 0, b"second").await, 0);
+        // Long enough for a checkpoint.
+        sleep(seconds(150.0)).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        cluster.heal().await;
+        assert_eq!(retain(2, 600, b"first").await, 0);
+        assert_eq!(retain(2, 900, b"first").await, 900);
+    });
+}
