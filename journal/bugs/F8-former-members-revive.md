@@ -35,3 +35,8 @@ messages can be the same. The second must go on by itself, and the first must no
 | No second voter may leave until a silent former voter has been removed by the operator | Sound, but one dead machine would then stop every drain and repair of its logs. |
 
 An operator can rule the case out: never start a node on an old copy of its folder. Empty the folder instead.
+
+**A second look,** by a developer (a model) who had not written the above, found the argument sound. Of the three old holders only the sleeper remembers truly, and it saw nothing. So a rule
+can only work if it acts before the move, by not letting both other voters leave without the sleeper's word, or after it, by not trusting a majority that includes a restarted disk. Those are the table's last and first rows.
+A limit on how long the sleeper has been away does not help, since a power cut can last as long. Note also that two of one log's three disks have lost their state here, one of them unnoticed.
+Without any move, that already loses what only those two had acknowledged.

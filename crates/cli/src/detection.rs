@@ -179,6 +179,12 @@ impl SettingsArgs {
         self.over(Settings::default())
     }
 
+    /// Whether the flags or their file give `linger_slices`.
+    pub fn names_lingering(&self) -> Result<bool> {
+        let file = self.settings_file.as_deref().map(read_settings_json).transpose()?;
+        Ok(self.linger_slices.is_some() || file.is_some_and(|it| it.get("linger_slices").is_some()))
+    }
+
     /// The checked settings, with `base` for those that are not given.
     pub fn over(&self, base: Settings) -> Result<Settings> {
         let base = match &self.settings_file {
@@ -211,8 +217,12 @@ impl SettingsArgs {
 }
 
 fn read_settings(path: &Path) -> Result<Settings> {
+    Ok(serde_json::from_value(read_settings_json(path)?)?)
+}
+
+fn read_settings_json(path: &Path) -> Result<serde_json::Value> {
     let json: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
-    Ok(serde_json::from_value(json.pointer("/charter/settings").unwrap_or(&json).clone())?)
+    Ok(json.pointer("/charter/settings").unwrap_or(&json).clone())
 }
 
 /// Which slices to report. A slice's number is its start in Unix time, over the slice length.

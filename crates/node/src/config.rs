@@ -24,6 +24,8 @@ pub struct NodeConfig {
     /// Nodes to ask about the cluster. If they are all empty, they found it.
     pub seeds: Vec<Address>,
     pub founding: Founding,
+    /// Whether its `linger_slices` was given, and is not merely this release's default.
+    pub names_lingering: bool,
     /// Above this, the node refuses fixes.
     pub memory_bytes_max: u64,
     /// How many vehicles it can detect in time. With more, its shards take no new ones.

@@ -65,7 +65,12 @@ pub fn run(args: Args) -> Result<()> {
         Some(args.settings.over(options.common.settings.unwrap_or_default())?);
     options.check()?;
     let data = options.own.data.clone().context("name a folder for the data with --data")?;
-    let (config, security) = (checked_config(&options)?, security(&options)?);
+    let (mut config, security) = (checked_config(&options)?, security(&options)?);
+    let file = args.config.as_deref().map(|path| config::over_file(&toml::Table::new(), path));
+    config.names_lingering = args.settings.names_lingering()?
+        || file.transpose()?.is_some_and(|it| {
+            it.get("settings").is_some_and(|it| it.get("linger_slices").is_some())
+        });
     let common = &options.common;
     let filter = common.log.as_deref().unwrap_or("info");
     process::start_logging(filter, common.log_format.unwrap_or_default())?;
@@ -111,6 +116,7 @@ fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
             shards: common.shards,
             clock_speed: common.clock_speed.unwrap_or(1),
         },
+        names_lingering: false,
         seeds,
         memory_bytes_max: common.memory_bytes(),
         vehicles_max: VEHICLES_A_CORE * common.cores(),

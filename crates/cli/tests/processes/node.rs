@@ -3,7 +3,7 @@ use std::fs::{self, File};
 use convoy_client::ConnectArgs;
 use rustix::process::Signal;
 
-use crate::support::{Running, Site, signal, status};
+use crate::support::{Running, Site, eventually, signal, status};
 
 #[test]
 fn flags_beat_variables_which_beat_the_file_and_sigterm_is_a_clean_stop() {
@@ -41,6 +41,22 @@ fn a_node_with_other_settings_refuses_to_join() {
     let flags = format!("node --radius-m 61 {} {}", site.seed_flag(), site.node_flags(1));
     site.refuse(&flags, "radius_m: 61");
     assert_eq!(status(&ConnectArgs::of_urls([&nodes[0].url])).nodes.len(), 1);
+}
+
+#[test]
+fn a_node_takes_over_the_lingering_of_0_4_unless_it_is_given_another() {
+    let site = Site::new();
+    let connect = ConnectArgs::of_urls([site.up("--nodes 1 --linger-slices 3").remove(0).url]);
+    let node = format!("node {} {}", site.seed_flag(), site.node_flags(1));
+    fs::write(site.path("8.toml"), "[settings]\nlinger_slices = 8").unwrap();
+    fs::write(site.path("8.json"), r#"{"linger_slices": 8}"#).unwrap();
+    for flag in ["--linger-slices 8", "--config 8.toml", "--settings 8.json"] {
+        site.refuse(&format!("{node} {flag}"), "linger_slices: 8");
+    }
+    let _node = Running(
+        site.command(&node).stderr(File::create(site.path("log")).unwrap()).spawn().unwrap(),
+    );
+    eventually("it joins", || status(&connect).nodes.len() == 2);
 }
 
 #[test]

@@ -56,6 +56,9 @@ impl Call for Hello {
         if restore::is_pending(node) || (node.view().is_err() && node.callers.lock().is_wanted) {
             return Err(unavailable("it is looking for its cluster"));
         }
+        if node.callers.lock().has_rival() {
+            return Err(unavailable("its cluster has given way to an older one"));
+        }
         Ok(Greeting {
             id: node.id,
             member: node.config.member(),
@@ -84,7 +87,7 @@ pub fn recall(store: &Store, config: &NodeConfig) -> anyhow::Result<Option<View>
     let Some(note) = store.note(VIEW_NOTE) else { return Ok(None) };
     let view: View = postcard::from_bytes(&note).context("the stored topology is unreadable")?;
     version::check(&view)?;
-    check_same_rules(&config.founding, &view.founding)?;
+    check_same_rules(config, &view)?;
     if let Some(known) = view.topology.nodes.get(&store.node_id()) {
         let (was, is) = (&known.address, &config.address);
         ensure!(was == is, "this folder belongs to the node at {was}, and cannot move to {is}");
@@ -96,8 +99,18 @@ pub async fn remember(node: &Node, view: &View) -> std::io::Result<()> {
     node.host.store().set_note(VIEW_NOTE, encode(view)).await
 }
 
-fn check_same_rules(ours: &Founding, theirs: &Founding) -> anyhow::Result<()> {
-    let settings = ours.settings.with_defaults_of(&theirs.settings);
+fn check_same_rules(config: &NodeConfig, view: &View) -> anyhow::Result<()> {
+    let (ours, theirs) = (&config.founding, &view.founding);
+    let mut settings = ours.settings.with_defaults_of(&theirs.settings);
+    // A lingering that was given must be one that the cluster has had. But `convoy up` writes today's
+    // defaults into the files of a cluster with the first rule.
+    let mut changes = view.topology.charter.iter().flat_map(|charter| &charter.changes);
+    if config.names_lingering
+        && theirs.settings != theirs.settings.with_first_rule()
+        && !changes.any(|change| change.settings.linger_slices == ours.settings.linger_slices)
+    {
+        settings.linger_slices = ours.settings.linger_slices;
+    }
     let ours = &Founding { settings, ..ours.clone() };
     let describe = |founding: &Founding| -> Vec<String> {
         let text = format!("{:?}", founding.settings);
@@ -214,7 +227,7 @@ async fn ask_seeds(node: &Node) -> anyhow::Result<Option<View>> {
         Ok(None) => {}
         Ok(Some(view)) => {
             version::check(view)?;
-            check_same_rules(&config.founding, &view.founding)?;
+            check_same_rules(config, view)?;
             return Ok(Some(View::clone(view)));
         }
         Err(split) => return wait(format!("waiting for the seeds: {split}")),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 use crate::clock::since_close;
 use crate::cluster::heartbeat::Heartbeat;
-use crate::cluster::topology::{CONTROL, Standing, Topology};
+use crate::cluster::topology::{CONTROL, Placement, Standing, Topology};
 use crate::history::Report;
 use crate::rpc::{Call, Result, unavailable};
 use crate::slice::layout::Layout;
@@ -55,6 +55,10 @@ impl Call for ReadStatus {
             crate::routes::relay_problem(&charter, &control.machine.state.lock().school, &nodes);
         let history = node.history.lock();
         let mut problems = problems(&nodes, &replicas);
+        // The coordinator logs that copies are in place a moment after they are.
+        if problems.is_empty() && !topology.groups.iter().all(Placement::is_settled) {
+            problems.push("copies are being placed or moved".into());
+        }
         problems.extend(relay);
         problems.extend(node.callers.lock().strays());
         if since_close(&charter, published + 1, now_ms) > ALERT_TIME_MAX {

@@ -35,6 +35,7 @@ pub struct Server {
     pub job_delay: Arc<Mutex<Duration>>,
     /// The store that its next node is given in place of the cluster's.
     pub other_store: Mutex<Option<RemoteStore>>,
+    pub lacks_store: AtomicBool,
     /// Whether the disk has been made to fail, so that the node may stop.
     doomed: Arc<AtomicBool>,
     node: Mutex<Option<(Arc<Node>, AbortOnDropHandle<()>)>>,
@@ -131,6 +132,7 @@ impl Cluster {
             disk_nearly_full: Arc::default(),
             job_delay: Arc::default(),
             other_store: Mutex::default(),
+            lacks_store: false.into(),
             node: Mutex::default(),
         };
         Self {
@@ -193,6 +195,7 @@ impl Cluster {
                 annexes: Some(self.annexes),
                 clock_speed: CLOCK_SPEED,
             },
+            names_lingering: true,
             memory_bytes_max: server.memory_bytes_max,
             vehicles_max: VEHICLES_MAX,
             silence: convoy_net::Timing::default().silence,
@@ -218,7 +221,12 @@ impl Cluster {
             fresh_id: xxhash_rust::xxh3::xxh3_64(&self.ids.fetch_add(1, Relaxed).to_le_bytes()),
             chunk_bytes: self.chunk_bytes,
             history_limits: self.history_limits,
-            remote: server.other_store.lock().clone().or(self.remote.clone()),
+            remote: server
+                .other_store
+                .lock()
+                .clone()
+                .or(self.remote.clone())
+                .filter(|_| !server.lacks_store.load(Relaxed)),
         };
         Node::start(config, env).await.unwrap()
     }

@@ -82,6 +82,13 @@ fn a_cluster_that_was_founded_unheard_stops_when_the_older_one_finds_it() {
         let problems = cluster.node(1).unwrap().status().await.unwrap().problems;
         assert!(problems.iter().any(|it| it.contains("in another cluster")), "{problems:?}");
         assert!(saves(&cluster, 1).await);
+
+        // Its only seed is the stray.
+        cluster.crash(3);
+        cluster.servers[3].disk.wipe();
+        cluster.start(3).await;
+        sleep(seconds(10.0)).await;
+        assert_eq!(*cluster.node(3).unwrap().charter().unwrap(), *cluster.charter());
     });
 }
 
@@ -290,5 +297,13 @@ fn a_restored_cluster_stops_one_that_its_emptied_seed_founds_later() {
         }
         sleep(seconds(10.0)).await;
         assert!(says(&cluster, 0, "there are two clusters") && !saves(&cluster, 0).await);
+    });
+}
+
+#[test]
+fn a_cluster_that_has_just_become_whole_can_be_backed_up() {
+    run_all(0..24, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.node(0).unwrap().order(Order::Backup { name: "first".into() }).await.unwrap();
     });
 }
