@@ -12,12 +12,15 @@ reading them (F25), and nothing noticed their absence ([F87](F87-lost-object.md)
 **Fix.** Those two fixes. Triage no longer waits for history, and the script passes. A leader lists the original's folder as soon as it leads, and the missing objects are `LOST` some seconds later.
 `trust-clock` makes the stop count, so that retention strikes them off.
 
-**What is left.** A feed without a cursor gets a 409 that says where to go on. An export in the first seconds can still break off. And in our run, whose period was 40 minutes, the list of incidents and the search gave 503,
-since files of the last hour were among the lost. We did not strike such files off by themselves: a missing object may also be an accident, and can be put back.
+**The rest.** The objects then stayed listed as lost until the restored cluster had run for as long as the original had after the backup, and exports got 409. But their absence is evidence: the original deletes only by its
+running time. So from cluster version 2 on, a leader that misses an unbroken run of inherited objects from its oldest segment on tells the coordinator (call 122). If the last of them is past its period by the clocks too,
+the coordinator makes the stop count, as `trust-clock` would, and retention strikes them off in the usual way.
 
-**Test.** `an_object_that_is_missing_or_damaged_is_lost_until_it_is_put_back` has the listing that finds an unread object, though not after a restore.
+Striking off only the missing files lost, since `retained_from` would then claim what is not there. Doing so for any missing object lost too: it may be an accident, and can be put back.
+A wrong clock alone still deletes nothing. With the oldest inherited object lost by accident as well, it could.
 
-**Cost.** None.
+**What is left.** Until the next checkpoints have moved retention on, the files are listed as lost, and a read of them is refused with 409.
 
-**Expected failure.** `tests/known-bugs/cluster/F108-restore-lists-deleted-objects.py`. Ten seconds after the restore, a whole export gets a 409 for a file that
-retention had rightly deleted. The list and the search answered in that run, which had the fix of [B1](B1-lost-file-stops-the-list.md).
+**Test.** In `simulation/compaction/lost.rs`: `a_restore_does_not_miss_what_its_originals_retention_has_deleted`, and `an_object_that_is_lost_by_accident_makes_a_restore_delete_nothing_more`.
+
+**Cost.** Such a restore also deletes whatever else the original would have by then.

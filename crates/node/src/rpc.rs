@@ -131,6 +131,8 @@ calls! {
     10 => ingest::Append,
     115 => ingest::newcomers::AskRoom,
     120 => ingest::ahead::AskBounds,
+    121 => cluster::witnesses::Testify,
+    122 => crate::history::inherited::Outlived,
     18 => cluster::holdover::AskTime,
     19 => cluster::invitations::Invite,
     20 => slice::survey::Survey,

@@ -28,3 +28,4 @@ pub mod restore;
 pub mod steward;
 pub mod topology;
 pub mod version;
+pub mod witnesses;

@@ -144,6 +144,9 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
         let trouble = failure.as_ref().or(doubts.values().next().map(|(fault, _)| fault));
         history.note_trouble(Job::RemoteCheck, trouble.map(Fault::to_string));
         join_all(losses).await;
+        if replica.state().leading {
+            super::inherited::report(node, history).await.ok();
+        }
         node.next_tick(INTERVAL).await;
     }
 }

@@ -10,6 +10,7 @@
 pub mod compaction;
 pub mod erasure;
 pub mod folder;
+pub mod inherited;
 pub mod lease;
 pub mod logs;
 mod loss;
@@ -124,6 +125,12 @@ impl State {
     fn names_in_use(&self) -> BTreeSet<String> {
         let retired = self.retired.iter().map(|(segment, _)| segment);
         self.catalog.segments.iter().chain(retired).map(Segment::file_name).collect()
+    }
+
+    /// Whether a remote segment is listed, or has lately been.
+    fn has_objects(&self) -> bool {
+        let retired = self.retired.iter().map(|(segment, _)| segment);
+        self.catalog.segments.iter().chain(retired).any(|segment| segment.remote.is_some())
     }
 
     /// Whether objects may be waiting to be deleted.

@@ -105,7 +105,7 @@ pub(super) async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> 
 }
 
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
-    let Some(store) = &node.env.remote else { return };
+    let Some(store) = &node.env.remote else { return miss_store(node, history).await };
     let mut swept: Option<Instant> = None;
     loop {
         if !replica.state().leading {
@@ -126,6 +126,16 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
         let outcome = step.await;
         history.note_trouble(Job::Remote, outcome.as_ref().err().map(ToString::to_string));
         sleep(if outcome.is_ok_and(|was_busy| was_busy) { INTERVAL / 20 } else { INTERVAL }).await;
+    }
+}
+
+/// A node without a store can neither read a log's objects nor delete them.
+async fn miss_store(node: &Node, history: &History) {
+    loop {
+        let trouble = "some history is in an object store, but this node has no history_store set";
+        let has_objects = history.state.lock().has_objects();
+        history.note_trouble(Job::Remote, has_objects.then(|| trouble.into()));
+        node.next_tick(INTERVAL).await;
     }
 }
 

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{export, files_with, found, lone_with_fixes, merged, rows, shard_leader, sum};
 use crate::cluster::Cluster;
+use crate::losses::{back_up, restart_from, says};
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -219,5 +220,59 @@ fn an_erasure_ends_without_a_lost_file_and_reaches_it_once_it_is_put_back() {
         assert_eq!(export(&cluster).await.unwrap(), all);
         sleep(seconds(200.0)).await;
         assert_eq!(files_with(&erased, &cluster, &store).await, [""; 0]);
+    });
+}
+
+/// The original runs on for half its period. With `is_stopped` it only waits, and the newest of its
+/// objects is lost by accident.
+async fn restore_later(is_stopped: bool) -> (Arc<Cluster>, ClusterStatus) {
+    let (cluster, clients, store) = found(1, 3).await;
+    cluster.node(0).unwrap().order(Order::Retain { seconds: 2_400 }).await.unwrap();
+    sleep(seconds(500.0)).await;
+    drop(clients);
+    let images = back_up(&cluster, "then").await;
+    let then = cluster.heal().await;
+    let objects: Vec<_> = store.list(None).try_collect().await.unwrap();
+    if is_stopped {
+        (0..3).for_each(|server| cluster.crash(server));
+        let newest = objects.iter().max_by_key(|object| object.last_modified).unwrap();
+        store.delete(&newest.location).await.unwrap();
+    }
+    sleep(seconds(300.0)).await;
+    restart_from(&cluster, &images).await;
+    sleep(seconds(90.0)).await;
+    (cluster, then)
+}
+
+#[test]
+fn a_restore_does_not_miss_what_its_originals_retention_has_deleted() {
+    run_all(0..1, async |_| {
+        let (cluster, _) = restore_later(false).await;
+        let status = cluster.within(seconds(5.0), "it is whole", Cluster::is_whole).await;
+        assert!(status.lost_files().is_empty(), "{:?}", status.lost_files());
+        assert!(!export(&cluster).await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn an_object_that_is_lost_by_accident_makes_a_restore_delete_nothing_more() {
+    run_all(0..1, async |_| {
+        let (cluster, then) = restore_later(true).await;
+        let status = cluster.node(0).unwrap().status().await.unwrap();
+        assert_eq!(status.lost_files().len(), 1);
+        assert!(status.fixes_retained_from < then.fixes_retained_from + 75, "{then:?} {status:?}");
+    });
+}
+
+#[test]
+fn a_node_that_lacks_its_clusters_store_says_so() {
+    run_all(0..1, async |_| {
+        let (cluster, _clients, _) = found(1, 3).await;
+        sleep(seconds(150.0)).await;
+        cluster.servers[1].lacks_store.store(true, std::sync::atomic::Ordering::Relaxed);
+        cluster.stop(1).await;
+        cluster.start(1).await;
+        sleep(seconds(10.0)).await;
+        assert!(says(&cluster, 1, "no history_store"));
     });
 }
