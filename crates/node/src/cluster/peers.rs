@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use super::lag::{Lag, Sample, stands_out};
 use crate::Node;
@@ -231,6 +231,14 @@ impl Peers {
         fellows
     }
 
+    /// One pulse that is stuck must not stand for a link that has recovered. Its wait counts until the
+    /// next is answered.
+    fn give_up_pulse(&self, address: &str) {
+        if let Some(peer) = self.known.lock().get_mut(address) {
+            (peer.round_trip, peer.asked) = (peer.round_trip(), None);
+        }
+    }
+
     fn end_pulse(&self, address: &str, answer: Option<Vitals>) {
         let mut known = self.known.lock();
         let Some(peer) = known.get_mut(address) else { return };
@@ -273,7 +281,10 @@ pub fn fellows(node: &Node) -> BTreeSet<Address> {
 
 /// It takes no detour, since it stands for the logs' messages, which take none.
 async fn pulse(node: &Arc<Node>, address: Address) {
-    let answer = node.call_by(None, &address, &Pulse, Bytes::new()).await;
+    let Ok(answer) = timeout(AGE_MAX, node.call_by(None, &address, &Pulse, Bytes::new())).await
+    else {
+        return node.peers.give_up_pulse(&address);
+    };
     if answer.is_err() {
         node.doubt(&address);
     }
