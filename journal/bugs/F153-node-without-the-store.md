@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a tester (a model), as a lead, and confirmed in the simulation.
+**Found by** a tester (a model), as a lead, and shown by another with the tester's script `operator2/no_store_is_whole.py`.
 
 **How it showed.** A node that was started without the setting had no problem in status. But exports through it failed on older history, and the logs that it led uploaded and deleted no objects.
 

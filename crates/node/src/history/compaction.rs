@@ -14,6 +14,7 @@ use convoy_formats::archive::decode_block;
 use convoy_history::{Catalog, Edit, Erasure, Filter, Policy, Rewriter, Segment, Task, plan};
 use convoy_replica::{NodeId, Replica};
 use convoy_service::{Charter, Service};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -100,7 +101,7 @@ impl Compactor<'_> {
         let mut outcome = Ok(false);
         for duty in [Duty::ListUpload, Duty::Tidy, Duty::Adopt, Duty::Erase] {
             let edit = match duty {
-                Duty::ListUpload => Ok(self.uploaded(&catalog)),
+                Duty::ListUpload => self.uploaded(&catalog).await,
                 Duty::Tidy => self.tidying(&catalog, policy).await,
                 Duty::Adopt => Ok(self.adoptable(&catalog, &charter).await.map(Edit::Adopt)),
                 Duty::Erase => self.erasing(&catalog, policy).await,
@@ -118,10 +119,28 @@ impl Compactor<'_> {
         outcome
     }
 
-    fn uploaded(&self, catalog: &Catalog) -> Option<Edit> {
-        let remote = self.history.state.lock().uploaded.take()?;
-        let place = catalog.segments.iter().position(|it| it.file_name() == remote.file_name())?;
-        Some(Edit::Replace(place..place + 1, Some(remote)))
+    /// An upload waits while some holder answers that it cannot find it, as when a store is being
+    /// turned on node by node. That holder could not read the history that has moved.
+    async fn uploaded(&self, catalog: &Catalog) -> Result<Option<Edit>> {
+        let Some(remote) = self.history.state.lock().uploaded.clone() else { return Ok(None) };
+        let (node, name) = (self.node, remote.file_name());
+        let call = &Prepare { group: self.history.group, segments: vec![remote.clone()] };
+        let misses = async |(id, address): (NodeId, String)| {
+            let answer = timeout(INTERVAL, node.call(&address, call, Bytes::new())).await;
+            matches!(answer, Ok(Ok(outcome)) if outcome != Outcome::Here).then_some(id)
+        };
+        let missing =
+            join_all(node.view()?.topology.holders(call.group).into_iter().map(misses)).await;
+        let place = catalog.segments.iter().position(|it| it.file_name() == name);
+        if place.is_some()
+            && missing.iter().any(Option::is_some)
+            && !missing.contains(&Some(node.id))
+        {
+            tracing::debug!(name, "an upload waits until every holder finds it");
+            return Ok(None);
+        }
+        self.history.state.lock().uploaded = None;
+        Ok(place.map(|place| Edit::Replace(place..place + 1, Some(remote))))
     }
 
     /// Deletes what has expired, or merges.

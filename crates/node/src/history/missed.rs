@@ -104,11 +104,32 @@ impl State {
     }
 }
 
+/// Looks for one object after a start, since the node's settings may have changed. Says if that is done.
+async fn probe(node: &Node, history: &History, replica: &Replica) -> Result<bool> {
+    let is_current = replica.state().current;
+    let newest = {
+        let state = history.state.lock();
+        if state.has_probed || !is_current {
+            return Ok(state.has_probed);
+        }
+        let is_fit =
+            |it: &&Segment| it.remote.is_some() && !state.damaged.contains(&it.file_name());
+        state.catalog.segments.iter().rfind(is_fit).filter(|_| node.env.remote.is_some()).cloned()
+    };
+    if let Some(segment) = newest
+        && !has(node, history.group, &segment).await?
+    {
+        history.suspect(segment.file_name());
+    }
+    Ok(true)
+}
+
 /// Finds out whether the objects that a read or a sweep has missed are lost, or have been put back.
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
     // By name, those that are in doubt, and when to seek them again.
     let mut doubts = BTreeMap::<String, (Fault, Instant)>::new();
     loop {
+        let probed = probe(node, history, replica).await;
         let suspects: Vec<_> = {
             let state = history.state.lock();
             doubts.retain(|name, _| state.damaged.contains(name));
@@ -140,13 +161,17 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
             }
             Result::Ok(())
         };
-        let failure = check.await.err();
-        let trouble = failure.as_ref().or(doubts.values().next().map(|(fault, _)| fault));
-        history.note_trouble(Job::RemoteCheck, trouble.map(Fault::to_string));
+        let failure = check.await.err().or(probed.clone().err());
+        // Until the upgrade is over nobody can be asked, and a problem would keep it from going on.
+        let can_ask = node.known_charter().is_ok_and(|it| it.version() >= SECOND_VERSION);
+        let doubt = doubts.values().next().filter(|_| can_ask).map(|(fault, _)| fault);
+        history.note_trouble(Job::RemoteCheck, failure.as_ref().or(doubt).map(Fault::to_string));
+        let is_starting = matches!(probed, Ok(false));
+        history.state.lock().has_probed = matches!(probed, Ok(true));
         join_all(losses).await;
         if replica.state().leading {
             super::inherited::report(node, history).await.ok();
         }
-        node.next_tick(INTERVAL).await;
+        node.next_tick(if is_starting { INTERVAL / 20 } else { INTERVAL }).await;
     }
 }

@@ -92,6 +92,8 @@ struct State {
     lost: BTreeMap<String, (Segment, Instant)>,
     /// The version of the catalog that the folder was last held against, and the bytes that it lacked.
     checked: Option<(u64, u64)>,
+    /// Whether this node has looked for one of the objects since its start.
+    has_probed: bool,
     /// A segment whose upload has been checked, and that the catalog does not have as remote yet.
     uploaded: Option<Segment>,
     /// The version of the catalog for which the object store is known to hold nothing else.
@@ -286,7 +288,13 @@ impl Histories {
     pub fn problem(&self) -> Vec<String> {
         let copies = self.copies.lock();
         let troubles = copies.values().flat_map(|it| it.state.lock().trouble.clone());
-        let trouble = troubles.min_by_key(|(job, _)| *job).map(|(_, what)| what);
+        let is_unprobed = |it: &Arc<History>| {
+            let state = it.state.lock();
+            !state.has_probed && state.has_objects()
+        };
+        let probing =
+            || copies.values().any(is_unprobed).then(|| "checking the object store".into());
+        let trouble = troubles.min_by_key(|(job, _)| *job).map(|(_, what)| what).or_else(probing);
         let mut cramped =
             BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().cramped.clone()));
         let is_refused = self.log_refused.lock().is_some_and(|at| at.elapsed() < REFUSAL_AGE_MAX);

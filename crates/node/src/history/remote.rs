@@ -133,9 +133,12 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
 async fn miss_store(node: &Node, history: &History) {
     loop {
         let trouble = "some history is in an object store, but this node has no history_store set";
-        let has_objects = history.state.lock().has_objects();
+        let (has_objects, has_probed) = {
+            let state = history.state.lock();
+            (state.has_objects(), state.has_probed)
+        };
         history.note_trouble(Job::Remote, has_objects.then(|| trouble.into()));
-        node.next_tick(INTERVAL).await;
+        node.next_tick(if has_probed { INTERVAL } else { INTERVAL / 40 }).await;
     }
 }
 

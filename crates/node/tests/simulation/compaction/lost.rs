@@ -276,3 +276,37 @@ fn a_node_that_lacks_its_clusters_store_says_so() {
         assert!(says(&cluster, 1, "no history_store"));
     });
 }
+
+#[test]
+fn a_node_that_restarts_with_the_wrong_store_is_never_whole() {
+    run_all(0..1, async |_| {
+        let (cluster, _clients, _) = found(1, 3).await;
+        sleep(seconds(150.0)).await;
+        let wrong = RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 };
+        *cluster.servers[1].other_store.lock() = Some(wrong);
+        cluster.stop(1).await;
+        cluster.start(1).await;
+        for _ in 0..500 {
+            assert!(!cluster.node(1).unwrap().health().problems.is_empty());
+            sleep(seconds(0.01)).await;
+        }
+        assert!(says(&cluster, 1, "compare their history_store"));
+    });
+}
+
+#[test]
+fn a_store_is_turned_on_node_by_node() {
+    run_all(0..1, async |_| {
+        let (cluster, _clients, store) = found(0, 3).await;
+        sleep(seconds(100.0)).await;
+        for server in 0..3 {
+            assert_eq!(sum(&cluster.heal().await, |it| it.remote_bytes), 0);
+            let remote = RemoteStore { objects: store.clone(), after_ms: 300_000 };
+            *cluster.servers[server].other_store.lock() = Some(remote);
+            cluster.stop(server).await;
+            cluster.start(server).await;
+            sleep(seconds(90.0)).await;
+        }
+        assert!(sum(&cluster.heal().await, |it| it.remote_bytes) > 0);
+    });
+}
