@@ -133,6 +133,8 @@ calls! {
     120 => ingest::ahead::AskBounds,
     121 => cluster::witnesses::Testify,
     122 => crate::history::inherited::Outlived,
+    123 => routes::overtaken::TakeTurn,
+    124 => routes::overtaken::AddInTurn,
     18 => cluster::holdover::AskTime,
     19 => cluster::invitations::Invite,
     20 => slice::survey::Survey,

@@ -21,7 +21,6 @@ use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::read::find::Wanted;
 use crate::routes::ReadPaths;
 use crate::routes::inputs::{AddInputs, ReadInputs};
-use crate::rpc::PATIENCE;
 use crate::{Node, ingest, read};
 
 #[async_trait]
@@ -133,8 +132,7 @@ impl Service for Node {
     }
 
     async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()> {
-        let body = AddInputs::body(self, &inputs).await?;
-        Ok(self.call_group(CONTROL, &AddInputs, body, PATIENCE).await?)
+        Ok(AddInputs::send(self, &inputs).await?)
     }
 
     async fn route_inputs(&self, from: Slice) -> Result<RouteInputsPage> {

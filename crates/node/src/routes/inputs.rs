@@ -19,7 +19,7 @@ use crate::control::Command;
 use crate::control::alerts::FILE_VERSION;
 use crate::control::records::Token;
 use crate::read::pages::read_file;
-use crate::rpc::{Call, Result, unavailable};
+use crate::rpc::{Call, PATIENCE, Result, unavailable};
 
 /// What one slice takes from each queue.
 const SLICE_POINTS: usize = 32_768;
@@ -152,15 +152,16 @@ impl AddInputs {
     /// The same past trips are always a repeat, but the same destination may be declared anew. So a
     /// list with destinations is followed by a token, which only a resend of this request shares, and by
     /// the newest digest before it. While that one is remembered, so is this request if it was taken.
-    pub async fn body(node: &Node, inputs: &[RouteInput]) -> Result<Bytes> {
+    pub async fn send(node: &Node, inputs: &[RouteInput]) -> Result<()> {
         let mut rest = Vec::new();
         if inputs.iter().any(|input| queue_of(input) == 0) {
             rest = encode(&node.token());
             if node.known_charter()?.version() >= SECOND_VERSION {
                 rest.extend(encode(&node.ask(CONTROL, &NewestDigest).await?));
+                return super::overtaken::declare(node, entry(&inputs, &rest)).await;
             }
         }
-        Ok(entry(&inputs, &rest))
+        node.call_group(CONTROL, &AddInputs, entry(&inputs, &rest), PATIENCE).await
     }
 }
 

@@ -11,6 +11,7 @@
 
 pub mod inputs;
 pub mod memory;
+pub mod overtaken;
 pub mod pupil;
 pub mod school;
 

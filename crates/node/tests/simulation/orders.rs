@@ -1,4 +1,4 @@
-//! Orders whose answer is lost on its way from the coordinator.
+//! Orders and destinations whose call or answer is held up between a gateway and the coordinator.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use convoy_core::{Point, RouteInput};
 use convoy_net::Handler;
 use convoy_node::Node;
 use convoy_service::{Order, Service, ServiceError};
@@ -140,5 +141,59 @@ fn an_order_that_its_client_repeats_through_another_node_does_not_undo_a_later_o
         cluster.heal().await;
         assert_eq!(retain(2, 600, b"first").await, 0);
         assert_eq!(retain(2, 900, b"first").await, 900);
+    });
+}
+
+/// A coordinator that is handed the first call about `truck` only 20 s after it came.
+struct Tardy {
+    node: Arc<Node>,
+    has_held: AtomicBool,
+}
+
+#[async_trait]
+impl Handler for Tardy {
+    async fn handle(&self, head: Bytes, body: Bytes) -> Bytes {
+        let is_it = head[0] != convoy_replica::CALL_TAG && body.windows(5).any(|it| it == b"truck");
+        if !is_it || self.has_held.swap(true, Relaxed) {
+            return self.node.handle(head, body).await;
+        }
+        let node = self.node.clone();
+        let late = async move {
+            sleep(seconds(20.0)).await;
+            node.handle(head, body).await
+        };
+        tokio::spawn(late).await.unwrap()
+    }
+
+    fn hear(&self, head: Bytes, body: Bytes) {
+        self.node.hear(head, body);
+    }
+}
+
+#[test]
+fn a_destination_that_comes_late_does_not_undo_a_later_one() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(30.0)).await;
+        let coordinator = cluster.coordinator().unwrap();
+        let tardy = Tardy { node: cluster.node(coordinator).unwrap(), has_held: false.into() };
+        cluster.net.serve(&cluster.servers[coordinator].address, Arc::new(tardy));
+        let to = |lat_e7| RouteInput::Destination {
+            vehicle: "truck".into(),
+            to: Some(Point { lat_e7, lon_e7: 1 }),
+        };
+        let node = |offset| cluster.node((coordinator + offset) % 3).unwrap();
+        node(1).add_route_inputs(vec![to(1)]).await.unwrap_err();
+        node(2).add_route_inputs(vec![to(1)]).await.unwrap();
+        node(2).add_route_inputs(vec![to(2)]).await.unwrap();
+        sleep(seconds(30.0)).await;
+        let taken = node(0).route_inputs(0).await.unwrap();
+        assert_eq!(Vec::from_iter(taken.inputs.into_iter().map(|it| it.1)), [to(1), to(2)]);
+        if let Some(next) = taken.next {
+            assert!(node(0).route_inputs(next).await.unwrap().inputs.is_empty());
+        }
+        // Those that are still awaited all get their turns.
+        let rivals = (0..9).map(async |n| node(n).add_route_inputs(vec![to(n as i32)]).await);
+        futures::future::try_join_all(rivals).await.unwrap();
     });
 }
