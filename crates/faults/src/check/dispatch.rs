@@ -10,8 +10,9 @@ use super::incidents::{Incidents, Mutes};
 use super::{PATIENCE, writes};
 use crate::http::eventually;
 use crate::promise::Promise;
-use crate::record::Recorder;
 use crate::record::desk::Known;
+use crate::record::hooks::Inbox;
+use crate::record::{Recorder, guarded};
 
 /// A node shows a write within about a second, and the last one is much older than that.
 const LIST_PATIENCE: Duration = Duration::from_secs(10);
@@ -43,11 +44,20 @@ pub async fn check(recorder: &Recorder, serving: &[usize], last: Slice) -> Resul
             desk.muted_ms.iter().any(|muted| muted.start < until_ms && from_ms < muted.end)
         },
     };
+    let is_unmuted = |story: &usize| {
+        let [lat, lon] = guarded::place(*story);
+        !desk.can_mute(lat, lon)
+    };
+    let stories: Vec<_> = recorder.guarded.lock().owed().filter(is_unmuted).collect();
+    let check_inbox = |inbox: Inbox| {
+        incidents.check_inbox(&inbox, &mutes)?;
+        stories.iter().try_for_each(|story| guarded::check(&inbox, *story))
+    };
     let (endpoints, started) = (recorder.inboxes.lock().len(), Instant::now());
     for number in 0..endpoints {
         let inbox = || recorder.inboxes.lock()[number].clone();
         let patience = PATIENCE.saturating_sub(started.elapsed());
-        let delivered = eventually(patience, || async { incidents.check_inbox(&inbox(), &mutes) });
+        let delivered = eventually(patience, || async { check_inbox(inbox()) });
         judge(Promise::Delivered, inbox().endpoint.name, delivered.await);
     }
 
@@ -55,6 +65,7 @@ pub async fn check(recorder: &Recorder, serving: &[usize], last: Slice) -> Resul
     let messages = || inboxes.iter().flat_map(|inbox| inbox.messages.values());
     figures.episodes = incidents.episodes();
     figures.convoys = convoys.len();
+    figures.guarded = stories.len();
     figures.messages_aside = inboxes.iter().map(|inbox| inbox.asides.len()).sum();
     figures.messages = messages().count();
     figures.messages_released = messages().filter(|data| data.get("released").is_some()).count();

@@ -85,13 +85,15 @@ impl fmt::Display for Verdict {
             events,
             episodes,
             convoys,
+            guarded,
             messages,
             messages_released,
             messages_repeated,
             ..
         } = self.figures;
         write!(out, "{}: {exported} fixes, {events} events ", self.word())?;
-        write!(out, "({episodes} episodes, {convoys} scripted convoys), {}", self.figures)?;
+        write!(out, "({episodes} episodes, {convoys} scripted convoys, ")?;
+        write!(out, "{guarded} scripted silences and gatherings), {}", self.figures)?;
         write!(out, "\n  {messages} webhook messages ({messages_released} released), ")?;
         write!(out, "{messages_repeated} repeats; writes {:?}, ", self.figures.writes_kept)?;
         write!(out, "answered {:?}", self.figures.write_answers)?;

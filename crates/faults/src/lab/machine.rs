@@ -12,7 +12,7 @@ use tokio::process::{Child, Command};
 
 use super::disk::{self, SmallDisk};
 use super::shim::{self, Control, Knob};
-use super::{KEYS, Shape, Site};
+use super::{KEYS, Shape, Site, names};
 
 /// A node takes this many ports, from its first: HTTP, advertised, and behind the proxy.
 pub const PORTS: u16 = 3;
@@ -64,7 +64,7 @@ impl Machine {
                 .arg(folder.with_file_name(KEYS).join("hosts").join(ip.to_string()));
         }
         if shape.can_lose_power {
-            command.env("FAULTS_UNDO", folder.join("undo"));
+            command.env("FAULTS_UNDO", folder.join("undo")).env("FAULTS_DATA", &data);
         }
         command.stderr(File::options().create(true).append(true).open(folder.join("log"))?);
         let child = None;
@@ -128,13 +128,16 @@ impl Machine {
         self.reap().await.map(drop)
     }
 
-    /// Returns how many writes were lost.
+    /// Returns how many writes and changes to folders were lost.
     pub fn lose_unsynced(&self, dice: &mut impl Rng) -> Result<usize> {
-        let lose = |file: PathBuf| shim::lose_unsynced(&file, &self.folder.join("undo"), dice);
-        disk::files(&self.data)?.into_iter().map(lose).sum()
+        let undo = self.folder.join("undo");
+        let changes = names::lose_unsynced(&self.data, &undo, dice)?;
+        let lose = |file: PathBuf| shim::lose_unsynced(&file, &undo, dice);
+        Ok(changes + disk::files(&self.data)?.into_iter().map(lose).sum::<Result<usize>>()?)
     }
 
     pub fn wipe(&self) -> Result<()> {
+        names::forget(&self.folder.join("undo"))?;
         Ok(fs::remove_dir_all(&self.data)?)
     }
 

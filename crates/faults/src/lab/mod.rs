@@ -7,6 +7,7 @@ pub mod disk;
 pub mod fault;
 mod links;
 pub mod machine;
+mod names;
 mod proxy;
 pub mod shim;
 pub mod slowness;

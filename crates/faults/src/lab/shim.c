@@ -2,6 +2,7 @@
  * power. shim.rs is the other half, and describes the control file and the undo logs. */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -10,6 +11,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -25,6 +27,62 @@ static const char *undo_folder, *source_ip;
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
 /* Keeps each write next to its undo record. */
 static pthread_mutex_t undo_lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t names_lock = PTHREAD_MUTEX_INITIALIZER;
+
+enum { KEY_BYTES = 64, PATH_BYTES = 4096 };
+
+static int describe(int folder, const char *name, struct statx *file) {
+    int flags = AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW;
+    return statx(folder, name, flags, STATX_BASIC_STATS | STATX_BTIME, file) == 0;
+}
+
+static void key_of(const struct statx *file, char key[KEY_BYTES]) {
+    snprintf(key, KEY_BYTES, "%llu-%u", (unsigned long long)file->stx_ino,
+             file->stx_mask & STATX_BTIME ? file->stx_btime.tv_nsec : 0);
+}
+
+/* Brings a folder's synced names up to date. New names come first, as a kill may cut this short. */
+static void keep_names(int folder, int whole_tree) {
+    struct statx file, kept_file;
+    char key[KEY_BYTES], path[PATH_BYTES], draft[PATH_BYTES];
+    if (!describe(folder, "", &file)) abort();
+    key_of(&file, key);
+    snprintf(path, sizeof path, "%s/names/%s", undo_folder, key);
+    snprintf(draft, sizeof draft, "%s/draft", undo_folder);
+    mkdir(path, 0700);
+    DIR *kept = opendir(path), *live = fdopendir(openat(folder, ".", O_RDONLY | O_DIRECTORY));
+    if (!kept || !live) abort();
+    for (struct dirent *entry; (entry = readdir(live));) {
+        const char *name = entry->d_name;
+        if (!strcmp(name, ".") || !strcmp(name, "..") || !describe(folder, name, &file)) continue;
+        if (describe(dirfd(kept), name, &kept_file) && kept_file.stx_ino == file.stx_ino) continue;
+        key_of(&file, key);
+        unlink(draft);
+        int is_folder = S_ISDIR(file.stx_mode);
+        if ((is_folder ? symlink(key, draft) : linkat(folder, name, AT_FDCWD, draft, 0)) == 0)
+            renameat(AT_FDCWD, draft, dirfd(kept), name);
+        if (is_folder && whole_tree) {
+            int inner = openat(folder, name, O_RDONLY | O_DIRECTORY);
+            keep_names(inner, whole_tree);
+            close(inner);
+        }
+    }
+    for (struct dirent *entry; (entry = readdir(kept));)
+        if (!describe(folder, entry->d_name, &file)) unlinkat(dirfd(kept), entry->d_name, 0);
+    closedir(live);
+    closedir(kept);
+}
+
+/* What the disk holds at the first start after a power loss, or after it was put in, is synced. */
+static void keep_first_names(void) {
+    char path[PATH_BYTES];
+    snprintf(path, sizeof path, "%s/names", undo_folder);
+    if (mkdir(path, 0700) != 0) return;
+    int data = open(getenv("FAULTS_DATA"), O_RDONLY | O_DIRECTORY);
+    if (data < 0) return;
+    keep_names(data, 1);
+    close(data);
+}
 
 __attribute__((constructor)) static void start(void) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -35,6 +93,7 @@ __attribute__((constructor)) static void start(void) {
     knobs = mapped;
     undo_folder = getenv("FAULTS_UNDO");
     source_ip = getenv("FAULTS_SOURCE_IP");
+    if (undo_folder) keep_first_names();
 }
 
 static int64_t knob(int which) { return knobs ? knobs[which] : 0; }
@@ -58,15 +117,13 @@ int connect(int fd, const struct sockaddr *to, socklen_t size) {
 }
 
 static int is_data(int fd, struct statx *file) {
-    return fd > STDERR_FILENO &&
-           statx(fd, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, file) == 0 &&
-           S_ISREG(file->stx_mode);
+    return fd > STDERR_FILENO && describe(fd, "", file) && S_ISREG(file->stx_mode);
 }
 
 static int open_undo(const struct statx *file) {
-    char path[4096];
-    snprintf(path, sizeof path, "%s/%llu-%u", undo_folder, (unsigned long long)file->stx_ino,
-             file->stx_mask & STATX_BTIME ? file->stx_btime.tv_nsec : 0);
+    char key[KEY_BYTES], path[PATH_BYTES];
+    key_of(file, key);
+    snprintf(path, sizeof path, "%s/%s", undo_folder, key);
     int undo = open(path, O_WRONLY | O_APPEND | O_CREAT, 0600);
     if (undo < 0) abort();
     return undo;
@@ -136,6 +193,10 @@ static int sync_file(long call, int fd) {
     if (undo >= 0) {
         if (result == 0) append_undo(undo, -1, covered, 0, NULL);
         close(undo);
+    } else if (undo_folder && result == 0 && describe(fd, "", &file) && S_ISDIR(file.stx_mode)) {
+        pthread_mutex_lock(&names_lock);
+        keep_names(fd, 0);
+        pthread_mutex_unlock(&names_lock);
     }
     return result;
 }

@@ -4,8 +4,8 @@
 //!
 //! For power loss, the shim keeps an undo log for each data file, named by its inode and birth.
 //! A record is an offset, the file's size and a count, and then that many overwritten bytes. Offset
-//! -1 marks an fsync, and its size is how much of the log that covers. Creating, renaming and
-//! truncating count as durable at once, so a missing fsync of a folder goes unnoticed.
+//! -1 marks an fsync, and its size is how much of the log that covers. Truncating counts as
+//! durable at once. The synced names in each folder are the job of [`super::names`].
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -49,6 +49,12 @@ impl Control {
     }
 }
 
+/// The shim's name for a file or folder. An inode's number alone is soon used again.
+pub fn key_of(metadata: &fs::Metadata) -> Result<String> {
+    let birth = metadata.created().unwrap_or(UNIX_EPOCH).duration_since(UNIX_EPOCH)?;
+    Ok(format!("{}-{}", metadata.ino(), birth.subsec_nanos()))
+}
+
 struct Overwrite<'a> {
     offset: u64,
     old_size: u64,
@@ -59,8 +65,7 @@ struct Overwrite<'a> {
 pub fn lose_unsynced(path: &Path, undo_folder: &Path, dice: &mut impl Rng) -> Result<usize> {
     let file = File::options().write(true).open(path)?;
     let metadata = file.metadata()?;
-    let birth = metadata.created().unwrap_or(UNIX_EPOCH).duration_since(UNIX_EPOCH)?;
-    let log_path = undo_folder.join(format!("{}-{}", metadata.ino(), birth.subsec_nanos()));
+    let log_path = undo_folder.join(key_of(&metadata)?);
     if !log_path.exists() {
         return Ok(0);
     }

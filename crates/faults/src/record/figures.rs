@@ -45,6 +45,7 @@ pub struct Figures {
     pub episodes: usize,
     /// The scripted convoys that were judged.
     pub convoys: usize,
+    pub guarded: usize,
     /// The dispatcher's requests, by HTTP status.
     pub write_answers: BTreeMap<u16, u64>,
     pub writes_kept: BTreeMap<Kind, u64>,

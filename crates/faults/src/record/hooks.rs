@@ -23,7 +23,7 @@ use crate::promise::Promise;
 
 const KEY: &[u8] = b"a key that only fault tests use.";
 const FLAKY_FAILS_EVERY: u64 = 40;
-const ALERTS: &[&str] = &["convoy", "route", "pace"];
+const ALERTS: &[&str] = &["convoy", "route", "pace", "silent"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Temper {
@@ -68,7 +68,7 @@ const ENDPOINTS: [Endpoint; 4] = [
 /// One message at a time cannot keep up with all the events of a large fleet.
 const EVERYTHING: Endpoint = Endpoint {
     name: "everything",
-    kinds: &["convoy", "stationary", "crowd", "route", "pace"],
+    kinds: &["convoy", "stationary", "crowd", "route", "pace", "silent"],
     every_change: true,
     ..STEADY
 };

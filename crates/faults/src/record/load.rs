@@ -15,7 +15,7 @@ use tokio_util::task::TaskTracker;
 use super::carrier::Carrier;
 use super::probes::Probes;
 use super::row::Row;
-use super::{Recorder, convoys, desk, trips};
+use super::{Recorder, convoys, desk, guarded, trips};
 
 /// Reports that arrive within this much real time share a request.
 const TICK_MS: Millis = 20;
@@ -57,6 +57,7 @@ impl Load {
                 drive(&recorder, seconds, probes, carrier, formats, &stopped, &under_way),
                 trips::drive(&recorder, &stopped, &under_way),
                 convoys::drive(&recorder, &stopped, &under_way),
+                guarded::drive(&recorder, &stopped, &under_way),
                 desk::work(&recorder, &stopped, &under_way),
             );
             under_way.close();

@@ -9,6 +9,7 @@ pub mod convoys;
 pub mod desk;
 pub mod feed;
 pub mod figures;
+pub mod guarded;
 pub mod hooks;
 pub mod ledger;
 pub mod load;
@@ -33,6 +34,7 @@ use self::convoys::Driven;
 use self::desk::Desk;
 use self::feed::{Feed, Style};
 use self::figures::Figures;
+use self::guarded::Stories;
 use self::hooks::Inbox;
 use self::ledger::Ledger;
 use crate::clock::{Clock, real_now_ms};
@@ -60,6 +62,7 @@ pub struct Recorder {
     pub ledger: Mutex<Ledger>,
     pub desk: Mutex<Desk>,
     pub convoys: Mutex<Driven>,
+    pub guarded: Mutex<Stories>,
     pub inboxes: Mutex<Vec<Inbox>>,
     pub faults_are_over: AtomicBool,
     /// Cancel it to end every client.
@@ -88,6 +91,7 @@ impl Recorder {
             cluster: charter.cluster,
             desk: Mutex::default(),
             convoys: Mutex::default(),
+            guarded: Mutex::default(),
             inboxes: Mutex::default(),
             faults_are_over: false.into(),
             ended: CancellationToken::new(),
@@ -106,11 +110,12 @@ impl Recorder {
         Ok(recorder)
     }
 
-    /// Seeds the scripted trips' history, and subscribes webhooks that the nodes reach at `host`.
+    /// Seeds the scripted trips' history, tags the watched vehicles, and subscribes webhooks that the nodes reach at `host`.
     pub async fn prepare(self: &Arc<Self>, host: &str, is_small_fleet: bool) -> Result<()> {
         for trips in trips::history().chunks(TRIPS_A_REQUEST) {
             self.nodes.insist(reqwest::Method::POST, "/v1/history", &trips.into()).await?;
         }
+        self.nodes.insist(reqwest::Method::POST, "/v1/tags", &guarded::tags()).await?;
         hooks::subscribe(self, host, is_small_fleet).await
     }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Recorder;
 use super::answer::{self, Exchange, Raw, Said};
-use super::ledger::{Fate, SENT_IN_TIME};
+use super::ledger::{Fate, SAVED, SENT_IN_TIME};
 use super::row::{self, Row};
 use crate::clock::real_now_ms;
 use crate::promise::{Promise, STALL_MS_MAX};
@@ -31,8 +31,8 @@ const AVOID_MS: i64 = 1_000;
 type Outcomes = Vec<(usize, Said, Fate)>;
 
 impl Recorder {
-    /// Sends rows until each has a final status.
-    pub async fn deliver(&self, rows: Vec<Row>, format: BodyFormat) {
+    /// Sends rows until each has a final status. Returns whether all were saved.
+    pub async fn deliver(&self, rows: Vec<Row>, format: BodyFormat) -> bool {
         let (started, started_real_ms) = (Instant::now(), real_now_ms());
         let mut fates = self.first_fates(&rows);
         let mut open = vec![true; rows.len()];
@@ -72,6 +72,7 @@ impl Recorder {
             outcomes.into_iter().for_each(|(index, _, fate)| fates[index] |= fate);
         }
         self.enter(&rows, &fates);
+        fates.iter().all(|fate| fate & SAVED != 0)
     }
 
     /// Sends rows once, and returns how many were saved.
