@@ -3,15 +3,18 @@
 //! A shard's leader logs how far its fixes may go, and stays short of what an export still needs.
 //! Every holder is told, since any may lead next. One that was down or cut off has not heard, so a
 //! new leader first waits for the leases to be renewed. A disk that is nearly full waits for no export.
+//!
+//! So a lease can be missed. An export then fails, since the holders say how far their fixes have expired.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
 use convoy_replica::Replica;
-use convoy_service::SECOND_VERSION;
+use convoy_service::{SECOND_VERSION, ServiceError};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -38,14 +41,17 @@ pub struct Lease {
 }
 
 impl Call for Lease {
-    type Reply = ();
+    /// Fixes from before this instant may be gone.
+    type Reply = Millis;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Millis> {
         let history = node.histories.of(group_of(self.shard))?;
-        let leases = &mut history.state.lock().leases;
-        leases.retain(|export, (_, until)| *export != self.export && *until > Instant::now());
-        leases.extend(self.from_ms.map(|from_ms| (self.export, (from_ms, Instant::now() + GRACE))));
-        Ok(())
+        {
+            let (leases, now) = (&mut history.state.lock().leases, Instant::now());
+            leases.retain(|export, (_, until)| *export != self.export && *until > now);
+            leases.extend(self.from_ms.map(|from_ms| (self.export, (from_ms, now + GRACE))));
+        }
+        Ok(node.shard_copy(self.shard)?.machine.peek(|state| state.archive.expired_ms()).await)
     }
 }
 
@@ -81,16 +87,48 @@ impl History {
     }
 }
 
-/// Keeps the shards' fixes from an instant on, until the guard is dropped.
-pub async fn take(node: Arc<Node>, shards: Range<usize>, from_ms: Millis) -> DropGuard {
+/// An export's leases, which end when it is dropped.
+pub struct Leases {
+    expired_ms: Arc<AtomicI64>,
+    _guard: DropGuard,
+}
+
+impl Leases {
+    /// The latest instant before which some holder has said that fixes may be gone.
+    pub fn expired_ms(&self) -> Millis {
+        self.expired_ms.load(Relaxed)
+    }
+}
+
+fn are_known(node: &Node) -> bool {
+    node.known_charter().is_ok_and(|charter| charter.version() >= SECOND_VERSION)
+}
+
+/// Fails if retention may have deleted some of what an export was to have.
+pub fn require_kept(node: &Node, kept: &Range<Millis>, expired_ms: Millis) -> Result<()> {
+    let charter = node.known_charter()?;
+    let from_ms = kept.start.max(charter.settings.start_of(charter.first_slice));
+    if are_known(node) && from_ms < expired_ms.min(kept.end) {
+        let cause = "retention has deleted fixes since this export began. Export again";
+        return Err(ServiceError::Rejected(cause.into()).into());
+    }
+    Ok(())
+}
+
+/// Keeps the shards' fixes from an instant on.
+pub async fn take(node: Arc<Node>, shards: Range<usize>, from_ms: Millis) -> Leases {
     let (ended, export, spawner) = (CancellationToken::new(), node.token(), node.clone());
-    let guard = ended.clone().drop_guard();
+    let expired_ms = Arc::new(AtomicI64::new(Millis::MIN));
+    let leases = Leases { expired_ms: expired_ms.clone(), _guard: ended.clone().drop_guard() };
     let tell = move |from_ms| {
-        let (node, shards) = (node.clone(), shards.clone());
+        let (node, shards, expired_ms) = (node.clone(), shards.clone(), expired_ms.clone());
         async move {
-            if node.known_charter().is_ok_and(|charter| charter.version() >= SECOND_VERSION) {
+            if are_known(&node) {
                 let calls = Vec::from_iter(shards.map(|shard| Lease { shard, export, from_ms }));
-                join_all(calls.iter().map(|it| tell_holders(&node, group_of(it.shard), it))).await;
+                let told = calls.iter().map(|it| tell_holders(&node, group_of(it.shard), it));
+                for said_ms in join_all(told).await.concat() {
+                    expired_ms.fetch_max(said_ms, Relaxed);
+                }
             }
         }
     };
@@ -101,5 +139,5 @@ pub async fn take(node: Arc<Node>, shards: Range<usize>, from_ms: Millis) -> Dro
         }
         tell(None).await;
     });
-    guard
+    leases
 }

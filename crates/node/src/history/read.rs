@@ -101,10 +101,14 @@ pub async fn hold(node: Arc<Node>, group: GroupId, mut names: Vec<String>) {
 }
 
 /// For a call that can do without any holder.
-pub(super) async fn tell_holders(node: &Node, group: GroupId, call: &impl Tagged) {
+pub(super) async fn tell_holders<C: Tagged>(
+    node: &Node,
+    group: GroupId,
+    call: &C,
+) -> Vec<C::Reply> {
     let holders = holders(node, group).unwrap_or_default();
-    let calls = holders.iter().map(|holder| node.call(holder, call, Bytes::new()));
-    timeout(HEAD_START, join_all(calls)).await.ok();
+    let calls = holders.iter().map(|it| timeout(HEAD_START, node.call(it, call, Bytes::new())));
+    join_all(calls).await.into_iter().flatten().flatten().collect()
 }
 
 /// Asks the holders in turn until one has what is wanted, which is `None` if all say that they do

@@ -25,8 +25,9 @@ use crate::Node;
 use crate::cluster::hosting::require_current;
 use crate::cluster::losses;
 use crate::cluster::topology::group_of;
+use crate::history::History;
+use crate::history::lease::{self, Leases};
 use crate::history::read::{Reader, first_to_have, hold, runs};
-use crate::history::{History, lease};
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::State;
 use crate::shard::archive::file_name;
@@ -154,9 +155,11 @@ impl Call for ListArchive {
         crate::ingest::leader::settle_until(node, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
         let look = copy.machine.peek(|state| {
-            (query.sources(state, &history), state.archive.unfiled_in(&query.window).cloned())
+            let (sources, archive) = (query.sources(state, &history), &state.archive);
+            (sources, archive.unfiled_in(&query.window).cloned(), archive.expired_ms())
         });
-        let ((sources, erasures), unfiled) = look.await;
+        let ((sources, erasures), unfiled, expired_ms) = look.await;
+        lease::require_kept(node, &query.window, expired_ms)?;
         let encode = move || unfiled.map_or(Ok(Vec::new()), |it| query.pick(it.encode().into()));
         Ok(Listing { sources, erasures, unfiled: node.env.background.run(encode).await? })
     }
@@ -199,11 +202,13 @@ pub async fn stream(
         let log = node.view()?.topology.name(group_of(shards.start));
         losses::require_none_in(&status, &kept, vehicle.as_ref().map(|_| &*log))?;
     }
-    let lease = lease::take(node.clone(), shards.clone(), kept.start).await;
-    let (is_heavy, courteous) = (vehicle.is_none(), node.clone());
+    let leases = Arc::new(lease::take(node.clone(), shards.clone(), kept.start).await);
+    kept.start = kept.start.max(leases.expired_ms());
+    let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
     let list = move |shard| {
         let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
-        ahead(read_shard(node.clone(), Query { shard, window, vehicles }, kept.clone()))
+        let query = Query { shard, window, vehicles };
+        ahead(read_shard(node.clone(), query, kept.clone(), leases.clone()))
     };
     let reads = stream::iter(shards).then(list).try_flatten();
     let batches = reads.map_ok(ahead).try_buffered(in_flight);
@@ -233,11 +238,14 @@ async fn read_shard(
     node: Arc<Node>,
     query: Query,
     kept: Range<Millis>,
+    leases: Arc<Leases>,
 ) -> Result<Reads<ReceivedBatch>> {
     let (group, list) =
-        (group_of(query.shard), ListArchive(Query { window: kept, ..query.clone() }));
+        (group_of(query.shard), ListArchive(Query { window: kept.clone(), ..query.clone() }));
     let Listing { sources, erasures, unfiled } =
         node.call_group(group, &list, Bytes::new(), PATIENCE).await?;
+    // A leader that has restarted no longer knows what it let expire.
+    lease::require_kept(&node, &kept, leases.expired_ms())?;
     let name = |source: &Source| match source {
         Source::History(segment) => segment.name.clone(),
         Source::Recent(number) => file_name(*number),

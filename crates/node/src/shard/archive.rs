@@ -24,6 +24,9 @@ pub struct Archive {
     /// What the last checkpoint since the start was told to keep.
     #[serde(skip)]
     keep_from_ms: Option<Millis>,
+    /// The latest that any of them was told. Fixes from before it may be gone.
+    #[serde(skip)]
+    expired_ms: Option<Millis>,
 }
 
 pub fn file_name(number: u64) -> String {
@@ -74,6 +77,10 @@ impl Archive {
         self.keep_from_ms.unwrap_or(Millis::MIN)
     }
 
+    pub fn expired_ms(&self) -> Millis {
+        self.expired_ms.unwrap_or(Millis::MIN)
+    }
+
     pub fn span_of(&self, name: &str) -> Option<Span> {
         (self.first..)
             .zip(&self.files)
@@ -103,6 +110,7 @@ impl Archive {
     /// Strikes off the files whose fixes were all received before an instant, and names them.
     pub fn expire(&mut self, before_ms: Millis) -> Vec<String> {
         self.keep_from_ms = Some(before_ms);
+        self.expired_ms = self.expired_ms.max(Some(before_ms));
         let count = self.files.iter().take_while(|(_, last_ms)| *last_ms < before_ms).count();
         self.files.drain(..count);
         let expired = self.first..self.first + count as u64;

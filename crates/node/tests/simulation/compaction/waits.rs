@@ -145,6 +145,32 @@ fn retention_waits_for_an_export_that_is_under_way_and_no_longer() {
 }
 
 #[test]
+fn an_export_whose_leases_have_lapsed_fails_instead_of_ending_short() {
+    run_all(0..2, async |seed| {
+        let (cluster, clients, _) = found(seed, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        let leader = super::shard_leader(&cluster).await;
+        let (exporter, other) = ((leader + 1) % 3, (leader + 2) % 3);
+        let unread = cluster.node(exporter).unwrap().export(0, TIME_END_MS).await.unwrap();
+        let order = Order::RetainFixes { seconds: 600 };
+        cluster.node(other).unwrap().order(order).await.unwrap();
+        cluster.net.isolate(&cluster.servers[exporter].address);
+        sleep(seconds(300.0)).await;
+        cluster.net.heal();
+        cluster.heal().await;
+        if seed == 1 {
+            cluster.stop(leader).await;
+            cluster.start(leader).await;
+            sleep(seconds(20.0)).await;
+        }
+        let answer = rows(unread).await.map(|rows| rows.len());
+        assert!(matches!(answer, Err(ServiceError::Rejected(_))), "{answer:?}");
+        assert_eq!(export(&cluster).await.unwrap(), []);
+    });
+}
+
+#[test]
 fn an_export_holds_retention_back_through_restarts_of_a_shards_leader() {
     run_all(0..1, async |seed| {
         let (cluster, clients, _) = found(seed, 3).await;
