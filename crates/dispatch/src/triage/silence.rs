@@ -13,6 +13,10 @@ use crate::board::incident::{IncidentId, Subject};
 
 /// A vehicle that was slower than this may have parked and switched its tracker off.
 const MOVING_KMH_MIN: f64 = 15.0;
+/// Its speed is that over about this long before its last fix, so a stop or a start shows at once.
+const LEG_MS: Millis = 10_000;
+/// A shorter leg may be noise, and counts only if the vehicle was driving before it too.
+const LEG_M_MIN: f64 = 75.0;
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
@@ -38,8 +42,25 @@ impl Watch {
         self.fixes.last().map(|fix| fix.time_ms)
     }
 
+    /// Its last fixes, as far back as its speed is taken.
+    fn leg(&self) -> &[Fix] {
+        let is_before = |fix: &Fix| Some(fix.time_ms + LEG_MS) <= self.last_ms();
+        &self.fixes[self.fixes.partition_point(is_before).saturating_sub(1)..]
+    }
+
     fn was_moving(&self) -> bool {
-        Course::of(&self.fixes, Millis::MAX).is_some_and(|it| it.speed_kmh() >= MOVING_KMH_MIN)
+        let [from, .., last] = self.leg() else { return false };
+        let [east_m, north_m] = from.point.offset_m(last.point);
+        let (leg_m, leg_ms) = (east_m.hypot(north_m), (last.time_ms - from.time_ms).max(LEG_MS));
+        let is_driving = |course: Course| course.speed_kmh() >= MOVING_KMH_MIN;
+        leg_m * 3_600.0 / leg_ms as f64 >= MOVING_KMH_MIN
+            && (leg_m >= LEG_M_MIN || Course::of(&self.fixes, Millis::MAX).is_some_and(is_driving))
+    }
+
+    /// Whether it has reported enough since an instant to tell if it drives. A lone fix that gets
+    /// past a jammer would otherwise end one silence, and begin no other.
+    fn is_back_since(&self, time_ms: Millis) -> bool {
+        self.last_ms() > Some(time_ms) && (spans_a_leg(&self.fixes) || self.was_moving())
     }
 
     /// Takes all its fixes of a span that begins at `from_ms` and is complete up to `read_ms`.
@@ -47,7 +68,7 @@ impl Watch {
         let before_ms = self.last_ms();
         if from_ms <= self.read_ms {
             self.read_ms = self.read_ms.max(read_ms);
-        } else if Course::of(fixes, Millis::MAX).is_some() {
+        } else if spans_a_leg(fixes) {
             // They give the speed by themselves, so what was missed before them does not matter.
             (self.fixes, self.read_ms) = (Vec::new(), read_ms);
         }
@@ -85,6 +106,10 @@ pub struct Lookout {
     unjudged_ms: Millis,
     /// Until when vehicles get to report again, after a break in which no slice was looked at.
     grace_ms: Option<Millis>,
+}
+
+fn spans_a_leg(fixes: &[Fix]) -> bool {
+    matches!(fixes, [first, .., last] if last.time_ms - first.time_ms >= LEG_MS)
 }
 
 /// Fixes that are further apart than this had a silence between them, and give no speed.
@@ -176,7 +201,7 @@ impl Lookout {
                     && (watch.last_ms() >= Some(overdue_ms) || found.len() >= OUTAGE_RAISED_MAX);
                 watch.is_judged = !watch.is_held;
                 if watch.is_judged {
-                    found.push(first_assessment(settings, slice, vehicle, &watch.fixes));
+                    found.push(first_assessment(settings, slice, vehicle, watch.leg()));
                 }
             }
         }
@@ -192,7 +217,7 @@ impl Lookout {
         silence: &Silence,
     ) -> Option<SilenceEnd> {
         let Some(watch) = self.watches.get(&id.vehicle) else { return Some(SilenceEnd::Unwatched) };
-        if watch.last_ms() > Some(silence.last_fix_ms) {
+        if watch.is_back_since(silence.last_fix_ms) {
             return Some(SilenceEnd::Reported);
         }
         ((slice - id.born) * settings.slice_ms >= OPEN_MS_MAX).then_some(SilenceEnd::TimedOut)
@@ -319,6 +344,37 @@ mod tests {
     #[test]
     fn only_a_vehicle_that_was_moving_is_missed() {
         assert_eq!(found(Settings::default(), &[20.0, 0.5], 0..0), [(16, "silent-16-v0".into())]);
+    }
+
+    /// A watch that has taken fixes at these seconds, each so many metres east.
+    fn watch(seconds: impl IntoIterator<Item = i64>, east_m: impl Fn(f64) -> f64) -> Watch {
+        let point = |second| Point::from_degrees(0.0, east_m(second as f64) / 111_195.0);
+        let fixes = Vec::from_iter(seconds.into_iter().map(|it| Fix::new(it * 1_000, point(it))));
+        let mut watch = Watch { fixes: Vec::new(), read_ms: 0, is_judged: false, is_held: false };
+        watch.take(&Settings::default(), &fixes, 0, Millis::MAX);
+        watch
+    }
+
+    #[test]
+    fn the_last_fixes_say_whether_a_vehicle_was_driving() {
+        let parks = |second: f64| 20.0 * second.min(100.0);
+        let leaves = |second: f64| 12.0 * (second - 100.0).max(0.0);
+        for every in [1, 5, 10, 25] {
+            let seconds = || (0..=100 + every.max(10)).step_by(every as usize);
+            assert!(!watch(seconds(), parks).was_moving(), "{every}");
+            assert!(watch(seconds(), leaves).was_moving(), "{every}");
+            assert!(watch(seconds(), |second| 5.0 * second).was_moving(), "{every}");
+        }
+        assert!(!watch(0..=100, |second| if second < 100.0 { 0.0 } else { 60.0 }).was_moving());
+    }
+
+    #[test]
+    fn a_lone_fix_does_not_end_a_silence() {
+        let is_back = |later: &[i64], speed: f64| {
+            watch([0, 10].iter().chain(later).copied(), |it| speed * it).is_back_since(10_000)
+        };
+        assert!(!is_back(&[400], 20.0) && !is_back(&[400, 401], 20.0));
+        assert!(is_back(&[400, 405], 20.0) && is_back(&[400, 410], 0.0) && is_back(&[90], 20.0));
     }
 
     #[test]
