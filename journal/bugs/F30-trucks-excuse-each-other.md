@@ -1,6 +1,6 @@
 # F30: three trucks that were hijacked together excused each other
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), writing a customer's stories, with the script `customer/three-trucks-held-up.py`.
 
@@ -10,12 +10,10 @@ State: partly fixed
 learned at its alert, so ten seconds later two halts were a precedent for the third.
 
 **Fix.** A lead of three excuses only once a witness has been reported for that trouble on that stretch. Without a report it takes five, which are a convoy to the group alerts. A halt counts as reported, and is
-learned, two minutes after its alert or when it ends. No jam excuses a halt of a vehicle that is reported for its route.
+learned, when it ends. At first two minutes after its alert were enough, which left [F140](F140-hijacked-a-minute-apart.md). No jam excuses a halt of a vehicle that is reported for its route.
 
 **Tests.** `three_or_four_trucks_that_are_stopped_together_are_each_reported` and the test after it, in `routes/tests/routes/crowds.rs`. The tests there that allow three alerts for a jam of forty are unchanged.
 
 **Cost.** A real jam that catches only three or four vehicles now raises alerts. The input cannot tell it from a hold-up.
 
-**What remains.** Of a column that takes a detour or crawls, one is reported, and may excuse the others until they halt. That is what a closure looks like.
-
-**What remains** is [F140](F140-hijacked-a-minute-apart.md).
+**What the input cannot tell.** Of a column that takes a detour or crawls, one is reported, and may excuse the others until they halt. That is what a closure looks like.

@@ -17,4 +17,17 @@ Likewise the first truck round a closure, each way, is a truck on a detour. Thes
 **Tried.** A higher threshold only trades one error for the other. On the tuning seed, six settings ran from 161 false trips with 134 found to 98 with 128. The strict ones delay detours in a mature fleet that has many: see [F18](F18-vans-silence-a-depot.md).
 We kept the side that finds more. Seeding from history is the remedy.
 
-**Test.** F31's. The rest has none, since no rule could pass it.
+**Tried later: where it is heading.** A usual road that is new to the model should lead to where the vehicle's company goes, and a detour less so. [The experiment](../experiments/onward-discount.patch) takes up to
+5 bits from a suspect that gains on the end of its guide's road, the more the thinner its company is. Two settings were tried on seed 1, and the stronger was judged on seeds from 9000 on.
+
+| | found | normal trips flagged | precision |
+|---|---|---|---|
+| `peak`, second hour | 152 of 183 | 137 | 51.9% |
+| with the discount | 149 | 119 | 55.0% |
+| `routes`, first four hours, 8 seeds | 586 of 848 | 34 | 94.0% |
+| with the discount | 575 | 27 | 95.0% |
+
+It loses 14 true alerts to spare 25 false ones. In the dense fleet it spares 6 for each that it loses, and the plain threshold spared 10. We left it out.
+
+**Tests.** F31's. The expected failure is `a_usual_road_raises_no_alert_though_a_young_model_has_not_seen_it` in `routes/tests/routes/young.rs`. Up to its first alert, its input is that of a true detour in the same file,
+so a rule that passes it must wait for later trips, or miss that detour.

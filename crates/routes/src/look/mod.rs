@@ -20,13 +20,13 @@ use convoy_detect::track;
 use self::alert::Ending;
 pub(crate) use self::company::log2;
 pub(crate) use self::tracker::Sighting;
+use crate::Rules;
 use crate::conditions::{Conditions, Stretch, Trouble, Votes, tide};
 use crate::knowledge::{Knowledge, round_slices};
 use crate::lesson::Report;
 use crate::model::{HABIT_TRIPS, Model, heading, headings, kind};
 use crate::plane;
 use crate::quota::Quota;
-use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Mark, Step, Trail};
 use crate::trips::state::{State, flag, note};
 use crate::trips::{Batch, Episodes, Fleet, Note};
@@ -39,8 +39,6 @@ const MOVE_M: f32 = 100.0;
 const PAUSE_S: u16 = 60;
 /// A stop this long ends a trip, or is a halt.
 const STOP_S: u16 = 240;
-/// A halt excuses others only after this long, when those that came with it have had their alerts.
-const HALT_KNOWN_S: u16 = STOP_S + 120;
 /// Even a halt or a queue ends the trip after this long.
 const HALT_S_MAX: u16 = 3_600;
 const SILENCE_S: u16 = 300;
@@ -355,9 +353,6 @@ impl<'a> Look<'a> {
             return self.end_trip(Ending::Parked);
         }
         if self.state.has(flag::HALT_ALERT) {
-            if stopped_s >= HALT_KNOWN_S {
-                self.tell_of_halt();
-            }
             return;
         }
         let (model, anchor) = (self.scene.model, self.state.anchor());
@@ -385,16 +380,23 @@ impl<'a> Look<'a> {
         } else if !self.fixes().is_empty() {
             if self.scene.rules.are_first() {
                 self.finish_trail();
+            } else if self.state.excused != 0 {
+                // Its way round was no diversion after all.
+                self.state.note(note::REPORTED, true);
             }
             self.raise_halt(stopped_s, verdict);
         }
     }
 
-    /// Lets a reported halt excuse others. The model hears of it, so that one that recurs becomes usual.
+    /// Lets a reported halt excuse others, now that it is over. Until then, whoever stands with the vehicle
+    /// may share its fate. The model hears of it, so that one that recurs becomes usual.
     fn tell_of_halt(&mut self) {
         if !self.scene.rules.are_first() {
             self.finish_trail();
-            self.vote_report(self.stretch(), Trouble::Standing);
+            // Away from its company's roads, it is no sign of a jam.
+            if self.state.streak == 0 {
+                self.vote_report(self.stretch(), Trouble::Standing);
+            }
         }
     }
 

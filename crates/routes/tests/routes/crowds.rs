@@ -147,11 +147,15 @@ fn a_hijacker_cannot_hide_behind_another_trucks_detour() {
 
 /// The alerts when some trucks make one drive nose to tail, with nobody else on the road.
 fn alerts_of_a_column(trucks: usize, drive: &Drive) -> Vec<String> {
+    alerts_of_a_file(trucks, drive, 2.0)
+}
+
+fn alerts_of_a_file(trucks: usize, drive: &Drive, headway_s: f64) -> Vec<String> {
     let mut world = World::with_history();
     world.now_s += 1_200.0;
     for truck in 0..trucks {
         world.send(&format!("x{truck}"), drive.clone());
-        world.now_s += 2.0 - HEADWAY_S;
+        world.now_s += headway_s - HEADWAY_S;
     }
     world.alerts()
 }
@@ -163,6 +167,17 @@ fn three_or_four_trucks_that_are_stopped_together_are_each_reported() {
             let alerts = alerts_of_a_column(trucks, &Drive::new().via(way).wait(900.0));
             let halts = alerts.iter().filter(|line| line.ends_with("halt"));
             assert_eq!(halts.count(), trucks, "{alerts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_halt_that_still_lasts_excuses_nobody() {
+    for way in [&[[4e3, 0.0]][..], &[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]] {
+        for headway_s in [60.0, 150.0, 400.0] {
+            let alerts = alerts_of_a_file(4, &Drive::new().via(way).wait(1_500.0), headway_s);
+            let halts = alerts.iter().filter(|line| line.ends_with("halt"));
+            assert_eq!(halts.count(), 4, "{headway_s} s apart: {alerts:?}");
         }
     }
 }

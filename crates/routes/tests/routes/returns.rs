@@ -43,7 +43,9 @@ fn a_vehicle_that_leaves_the_way_back_or_turns_round_on_it_is_reported() {
     for onward in [&[[4e3, -1.5e3], [4e3, -5e3]], &[[4.9e3, -1.5e3], [3e3, -1.5e3]]] {
         let world = world_with(20, &[(4, DETOUR), (8, ROAD)]);
         let drive = Drive::new().via(&DETOUR[..2]).via(onward);
-        assert_eq!(alerts_of_x(world, drive)[0], "x route.started detour", "{onward:?}");
+        // It ends its drive where no trip stops.
+        let expected = ["x route.started detour", "x pace.started halt"];
+        assert_eq!(alerts_of_x(world, drive), expected, "{onward:?}");
     }
 }
 

@@ -100,3 +100,14 @@ fn a_stop_just_outside_the_gate_of_a_depot_is_no_halt() {
         assert_eq!(alerts_of_x(world, Drive::new().via(&[[east_m, 0.0]])), alerts);
     }
 }
+
+/// Half of the depot's trucks take each road, but by chance the first twenty all took one.
+#[test]
+#[should_panic(expected = "a usual road is taken for a detour")]
+fn a_usual_road_raises_no_alert_though_a_young_model_has_not_seen_it() {
+    let mut world = world_with(20, &[]);
+    for way in [OTHER_ROAD, ROAD].repeat(20) {
+        world.traffic(1, way);
+    }
+    assert_eq!(world.alerts(), NONE, "a usual road is taken for a detour");
+}
