@@ -10,4 +10,5 @@ State: open
 
 **Fix.** None has been tried, for lack of time.
 
-**No test shows it.** It takes 990 processes and thirty machines. Fewer nodes on one busy machine would show only that the machine is busy.
+**No test shows it.** It takes 990 processes and thirty machines. Fewer nodes on one busy machine would show only that the machine is busy. The simulation could count an idle node's messages,
+but the cost has not been profiled, so we do not know that they are its cause, or what count would be low enough.

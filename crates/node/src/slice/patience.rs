@@ -19,7 +19,7 @@ use crate::rpc::{Fault, Result, Tagged};
 
 /// How long a step may lag in an attempt that starts on time.
 pub const FIRST: Duration = Duration::from_millis(600);
-const MOST: Duration = Duration::from_secs(10);
+pub const MOST: Duration = Duration::from_secs(10);
 /// Until a slice is this late, a call that gets no answer ends the attempt.
 pub const STRICT_FOR: Duration = Duration::from_secs(1);
 /// The longest that a dead node can hold up a late slice.

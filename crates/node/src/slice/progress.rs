@@ -153,8 +153,9 @@ impl<'a> Progress<'a> {
                     reprieved = deadline;
                     continue;
                 }
-                if straggling_max.is_none() {
-                    self.suspicion.note_overrun();
+                match straggling_max {
+                    None => self.suspicion.note_overrun(),
+                    Some(_) => self.suspicion.note_stragglers(self.run.patience),
                 }
                 let stragglers = busy.iter().filter(|_| straggling_max.is_some());
                 stragglers.for_each(|node| self.suspicion.blame(node));
@@ -179,6 +180,7 @@ impl<'a> Progress<'a> {
         // A node that stores events may only be waiting for an election.
         let is_hasty = is_small && self.run.patience == patience::FIRST && stage != Stage::Store;
         let least = if is_hasty { STRAGGLING_MIN } else { self.run.patience };
+        let least = least * self.suspicion.straggling_allowance();
         least.max(2 * stage_began.elapsed()).max(self.due.elapsed()).max(self.layout.early_work)
     }
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 use convoy_net::Address;
 use tokio::time::Instant;
 
+use super::patience;
+
 /// How long marks last after the latest one.
 const MEMORY: Duration = Duration::from_secs(25);
 const MARKS_TO_AVOID: u32 = 2;
@@ -25,6 +27,8 @@ pub struct Suspicion {
     marks: BTreeMap<Address, (u32, Instant)>,
     /// How often the slice in hand has run out of time with no node to blame.
     overruns: u32,
+    /// How often it has been given up for stragglers, since it became very late.
+    lopsided: u32,
 }
 
 impl Suspicion {
@@ -37,12 +41,23 @@ impl Suspicion {
     }
 
     pub fn end_slice(&mut self) {
-        self.overruns = 0;
+        (self.overruns, self.lopsided) = (0, 0);
     }
 
     /// How many times its usual time a stage may take. It grows, so that no slice is too large.
     pub fn allowance(&self) -> u32 {
         1 + self.overruns
+    }
+
+    /// Notes that an attempt was given up for a few nodes. If the slice is very late, others have had
+    /// their turn, so the fault may lie with the part: one jam can be most of a slice.
+    pub fn note_stragglers(&mut self, patience: Duration) {
+        self.lopsided += u32::from(patience == patience::MOST);
+    }
+
+    /// How many times the usual time stragglers are waited for. It doubles, so that no part is too large.
+    pub fn straggling_allowance(&self) -> u32 {
+        1 << self.lopsided.min(16)
     }
 
     pub fn doubt(&mut self, node: &str) {

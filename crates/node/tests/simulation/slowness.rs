@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use convoy_replica::sim::Slowness;
+use convoy_service::ClusterStatus;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -123,5 +124,24 @@ fn three_sites_work_and_survive_the_loss_of_one() {
         let summary = promises::check(&cluster, clients).await;
         let (alert_ms, stall_ms) = (summary.slowest_alert_ms, summary.longest_stall_ms);
         assert!(alert_ms <= 5_000 && stall_ms <= STALL_MS_MAX, "{summary:?}");
+    });
+}
+
+/// As when one jam is most of a slice: whichever node is left out, another takes minutes over its part.
+#[test]
+fn a_slice_is_published_however_long_a_part_of_it_takes() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        cluster.heal().await;
+        sleep(seconds(10.0)).await;
+        let coordinator = cluster.servers[cluster.coordinator().unwrap()].machine;
+        let set_others = |kind| (1..3).for_each(|by| set(&cluster, (coordinator + by) % 3, kind));
+        set_others(Some(Kind::Processor { ms_a_job: 30_000 }));
+        sleep(seconds(60.0)).await;
+        let before = cluster.until("it answers", |_| true).await.published;
+        let goes_on = |status: &ClusterStatus| status.published > before;
+        cluster.within(seconds(3_000.0), "a slice is published", goes_on).await;
+        drop(clients);
     });
 }
