@@ -25,9 +25,8 @@ Two things follow.
 For 2M vehicles, a slice's outcomes are 1.3 MB, where plain labels would be 8 MB. A saved shard is 19
 bytes a vehicle with the IDs, where 18 plain labels alone would be 72.
 
-The digest is a sum of 64-bit mixes of (slice, label). A collision matters only between two blocks that
-share a cluster, so 64 bits are enough. It is not keyed: it guards against chance, not against a sender
-who could steer the labels of chosen vehicles.
+The digest is a sum of 64-bit mixes of (slice, label). That guards against chance, not against a sender
+who could steer the labels of chosen vehicles, so cluster version 2 [takes digests under a key](bugs/K34-digest-without-a-key.md).
 
 ## Fewer bytes, or less work
 

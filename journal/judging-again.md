@@ -44,7 +44,7 @@ so it leaves the block's digest, and splits the block as the first and last slic
 
 A group that lingers may have its members in several blocks. Each member gets a tag, and all blocks with tags are decided as one table.
 Blocks now go to reducers by their oldest label, which those members still share. Under a duration of less than 8 slices they
-share none, and one reducer takes everything.
+share none, and one reducer takes everything. Cluster version 2 [does without that label](bugs/K24-short-duration-one-reducer.md).
 
 The first tags were seeded hashes of the ID's vehicle, with its slice as the seed. For names of up to three bytes, two IDs then often
 collide. The random cases missed that, and the simulated cluster found it.

@@ -24,12 +24,35 @@ gets the new value by `admin set`. So no node computes anything new until the op
 
 On the six SUMO sets, 8 finds the same share of groups as 3, in the same slices. Precision is the same but for the city: 0.976 against 0.968 with harsh trackers, and 0.985 against 0.986 with mild ones. IDs a group fall by up to 0.02.
 
-**Tests.** `a_convoy_keeps_its_id_round_corners` in `cli/tests/scan.rs` gives 33 IDs for 30 convoys, and 73 with the old default. A unit test in `core/src/settings` covers the starting.
+**Tests.** `a_convoy_keeps_its_id_round_corners` in `cli/tests/scan.rs` gave 33 IDs for 30 convoys, and 73 with the old default. It now requires 30. A unit test in `core/src/settings` covers the starting.
 
-**Cost.** A group's end comes 50 s later. One that disperses and whose trackers then go off within that time ends as `silent`. The shortest duration that is shared between reducers rises from 80 to 130 s (K24).
+**Cost.** A group's end comes 50 s later. One that disperses and whose trackers then go off within that time ends as `silent`.
 
-**What remains, and what failed.** Lingering longer gains nothing. Our first version of the test had every tracker at exactly 30 s and a corner every 100 s, and gave 58 IDs for 30 convoys with 8 or 12.
-It gave 40 with no lateness at all. Each member's straight line between two fixes cuts the corner differently, by more than the slack allows, so the slice is wrong even when it is judged again.
-The group then needs 3 new minutes. Mending that needs another rule: a wider slack at turns, or forgiving a slice. Either changes the definition, and neither has been tried.
+## The second cause: lines that cut the corner
 
-**Expected failure.** `tests/known-bugs/scan/F17-slow-trackers-round-corners.py` gives 40 IDs for 30 convoys with no lateness, and 30 on a straight road.
+With every tracker at 30 s and a corner every 100 s, 30 convoys still got 40 IDs with no lateness at all, and lingering longer gained nothing. Each member's straight line between two fixes cuts the corner
+differently, by up to 233 m, and slack stops at 60 m. So the slice was wrong even when it was judged again, and the group needed 3 new minutes.
+
+**Fix,** from cluster version 2 on. [The second judgement](../../docs/definition.md#judging-again) bends a position towards the corner that the legs on either side point to (`detect/src/track/corner.rs`). The first judgement is as it was,
+since lingering covers it. So trips, places and the time from a close to its alerts are untouched, and the version need not enter a shard's state.
+
+Each row has the IDs of 200 convoys with turns of 45 to 120°: trackers at 1 to 30 s and late, at 30 s and prompt, and at 30 s and late. Then it has the worst of the SUMO sets with harsh trackers, on which these forms were compared.
+
+| second judgement | IDs | on time | precision |
+|---|---|---|---|
+| straight lines | 218, 218, 257 | 0.913 | 0.976 |
+| all the way to the corner, by the leg before alone | 202, 200, 213 | 0.678 | 0.976 |
+| all the way, but not past the line of the leg after | 203, 200, 216 | 0.809 | 0.971 |
+| no move, but slack that reaches the corner | 212, 211, 238 | 0.913 | 0.971 |
+| half way, with as much more slack | 203, 200, 216 | 0.922 | 0.963 |
+| **three quarters of what is over half a radius, with as much more slack, at turns of 45° or more** | 203, 200, 218 | 0.913 | 0.976 |
+
+Moving all the way fails on real roads, presumably because a vehicle that slows on a bend looks as if it had turned a corner. With the last row, all six SUMO sets have the same found, on time, precision and IDs as before, to the digits
+that the scorer prints. On a seed that nothing was tuned on, the IDs fell from 218, 224 and 255 to 202, 203 and 223. The story above now gives 30.
+
+**Cost.** The second judgement's segments take more arithmetic, after the alerts are out. We did not measure it.
+
+**What remains.** Trackers that all report every 30 s and are also up to 45 s late. The tester's own story of that kind still gives 1.07 IDs a convoy. Some fixes round the corner have then not arrived when the slice is judged again.
+`rejudge_slices` 3 with `linger_slices` 10 brings the 223 down to 213, but ends every group 20 s later. Either alone gains little or loses: 232, and 221 with a linger of 12.
+
+**Tests.** `a_position_is_bent_towards_a_sharp_corner_and_towards_no_other` in `detect/tests/tracks.rs`. The expected failure is the test after `a_convoy_keeps_its_id_round_corners`, with 35 IDs for 30 convoys.

@@ -1,13 +1,25 @@
 # K34: the digest that chains clusters has no key
 
-State: open
+State: partly fixed
 
-**Found by** the developers (models), by reasoning about [chaining](../chaining.md). It has never been seen.
+**Found by** the developers (models), by reasoning about [chaining](../chaining.md). It has never been seen in use.
 
 **How it would show.** Vehicles that share a cluster now, but did not throughout the duration, would be taken for one group.
 
 **Cause.** The digest is a sum of 64-bit mixes of slice and label. That guards against chance, but not against a sender who steers the labels of chosen vehicles.
 
-**Fix.** None has been tried, for lack of time. A key for each cluster would change what nodes compute, so it needs a cluster version.
+**It was worse than we had thought.** Wagner's algorithm finds two histories of 16 labels with one sum in seconds. The two blocks need not even share a cluster, since a label that repeats the one before is sent as "the same".
+And we found a second hash of the kind: a lingering group's tag was XXH3 of its ID, which holds a vehicle's name. A search of two minutes gave two names with one hash. When both groups lingered, their reducer
+panicked, which stops its node, and would stop the next that tried the slice. Both were shown with labels that a test sets, not on a running cluster.
 
-**No test shows it.** A test would need two histories of labels with the same digest, and fixes that bring them about. Nobody has searched for such a pair.
+**Fix,** from cluster version 2 on. Each attempt has a key, from a secret of the process that runs it. Sources work out their digests under it, from the history's changes (`detect/src/shard/history/keyed.rs`), for blocks and
+for early warnings. Nothing keyed is stored, so there is no secret to keep or restore, and a collision by chance does not come again in the next attempt. A tag is now the number of the group's bearer, which no other vehicle has.
+
+**Tests.** The last two in `detect/tests/reducers.rs` hold the two collisions.
+
+**Cost.** A pass over the history's changes for each slice, between its close and its alerts, and 20 bytes a vehicle while the attempt lasts.
+
+**Not taken.** One secret of the cluster, in the rolling sum. Every shard would have to change over at the same slice, and its snapshot would have to hold the key.
+
+**What remains.** At the one slice from which other settings hold, the groups of the slice before are still tagged by the sum without a key. Each copy works that out by itself, where no key is at hand. A sender would have
+to know of the operator's change a whole duration ahead, or keep trying. No test shows it.

@@ -103,19 +103,19 @@ fn row_order_does_not_matter() {
     assert_eq!(lines(scan(reversed.path(), &[])), events);
 }
 
-/// Thirty convoys of five turn every 100 s. Each tracker reports every 5 to 30 s, up to 45 s late.
-#[test]
-fn a_convoy_keeps_its_id_round_corners() {
+/// The IDs of thirty convoys of five that turn every 100 s. `seconds` are a tracker's times, and
+/// each fix is less than `late_s` late.
+fn ids_round_corners<T: Iterator<Item = i64>>(seconds: impl Fn(i64) -> T, late_s: i64) -> usize {
     let mut rows = String::from("vehicle,time,lat,lon,received\n");
     for (convoy, member) in (0..30).flat_map(|convoy| (0..5).map(move |member| (convoy, member))) {
         let tracker = 5 * convoy + member;
-        for time in (tracker % 5..900).step_by(5 + tracker as usize * 7 % 26) {
+        for time in seconds(tracker) {
             let along_m = 22 * (time + 3 * convoy) + 12 * member;
             let (legs, rest_m) = (along_m / 2_200, along_m % 2_200);
             let east_m = (legs + 1) / 2 * 2_200 + rest_m * (1 - legs % 2);
             let north_m = legs / 2 * 2_200 + rest_m * (legs % 2) + 20_000 * convoy;
             let [lat, lon] = [north_m, east_m].map(|metres| 1.0 + metres as f64 / 111_000.0);
-            let late = (tracker * 31 + time * time / 7) % 45;
+            let late = (tracker * 31 + time * time / 7) % late_s;
             let time = 1_780_000_000_i64 + time;
             rows += &format!("c{convoy}-{member},{time},{lat:.7},{lon:.7},{}\n", time + late);
         }
@@ -123,6 +123,21 @@ fn a_convoy_keeps_its_id_round_corners() {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, rows).unwrap();
     let events = lines(scan(file.path(), &["--no-routes"]));
-    let ids = events.iter().filter(|event| event["type"] == "group.started").count();
-    assert!((30..=34).contains(&ids), "30 convoys have {ids} IDs");
+    events.iter().filter(|event| event["type"] == "group.started").count()
+}
+
+fn every_30_s(tracker: i64) -> impl Iterator<Item = i64> {
+    (tracker * 7 % 30..900).step_by(30)
+}
+
+#[test]
+fn a_convoy_keeps_its_id_round_corners() {
+    let mixed = |tracker| (tracker % 5..900).step_by(5 + tracker as usize * 7 % 26);
+    assert_eq!([ids_round_corners(mixed, 45), ids_round_corners(every_30_s, 1)], [30; 2]);
+}
+
+#[test]
+#[should_panic(expected = "some convoys have several IDs")]
+fn a_convoy_keeps_its_id_round_corners_though_its_trackers_are_both_slow_and_late() {
+    assert_eq!(ids_round_corners(every_30_s, 45), 30, "some convoys have several IDs");
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use convoy_core::{Millis, ReceivedBatch, Settings};
 use convoy_detect::cells::{self, Plan};
-use convoy_detect::chain::{Reducer, Scope, Wanted};
+use convoy_detect::chain::{Method, Reducer, Scope, Wanted};
 use convoy_detect::local::{Local, exchange};
 use convoy_detect::{Segments, Shard};
 use convoy_traffic::{Preset, TrafficOptions, World};
@@ -19,6 +19,7 @@ use rayon::prelude::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const METHOD: Method = Method::Keyed(1);
 const SHARDS: usize = 12;
 const CORES: usize = 6;
 const START_MS: Millis = 1_780_300_800_000;
@@ -82,14 +83,14 @@ fn attempt(fleet: &Local, segments: &[Segments], plan: &Plan, times: &mut Times)
     let labels = times.run("label", parts.into_iter().zip(stitched), |(p, s)| p.labels(&s));
     let steps = shards.iter().zip(routings).zip(exchange(labels));
     let nominated = times.run("nominate", steps, |(((shard, segments), routing), replies)| {
-        shard.nominate(segments, routing.gather(&replies), CORES, Scope::Restless)
+        shard.nominate(segments, routing.gather(&replies), CORES, Scope::Restless, METHOD)
     });
     let (sent, drafts): (Vec<_>, Vec<_>) = nominated.into_iter().unzip();
     let mut reducers = [(); CORES].map(|()| Reducer::new(settings, fleet.next(), SHARDS));
     let steps = reducers.iter_mut().zip(exchange(sent));
     let wanted = times.run("reduce", steps, |(reducer, inputs)| reducer.reduce(&inputs).1).concat();
     let sent = times.run("recall", shards.iter().zip(&drafts), |((shard, segments), draft)| {
-        shard.recall(segments, draft, &Wanted::read(&wanted), CORES)
+        shard.recall(segments, draft, &Wanted::read(METHOD, &wanted), CORES)
     });
     let steps = reducers.iter_mut().zip(exchange(sent));
     times.run("resume", steps, |(reducer, inputs)| reducer.reduce(&inputs));

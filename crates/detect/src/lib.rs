@@ -16,10 +16,12 @@ pub mod cells;
 pub mod chain;
 mod deferred;
 pub mod local;
+mod rules;
 mod shard;
 pub mod track;
 
 pub use deferred::Deferred;
+pub use rules::{Rulebook, Rules};
 pub use shard::{
     Backlog, Capture, Draft, LoadError, PackedFixes, SHARDS_MAX, Segments, Shard, shard_of,
 };

@@ -4,14 +4,15 @@
 //! gives the cluster's answer.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 use convoy_core::{Fix, Millis, ReceivedBatch, Roster, Settings, Slice, SliceEvents, Verdict};
 use rayon::prelude::*;
 
 use crate::cells::{self, Label, Plan};
-use crate::chain::{Reducer, Scope, Wanted};
-use crate::{SHARDS_MAX, Segments, Shard, shard_of};
+use crate::chain::{Method, Reducer, Scope, Wanted};
+use crate::{Rulebook, SHARDS_MAX, Segments, Shard, shard_of};
 use convoy_core::prefetch::prefetch;
 
 /// How many positions a plan is balanced on.
@@ -55,6 +56,9 @@ struct Lane {
 
 /// A whole fleet's shards.
 pub struct Local {
+    pub rulebook: Rulebook,
+    /// For [`Method::Keyed`]. No result depends on it.
+    key: u64,
     lanes: Vec<Lane>,
     /// The rows being ingested, by thread and shard. It is kept for its memory.
     dealt: Vec<Vec<ReceivedBatch>>,
@@ -68,7 +72,12 @@ impl Local {
             verdicts: Verdicts::default(),
             latest_saved_ms: None,
         };
-        Self { lanes: (0..shards).map(lane).collect(), dealt: Vec::new() }
+        Self {
+            rulebook: Rulebook::default(),
+            key: RandomState::new().hash_one(()),
+            lanes: (0..shards).map(lane).collect(),
+            dealt: Vec::new(),
+        }
     }
 
     /// The count of shards that is quickest for that many fixes a slice: one at which a shard fits
@@ -203,8 +212,9 @@ impl Local {
     ) -> SliceEvents {
         let labels = label(self.settings(), plan, &segments);
         done(Stage::Clusters);
+        let rules = self.rulebook.at(self.next());
         let again: Option<Vec<_>> =
-            self.lanes.par_iter().map(|it| it.shard.second_segments()).collect();
+            self.lanes.par_iter().map(|it| it.shard.second_segments(rules)).collect();
         let again = again.map(|segments| (label(self.settings(), plan, &segments), segments));
         done(Stage::Rejudge);
         self.chain(&segments, labels, again, reducers, Scope::Restless, done)
@@ -222,9 +232,12 @@ impl Local {
         mut done: impl FnMut(Stage),
     ) -> SliceEvents {
         let (settings, slice) = (*self.settings(), self.next());
+        let method = Method::of(self.rulebook.at(slice), self.key);
         let (nominations, mut drafts): (Vec<_>, Vec<_>) = (&self.lanes, segments, labels)
             .into_par_iter()
-            .map(|(lane, segments, labels)| lane.shard.nominate(segments, labels, parts, scope))
+            .map(|(lane, segments, labels)| {
+                lane.shard.nominate(segments, labels, parts, scope, method)
+            })
             .unzip();
         done(Stage::Nominate);
         let mut reducers: Vec<_> =
@@ -235,7 +248,7 @@ impl Local {
         };
         let (mut events, requests) = reduce(nominations);
         if requests.iter().any(|request| !request.is_empty()) {
-            let wanted = Wanted::read(&requests.concat());
+            let wanted = Wanted::read(method, &requests.concat());
             let recalled = (&self.lanes, segments, &drafts)
                 .into_par_iter()
                 .map(|(lane, segments, draft)| lane.shard.recall(segments, draft, &wanted, parts));

@@ -130,7 +130,11 @@ impl Run {
             }
         }
         views.values_mut().for_each(|view| view.sort_by_key(|fix| fix.time_ms));
-        as_set(views.values().filter_map(|view| track::segment(settings, slice, view)))
+        as_set(
+            views
+                .values()
+                .filter_map(|view| track::segment(settings, slice, track::Path::Straight, view)),
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 
 use convoy_core::geo::{LAT_E7_MAX, METRES_PER_E7};
 use convoy_core::{Fix, Point, Segment, Settings};
-use convoy_detect::track::{clean, segment};
+use convoy_detect::track::{Path, clean, segment};
 
 /// Fixes on a meridian, from seconds and metres north.
 fn fixes(steps: &[(f64, f64)]) -> Vec<Fix> {
@@ -15,7 +15,7 @@ fn fixes(steps: &[(f64, f64)]) -> Vec<Fix> {
 
 /// Metres north and metres of slack, at 100 s and at 110 s.
 fn ends(settings: Settings, steps: &[(f64, f64)]) -> Option<[(i64, i64); 2]> {
-    let segment = segment(&settings, 10, &fixes(steps))?;
+    let segment = segment(&settings, 10, Path::Straight, &fixes(steps))?;
     Some([0, 1].map(|end| {
         let share = f64::from(segment.slack[end]) / f64::from(Segment::SLACK_FULL);
         let north_m = f64::from(segment.ends[end].lat_e7) * METRES_PER_E7;
@@ -40,7 +40,7 @@ fn slack_follows_the_sharper_bend_and_stops_at_the_radius() {
     let radius = |radius_m| Settings { radius_m, ..Settings::default() };
     assert_eq!(ends(radius(60.0), &steps).map(|ends| ends.map(|end| end.0)), Some([380, 580]));
     let slack_m = |settings: Settings| {
-        let slack = segment(&settings, 10, &fixes(&steps)).unwrap().slack;
+        let slack = segment(&settings, 10, Path::Straight, &fixes(&steps)).unwrap().slack;
         slack.map(|steps| (f64::from(steps) / 65_535.0 * settings.radius_m * 10.0).round() / 10.0)
     };
     assert_eq!(slack_m(radius(60.0)), [9.5, 49.5]);
@@ -102,6 +102,25 @@ fn only_the_worst_of_a_glitch_goes() {
 fn positions_cross_the_antimeridian_and_stay_on_the_map() {
     let fix = |time_s: i64, lat_e7, lon_e7| Fix::new(time_s * 1_000, Point { lat_e7, lon_e7 });
     let view = [fix(90, LAT_E7_MAX - 1_000, 1_799_998_500), fix(100, LAT_E7_MAX, 1_799_999_500)];
-    let end = segment(&Settings::default(), 10, &view).unwrap().ends[1];
+    let end = segment(&Settings::default(), 10, Path::Straight, &view).unwrap().ends[1];
     assert_eq!(end, Point { lat_e7: LAT_E7_MAX, lon_e7: -1_799_999_500 });
+}
+
+/// At 22 m/s, with a fix every 30 s. The corner is at the origin, and is reached at 100 s.
+#[test]
+fn a_position_is_bent_towards_a_sharp_corner_and_towards_no_other() {
+    let start = |path, turn_degrees: f64| {
+        let fix = |time_s: i64| {
+            let (sin, cos) =
+                if time_s < 100 { (0.0, 1.0) } else { turn_degrees.to_radians().sin_cos() };
+            let e7 = |share: f64| (22.0 * (time_s - 100) as f64 * share / METRES_PER_E7) as i32;
+            Fix::new(time_s * 1_000, Point { lat_e7: e7(cos), lon_e7: e7(sin) })
+        };
+        let segment = segment(&Settings::default(), 10, path, &[55, 85, 115, 145].map(fix));
+        segment.unwrap().ends[0].distance_m(Point::default()).round()
+    };
+    assert_eq!([Path::Straight, Path::Cornered].map(|path| start(path, 90.0)), [233.0, 81.0]);
+    for turn_degrees in [0.0, 30.0] {
+        assert_eq!(start(Path::Cornered, turn_degrees), start(Path::Straight, turn_degrees));
+    }
 }

@@ -105,6 +105,8 @@ pub struct Env {
     pub background: Compute,
     /// A number that no earlier start has had. It is the ID to take if the disk has none.
     pub fresh_id: NodeId,
+    /// A number that nobody outside the process knows.
+    pub secret: u64,
     pub history_limits: crate::HistoryLimits,
     /// Where older history goes, if not all is to stay on the disk.
     pub remote: Option<crate::RemoteStore>,
@@ -124,6 +126,7 @@ impl Env {
             compute: Compute::threads("compute", cores, 5),
             background: Compute::threads("background", cores.min(4), 15),
             fresh_id: rand::random(),
+            secret: rand::random(),
             history_limits: Default::default(),
             remote: None,
             chunk_bytes: crate::chunks::CHUNK_BYTES,

@@ -29,7 +29,8 @@ use convoy_core::{
     Event, Fix, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Verdict,
 };
-use convoy_routes::Rulebook;
+use convoy_detect::Rulebook;
+use convoy_detect::track::Path;
 use convoy_routes::local::Scorer;
 use rayon::prelude::*;
 
@@ -121,7 +122,7 @@ impl Reference {
         Self { changes, next, ..self }
     }
 
-    /// Judges trips by a cluster's rules for each slice, in place of the newest.
+    /// Judges by a cluster's rules for each slice, in place of the newest.
     pub fn with_rulebook(mut self, rulebook: Rulebook) -> Self {
         self.scorer.rulebook = rulebook;
         self
@@ -170,7 +171,7 @@ impl Reference {
             // Warnings read the views of the slices that are waiting.
             let earliest = self.waiting.first().map_or(next, |(slice, ..)| *slice);
             self.fleet.forget_before(settings, earliest.min(next - lag));
-            let segments = self.fleet.segments(settings, next, next);
+            let segments = self.fleet.segments(settings, next, next, Path::Straight);
             if self.settings.routes && self.next >= self.trips_from {
                 let present =
                     trips::Present::new(&self.fleet, &self.settings, self.next, &segments);
@@ -181,8 +182,9 @@ impl Reference {
             let judgements = segments.len() * (1 + usize::from(lag > 0));
             let at_once = slices_at_once(rayon::current_num_threads(), judgements);
             if next >= warm_up {
-                let again =
-                    rule.rejudged_at(next).map(|slice| self.fleet.segments(settings, slice, next));
+                let path = Path::in_hindsight(self.scorer.rulebook.at(next));
+                let again = rule.rejudged_at(next);
+                let again = again.map(|slice| self.fleet.segments(settings, slice, next, path));
                 self.waiting.push((next, segments, again));
             }
             // By now every group has ended, and empty slices change nothing until an input applies.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use convoy_core::{Point, Settings};
 use serde::Deserialize;
 
+use crate::Rules;
 use crate::conditions::Conditions;
 use crate::lesson::Census;
 use crate::model::Model;
 use crate::plane::{self, Spot};
-use crate::rules::Rules;
 use crate::trail::{Ends, Mark};
 
 /// The version of release 0.3.0's head and parts.

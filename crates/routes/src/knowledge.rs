@@ -5,6 +5,7 @@ use std::sync::Arc;
 use convoy_core::{Millis, Point, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
+use crate::Rules;
 use crate::conditions::{Conditions, Stretch};
 use crate::format::{self, FormatError};
 use crate::former::{self, Format2Knowledge};
@@ -12,7 +13,6 @@ use crate::lesson::{Census, Lesson};
 use crate::model::{Model, Part};
 use crate::novelty::Novelty;
 use crate::relay::{Baton, Relay};
-use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Trail};
 
 /// Every vehicle is looked at this often, rounded up to whole slices.

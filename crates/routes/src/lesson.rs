@@ -4,10 +4,10 @@ use convoy_core::{Millis, Point, RouteInput, TripEvent, TripEventType};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Rules;
 use crate::conditions::{self, Stretch, Votes};
 use crate::format;
 use crate::relay::Baton;
-use crate::rules::Rules;
 use crate::trail::{Journey, Trail};
 
 /// The most that one slice teaches. 2M vehicles finish about 10,000 trips of 30 points in 10 s.

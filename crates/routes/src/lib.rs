@@ -26,14 +26,13 @@ mod novelty;
 mod plane;
 mod quota;
 mod relay;
-mod rules;
 mod trail;
 mod trips;
 
+pub use convoy_detect::{Rulebook, Rules};
 pub use format::FormatError;
 pub use former::Format2Knowledge;
 pub use knowledge::Knowledge;
 pub use lesson::{Census, Lesson, merge_events};
 pub use model::Model;
-pub use rules::{Rulebook, Rules};
 pub use trips::{Assessment, Fleet, ShardFleet, Trips};

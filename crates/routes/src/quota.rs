@@ -6,9 +6,9 @@
 use convoy_core::{Millis, Point, Slice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Rules;
 use crate::lesson::Census;
 use crate::model::Model;
-use crate::rules::Rules;
 
 /// Up to this size, a fleet records whatever may teach the model anything.
 const SMALL_FLEET: u64 = 1 << 17;

@@ -47,6 +47,7 @@ pub fn run(Args { timings, common: args }: Args) -> Result<()> {
     scorer.rulebook = args.rulebook()?;
     args.route_inputs()?.into_iter().for_each(|(from, input)| scorer.add_input(from, input));
     let mut local = Local::new(settings, shards, settings.closed_at(0) + 1);
+    local.rulebook = scorer.rulebook.clone();
     local.shards_mut().for_each(|shard| shard.schedule(&changes));
     let mut scan = Scan {
         settings: settings.longest(&changes),

@@ -21,7 +21,7 @@ mod halo;
 mod part;
 mod plan;
 mod scatter;
-mod sets;
+pub(crate) mod sets;
 mod stitch;
 mod sweep;
 mod tree;

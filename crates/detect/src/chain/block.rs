@@ -11,7 +11,7 @@ use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Settings, Vehicle};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::text;
-use super::{Banner, Candidate, Linger, Notice, Reducer, kind};
+use super::{Banner, Candidate, Linger, Notice, Reducer, kind, spread};
 use super::{Labels, NO_LABELS};
 
 /// The members that have both labels in common.
@@ -41,7 +41,10 @@ impl<'a> Old<'a> {
 
     /// How it ends without an heir, unless it lingers. All its members have been heard.
     fn fade(&self, out: &mut Reducer) -> Option<Ending> {
-        let tag = xxh3_64(self.banner.id.to_string().as_bytes());
+        let tag = match self.members().find_map(|member| member.number) {
+            Some(number) => spread(number),
+            None => xxh3_64(self.banner.id.to_string().as_bytes()),
+        };
         let mut linger = self.linger.unwrap_or(Linger { tag, since: out.slice, is_silent: false });
         let present = self.members().filter(|member| member.place.is_some()).count();
         linger.is_silent |= out.settings.is_silent(self.banner.size as usize, present);

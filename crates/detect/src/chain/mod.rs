@@ -7,10 +7,9 @@
 //!
 //! A slice that is judged again has one label for the old groups and another for the new. So it is no
 //! part of a block, and splits it too. The members of a group that lingers may lie in several blocks.
-//! Those go to one reducer (see [`Router`]), which decides them together.
+//! Those go to one reducer (see [`Wanted`]), which decides them together.
 //!
-//! Blocks are told apart by a 64-bit digest. A collision does harm only if the two blocks also share
-//! a cluster in slice `n` or `n-D`: for a million such pairs a slice, once in six million years.
+//! Blocks are told apart by a 64-bit digest, under a key that senders do not know (see [`Method`]).
 //!
 //! Most candidates are parked in a group that carries on. Shards may leave out such *quiet* ones. A
 //! reducer then defers the few blocks that it cannot decide without them, and asks for a second round.
@@ -19,19 +18,20 @@ mod block;
 mod forming;
 mod quiet;
 mod sieve;
+mod wanted;
 mod wire;
 
 use bytes::Bytes;
 use convoy_core::{Event, GroupEvent, Kind, Settings, Slice, Warning};
 
 use crate::cells::Label;
-use crate::shard_of;
+use crate::{Rules, shard_of};
 pub(crate) use forming::Prospect;
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
-pub use wire::Wanted;
+pub use wanted::Wanted;
 pub(crate) use wire::{
-    Assignment, Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Notice, Order,
+    Assignment, Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Notice, Order, Preamble,
     SAME_LABELS, read_all,
 };
 
@@ -52,7 +52,35 @@ impl Scope {
     }
 }
 
-/// Deals the blocks out to the reducers.
+/// How shards and reducers work together on a slice. The events are the same either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    /// That of release 0.4.0. Digests have no key, and a [`Router`] deals out the blocks.
+    First,
+    /// Digests are taken under this key, and blocks go to reducers by them. Groups that linger are
+    /// decided in the second round, whatever the scope.
+    Keyed(u64),
+}
+
+impl Method {
+    pub fn of(rules: Rules, key: u64) -> Self {
+        if rules.are_first() { Self::First } else { Self::Keyed(key) }
+    }
+}
+
+/// The reducer for a digest or a tag.
+#[inline]
+pub(crate) fn reducer_of(name: u64, reducers: usize) -> usize {
+    ((name >> 32) as usize * reducers) >> 32
+}
+
+/// Spreads numbers evenly over 64 bits. No two meet.
+#[inline]
+fn spread(number: u32) -> u64 {
+    u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+/// Deals the blocks out to the reducers, for [`Method::First`].
 pub(crate) struct Router {
     reducers: usize,
     by_digest: bool,
@@ -74,8 +102,7 @@ impl Router {
     /// `anchor` is the block's label in slice `n-D+1`.
     #[inline]
     pub fn reducer(&self, digest: u64, anchor: Label) -> usize {
-        let by_anchor = u64::from(anchor).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        ((if self.by_digest { digest } else { by_anchor } >> 32) as usize * self.reducers) >> 32
+        reducer_of(if self.by_digest { digest } else { spread(anchor) }, self.reducers)
     }
 }
 
@@ -99,8 +126,10 @@ pub struct Reducer {
     warnings: Vec<Warning>,
     /// One message for each shard.
     assignments: Vec<Vec<u8>>,
-    /// A nomination of the blocks that wait for their quiet vehicles.
+    /// For [`Method::First`], a nomination of the blocks that wait for their quiet vehicles.
     deferred: Vec<Bytes>,
+    /// Whether it has asked for a second round, which is still to come.
+    is_waiting: bool,
 }
 
 impl Reducer {
@@ -113,6 +142,7 @@ impl Reducer {
             warnings: Vec::new(),
             assignments,
             deferred: Vec::new(),
+            is_waiting: false,
         }
     }
 
@@ -121,28 +151,33 @@ impl Reducer {
     /// with what the shards recall.
     pub fn reduce(&mut self, nominations: &[Bytes]) -> (Vec<Event>, Vec<u8>) {
         let earlier = std::mem::take(&mut self.deferred);
-        let (scopes, inputs): (Vec<_>, Vec<_>) =
-            nominations.iter().chain(&earlier).map(|nomination| wire::open(nomination)).unzip();
-        let scope = if scopes.contains(&Scope::Restless) { Scope::Restless } else { Scope::All };
+        let (preamble, inputs) = wire::open(nominations.iter().chain(&earlier));
+        let scope = preamble.scope();
+        let has_all_ties = if preamble.is_keyed { self.is_waiting } else { scope == Scope::All };
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
-        let (mut deferred, mut request) = (Nominations::new(Scope::All, 1, 0), Vec::new());
+        let (mut deferred, mut request) = (Nominations::new(Preamble::default(), 1, 0), Vec::new());
         let mut entangled = Vec::new();
         for block in blocks {
             let members = &mut candidates[block];
             let lingers = members.iter().any(|member| member.lingers);
-            if lingers && scope == Scope::All {
+            if lingers && has_all_ties {
                 entangled.extend_from_slice(members);
             } else if !lingers
                 && (scope == Scope::All || quiet::account_for(&self.settings, members))
             {
                 block::decide(members, self);
+            } else if preamble.is_keyed {
+                wanted::request(members, &mut request);
             } else {
                 request.extend(members[0].digest.to_le_bytes());
                 members.iter().for_each(|member| deferred.pass_on(member));
             }
         }
         block::decide_together(&mut entangled, self);
-        self.deferred = deferred.finish();
+        if request.is_empty() && preamble.has_more {
+            request.extend(wanted::NO_BLOCK);
+        }
+        (self.deferred, self.is_waiting) = (deferred.finish(), !request.is_empty());
         self.events.sort_unstable_by(|a, b| a.id.cmp(&b.id));
         forming::warn(nominations.iter().flat_map(|it| wire::prospects(it)).collect(), self);
         let warnings = self.warnings.drain(..).map(Event::Warning);
@@ -164,8 +199,7 @@ impl Reducer {
 
     /// The answer for each shard.
     pub fn finish(self) -> Vec<Bytes> {
-        let is_empty = |nomination: &Bytes| wire::open(nomination).1.is_empty();
-        assert!(self.deferred.iter().all(is_empty), "some blocks are still undecided");
+        assert!(!self.is_waiting, "some blocks are still undecided");
         self.assignments.into_iter().map(Bytes::from).collect()
     }
 }

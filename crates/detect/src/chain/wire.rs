@@ -1,16 +1,15 @@
 //! The messages between shards and reducers. They last for one slice and are never stored.
 //!
-//! A nomination is its [`Scope`] (1 byte), its candidates, its prospects in postcard, and the length
-//! of those (4 bytes). A candidate is a [`Head`] and its
-//! vehicle's ID. A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID,
-//! unless that is the bearer. Numbers are little-endian.
+//! A nomination is its [`Preamble`] (1 byte), its candidates, its prospects in postcard, and the length
+//! of those (4 bytes). A candidate is a [`Head`], its vehicle's ID, and its number (4 bytes) if the head says so.
+//! A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID, unless that is
+//! the bearer. Numbers are little-endian.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
-use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
-use super::{Prospect, Scope};
+use super::{Prospect, Scope, reducer_of};
 
 /// The two labels that tell a block's vehicles apart: for the groups of slice `n`, those of `n` and
 /// the second of `n-R`; for the groups of `n-1`, those of `n-D` and the first of `n-R`.
@@ -25,6 +24,7 @@ pub const CANDIDATE_BYTES_MIN: usize = size_of::<Head>() + 1;
 const BEARS_BANNER: u8 = 1;
 const HAS_PLACE: u8 = 2;
 const LINGERS: u8 = 4;
+const HAS_NUMBER: u8 = 8;
 const KINDS: [Kind; 3] = [Kind::Convoy, Kind::Stationary, Kind::Crowd];
 
 /// What is known of a group besides its members. Only its smallest member carries this.
@@ -65,6 +65,9 @@ pub struct Candidate<'a> {
     /// Where it was at the end of slice `n`, if it has a segment.
     pub place: Option<Point>,
     pub vehicle: &'a [u8],
+    /// A number that no other vehicle has while its group lingers. Only a bearer's is sent, and only by
+    /// [`super::Method::Keyed`].
+    pub number: Option<u32>,
     /// Its banner from slice `n-1` as it was sent, or nothing.
     pub sent_banner: &'a [u8],
 }
@@ -132,6 +135,27 @@ pub fn text(vehicle: &[u8]) -> Vehicle {
     Vehicle::from_utf8(vehicle).expect("a checked ID is text")
 }
 
+/// What a nomination says of itself.
+#[derive(Clone, Copy, Default)]
+pub struct Preamble {
+    /// Whether it leaves out the quiet candidates.
+    pub is_restless: bool,
+    /// Whether it is of [`super::Method::Keyed`].
+    pub is_keyed: bool,
+    /// Whether its shard has members of a group that lingers, to send in the second round.
+    pub has_more: bool,
+}
+
+impl Preamble {
+    fn byte(self) -> u8 {
+        u8::from(self.is_restless) | u8::from(self.is_keyed) << 1 | u8::from(self.has_more) << 2
+    }
+
+    pub fn scope(self) -> Scope {
+        if self.is_restless { Scope::Restless } else { Scope::All }
+    }
+}
+
 /// One shard's messages to the reducers, while they are written.
 pub struct Nominations {
     /// By reducer.
@@ -140,10 +164,10 @@ pub struct Nominations {
 }
 
 impl Nominations {
-    pub fn new(scope: Scope, reducers: usize, candidates: usize) -> Self {
+    pub fn new(preamble: Preamble, reducers: usize, candidates: usize) -> Self {
         let start = |_| {
             let mut bytes = Vec::with_capacity(1 + candidates * 72 / reducers);
-            bytes.push(scope as u8);
+            bytes.push(preamble.byte());
             bytes
         };
         Self {
@@ -164,12 +188,16 @@ impl Nominations {
             moving: candidate.moving,
             flags: (BEARS_BANNER * u8::from(bears_banner))
                 | (HAS_PLACE * u8::from(candidate.place.is_some()))
-                | (LINGERS * u8::from(candidate.lingers)),
+                | (LINGERS * u8::from(candidate.lingers))
+                | (HAS_NUMBER * u8::from(candidate.number.is_some())),
             vehicle_bytes: candidate.vehicle.len() as u8,
         };
         let out = &mut self.candidates[reducer];
         out.extend_from_slice(bytemuck::bytes_of(&head));
         out.extend_from_slice(candidate.vehicle);
+        if let Some(number) = candidate.number {
+            out.extend_from_slice(&number.to_le_bytes());
+        }
         out
     }
 
@@ -205,7 +233,7 @@ impl Nominations {
     }
 
     pub fn add_prospect(&mut self, prospect: &Prospect) {
-        let reducer = ((prospect.digest >> 32) as usize * self.prospects.len()) >> 32;
+        let reducer = reducer_of(prospect.digest, self.prospects.len());
         postcard::to_io(prospect, &mut self.prospects[reducer]).expect("a message is plain data");
     }
 
@@ -239,16 +267,24 @@ pub fn read_all<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Ite
     })
 }
 
-/// A nomination's scope, and its candidates for [`take_candidate`].
-pub fn open(nomination: &[u8]) -> (Scope, &[u8]) {
-    let (&scope, candidates) = split(nomination).0.split_first().expect("a nomination is whole");
-    (if scope == Scope::All as u8 { Scope::All } else { Scope::Restless }, candidates)
+/// What any of some nominations says of itself, and each one's candidates for [`take_candidate`].
+pub fn open<'a>(nominations: impl Iterator<Item = &'a Bytes>) -> (Preamble, Vec<&'a [u8]>) {
+    let mut bits = 0;
+    let candidates = nominations.map(|nomination| {
+        let (first, candidates) = split(nomination).0.split_first().expect("a nomination is whole");
+        bits |= first;
+        candidates
+    });
+    let candidates = candidates.collect();
+    let [is_restless, is_keyed, has_more] = [1, 2, 4].map(|bit| bits & bit != 0);
+    (Preamble { is_restless, is_keyed, has_more }, candidates)
 }
 
 #[inline(always)]
 pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
     let head: &Head = bytemuck::from_bytes(rest.split_off(..size_of::<Head>())?);
     let vehicle = rest.split_off(..usize::from(head.vehicle_bytes)).expect("a nomination is whole");
+    let number = (head.flags & HAS_NUMBER > 0).then(|| rest.get_u32_le());
     let banner_bytes = match head.flags & BEARS_BANNER {
         0 => 0,
         _ => size_of::<BannerHead>() + usize::from(rest[size_of::<BannerHead>() - 1]),
@@ -265,23 +301,9 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
             lon_e7: i32::from_le(head.lon_e7),
         }),
         vehicle,
+        number,
         sent_banner: rest.split_off(..banner_bytes).expect("a nomination is whole"),
     })
-}
-
-/// The blocks whose quiet vehicles the reducers need after all.
-pub struct Wanted(HashSet<u64>);
-
-impl Wanted {
-    /// Reads the reducers' requests, joined end to end.
-    pub fn read(requests: &[u8]) -> Self {
-        Self(requests.as_chunks().0.iter().map(|&digest| u64::from_le_bytes(digest)).collect())
-    }
-
-    #[inline]
-    pub(crate) fn has(&self, digest: u64) -> bool {
-        self.0.contains(&digest)
-    }
 }
 
 /// Tells a vehicle to take up a banner, or to put its own down.

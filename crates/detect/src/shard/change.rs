@@ -90,25 +90,3 @@ pub fn rule(settings: Settings, legacy: Option<Legacy>) -> Rule {
     rule.strictest.radius_m = legacy.map_or(settings.radius_m, |legacy| legacy.radius_m_min);
     rule
 }
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use convoy_core::Settings;
-
-    use super::Shard;
-
-    #[test]
-    #[should_panic(expected = "idle at a duration of 120000 ms")]
-    fn groups_are_shared_between_the_reducers_under_a_short_duration() {
-        for duration_ms in [180_000, 130_000, 120_000] {
-            let router =
-                Shard::new(Settings { duration_ms, ..Settings::default() }, 0, 1, 0).router(6);
-            let digest = |label: u32| u64::from(label) << 54;
-            let busy =
-                BTreeSet::from_iter((0..1024).map(|label| router.reducer(digest(label), label)));
-            assert_eq!(busy.len(), 6, "reducers are idle at a duration of {duration_ms} ms");
-        }
-    }
-}

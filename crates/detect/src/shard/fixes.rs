@@ -51,6 +51,7 @@ impl Rule {
 /// The instants that bound one slice's views.
 #[derive(Clone, Copy)]
 pub struct Window {
+    pub path: track::Path,
     pub slice: Slice,
     pub view_from_ms: Millis,
     pub instants_ms: [Millis; 2],
@@ -313,7 +314,7 @@ impl<'a> Fixes<'a> {
         let Some((track, passed)) = self.smooth(window) else {
             return self.segment_by_cleaning(window);
         };
-        track::segment_on(&self.rule.settings, &track, window.instants_ms, passed)
+        track::segment_on(&self.rule.settings, window.path, &track, window.instants_ms, passed)
     }
 
     /// Sets the coming segment of `lanes`, if both ends lie on legs of a smooth view.
@@ -348,7 +349,7 @@ impl<'a> Fixes<'a> {
 
     #[cold]
     fn segment_by_cleaning(&self, window: &Window) -> Option<Segment> {
-        track::segment(&self.rule.settings, window.slice, &self.view(window))
+        track::segment(&self.rule.settings, window.slice, window.path, &self.view(window))
     }
 
     pub fn view(&self, window: &Window) -> Vec<Fix> {

@@ -8,11 +8,14 @@
 //! slice `n-R`, and the first marks from there on. The groups of `n-1` went by the first mark of
 //! `n-R`, and those of `n` go by the second. So the sums leave that slice out.
 
+mod keyed;
+
 use std::collections::VecDeque;
 use std::iter::repeat_n;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::keyed::Digests;
 use crate::cells::{Label, NO_LABEL};
 use bytes::Bytes;
 use convoy_core::{Settings, Slice};

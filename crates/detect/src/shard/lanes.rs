@@ -3,7 +3,7 @@
 use convoy_core::{Fix, Millis, Segment, Settings};
 use fearless_simd::{Level, dispatch};
 
-use crate::track::{Spot, interpolate};
+use crate::track::{Path, Spot, interpolate};
 
 const SEGMENTS: usize = 64;
 /// One for each end of each segment.
@@ -46,8 +46,16 @@ impl Lanes {
     }
 
     /// Writes each segment to its target, and empties the lanes.
-    pub fn drain(&mut self, settings: &Settings, segments: &mut [Segment]) {
-        let [lat_e7, lon_e7, slack] = dispatch!(Level::new(), _ => self.interpolate(settings));
+    pub fn drain(&mut self, settings: &Settings, path: Path, segments: &mut [Segment]) {
+        // A loop for each path, so that neither has a branch.
+        let [lat_e7, lon_e7, slack] = match path {
+            Path::Straight => {
+                dispatch!(Level::new(), _ => self.interpolate(settings, Path::Straight))
+            }
+            Path::Cornered => {
+                dispatch!(Level::new(), _ => self.interpolate(settings, Path::Cornered))
+            }
+        };
         for (at, &target) in self.targets[..std::mem::take(&mut self.len)].iter().enumerate() {
             let segment = &mut segments[target];
             for end in 0..2 {
@@ -60,7 +68,7 @@ impl Lanes {
 
     #[inline(always)]
     #[allow(clippy::needless_range_loop, reason = "one index for fifteen columns")]
-    fn interpolate(&self, settings: &Settings) -> [[i32; LANES]; 3] {
+    fn interpolate(&self, settings: &Settings, path: Path) -> [[i32; LANES]; 3] {
         let mut out = [[0; LANES]; 3];
         for lane in 0..LANES {
             let spot = |which: usize| Spot {
@@ -68,7 +76,7 @@ impl Lanes {
                 lat_e7: self.lat_e7[which][lane].into(),
                 lon_e7: self.lon_e7[which][lane].into(),
             };
-            let position = interpolate(settings, [spot(0), spot(1), spot(2), spot(3)]);
+            let position = interpolate(settings, path, [spot(0), spot(1), spot(2), spot(3)]);
             out[0][lane] = position.point.lat_e7;
             out[1][lane] = position.point.lon_e7;
             out[2][lane] = position.slack.into();

@@ -31,6 +31,7 @@ use convoy_core::{Fix, Millis, Point, Settings, SettingsChange, Slice};
 
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
+use crate::track::Path;
 pub use backlog::Backlog;
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
@@ -213,12 +214,13 @@ impl Shard {
     }
 
     fn window(&self) -> Window {
-        self.window_on(self.next)
+        self.window_on(self.next, Path::Straight)
     }
 
     /// A slice's window, as of the close of `next`.
-    fn window_on(&self, slice: Slice) -> Window {
+    fn window_on(&self, slice: Slice, path: Path) -> Window {
         Window {
+            path,
             slice,
             view_from_ms: self.view_from_ms(slice),
             instants_ms: [self.settings().start_of(slice), self.settings().end_of(slice)],

@@ -1,15 +1,19 @@
 //! A shard's side of chaining: sending candidates to the reducers.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::Segment;
 
-use super::history::{Changes, Judgements, Mark, Past, set_bits};
+use super::fleet::Slot;
+use super::history::{Changes, Digests, Judgements, Mark, Past, set_bits};
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{
-    Candidate, Labels, NO_LABELS, Nominations, SAME_LABELS, Scope, Wanted, quiet_moving_max,
+    Candidate, Labels, Method, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope, Wanted,
+    quiet_moving_max, reducer_of,
 };
 use convoy_core::prefetch::prefetch;
 
@@ -20,6 +24,32 @@ const PREFETCH_AHEAD: usize = 16;
 fn slots_of(words: &[u64]) -> impl Iterator<Item = usize> {
     let slots = |(index, &word)| set_bits(word).map(move |bit| index * 64 + bit);
     words.iter().enumerate().flat_map(slots)
+}
+
+/// Looks up slots, which must ascend, in one pass over a map.
+fn reader<'a, T>(map: &'a BTreeMap<Slot, T>) -> impl FnMut(usize) -> Option<&'a T> {
+    let mut entries = map.iter().peekable();
+    move |slot| {
+        while entries.next_if(|(at, _)| (**at as usize) < slot).is_some() {}
+        entries.next_if(|(at, _)| **at as usize == slot).map(|(_, value)| value)
+    }
+}
+
+/// What both rounds of a slice are sent from.
+pub struct Reserve {
+    /// By slot.
+    marks: Vec<Mark>,
+    /// Those of [`Method::Keyed`].
+    digests: Option<Digests>,
+    /// A bit for each slot, set for those that the second round may need.
+    slots: Vec<u64>,
+}
+
+impl Reserve {
+    #[inline]
+    fn digest(&self, slot: usize, past: &Past) -> u64 {
+        self.digests.as_ref().map_or(past.digest, |digests| digests.of_block(slot))
+    }
 }
 
 /// The labels of two marks, if both have one.
@@ -43,7 +73,6 @@ impl Shard {
     ) -> Candidate<'a> {
         let is_whole = past.labelled == self.history.whole();
         Candidate {
-            digest: past.digest,
             label: if is_whole {
                 pair([mark, past.second], past.holds_on(mark))
             } else {
@@ -87,6 +116,7 @@ impl Shard {
         labels: Vec<Label>,
         reducers: usize,
         scope: Scope,
+        method: Method,
     ) -> (Vec<Bytes>, Draft) {
         assert_eq!(segments.slice(), self.next, "the segments are of another slice");
         let marks = self.marks(segments, &labels);
@@ -101,28 +131,32 @@ impl Shard {
             let (word, bit) = (slot as usize / 64, 1 << (slot % 64));
             (sent[word], quiet[word]) = (sent[word] | bit, quiet[word] & !bit);
         }
-        let (slots, pasts) = (Vec::from_iter(slots_of(&sent)), &self.history.pasts);
-        let mut nominations = Nominations::new(scope, reducers, slots.len());
-        let router = self.router(reducers);
-        let (mut banners, mut lingering) =
-            (self.banners.iter().peekable(), self.lingering.iter().peekable());
-        self.visit(segments, &slots, |slot, segment, vehicle| {
-            let banner = banners.next_if(|(bearer, _)| **bearer as usize == slot);
-            let linger = lingering.next_if(|(member, _)| **member as usize == slot).map(|it| it.1);
-            let mut candidate = self.candidate(&pasts[slot], marks[slot], segment, vehicle);
-            if let Some(linger) = linger {
-                (candidate.old_label, candidate.lingers) = (linger.tag, true);
-            }
-            let reducer = router.reducer(candidate.digest, pasts[slot].anchor.label());
-            nominations.add(reducer, &candidate, banner.map(|(_, banner)| (banner, linger)));
-        });
-        self.nominate_prospects(&marks, &mut nominations);
-        let judgements =
-            Judgements { first: Changes::of(changed, &marks), second: self.history.unrevised() };
-        (nominations.finish(), Draft { slice: self.next, judgements, quiet })
+        let slots = Vec::from_iter(slots_of(&sent));
+        let digests = match method {
+            Method::First => None,
+            Method::Keyed(key) => Some(self.history.digests(key, self.settings().warning_lead())),
+        };
+        let is_keyed = digests.is_some();
+        if is_keyed {
+            // Its reducer may be another in the second round, so a block is then sent whole.
+            quiet.iter_mut().zip(sent).for_each(|(quiet, sent)| *quiet |= sent);
+        }
+        let reserve = Reserve { marks, digests, slots: quiet };
+        let has_more = is_keyed && !self.lingering.is_empty();
+        let preamble = Preamble { is_restless: scope == Scope::Restless, is_keyed, has_more };
+        let mut nominations = Nominations::new(preamble, reducers, slots.len());
+        // A member of a group that lingers ties it to a block only if it may be in a new group.
+        let reducer = |it: &Candidate| {
+            (!it.lingers || it.label != NO_LABELS).then(|| reducer_of(it.digest, reducers))
+        };
+        self.send(segments, &reserve, &slots, reducers, reducer, &mut nominations);
+        self.nominate_prospects(&reserve.marks, reserve.digests.as_ref(), &mut nominations);
+        let first = Changes::of(changed, &reserve.marks);
+        let judgements = Judgements { first, second: self.history.unrevised() };
+        (nominations.finish(), Draft { slice: self.next, judgements, reserve: Arc::new(reserve) })
     }
 
-    /// Sends the quiet vehicles that [`Self::nominate`] left out, for the blocks that are wanted.
+    /// Sends what the reducers still lack of the blocks that are wanted, and of the groups that linger.
     pub fn recall(
         &self,
         segments: &Segments,
@@ -131,19 +165,52 @@ impl Shard {
         reducers: usize,
     ) -> Vec<Bytes> {
         assert_eq!([segments.slice(), draft.slice], [self.next; 2], "they are of another slice");
-        let (pasts, mut slots) = (&self.history.pasts, Vec::new());
-        slots_of(&draft.quiet)
-            .filter(|&at| wanted.has(pasts[at].digest))
-            .for_each(|at| slots.push(at));
-        let mut nominations = Nominations::new(Scope::All, reducers, slots.len());
-        let router = self.router(reducers);
-        self.visit(segments, &slots, |slot, segment, vehicle| {
-            let past = &pasts[slot];
-            let mark = Mark::new(past.newest.label(), segment.is_some_and(Segment::is_moving));
-            let reducer = router.reducer(past.digest, past.anchor.label());
-            nominations.add(reducer, &self.candidate(past, mark, segment, vehicle), None);
-        });
+        let (pasts, reserve) = (&self.history.pasts, &*draft.reserve);
+        let mut lingering = reader(&self.lingering);
+        let is_wanted = |&slot: &usize| {
+            lingering(slot).is_some() || wanted.has(reserve.digest(slot, &pasts[slot]))
+        };
+        let slots = Vec::from_iter(slots_of(&reserve.slots).filter(is_wanted));
+        let preamble = Preamble { is_keyed: reserve.digests.is_some(), ..Preamble::default() };
+        let mut nominations = Nominations::new(preamble, reducers, slots.len());
+        let reducer = |candidate: &Candidate| Some(wanted.reducer(candidate, reducers));
+        self.send(segments, reserve, &slots, reducers, reducer, &mut nominations);
         nominations.finish()
+    }
+
+    /// Writes each of `slots`, which ascend, to its reducer. `if_keyed` chooses that, or none, for
+    /// [`Method::Keyed`].
+    #[inline]
+    fn send(
+        &self,
+        segments: &Segments,
+        reserve: &Reserve,
+        slots: &[usize],
+        reducers: usize,
+        if_keyed: impl Fn(&Candidate) -> Option<usize>,
+        out: &mut Nominations,
+    ) {
+        let (mut banners, mut lingering) = (reader(&self.banners), reader(&self.lingering));
+        let router = reserve.digests.is_none().then(|| self.router(reducers));
+        let pasts = &self.history.pasts;
+        self.visit(segments, slots, |slot, segment, vehicle| {
+            let (past, banner, linger) = (&pasts[slot], banners(slot), lingering(slot));
+            let mut candidate = Candidate {
+                digest: reserve.digest(slot, past),
+                number: (banner.is_some() && router.is_none()).then(|| self.key_of(slot as Slot)),
+                ..self.candidate(past, reserve.marks[slot], segment, vehicle)
+            };
+            if let Some(linger) = linger {
+                (candidate.old_label, candidate.lingers) = (linger.tag, true);
+            }
+            let reducer = match &router {
+                Some(router) => Some(router.reducer(candidate.digest, past.anchor.label())),
+                None => if_keyed(&candidate),
+            };
+            if let Some(reducer) = reducer {
+                out.add(reducer, &candidate, banner.map(|banner| (banner, linger)));
+            }
+        });
     }
 
     /// Hands over the segment and the ID of each of `slots`, which ascend.

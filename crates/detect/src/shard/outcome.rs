@@ -4,6 +4,7 @@
 //! slice alone, whatever the plan, the count of reducers, or the fixes that came after the seal.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{GroupId, Slice, Vehicle};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::history::{Changes, History, Judgements};
+use super::nominate::Reserve;
 use crate::chain::{Assignment, Notice, Order, read_all};
 
 const OUTCOME_VERSION: u8 = 3;
@@ -39,8 +41,7 @@ struct Addendum {
 pub struct Draft {
     pub(super) slice: Slice,
     pub(super) judgements: Judgements,
-    /// A bit for each slot, set for the candidates that were left out.
-    pub(super) quiet: Vec<u64>,
+    pub(super) reserve: Arc<Reserve>,
 }
 
 impl Draft {

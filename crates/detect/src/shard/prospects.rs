@@ -2,7 +2,7 @@
 
 use super::Shard;
 use super::fleet::Slot;
-use super::history::Mark;
+use super::history::{Digests, Mark};
 use crate::chain::{Nominations, Prospect};
 use crate::track::{self, Outlook};
 
@@ -11,9 +11,20 @@ const RUN: usize = 32;
 
 impl Shard {
     /// `marks` has each slot's for slice [`Self::next`].
-    pub(super) fn nominate_prospects(&self, marks: &[Mark], out: &mut Nominations) {
+    pub(super) fn nominate_prospects(
+        &self,
+        marks: &[Mark],
+        digests: Option<&Digests>,
+        out: &mut Nominations,
+    ) {
         let (settings, window) = (self.settings(), self.window());
-        for run in self.history.runners(self.next, marks, settings.warning_lead()).chunks(RUN) {
+        let mut runners = self.history.runners(self.next, marks, settings.warning_lead());
+        if let Some(digests) = digests {
+            for runner in &mut runners {
+                digests.rekey(runner, &self.history.pasts[runner.slot], marks[runner.slot]);
+            }
+        }
+        for run in runners.chunks(RUN) {
             self.prefetch_views(run.iter().map(|runner| self.key_of(runner.slot as Slot)));
             for runner in run {
                 let slot = runner.slot as Slot;

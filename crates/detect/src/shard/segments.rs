@@ -8,6 +8,8 @@ use super::Shard;
 use super::fleet::Slot;
 use super::history::set_bits;
 use super::lanes::Lanes;
+use crate::Rules;
+use crate::track::Path;
 use convoy_core::prefetch::prefetch;
 
 /// How many vehicles ahead memory is fetched.
@@ -86,16 +88,18 @@ impl Shard {
 
     /// The segments of slice [`Self::next`], from the fixes so far. They are final once it is sealed.
     pub fn segments(&self) -> Segments {
-        self.segments_of(self.next)
+        self.segments_of(self.next, Path::Straight)
     }
 
     /// The segments of the earlier slice that is judged again once [`Self::next`] is sealed, if any is.
-    pub fn second_segments(&self) -> Option<Segments> {
-        self.latest_change().rejudged_at(self.next).map(|slice| self.segments_of(slice))
+    pub fn second_segments(&self, rules: Rules) -> Option<Segments> {
+        self.latest_change()
+            .rejudged_at(self.next)
+            .map(|slice| self.segments_of(slice, Path::in_hindsight(rules)))
     }
 
-    fn segments_of(&self, slice: Slice) -> Segments {
-        let (slots, window) = (self.fleet.records.len() as Slot, self.window_on(slice));
+    fn segments_of(&self, slice: Slice, path: Path) -> Segments {
+        let (slots, window) = (self.fleet.records.len() as Slot, self.window_on(slice, path));
         let mut segments = Vec::with_capacity(self.vehicles());
         let mut keys = Vec::with_capacity(self.vehicles());
         let mut lanes = Lanes::new();
@@ -112,10 +116,10 @@ impl Shard {
             segments.push(segment);
             keys.push(self.key_of(slot));
             if lanes.is_full() {
-                lanes.drain(self.settings(), &mut segments);
+                lanes.drain(self.settings(), path, &mut segments);
             }
         }
-        lanes.drain(self.settings(), &mut segments);
+        lanes.drain(self.settings(), path, &mut segments);
         let seen = (self.touched_identity.clone(), self.touched.len());
         Segments { slice, segments, keys, seen }
     }

@@ -4,6 +4,7 @@
 //! test, that the reference shares. [`segment`] is the whole rule. A shard skips [`clean`] for the
 //! tracks that it knows to be smooth, and then runs the same arithmetic on its packed fixes.
 
+mod corner;
 mod outlook;
 mod position;
 
@@ -11,6 +12,7 @@ use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 
 pub use outlook::Outlook;
+pub use position::Path;
 pub(crate) use position::{Position, Spot, interpolate};
 use position::{on_line, reckon};
 
@@ -22,12 +24,12 @@ const GLITCH_ALLOWANCE_MPS2: f64 = 1.0;
 const RECKON_BASE_MS: Millis = 5_000;
 
 /// A vehicle's segment in a slice. `view` is its view for that slice, in time order.
-pub fn segment(settings: &Settings, slice: Slice, view: &[Fix]) -> Option<Segment> {
+pub fn segment(settings: &Settings, slice: Slice, path: Path, view: &[Fix]) -> Option<Segment> {
     let fixes = clean(settings, view);
     let track = Cleaned { settings, fixes: &fixes };
     let instants_ms = [settings.start_of(slice), settings.end_of(slice)];
     let passed = instants_ms.map(|at_ms| fixes.partition_point(|fix| fix.time_ms <= at_ms));
-    segment_on(settings, &track, instants_ms, passed)
+    segment_on(settings, path, &track, instants_ms, passed)
 }
 
 /// Drops the spikes, and then the glitches, from fixes in time order.
@@ -122,12 +124,13 @@ impl Legs for Cleaned<'_> {
 #[inline(always)]
 pub(crate) fn segment_on(
     settings: &Settings,
+    path: Path,
     track: &impl Legs,
     instants_ms: [Millis; 2],
     passed: [usize; 2],
 ) -> Option<Segment> {
-    let start = position(settings, track, passed[0].checked_sub(1)?, instants_ms[0])?;
-    let end = position(settings, track, passed[1].checked_sub(1)?, instants_ms[1])?;
+    let start = position(settings, path, track, passed[0].checked_sub(1)?, instants_ms[0])?;
+    let end = position(settings, path, track, passed[1].checked_sub(1)?, instants_ms[1])?;
     Some(Segment { ends: [start.point, end.point], slack: [start.slack, end.slack] })
 }
 
@@ -135,6 +138,7 @@ pub(crate) fn segment_on(
 #[inline(always)]
 fn position(
     settings: &Settings,
+    path: Path,
     track: &impl Legs,
     at: usize,
     instant_ms: Millis,
@@ -142,7 +146,7 @@ fn position(
     let spot = |at: usize| Spot::new(&track.fix(at), instant_ms);
     if track.has_leg(at) {
         let [before, a, b, after] = around_leg(track, at);
-        return Some(interpolate(settings, [spot(before), spot(a), spot(b), spot(after)]));
+        return Some(interpolate(settings, path, [spot(before), spot(a), spot(b), spot(after)]));
     }
     let last_ms = track.fix(at).time_ms;
     let mut from = at.checked_sub(1).filter(|&from| track.has_leg(from))?;

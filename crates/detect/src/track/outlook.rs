@@ -7,7 +7,7 @@ use convoy_core::WARNING_SLICES_MAX;
 use convoy_core::{Fix, Point, Segment, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
-use super::{Cleaned, Legs, Position, position};
+use super::{Cleaned, Legs, Path, Position, position};
 
 /// The most slack of dead reckoning, in radii.
 const SLACK_RADII: f64 = 3.0;
@@ -29,7 +29,7 @@ impl Outlook {
             let at_ms = settings.end_of(slice);
             let at = fixes.partition_point(|fix| fix.time_ms <= at_ms).checked_sub(1);
             *end = at.and_then(|at| {
-                let Position { point, slack } = position(loose, &track, at, at_ms)?;
+                let Position { point, slack } = position(loose, Path::Straight, &track, at, at_ms)?;
                 let one_radius = Segment::SLACK_FULL / SLACK_RADII as u16;
                 Some((point, if track.has_leg(at) { slack.min(one_radius) } else { slack }))
             });

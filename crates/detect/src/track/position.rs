@@ -6,6 +6,9 @@
 use convoy_core::geo::{LAT_E7_MAX, LON_E7_MAX, METRES_PER_E7, cos_lat};
 use convoy_core::{Fix, Millis, Point, Segment, Settings};
 
+use super::corner;
+use crate::Rules;
+
 /// The fastest that slack grows under dead reckoning.
 const RECKON_DRIFT_MPS_MAX: f64 = 8.0;
 /// In a sum with this, a number below 2^51 is rounded to a whole one, which the low bits then hold.
@@ -42,14 +45,39 @@ impl Position {
     }
 }
 
+/// The way that a vehicle is taken to go from one fix to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Path {
+    Straight,
+    /// Bent towards a corner, where the legs on either side point to one.
+    Cornered,
+}
+
+impl Path {
+    /// That of a slice's second judgement.
+    pub fn in_hindsight(rules: Rules) -> Self {
+        if rules.are_first() { Self::Straight } else { Self::Cornered }
+    }
+}
+
 /// The position on the leg from `a` to `b`. Where no leg comes before it, `before` is `a` again, and
 /// likewise `after` is `b`.
 #[inline(always)]
-pub fn interpolate(settings: &Settings, [before, a, b, after]: [Spot; 4]) -> Position {
-    let leg = Leg::new(a, b);
+pub fn interpolate(settings: &Settings, path: Path, [before, a, b, after]: [Spot; 4]) -> Position {
+    let (way_in, leg, way_out) = (Leg::new(before, a), Leg::new(a, b), Leg::new(b, after));
     // The bend to a leg that takes no time is NaN, which `larger` passes over.
-    let bend = larger(leg.bend(&Leg::new(before, a)), larger(leg.bend(&Leg::new(b, after)), 0.0));
-    Position::new(settings, on_line(a, b), bend.sqrt() * -a.after_ms * b.after_ms)
+    let bend = larger(leg.bend(&way_in), larger(leg.bend(&way_out), 0.0));
+    let slack_m = bend.sqrt() * -a.after_ms * b.after_ms;
+    if path == Path::Straight {
+        return Position::new(settings, on_line(a, b), slack_m);
+    }
+    let share = share_between(a, b);
+    let ([onward, across], aside_m) =
+        corner::aside([way_in, leg, way_out], share, settings.radius_m);
+    let along = |inward_e7: f64, leg_e7: f64| leg_e7 * (share + across) + inward_e7 * onward;
+    let lat_e7 = a.lat_e7 + along(a.lat_e7 - before.lat_e7, b.lat_e7 - a.lat_e7);
+    let lon_e7 = a.lon_e7 + along(wrap(a.lon_e7 - before.lon_e7), wrap(b.lon_e7 - a.lon_e7));
+    Position::new(settings, on_map(lat_e7, lon_e7), slack_m + aside_m)
 }
 
 /// The position past the last fix `a`, at the velocity since `from`.
@@ -63,17 +91,26 @@ pub fn reckon(settings: &Settings, from: Spot, a: Spot) -> Position {
 /// Where steady travel through `a` and `b` is at the instant, kept on the map.
 #[inline(always)]
 pub fn on_line(a: Spot, b: Spot) -> Point {
-    let share = a.after_ms / (a.after_ms - b.after_ms);
-    let lat_e7 = a.lat_e7 + (b.lat_e7 - a.lat_e7) * share;
-    let lon_e7 = a.lon_e7 + wrap(b.lon_e7 - a.lon_e7) * share;
+    let share = share_between(a, b);
+    on_map(a.lat_e7 + (b.lat_e7 - a.lat_e7) * share, a.lon_e7 + wrap(b.lon_e7 - a.lon_e7) * share)
+}
+
+/// How much of the time from `a` to `b` has passed at the instant.
+#[inline(always)]
+fn share_between(a: Spot, b: Spot) -> f64 {
+    a.after_ms / (a.after_ms - b.after_ms)
+}
+
+#[inline(always)]
+fn on_map(lat_e7: f64, lon_e7: f64) -> Point {
     let edge = f64::from(LAT_E7_MAX);
     Point { lat_e7: to_whole(larger(smaller(lat_e7, edge), -edge)), lon_e7: to_whole(wrap(lon_e7)) }
 }
 
-struct Leg {
-    east_m_per_ms: f64,
-    north_m_per_ms: f64,
-    span_ms: f64,
+pub struct Leg {
+    pub east_m_per_ms: f64,
+    pub north_m_per_ms: f64,
+    pub span_ms: f64,
 }
 
 impl Leg {
@@ -111,11 +148,11 @@ fn to_whole(value: f64) -> i32 {
 
 /// `b`, unless `a` is a number above it.
 #[inline(always)]
-fn larger(a: f64, b: f64) -> f64 {
+pub fn larger(a: f64, b: f64) -> f64 {
     if a > b { a } else { b }
 }
 
 #[inline(always)]
-fn smaller(a: f64, b: f64) -> f64 {
+pub fn smaller(a: f64, b: f64) -> f64 {
     if a < b { a } else { b }
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{RouteInput, Slice};
-use convoy_detect::cells;
+use convoy_detect::{Rules, cells};
 use convoy_service::SliceStatus;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::layout::Layout;
 use super::mailbox::Run;
@@ -63,7 +64,13 @@ impl<'a> Attempt<'a> {
 
     pub async fn detect(&mut self) -> Result<Detected> {
         let compute = &self.node.env.compute;
-        self.progress.start(&SELF_STARTING, |_, _| Bytes::new());
+        // A key for each attempt, so that none meets the collision that an earlier one did.
+        let key = xxh3_64_with_seed(&encode(&self.run), self.node.env.secret);
+        let is_keyed = !Rules::of(self.layout.version).are_first();
+        self.progress.start(&SELF_STARTING, |stage, _| match stage {
+            Stage::Nominate | Stage::Recall if is_keyed => encode(&key).into(),
+            _ => Bytes::new(),
+        });
         let cells = self.progress.finish(Stage::Cluster).await?;
         let segments: usize = cells.iter().map(|cell| cell.count).sum();
         let busiest = cells.iter().map(|cell| cell.count).max().unwrap_or(0);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_detect::cells::Routing;
-use convoy_detect::chain::{Reducer, Scope, Wanted};
+use convoy_detect::chain::{Method, Reducer, Wanted};
 use convoy_detect::{Draft, Segments, cells};
 use convoy_routes::Rules;
 use futures::future::{try_join, try_join_all};
@@ -35,6 +35,11 @@ pub struct Step<'a> {
     pub indices: Vec<usize>,
 }
 
+/// The body of a task that sends candidates is the attempt's key, or nothing under cluster version 1.
+fn method(body: &Bytes) -> Method {
+    if body.is_empty() { Method::First } else { Method::Keyed(decode(body)) }
+}
+
 impl Step<'_> {
     pub async fn take(&self, stage: Stage, body: Bytes) -> Result<Vec<Done>> {
         match stage {
@@ -47,18 +52,19 @@ impl Step<'_> {
                 self.post(post, try_join_all(letters).await?).await?;
             }
             Stage::Nominate => {
-                self.post(Post::Candidates, self.each(|shard| self.nominate(shard)).await?).await?;
+                let nominations = self.each(|shard| self.nominate(shard, method(&body))).await?;
+                self.post(Post::Candidates, nominations).await?;
             }
             Stage::Reduce => {
                 let reduced = self.each(|part| self.reduce(part)).await?;
                 let (done, wanted): (_, Vec<_>) = reduced.into_iter().unzip();
-                if self.layout.scope() == Scope::Restless {
+                if self.layout.may_recall() {
                     self.ask_for(wanted).await?;
                 }
                 return Ok(done);
             }
-            Stage::Recall if self.layout.scope() == Scope::All => {}
-            Stage::Recall => self.recall().await?,
+            Stage::Recall if !self.layout.may_recall() => {}
+            Stage::Recall => self.recall(method(&body)).await?,
             Stage::Resume => return self.each(|part| self.resume(part)).await,
             Stage::Report => return self.each(|shard| self.report(shard)).await,
             Stage::Store => return self.store().await,
@@ -180,7 +186,8 @@ impl Step<'_> {
     async fn rescatter(&self, shard: usize) -> Result<()> {
         let layout = self.layout.clone();
         let scatter = move |state: &State, _: &Segments| {
-            let (found, settings) = (state.shard.second_segments()?, state.shard.settings());
+            let found = state.shard.second_segments(Rules::of(layout.version))?;
+            let settings = state.shard.settings();
             let (contents, routing) =
                 cells::scatter(settings, &layout.plan, found.segments(), found.keys());
             Some((contents, (found, routing)))
@@ -229,12 +236,12 @@ impl Step<'_> {
         Ok(self.node.env.compute.run(move || clustered.labels(&stitched)).await)
     }
 
-    async fn nominate(&self, shard: usize) -> Result<Vec<Bytes>> {
+    async fn nominate(&self, shard: usize, method: Method) -> Result<Vec<Bytes>> {
         let (parts, scope) = (self.layout.owners.len(), self.layout.scope());
         let labels = self.collect(Post::Labels, shard).await?;
         let routing = self.node.mailbox.with(self.run, |desk| desk.routings.remove(&shard))?;
         let nominate = move |state: &State, found: &Segments| {
-            state.shard.nominate(found, routing.gather(&labels), parts, scope)
+            state.shard.nominate(found, routing.gather(&labels), parts, scope, method)
         };
         let (contents, draft) = self.study(shard, nominate).await?;
         self.node.mailbox.keep(self.run, |desk| desk.drafts.insert(shard, draft))?;
@@ -283,13 +290,14 @@ impl Step<'_> {
     }
 
     /// Only the parts that wanted something get a letter.
-    async fn recall(&self) -> Result<()> {
+    async fn recall(&self, method: Method) -> Result<()> {
         let requests = self.collect(Post::Wanted, self.indices[0]).await?;
         if requests.iter().all(Bytes::is_empty) {
             return Ok(());
         }
         let (joined, parts) = (requests.concat(), requests.len());
-        let wanted = Arc::new(self.node.env.compute.run(move || Wanted::read(&joined)).await);
+        let wanted =
+            Arc::new(self.node.env.compute.run(move || Wanted::read(method, &joined)).await);
         let recall = async |shard| {
             let draft =
                 self.node.mailbox.with(self.run, |desk| desk.drafts.get(&shard).cloned())?;

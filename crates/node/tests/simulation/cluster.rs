@@ -218,6 +218,7 @@ impl Cluster {
             compute: compute.clone(),
             urgent: compute.clone(),
             background: compute.clone(),
+            secret: 1,
             fresh_id: xxhash_rust::xxh3::xxh3_64(&self.ids.fetch_add(1, Relaxed).to_le_bytes()),
             chunk_bytes: self.chunk_bytes,
             history_limits: self.history_limits,

@@ -13,7 +13,7 @@ use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::rules::Rules;
+use crate::Rules;
 
 /// The sides of a stretch's square, and of one that marks a way round.
 const MARK_E7: i32 = CELL_E7 / 2;

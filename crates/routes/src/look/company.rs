@@ -9,9 +9,9 @@
 
 use convoy_core::Point;
 
-use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, Posting, kind};
+use crate::Rules;
+use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, Posting, flows_max, kind};
 use crate::plane;
-use crate::rules::Rules;
 
 /// The sharpest rank and the bluntest. Between them are the trips that passed its origin.
 const STARTED: usize = 0;
@@ -148,7 +148,7 @@ impl<'a> Company<'a> {
     /// flows at each other place that matters, so that the few from one origin or to one exit all count.
     fn gather(&mut self, judged: Option<(Point, u8)>) {
         let (Way { origin, passed, fork: (fork, headings), destination }, most) =
-            (self.way, self.rules.flows_max());
+            (self.way, flows_max(self.rules));
         let at_fork = (fork, if headings == 0 { 1 << kind::START } else { headings });
         let before = [(origin, 1 << kind::START), (origin, kind::DRIVING), (passed, kind::DRIVING)];
         let bound_for =

@@ -12,7 +12,9 @@ use super::company::{Company, Verdict, Way};
 use super::pace::DRIVER_FACTOR;
 use super::{Look, Move, PAUSE_S};
 use crate::conditions::{Stretch, Votes};
-use crate::model::{CELL_M, Flow, HABIT_TRIPS, Road, STRETCH_M, Usual, headings, kind, opposite};
+use crate::model::{
+    CELL_M, Flow, HABIT_TRIPS, Road, STRETCH_M, Usual, flows_max, headings, kind, opposite,
+};
 use crate::novelty::Novelty;
 use crate::plane;
 use crate::trips::state::{flag, note};
@@ -194,7 +196,7 @@ impl<'a> Look<'a> {
     fn own_flow(&self, step: &Move) -> Option<(Flow, u8)> {
         let (model, mut best) = (self.scene.model, None);
         let drives = |flow, point, kinds| model.find(flow, HABIT_TRIPS, point, kinds).is_some();
-        model.postings(self.state.origin, 1 << kind::START, self.scene.rules.flows_max(), |it| {
+        model.postings(self.state.origin, 1 << kind::START, flows_max(self.scene.rules), |it| {
             if best.is_none_or(|(_, trips)| trips < it.trips())
                 && it.trips() >= HABIT_TRIPS
                 && drives(it.flow(), step.to, step.headings[1])
@@ -284,7 +286,7 @@ impl<'a> Look<'a> {
     fn is_on_way_home(&self) -> bool {
         let (model, ends, mut trips) = (self.scene.model, 1 << kind::STAY | 1 << kind::FADE, 0);
         let (at, behind) = (self.state.anchor(), opposite(self.state.headings()));
-        model.postings(self.state.origin, ends, self.scene.rules.flows_max(), |it| {
+        model.postings(self.state.origin, ends, flows_max(self.scene.rules), |it| {
             let some = it.trips().min(HABIT_TRIPS);
             trips += model.find(it.flow(), some, at, behind).map_or(0, |_| u32::from(some));
         });

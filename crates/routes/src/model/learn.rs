@@ -8,8 +8,8 @@ use super::Model;
 use super::grid::{CELL_M, Cell, TileId, across, heading, patch};
 use super::pair::Passage;
 use super::tile::{FLOW_BITS, Flow, Visit, kind, slot};
+use crate::Rules;
 use crate::plane::{self, Spot};
-use crate::rules::Rules;
 use crate::trail::{Ends, Journey, Mark};
 
 /// So much of a trip at each end is the yard, where pace is neither learned nor judged.

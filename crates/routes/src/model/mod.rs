@@ -28,9 +28,9 @@ pub(crate) use self::learn::{STRETCH_M, YARD_M};
 use self::pair::{Pair, Passage};
 pub(crate) use self::tile::{FLOW_BITS, Flow, Posting, Road, Usual, kind};
 use self::tile::{Tile, slot};
+use crate::Rules;
 use crate::format;
 use crate::plane::{self, Spot};
-use crate::rules::Rules;
 
 /// So many trips make a way or a stop a habit.
 pub(crate) const HABIT_TRIPS: u8 = 3;
@@ -39,6 +39,12 @@ const DAY_MS: Millis = 86_400_000;
 const HALF_LIFE_DAYS: i64 = 28;
 /// A full model looks for rare postings in one part in so many of its flows at a time.
 const EVICTION_PARTS: u32 = 8;
+
+/// How many of the flows that did one thing in one cell a look reads. A trunk road has one for
+/// nearly every trip, and a jam on it has thousands of looks.
+pub(crate) fn flows_max(rules: Rules) -> usize {
+    if rules.are_first() { usize::MAX } else { 128 }
+}
 
 /// A street through any of these places beside a point may be the point's, in 256ths of a cell.
 const NEARBY: [[i32; 2]; 4] = [[32, 32], [-32, -32], [32, -32], [-32, 32]];
@@ -242,7 +248,7 @@ impl Model {
     /// How many flows start by a point, and how many trips.
     pub(crate) fn starts(&self, point: Point, rules: Rules) -> (u32, u32) {
         let (mut flows, mut trips) = (0, 0);
-        self.postings(point, 1 << kind::START, rules.flows_max(), |it| {
+        self.postings(point, 1 << kind::START, flows_max(rules), |it| {
             (flows, trips) = (flows + 1, trips + u32::from(it.trips()))
         });
         (flows, trips)
@@ -251,7 +257,7 @@ impl Model {
     /// Whether a point has had some trips, and three in four went where it is a habit to go from there.
     pub(crate) fn has_habits(&self, origin: Point, rules: Rules) -> bool {
         let (mut habitual, mut all) = (0, 0);
-        self.postings(origin, 1 << kind::START, rules.flows_max(), |it| {
+        self.postings(origin, 1 << kind::START, flows_max(rules), |it| {
             all += u32::from(it.trips());
             habitual += if it.trips() >= HABIT_TRIPS { u32::from(it.trips()) } else { 0 };
         });

@@ -4,9 +4,9 @@
 //! that has changed. Copies apply one log, so their keys agree and their views grow alike.
 
 use super::{Assessment, Due, Looked};
+use crate::Rules;
 use crate::format;
 use crate::look::Sighting;
-use crate::rules::Rules;
 use crate::trips::Trips;
 use crate::trips::state::{read_number, write_number};
 

@@ -15,12 +15,12 @@ use convoy_core::{Point, Slice, TripEvent};
 
 use super::state::{State, flag, note, write_number};
 use super::{Batch, Entry, Fleet, Note, Outcome, Trips, deal, has_lapsed};
+use crate::Rules;
 use crate::conditions::{Stretch, Votes};
 use crate::format;
 use crate::knowledge::Knowledge;
 use crate::lesson::{Census, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
-use crate::rules::Rules;
 use crate::trail::Journey;
 
 /// So many vehicles' routes are loaded together.

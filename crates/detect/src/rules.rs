@@ -1,7 +1,7 @@
 //! Which release's rules a slice is judged and learned by.
 //!
 //! Nodes of two releases must agree on every slice, so changed rules hold only from the slice at which
-//! the cluster version rises. An assessment is told its rules, and passes them on in its lesson.
+//! the cluster version rises. Each stage that they bear on is told its rules.
 
 use convoy_core::Slice;
 use serde::{Deserialize, Serialize};
@@ -22,14 +22,8 @@ impl Rules {
         if cluster_version < 2 { Self::First } else { Self::Second }
     }
 
-    pub(crate) fn are_first(self) -> bool {
+    pub fn are_first(self) -> bool {
         self == Self::First
-    }
-
-    /// How many of the flows that did one thing in one cell a look reads. A trunk road has one for
-    /// nearly every trip, and a jam on it has thousands of looks.
-    pub(crate) fn flows_max(self) -> usize {
-        if self.are_first() { usize::MAX } else { 128 }
     }
 }
 

@@ -1,0 +1,65 @@
+//! Which blocks are decided in the second round, and where.
+//!
+//! The members of a group that lingers may lie in several blocks, and a block may hold members of
+//! several such groups. Whatever is so *tied* must meet on one reducer. Each reducer names the ties
+//! that it has seen, and every shard joins them up in the same way.
+
+use foldhash::{HashMap, HashMapExt};
+
+use super::{Candidate, Method, reducer_of};
+use crate::cells::sets::Sets;
+
+/// The digest of a block, and the tag of a group that it is tied to, or else the digest again.
+type Tie = [[u8; 8]; 2];
+
+/// A request for no block, from a reducer that may still be sent a group that lingers.
+pub const NO_BLOCK: [u8; size_of::<Tie>()] = [u8::MAX; size_of::<Tie>()];
+
+/// Adds a block's ties to a reducer's request.
+pub fn request(members: &[Candidate], out: &mut Vec<u8>) {
+    let digest = members[0].digest;
+    let mut tags = Vec::from_iter(members.iter().filter(|it| it.lingers).map(|it| it.old_label));
+    tags.sort_unstable();
+    tags.dedup();
+    tags.extend(tags.is_empty().then_some(digest));
+    out.extend(tags.into_iter().flat_map(|tag| [digest, tag]).flat_map(u64::to_le_bytes));
+}
+
+/// For each digest and tag that is wanted, the first of those that it is tied to.
+pub struct Wanted(HashMap<u64, u64>);
+
+impl Wanted {
+    /// Reads the reducers' requests, joined end to end.
+    pub fn read(method: Method, requests: &[u8]) -> Self {
+        if method == Method::First {
+            let digests = requests.as_chunks().0.iter().map(|&digest| u64::from_le_bytes(digest));
+            return Self(digests.map(|digest| (digest, digest)).collect());
+        }
+        let ties: &[Tie] = bytemuck::cast_slice(requests);
+        let (mut roots, mut names) = (HashMap::with_capacity(ties.len()), Vec::new());
+        let mut sets = Sets::new(2 * ties.len());
+        for tie in ties {
+            let [block, group] = tie.map(u64::from_le_bytes).map(|name| {
+                *roots.entry(name).or_insert_with(|| {
+                    names.push(name);
+                    names.len() as u64 - 1
+                })
+            });
+            sets.join(block as u32, group as u32);
+        }
+        roots.values_mut().for_each(|number| *number = names[sets.root(*number as u32) as usize]);
+        Self(roots)
+    }
+
+    #[inline]
+    pub(crate) fn has(&self, digest: u64) -> bool {
+        self.0.contains_key(&digest)
+    }
+
+    /// Where a candidate goes, with all that it is tied to.
+    #[inline]
+    pub(crate) fn reducer(&self, candidate: &Candidate, reducers: usize) -> usize {
+        let name = if candidate.lingers { candidate.old_label } else { candidate.digest };
+        reducer_of(self.0.get(&name).copied().unwrap_or(name), reducers)
+    }
+}
