@@ -17,4 +17,4 @@ upgrade reopens no alert of the past.
 **Test.** `dispatch/src/board/tests/mod.rs`: `a_resolved_convoy_is_new_again_once_others_have_taken_it_over`.
 
 **Cost.** A convoy whose members keep changing is New again for every `group_size` newcomers, and so is one that absorbs another
-convoy. An acknowledged gathering that gains strangers is not raised anew until it drives off.
+convoy. Groups that stand, and crowds, were left out, which is [F142](F142-takeover-while-not-a-convoy.md).

@@ -13,7 +13,7 @@ node's own log, and nothing enters it later. The console's replay reads the trac
 is searched by bisection, and its detail says when the export was made. A replay of an incident or a vehicle is entered the same way, once in ten minutes for each token, subject and node.
 
 **Test.** `replays_are_logged_once_and_an_export_when_the_log_is_back`, in `api/tests/http/catching_up.rs`. The script that showed both, with seven nodes and one shard so that
-the control log can lose its majority while the shard keeps its own, now passes.
+the control log can lose its majority while the shard keeps its own, passed unchanged.
 
-**What remains.** The entry waits in memory. If that node stops before the coordinator is back, only its own log has the export. Keeping it on the node's disk was not tried, for lack of time.
+**What remains.** The entry waits in memory. If that node stops before the coordinator is back, only its own log has the export. Keeping it on the node's disk was not tried, for lack of time. `tests/known-bugs/cluster/K33-export-not-in-the-log.py` now shows this, as an expected failure.
 An append that fails may still take effect, so a failover can enter a read twice.

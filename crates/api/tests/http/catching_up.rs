@@ -527,3 +527,42 @@ async fn replays_are_logged_once_and_an_export_when_the_log_is_back() {
     let logged = tokio::time::timeout(Duration::from_secs(60), logged).await.expect("no export");
     assert_eq!(logged, ["incident.replayed", "vehicle.replayed", "positions.exported"]);
 }
+
+#[tokio::test]
+async fn a_convoy_that_strangers_make_a_moving_crowd_is_sent_again_once() {
+    let node = open().await;
+    let joined = Vec::from_iter((0..50).map(|it| format!("z{it:02}")));
+    joined.iter().for_each(|vehicle| node.drive(vehicle, -9..30));
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step(vec![start(0, "a")]).await;
+    let joined = joined.into_iter().map(Into::into).collect();
+    let grows = GroupChange::Changed { joined, left: Vec::new(), was: Kind::Convoy };
+    node.step(vec![change(0, "a", Kind::Crowd, grows)]).await;
+    node.step_to(15).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started a0", "group.changed a0"]);
+    assert_eq!(pager.listed().await["delivered"], 2);
+}
+
+#[tokio::test]
+async fn a_mute_does_not_take_back_an_alert_when_its_stranger_leaves_unless_it_is_newer() {
+    let node = open().await;
+    let with_stranger = |name| {
+        let (joined, left) = (vec![format!("z{name}").into()], Vec::new());
+        change(0, name, Kind::Convoy, GroupChange::Changed { joined, left, was: Kind::Convoy })
+    };
+    let without = |name| {
+        let (joined, left) = (Vec::new(), vec![format!("z{name}").into()]);
+        change(0, name, Kind::Convoy, GroupChange::Changed { joined, left, was: Kind::Convoy })
+    };
+    mute(&node, "before", 3_600).await;
+    node.step(vec![start(0, "after"), start(0, "before")]).await;
+    node.step(vec![with_stranger("after"), with_stranger("before")]).await;
+    node.step(vec![without("after"), without("before")]).await;
+    node.fake.script.lock().elapsed_ms += 1;
+    mute(&node, "after", 3_600).await;
+    node.step(vec![end(0, "after"), end(0, "before")]).await;
+    let new = json(node.get("/v1/incidents"), 200).await["incidents"].take();
+    let ids = Vec::from_iter(new.as_array().unwrap().iter().map(|it| it["id"].clone()));
+    assert_eq!(ids, [format!("{FIRST}-before0")]);
+}

@@ -3,7 +3,8 @@
 //! An alert is *raised* when something first calls for a dispatcher: a convoy, an episode, or a
 //! concern about a standing group or a crowd. A convoy that waits at a junction stays one alert. It
 //! *lapses* once nothing has called for an hour. One that sets off after that, or from a muted zone,
-//! is raised anew, and so is a concern that becomes a convoy, and a convoy that others have taken over.
+//! is raised anew, and so is a concern that becomes a convoy, and a convoy or a concern that others
+//! have taken over.
 
 use convoy_core::{Millis, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};

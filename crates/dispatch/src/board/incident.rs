@@ -229,6 +229,8 @@ pub struct Incident {
     as_raised: Vec<Vehicle>,
     /// Whether it has since been seen outside the muted zone in which it was raised.
     escaped: bool,
+    /// Those who kept a mute of its other members from covering it, and have left. They still do.
+    pub strangers: Vec<Vehicle>,
     /// If it was raised again in a muted zone, the earlier raising that no zone covered.
     pub shown_since: Option<Slice>,
     /// Whether nobody had handled that one, so that no zone covers this one either.
@@ -261,6 +263,7 @@ impl Incident {
             place,
             event_place: place,
             escaped: false,
+            strangers: Vec::new(),
             shown_since: None,
             owed: false,
             alarm: if kind.is_alert() { Alarm::Calling } else { Alarm::Quiet },
@@ -382,7 +385,12 @@ impl Incident {
 
     pub fn is_muted_by(&self, rules: &Rules, time_ms: Millis) -> bool {
         self.zone_anchor().is_some_and(|anchor| rules.mutes_places(anchor, self.place, time_ms))
-            || rules.mutes_vehicles(&self.vehicles, time_ms)
+            || rules.mutes_vehicles(self.vehicles.iter().chain(&self.strangers), time_ms)
+    }
+
+    /// Whether it is an alert whose members are no longer those that were raised.
+    pub fn is_taken_over(&self, settings: &Settings) -> bool {
+        self.is_alert() && alarm::is_taken_over(settings, &self.as_raised, &self.vehicles)
     }
 
     /// Takes a place at which it has been since it was raised.
@@ -403,6 +411,7 @@ impl Incident {
         self.shown_since = shown_since.filter(|_| rules.mutes_place(to.1, settings.close_of(to.0)));
         (self.raised, self.surfaced) = (to, self.surfaced.max(to.0));
         (self.raised_unseen, self.escaped, self.as_raised) = (false, false, self.vehicles.clone());
+        self.strangers.clear();
     }
 
     /// Takes what a board has seen of it that the stored past lacks: its place, and its latest assessment.
@@ -516,13 +525,16 @@ impl Incident {
                 },
                 GroupChange::Changed { joined, left, was } => {
                     change_members(&mut self.vehicles, joined, left);
+                    if self.is_alert() && rules.mutes_vehicles(&self.vehicles, time_ms) {
+                        let is_stranger = |it: &&Vehicle| !rules.mutes_vehicles([*it], time_ms);
+                        self.strangers.extend(left.iter().filter(is_stranger).cloned());
+                        self.strangers.truncate(NAMES_MAX);
+                    }
                     self.kind = event.kind.into();
                     let (before, calls) = (self.alarm, self.kind.is_alert());
                     let rested_muted = || rules.mutes_place(self.event_place, time_ms);
                     if self.alarm.turn(settings, slice, calls, rested_muted)
-                        || (calls
-                            && heeds_members
-                            && alarm::is_taken_over(settings, &self.as_raised, &self.vehicles))
+                        || (calls && heeds_members && self.is_taken_over(settings))
                     {
                         self.raise(settings, rules, before, (slice, event.place));
                     }

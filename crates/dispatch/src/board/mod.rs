@@ -224,6 +224,13 @@ impl Board {
         incident.closes(&self.settings).filter(|closes| *closes <= self.published)
     }
 
+    /// Whether others have taken over an alert that is no convoy now. Triage judges it afresh.
+    pub fn is_taken_over(&self, incident: &Incident) -> bool {
+        self.published >= self.takeovers_from
+            && !incident.kind.is_alert()
+            && incident.is_taken_over(&self.settings_at(self.published))
+    }
+
     /// Removes what has ended, and returns the alerts among that.
     pub fn take_ended(&mut self) -> impl Iterator<Item = (IncidentId, Incident)> {
         let ended = self.incidents.extract_if(.., |_, incident| incident.ended.is_some());

@@ -180,18 +180,28 @@ impl Rules {
     }
 
     /// Whether every vehicle is muted. One muted escort must not hide the trucks that follow it.
-    pub fn mutes_vehicles(&self, vehicles: &[Vehicle], time_ms: Millis) -> bool {
+    pub fn mutes_vehicles<'a>(
+        &self,
+        vehicles: impl IntoIterator<Item = &'a Vehicle>,
+        time_ms: Millis,
+    ) -> bool {
         self.muted_vehicles(vehicles, time_ms, &Past::default())
     }
 
     /// The same, by the tags that they had then.
-    pub fn muted_vehicles(&self, vehicles: &[Vehicle], time_ms: Millis, past: &Past) -> bool {
+    pub fn muted_vehicles<'a>(
+        &self,
+        vehicles: impl IntoIterator<Item = &'a Vehicle>,
+        time_ms: Millis,
+        past: &Past,
+    ) -> bool {
         let tags = self.muted_tags.iter().filter(|(_, span)| span.contains(&time_ms));
         let is_muted = |vehicle: &Vehicle| {
             self.muted_vehicles.get(vehicle).is_some_and(|spans| spans.cover(time_ms))
                 || tags.clone().any(|(tag, _)| past.had(&self.tags, vehicle, tag, time_ms))
         };
-        !vehicles.is_empty() && vehicles.iter().all(is_muted)
+        let mut vehicles = vehicles.into_iter().peekable();
+        vehicles.peek().is_some() && vehicles.all(is_muted)
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Case {
     /// How long a group had been together when it was born.
     pub lead_ms: Millis,
     left_lately: Vec<Vehicle>,
+    /// Former members that a mute must cover too.
+    strangers: Vec<Vehicle>,
     on_trip_alert: Option<Such>,
     /// A zone mutes the alert while it holds both this and its place.
     raised_at: Point,
@@ -106,6 +108,7 @@ impl Case {
             members: incident.vehicles.clone(),
             lead_ms: board.settings_at(id.born).duration_ms,
             left_lately: left.take(SAMPLE_MAX).cloned().collect(),
+            strangers: incident.strangers.clone(),
             on_trip_alert: Such::of(incident.vehicles.iter().filter(has_other)),
             raised_at: incident.raised.1,
             out_of_zones: incident.zone_anchor().is_none().then_some(incident.raised.0),
@@ -118,7 +121,7 @@ impl Case {
         }
     }
 
-    /// A group that is no alert now, though it may have been one that has lapsed.
+    /// A group that is no alert now, though it may have been one that has lapsed or been taken over.
     pub fn suspect(
         board: &Board,
         trips: &TripAlerts,
@@ -133,7 +136,14 @@ impl Case {
             others_near: None,
             ..case.assessment
         };
-        Self { is_live: true, is_alert: false, has_closed: false, assessment, ..case }
+        Self {
+            strangers: Vec::new(),
+            is_live: true,
+            is_alert: false,
+            has_closed: false,
+            assessment,
+            ..case
+        }
     }
 
     /// A group that has ended, as a gathering of those who stood in `group`.
@@ -156,6 +166,7 @@ impl Case {
             members: vec![assessment.incident.vehicle.clone()],
             lead_ms: 0,
             left_lately: Vec::new(),
+            strangers: Vec::new(),
             on_trip_alert: None,
             raised_at: assessment.place,
             out_of_zones: None,
@@ -265,7 +276,14 @@ impl Case {
         self.assessment.reasons = priority::reasons(signs, rules);
         let raised_at = self.assessment.raised_at.unwrap_or(self.raised_at);
         let anchor = (self.out_of_zones != Some(raised)).then_some(raised_at);
-        let mut ruling = Ruling::new(rules, &self.members, anchor, place, settings.close_of(slice));
+        let mut ruling = Ruling::new(
+            rules,
+            &self.members,
+            &self.strangers,
+            anchor,
+            place,
+            settings.close_of(slice),
+        );
         ruling.closed = is_over;
         let was_in_muted_zone = |slice| rules.mutes_place(raised_at, settings.close_of(slice));
         self.evades_new_mute = anchor.is_none()
@@ -282,6 +300,7 @@ impl Case {
             || self.evades_new_mute
             || self.previous.as_deref().is_some_and(|old| {
                 old.slice < new.raised
+                    || old.raised < new.raised
                     || (&old.reasons, old.concern, old.silence)
                         != (&new.reasons, new.concern, new.silence)
                     || (old.others_near, &old.earlier) != (new.others_near, &new.earlier)

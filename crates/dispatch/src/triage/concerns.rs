@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Settings, Slice, Vehicle};
+use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 use convoy_service::{Service, Sighting};
 
 use super::approach::{Approaches, Meeting};
@@ -102,11 +102,7 @@ impl Concerns {
         let speeds_kmh = [speed_kmh(case), latest.map_or(0, |motion| motion.speed_kmh)];
         if speeds_kmh[0] < *CREEPING_KMH.start() {
             // A group outlasts its members' parting, which must not count as time alone.
-            let is_here = |member: &&Vehicle| {
-                let latest = tracks.get(*member).and_then(|track| track.last());
-                latest.is_none_or(|fix| fix.point.distance_m(place) <= AWAY_M)
-            };
-            let stays = case.members.iter().filter(is_here).count() >= settings.group_size as usize
+            let stays = count_near(case, place, tracks) >= settings.group_size as usize
                 && speeds_kmh[1] < *CREEPING_KMH.start();
             if stays || !group.has_waited {
                 if !group.has_come {
@@ -203,11 +199,22 @@ impl Concerns {
 
 /// How many of the others around a group stand or crawl.
 pub fn bystanders(case: &Case, around: &Sighting, tracks: &Tracks) -> usize {
-    let is_slow = |vehicle: &&Vehicle| {
-        let course = tracks.get(*vehicle).and_then(|track| Course::of(track, Millis::MAX));
-        course.is_none_or(|course| course.speed_kmh() < QUEUE_KMH_MAX)
+    others(case, around).filter(|it| is_slow(it, tracks)).count()
+}
+
+/// Whether a vehicle stood or crawled at its last fix.
+fn is_slow(vehicle: &Vehicle, tracks: &Tracks) -> bool {
+    let course = tracks.get(vehicle).and_then(|track| Course::of(track, Millis::MAX));
+    course.is_none_or(|course| course.speed_kmh() < QUEUE_KMH_MAX)
+}
+
+/// How many members were last seen near a place, or cannot be seen.
+fn count_near(case: &Case, place: Point, tracks: &Tracks) -> usize {
+    let is_here = |member: &&Vehicle| {
+        let latest = tracks.get(*member).and_then(|track| track.last());
+        latest.is_none_or(|fix| fix.point.distance_m(place) <= AWAY_M)
     };
-    others(case, around).filter(is_slow).count()
+    case.members.iter().filter(is_here).count()
 }
 
 fn speed_kmh(case: &Case) -> u32 {
@@ -233,6 +240,12 @@ fn raise(case: &mut Case, concern: Concern) {
 pub fn follow(case: &mut Case, tracks: &Tracks) {
     let (assessment, speed_kmh) = (&case.assessment, speed_kmh(case));
     let has_left = || assessment.raised_at.is_some_and(|place| case.has_left(place, tracks));
+    // Its speed is that of the slice, and its members may have driven off or parted since.
+    let crawls_together = || {
+        let near = case.latest_place(tracks).map_or(0, |place| count_near(case, place, tracks));
+        let slow = case.members.iter().filter(|it| is_slow(it, tracks)).count();
+        2 * near.min(slow) > case.members.len()
+    };
     match (case.kind, assessment.concern) {
         _ if case.has_closed => {}
         (IncidentKind::Crowd, _) if speed_kmh >= CROWD_KMH_MIN => raise(case, Concern::MovingCrowd),
@@ -243,7 +256,7 @@ pub fn follow(case: &mut Case, tracks: &Tracks) {
         }
         // It was only waiting, as at a red light.
         (IncidentKind::Stationary, Some(Concern::Gathering))
-            if has_left() && speed_kmh <= *CREEPING_KMH.end() =>
+            if has_left() && speed_kmh <= *CREEPING_KMH.end() && crawls_together() =>
         {
             raise(case, Concern::Creeping)
         }

@@ -32,6 +32,7 @@ impl Ruling {
     pub fn new(
         rules: &Rules,
         members: &[Vehicle],
+        strangers: &[Vehicle],
         anchor: Option<Point>,
         place: Point,
         time_ms: Millis,
@@ -43,7 +44,7 @@ impl Ruling {
         };
         Self {
             muted: anchor.is_some_and(|anchor| rules.mutes_places(anchor, place, time_ms))
-                || rules.mutes_vehicles(members, time_ms),
+                || rules.mutes_vehicles(members.iter().chain(strangers), time_ms),
             closed: false,
             zones: rules.zones_at(place).into_iter().take(NAMES_MAX).collect(),
             watched: tagged.iter().any(|it| it.watched),

@@ -145,7 +145,8 @@ impl Standing {
         // One that has left and come back may only have had bad fixes.
         let is_new = |it: &&Vehicle| joined.contains(it) && !left.contains(it);
         self.founders = incident.vehicles.iter().filter(|it| !is_new(it)).cloned().collect();
-        self.has_turnover = self.founders.len() < incident.vehicles.len()
+        self.has_turnover = !incident.is_alert()
+            && self.founders.len() < incident.vehicles.len()
             && left.iter().any(|it| incident.vehicles.binary_search(it).is_err());
     }
 
@@ -222,6 +223,11 @@ impl Standings {
                 let visit = is_visit.then_some(incident.place);
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
+            if group.due.is_none() && board.is_taken_over(incident) {
+                // It was an alert, so it has driven here, or this is no depot.
+                (group.place, group.since, group.has_come) = (incident.place, slice, true);
+                (group.due, group.judged) = (Some(slice), None);
+            }
             let is_standing = incident.kind == IncidentKind::Stationary;
             let is_small = is_small(settings, incident.kind, &incident.vehicles);
             let is_excused = !is_small || places.is_usual(group.place, now_ms);
@@ -290,9 +296,9 @@ impl Standings {
     }
 }
 
-/// Whether it is a standing group or a crowd that is no alert, or whose alert has lapsed.
+/// Whether it is a standing group or a crowd that is no alert, or whose alert has lapsed or been taken over.
 pub fn is_at_rest(board: &Board, incident: &Incident) -> bool {
     incident.ended.is_none()
         && !incident.kind.is_alert()
-        && !super::case::is_current(board, incident)
+        && (!super::case::is_current(board, incident) || board.is_taken_over(incident))
 }

@@ -349,3 +349,42 @@ async fn a_successor_raises_a_meeting_that_ended_in_its_wait_unless_others_have_
     let raised = story.unhandled().await;
     assert!(raised.len() == 29 && !raised.contains(&"g7-00".into()), "{raised:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn strangers_who_take_over_a_convoy_that_stands_or_make_it_a_crowd_are_raised_but_not_in_a_depot()
+ {
+    let story = Story::new();
+    let groups = [("field", 13), ("depot", 30), ("crowd", 55)];
+    let (mut born, mut grown) = (Vec::new(), Vec::new());
+    for (road, (name, size)) in groups.into_iter().enumerate() {
+        let stops_s = if name == "crowd" { 9_000 } else { 250 };
+        story.drive(names(name, 0..size), road, arrives(stops_s));
+        let place = spot(road, arrives(stops_s)(180));
+        let Event::Group(start) = starts((name, 18), 5, place, None) else { unreachable!() };
+        born.push(Event::Group(GroupEvent { kind: Kind::Convoy, ..start }));
+        let (joined, was) = (names(name, 5..size), Kind::Convoy);
+        let change = GroupChange::Changed { joined, left: Vec::new(), was };
+        grown.push(event((name, 18), size, spot(road, arrives(stops_s)(500)), change));
+    }
+    story.run(18, born).await;
+    story.run(50, grown).await;
+    story.run(80, Vec::new()).await;
+    assert_eq!(story.alert(("field", 18)).await, Some((Gathering, 50)));
+    assert_eq!(story.alert(("crowd", 18)).await, Some((MovingCrowd, 50)));
+    assert_eq!(story.alert(("depot", 18)).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gathering_whose_members_drive_off_does_not_creep() {
+    let (story, apart, along) = (Story::new(), ("apart", 18), ("along", 18));
+    for (member, mps) in [-28, -14, 9, 14, 28].into_iter().enumerate() {
+        let way = move |s| arrives(0)(s) + mps * (s - 400).max(0);
+        story.drive(names("apart", member..member + 1), 0, way);
+    }
+    story.drive(names("along", 0..5), 1, |s| arrives(0)(s) + 25 * (s - 400).max(0));
+    story
+        .run(18, vec![starts(apart, 5, spot(0, 0), None), starts(along, 5, spot(1, 0), None)])
+        .await;
+    story.run(48, Vec::new()).await;
+    assert_eq!([story.concern(apart).await, story.concern(along).await], [Some(Gathering); 2]);
+}

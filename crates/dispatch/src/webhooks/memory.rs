@@ -15,6 +15,8 @@ pub struct Told {
     pub alarm: Alarm,
     /// A convoy's members at that time. Release 0.4.0 recorded none.
     pub members: Vec<Vehicle>,
+    /// The slice in which it was told. Release 0.4.0 recorded none.
+    pub since: Option<Slice>,
 }
 
 /// A raising event that has been withheld.

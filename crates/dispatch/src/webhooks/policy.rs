@@ -181,11 +181,11 @@ impl<'a> Judge<'a> {
 
 impl Memory {
     /// Notes that a raising event is sent. A crowd is not an alert, and may yet become a convoy.
-    fn tell(&mut self, id: &IncidentId, alarm: Alarm, members: &[Vehicle]) {
+    fn tell(&mut self, judge: &Judge, id: &IncidentId, alarm: Alarm, members: &[Vehicle]) {
         self.held.remove(id);
         if alarm != Alarm::Quiet {
             let members = if id.group().is_some() { members.to_vec() } else { Vec::new() };
-            self.told.insert(id.clone(), Told { alarm, members });
+            self.told.insert(id.clone(), Told { alarm, members, since: Some(judge.slice) });
         }
     }
 
@@ -303,7 +303,7 @@ impl Memory {
             return None;
         }
         if raises {
-            self.tell(id, alarm, &members);
+            self.tell(judge, id, alarm, &members);
         }
         Some(members)
     }
@@ -321,8 +321,11 @@ impl Memory {
         if assessment.silence.is_some_and(|silence| silence.ended.is_some()) {
             return self.told.remove(id).is_some();
         }
-        let told =
-            self.told.get_mut(id).filter(|it| !it.alarm.has_lapsed(&judge.settings, *raised));
+        let is_same = |it: &&mut Told| {
+            !it.alarm.has_lapsed(&judge.settings, *raised)
+                && it.since.is_none_or(|since| *raised <= since)
+        };
+        let told = self.told.get_mut(id).filter(is_same);
         if let Some(told) = told {
             told.alarm.hear(*called, true);
             return false;
@@ -335,7 +338,7 @@ impl Memory {
             && !judge.mutes(ruling.as_ref(), places, members)
             && !judge.falls_short(Some(assessment), members);
         if is_due {
-            self.tell(id, alarm, members);
+            self.tell(judge, id, alarm, members);
         }
         is_due
     }
@@ -369,7 +372,7 @@ impl Memory {
             return None;
         }
         let (event, alarm) = (HeldEvent { place, ..event.clone() }, *alarm);
-        self.tell(id, alarm, members);
+        self.tell(judge, id, alarm, members);
         Some(event)
     }
 
@@ -395,6 +398,7 @@ impl Memory {
             // The members that it was told of may be those of a later raising.
             for (id, told) in self.told.iter_mut().filter(|it| !it.1.members.is_empty()) {
                 told.members = members_in(judge.before, id);
+                told.since = told.since.min(Some(judge.slice));
             }
         }
     }

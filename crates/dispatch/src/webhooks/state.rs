@@ -194,7 +194,7 @@ impl<'a> State<'a> {
         }
         for id in told {
             let alarm = if parked.contains(&id) { Alarm::Resting(0) } else { Alarm::Calling };
-            memory.told.insert(id, Told { alarm, members: Vec::new() });
+            memory.told.insert(id, Told { alarm, members: Vec::new(), since: None });
         }
         let (progress, saved_at) = (saved.value.clone(), Instant::now());
         Ok(Self { service, name, progress, memory, has_learnt, saved, saved_apart, saved_at })

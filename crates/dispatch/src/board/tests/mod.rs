@@ -144,7 +144,7 @@ fn a_board_that_did_not_see_a_convoy_outside_its_muted_zone_goes_by_the_ruling()
     board.publish(1, vec![starts("back", Convoy, DEPOT), starts("stays", Convoy, DEPOT)]);
     let ruled = |(name, anchor)| {
         let time_ms = board.settings.close_of(3);
-        let ruling = Ruling::new(&board.rules, &five(name), anchor, at(DEPOT), time_ms);
+        let ruling = Ruling::new(&board.rules, &five(name), &[], anchor, at(DEPOT), time_ms);
         Assessment { ruling: Some(ruling), ..assessment(name, 3, DEPOT, DEPOT) }
     };
     let assessments = [("back", None), ("stays", Some(at(DEPOT)))].map(ruled);
