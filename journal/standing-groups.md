@@ -28,8 +28,13 @@ about 60 convoys. The large one is `--vehicles 150000 --jam 1500 --hot-spot 2000
 | the place is where most members are; after a wait, `group_size` must still be there | 57 | 102 |
 | only founders' approach counts, and only before they met; members that come and go make a depot | 16 | 102 |
 | the same, without any wait on a busy first day | 29 | 239 |
-| as shipped: 15 minutes' wait if a founder was there long before | 6 | 50 in 30 minutes |
+| 15 minutes' wait if a founder was there long before | 6 | 50 in 30 minutes |
+| the same, run again | not run | 45 in 30 minutes |
+| as shipped: a group that ends while it waits is [judged all the same](bugs/K18-limits-drop-alerts.md) | not run | 56 in 30 minutes |
 
-The last figure is partly put off, not avoided: its final ten minutes had about three a minute. Those that remain are yards at which most of five or
+The last two rows come from [`false-gatherings.py`](experiments/false-gatherings.py) at a clock speed of 5. Raising the groups that end while they wait was feared to bring
+back the 239. It does not, since they still sit out their wait, and most yards show themselves in it.
+
+The 50 were partly put off, not avoided: that run's final ten minutes had about three a minute. Those that remain are yards at which most of five or
 more vehicles arrived within six minutes, and then stood alone. Their tracks are those of a gathering, and only a day of learning tells them apart.
 The old figures were low because nothing was raised, true or false. The second day has still not been measured, and nor has a fleet of two million.

@@ -31,8 +31,9 @@ first day meant one of under six minutes, or 18 if a member had long been there.
 
 **Fix.** `triage/bygone.rs` follows the ends in the feed. A group that is owed a verdict is judged from what is stored: the groups around it
 at its birth, or through its last `duration_ms`, and its members' approach. One that was waiting sits out its wait. It is then a depot if its place has
-become usual, or if more outsiders stand there than before, which is the old rule about members that come and go. Two slices in one record tell a successor
-which births and ends are unjudged, so no list has to fit anywhere.
+become usual, or if more outsiders stand there than before, which is the old rule about members that come and go. One record hands a successor the first 2,000
+groups that wait, and the earliest birth and end of all others that are unjudged, so that limit discards nothing. The two slices alone were tried first. A successor then
+judged again whatever had ended during the longest wait, without its bystanders or its wait: one restart of a fleet of 5,000 added 12 alerts to 25.
 
 The assessment is dated at the group's end, so that a search or a new board finds it where it looks for any other. It also carries the members and the slice in
 which it was made, for the boards and webhooks that have passed that end. Dating it at the verdict was considered and dropped: an hour that is rebuilt has let the group go by then.

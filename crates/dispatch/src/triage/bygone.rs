@@ -31,14 +31,25 @@ pub const HANDOVER_KEY: &str = "standing-unjudged";
 const VERDICTS_WAIT: Duration = Duration::from_millis(500);
 /// A group whose members' approach cannot be read for this long is raised without it.
 const APPROACH_WAIT_MS: Millis = 3_600_000;
+/// So many pending groups are handed over one by one.
+const HANDED_OVER_MAX: usize = 2_000;
 
-/// Every standing group that was born or has ended earlier has had its verdict.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Handover {
+    /// It lies before any pending group that is not listed. A successor judges all that follow it,
+    /// with less evidence than those had that were judged while they stood.
+    unread: Frontier,
+    pending: Vec<Pending>,
+}
+
+/// Every standing group that was born or has ended earlier is pending, or has had its verdict.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Frontier {
     born: Slice,
     ended: Slice,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Pending {
     id: GroupId,
     ended: Slice,
@@ -60,8 +71,7 @@ struct Inquest {
     dispatch: Arc<Dispatch>,
     concerns: Arc<Mutex<Concerns>>,
     approaches: Approaches,
-    /// The ends in this slice and later have yet to be read, and earlier births have had their verdicts.
-    unread: Handover,
+    unread: Frontier,
     /// What was known of the groups whose ends have yet to be read.
     departed: BTreeMap<IncidentId, Departed>,
     pending: VecDeque<Pending>,
@@ -78,10 +88,13 @@ impl Bygones {
         let service = &*dispatch.service;
         let handover = match store::get(service, HANDOVER_KEY).await? {
             Some(left) => left.value,
-            None => service.published().await.map(|it| Handover { born: it, ended: it + 1 })?,
+            None => {
+                let born = service.published().await?;
+                Handover { unread: Frontier { born, ended: born + 1 }, pending: Vec::new() }
+            }
         };
-        let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover);
-        let (departed, pending) = Default::default();
+        let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover.unread);
+        let (departed, pending) = (BTreeMap::new(), handover.pending.clone().into());
         let inquest = Inquest { dispatch, concerns, approaches, unread, departed, pending };
         Ok(Self { idle: Some(inquest), busy: JoinSet::new(), handover })
     }
@@ -105,10 +118,13 @@ impl Bygones {
             return Vec::new();
         };
         let (inquest, mut cases) = done.expect("it is never cancelled");
-        self.handover = inquest.pending.iter().fold(inquest.unread, |all, it| Handover {
-            born: all.born.min(it.id.born),
-            ended: all.ended.min(it.ended),
-        });
+        let unread =
+            inquest.pending.iter().skip(HANDED_OVER_MAX).fold(inquest.unread, |all, it| Frontier {
+                born: all.born.min(it.id.born),
+                ended: all.ended.min(it.ended),
+            });
+        let pending = inquest.pending.iter().take(HANDED_OVER_MAX).cloned().collect();
+        self.handover = Handover { unread, pending };
         self.idle = Some(inquest);
         cases.iter_mut().flat_map(|it| &mut it.assessment.bygone).for_each(|it| it.found = slice);
         cases
@@ -126,6 +142,7 @@ impl Inquest {
     /// was born before `undecided_from` waits for anything.
     async fn read_ends(&mut self, slice: Slice, undecided_from: Slice) -> Result<()> {
         let (service, charter) = (&*self.dispatch.service, self.dispatch.service.charter()?);
+        let handed_over = BTreeSet::from_iter(self.pending.iter().map(|it| it.id.clone()));
         while self.unread.ended <= slice {
             let page =
                 match losses::feed(&self.dispatch, self.unread.ended - 1, Duration::from_secs(1))
@@ -159,7 +176,7 @@ impl Inquest {
                         }
                         Debt::Unjudged | Debt::Settled => continue,
                     };
-                    if event.kind == Kind::Stationary {
+                    if event.kind == Kind::Stationary && !handed_over.contains(&event.id) {
                         let (id, ended, end) =
                             (event.id.clone(), events.slice, (index, why.clone()));
                         let since = slice;
@@ -186,7 +203,7 @@ impl Inquest {
     /// Judges those that are due. After a failure all are still pending, and others are first.
     async fn judge(&mut self, slice: Slice) -> Result<Vec<Case>> {
         self.pending.rotate_left(self.pending.len().min(1));
-        let due = self.pending.iter().filter(|it| it.due <= slice).take(JUDGED_MAX);
+        let due = self.pending.iter().filter(|it| it.due.max(it.ended) <= slice).take(JUDGED_MAX);
         let ends = BTreeMap::from_iter(due.map(|it| (IncidentId::from(&it.id), it.ended)));
         if ends.is_empty() {
             return Ok(Vec::new());

@@ -340,6 +340,11 @@ async fn a_successor_raises_a_meeting_that_ended_in_its_wait_unless_others_have_
         ended.push(ends((name, 18), 5, spot(road, 0)));
     }
     story.drive(names("next", 0..1), 7, arrives(300));
+    // Only the predecessor saw the vehicles behind it.
+    story.drive(names("queue", 0..5), 40, arrives(0));
+    story.drive(names("tail", 0..4), 40, |s| arrives(0)(s) - 180 - 15 * (s - 300).max(0));
+    born.push(starts(("queue", 18), 5, spot(40, 0), None));
+    ended.push(ends(("queue", 18), 5, spot(40, 0)));
     story.run(18, born).await;
     story.run(29, ended).await;
     story.run(31, Vec::new()).await;
