@@ -1,6 +1,6 @@
 # K35: one source can take all of a node's connections
 
-State: open
+State: fixed
 
 **Found by** the developers (models). It was a documented limit, and the script below first showed it.
 
@@ -9,7 +9,12 @@ State: open
 **Cause.** [The budget for clients](../client-budget.md) has one pool of connections, and makes room only by closing those that make no progress.
 Besides, the limits on open consoles and on idle connections have no test.
 
-**Fix.** None has been tried, for lack of time.
+**Fix** (`api/src/budget/crowd.rs`). A node now accepts one connection before it looks for room, so it knows that somebody waits. If none is idle or stuck, the addresses that hold over half as many as the largest get
+`Connection: close` with their next answers, until there is room. The bar halves every 0.5 s, since the largest may be in long polls. No request fails by it.
 
-**Expected failure.** `tests/known-bugs/cluster/K35-one-source-takes-all-connections.py`. With all 256 connections asking for `/healthz`, a position got no answer in 10 s. With half of them it
-was saved. A first version, with a thread for each connection that sent positions, did not shut the other out, probably because one of them paused for the half second after which it is closed.
+**Tests.** `an_address_that_keeps_every_connection_busy_gives_way_to_a_new_one` in `api/tests/http/budget.rs`, and the choice of addresses in `crowd.rs`. The limits on consoles and on idle connections have tests beside the first.
+The script `K35-one-source-takes-all-connections.py`, in which one address kept all 256 connections asking for `/healthz`, passed and was removed.
+
+**Cost.** A load balancer that wants more connections than the node has now takes turns with itself, and pays a handshake for each turn. Before, its further connections waited without end.
+
+**Not taken.** A fixed limit for each address, which would cut a load balancer down to that. Or refusing a waiting connection of the largest address, which would fail a balancer's requests.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::request::Parts;
-use axum::http::{Request, header};
+use axum::http::{HeaderValue, Request, header};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use http_body::{Body, Frame, SizeHint};
@@ -30,7 +30,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::budget::{CONNECTION_BYTES, Client, MeteredSocket, Places};
+use crate::budget::{CONNECTION_BYTES, Client, Crowd, Member, MeteredSocket, Places};
 use crate::half_close::HalfClose;
 use crate::limits::BODY_TIME_MAX;
 use crate::short_reads::ShortReads;
@@ -66,7 +66,8 @@ impl<S: Sync> FromRequestParts<S> for Stopping {
 
 /// Serves until `shutdown` ends, then gives the requests under way a few seconds to finish.
 ///
-/// Past `connections_max`, a new connection takes the place of an idle or stuck one, or waits for one.
+/// Past `connections_max`, a new connection takes the place of an idle or stuck one, or else of one
+/// from the address that has most.
 pub async fn serve(
     listener: TcpListener,
     router: Router,
@@ -84,24 +85,38 @@ pub async fn serve(
     let mut shutdown = pin!(shutdown);
     let bytes = connections_max * CONNECTION_BYTES;
     let places = Places::with_patience(bytes, "bytes of connections", IDLE_PATIENCE);
+    let crowd = Crowd::default();
     loop {
-        let accept = async {
-            places.room_for(CONNECTION_BYTES).await;
-            listener.accept().await
-        };
         let accepted = tokio::select! {
             () = &mut shutdown => break,
             Some(_) = connections.join_next() => continue,
-            accepted = accept => accepted,
+            accepted = listener.accept() => accepted,
         };
         match accepted {
             Ok((socket, peer)) => {
+                let make_room = async {
+                    let room = places.room_for(CONNECTION_BYTES);
+                    match places.make_room(CONNECTION_BYTES) {
+                        true => room.await,
+                        false => crowd.thin_until(room, IDLE_PATIENCE).await,
+                    }
+                };
+                tokio::select! {
+                    () = &mut shutdown => break,
+                    () = make_room => {}
+                }
                 let (client, stopping) = (Arc::<Client>::default(), Stopping(stop.child_token()));
                 let Ok(socket) = MeteredSocket::new(socket, client.clone(), &places) else {
                     continue;
                 };
-                let connection =
-                    Connection { router: router.clone(), peer, client: client.clone(), stopping };
+                let member = crowd.join(peer.ip());
+                let connection = Connection {
+                    router: router.clone(),
+                    peer,
+                    member,
+                    client: client.clone(),
+                    stopping,
+                };
                 // Boxed, or each future that wraps it would keep room for a copy.
                 connections.spawn(client.attend(Box::pin(connection.open(socket, tls.clone()))));
             }
@@ -122,6 +137,7 @@ pub async fn serve(
 struct Connection {
     router: Router,
     peer: SocketAddr,
+    member: Member,
     client: Arc<Client>,
     stopping: Stopping,
 }
@@ -140,7 +156,8 @@ impl Connection {
     }
 
     async fn answer(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let Self { router, peer, client, stopping } = self;
+        let Self { router, peer, member, client, stopping } = self;
+        let member = &member;
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
@@ -150,7 +167,11 @@ impl Connection {
             let linger =
                 |body| LingeringBody { unread: Some(body), on_its_way, client: client.clone() };
             let (answer, turn) = (router.call(request.map(linger)), NodesTurn(client.clone()));
-            answer.map_ok(|response| {
+            answer.map_ok(move |mut response| {
+                if member.must_give_way() {
+                    let close = HeaderValue::from_static("close");
+                    response.headers_mut().insert(header::CONNECTION, close);
+                }
                 // Unlike `map_frame`, this keeps the body's length known.
                 response.map(|body| {
                     body.map_err(move |error| {

@@ -3,15 +3,18 @@
 //! It is split into [`Places`] for connections, positions, alerts and other requests, so that no
 //! kind can take what another needs. Whatever is held is a [`Share`] of one of them, in the name of
 //! a connection's [`Client`]. When places are short, the clients that have held most for longest
-//! without progress are dropped. If there are none, the one who asks is refused.
+//! without progress are dropped. If there are none, the one who asks is refused. A new connection
+//! waits instead, and the busy addresses of the [`Crowd`] make room for it.
 //! `journal/client-budget.md` has the reasons and the figures.
 
 mod client;
+mod crowd;
 mod places;
 mod requests;
 mod socket;
 
 pub(crate) use client::Client;
+pub(crate) use crowd::{Crowd, Member};
 pub use places::{Places, Share};
 pub(crate) use requests::Requests;
 pub(crate) use socket::{CONNECTION_BYTES, MeteredSocket};

@@ -82,6 +82,11 @@ impl Places {
         self.0.count
     }
 
+    /// Whether so many places are free, or will be once the clients that this drops are gone.
+    pub(crate) fn make_room(&self, count: usize) -> bool {
+        self.0.make_room(&mut self.0.ledger.lock(), count)
+    }
+
     /// Waits until so many places are free, with those of dropped clients really given back.
     pub(crate) async fn room_for(&self, count: usize) {
         let has_room = || {

@@ -1,12 +1,18 @@
 //! Clients that hold on to what they were given cannot shut out those that work.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::extract::ConnectInfo;
+use axum::http::Request;
 use convoy_api::Limits;
 use convoy_core::Kind;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fake::{FIRST, NOW_MS, Node, started};
 use crate::ingest::{begin, limited, status_line};
@@ -169,4 +175,75 @@ async fn an_event_stream_that_finds_no_room_is_told_so_inside_a_200() {
     let stream = node.get("/v1/alerts").header("accept", "text/event-stream").send().await.unwrap();
     assert_eq!(stream.status(), 200);
     assert!(stream.text().await.unwrap().contains("event: problem"));
+}
+
+/// The busy client is as a load balancer: each of its requests is answered too.
+#[tokio::test]
+async fn an_address_that_keeps_every_connection_busy_gives_way_to_a_new_one() {
+    let node = limited(Limits { connections_max: 4, ..Limits::default() }).await;
+    let (answers, is_done) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+    let (node, answers, is_done) = (&node, &answers, &is_done);
+    let keep_busy = |_| async move {
+        let mut socket = BufReader::new(node.send("").await);
+        let (mut is_closing, mut line) = (false, String::new());
+        while !is_closing && !is_done.get() {
+            socket.write_all(b"HEAD /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+            line.clear();
+            while !line.ends_with("\r\n\r\n") {
+                assert!(socket.read_line(&mut line).await.unwrap() > 0, "it was cut off");
+            }
+            is_closing = line.contains("connection: close");
+            answers.set(answers.get() + 1);
+        }
+        is_closing
+    };
+    let newcomer = async {
+        until(|| answers.get() > 100).await;
+        let status = timeout(Duration::from_secs(30), node.send_fix()).await;
+        is_done.set(true);
+        status
+    };
+    let (closed, status) = tokio::join!(futures::future::join_all((0..4).map(keep_busy)), newcomer);
+    assert_eq!(status, Ok(200));
+    assert!(closed.contains(&true));
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_after_100_s_though_there_is_room() {
+    let node = limited(Limits::default()).await;
+    let mut idle = node.ask("/healthz").await;
+    idle.read_u8().await.unwrap();
+    let mut closing = Box::pin(closed(idle));
+    let mut is_closed_after = async |seconds, wait| {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(seconds)).await;
+        tokio::time::resume();
+        timeout(wait, &mut closing).await.is_ok()
+    };
+    assert!(!is_closed_after(60, PATIENCE).await);
+    assert!(is_closed_after(41, Duration::from_secs(30)).await);
+}
+
+/// Without sockets, of which a test may not have so many.
+#[tokio::test]
+async fn a_node_holds_the_polls_of_1024_consoles_and_refuses_one_more() {
+    let node = limited(Limits::default()).await;
+    let mut seen = json(node.get("/console/pulse"), 200).await["revision"].take();
+    let router = TowerToHyperService::new(node.router.clone());
+    tokio::time::pause();
+    let poll = async |seen: &serde_json::Value| {
+        let request = Request::get(format!("/console/pulse?seen={seen}"))
+            .header("host", "localhost")
+            .extension(ConnectInfo(SocketAddr::from(([127, 0, 0, 1], 1))));
+        router.call(request.body(Body::empty()).unwrap()).await.unwrap()
+    };
+    // The board may still change while it is first built.
+    for _ in 0..3 {
+        let pulse = axum::body::to_bytes(poll(&seen).await.into_body(), usize::MAX).await.unwrap();
+        seen = serde_json::from_slice::<serde_json::Value>(&pulse).unwrap()["revision"].take();
+    }
+    let answers = futures::future::join_all((0..1_025).map(|_| poll(&seen))).await;
+    let count = |status| answers.iter().filter(|answer| answer.status() == status).count();
+    assert_eq!([count(200), count(429)], [1_024, 1]);
+    assert_eq!(poll(&seen).await.status(), 200);
 }

@@ -76,6 +76,7 @@ impl Fake {
 pub struct Node {
     pub fake: Arc<Fake>,
     pub url: String,
+    pub router: axum::Router,
     pub stop: CancellationToken,
 }
 
@@ -108,12 +109,12 @@ impl Node {
         let stop = CancellationToken::new();
         tokio::spawn(convoy_api::serve(
             listener,
-            router,
+            router.clone(),
             tls,
             connections_max,
             stop.clone().cancelled_owned(),
         ));
-        Self { fake, url, stop }
+        Self { fake, url, router, stop }
     }
 }
 
@@ -286,7 +287,7 @@ impl Service for Fake {
     }
 
     async fn sight(&self, _: Area, _: usize) -> Result<Sighting> {
-        unreachable!("only the console asks for positions")
+        Err(ServiceError::Unavailable("this cluster shows no positions".into()))
     }
 
     async fn records(
