@@ -1,6 +1,6 @@
 # F52: a node with less memory than its peers had no bound of its own
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on overload and memory: the script `stress/small-node-passes-its-memory.py`.
 
@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** The smallest node limits the fleet of its shards.
 
-**Not taken.** Refusing fixes whenever any one copy is over its memory would bound it under every load. But one faulty machine could then stall all ingest. So a small node can still be taken past its limit by a fleet that reports often: see [F127](F127-small-node-fast-trackers.md).
+**Not taken.** Refusing fixes whenever any one copy is over its memory would bound it under every load. But one faulty machine could then stall all ingest. A fleet that reports often could therefore still take a small node past its limit, until the fix of [F127](F127-small-node-fast-trackers.md).

@@ -1,6 +1,6 @@
 # K27: a flood that fills the memory starves every other sender
 
-State: open
+State: partly fixed
 
 **Found by** the fault scenario `swamped`, and repeated by an independent tester (a model), on overload.
 
@@ -9,7 +9,16 @@ State: open
 **Cause.** Tokens have shares of [the admission window](../admission.md), but not of `memory`: a node that is over it refuses everybody. Also, what a handler
 holds before it answers is outside [the budget for clients](../client-budget.md).
 
-**Fix.** None has been tried, for lack of time. The limit of [F50](F50-large-fleet-passes-memory.md) bounds a flood of new vehicles, but not one of fixes.
+**Fix** (`service/src/admission/ration.rs`). Each gateway sums what each token has offered in about 10 s. The tokens that offer least, up to 1,000 fixes a second together, are *light*. Their fixes go to the leaders in a call
+of their own, from cluster version 2, and neither end refuses them for memory. A full disk still does. A cluster without tokens has no light ones.
 
-**Expected failure.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token. Within 16 s, a single tracker with
-another token had been refused for 10 s on end. The handlers' memory has no test.
+**Test.** `a_light_token_is_served_while_memory_is_full_and_a_flood_is_not` in `node/tests/simulation/full.rs`.
+
+**Cost.** A gateway with both light and other tokens makes up to twice the calls. A full node still takes about 3,000 fixes a second. That is 9 MiB of known vehicles' fixes, or about 120 MiB if each has a new ID.
+
+**What remains.** A token that sends more is still refused along with the flood, and so are a light token's new vehicles once the fleet is at its limit. What handlers hold is still outside the budget.
+
+**Not taken.** Refusing only the token that holds most. A gateway sees only its own senders, so it would take an ordinary fleet for the flood if that came through another node. And memory that is full stays so for two minutes,
+in which a large second token would take the node well past it. That needs shares of memory that are kept to before it is full.
+
+**Expected failure.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. The tester's first version had a single tracker there, and passes.

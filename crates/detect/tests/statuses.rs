@@ -121,7 +121,6 @@ fn vehicles_keep_their_shards_for_ever() {
 }
 
 #[test]
-#[should_panic(expected = "an empty shard still holds")]
 fn a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets() {
     let shard = &mut shard(Settings::default());
     let mut batch = FixBatch::default();
@@ -132,8 +131,11 @@ fn a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets() {
     let full = shard.memory_bytes();
     shard.seal(60);
     detect_until(shard, 61);
-    let restarted = Shard::load(&shard.capture().save()).unwrap();
-    assert_eq!(restarted.vehicles(), 0);
-    let empty = restarted.memory_bytes();
-    assert!(empty < full / 10, "an empty shard still holds {empty} of {full} bytes");
+    let saved = shard.capture().save();
+    assert!(saved.len() > 50_000, "a snapshot lists every slot, whether or not its replica shrank");
+    let restarted = Shard::load(&saved).unwrap();
+    assert_eq!((restarted.vehicles(), restarted.capture().save()), (0, saved));
+    for empty in [shard.memory_bytes(), restarted.memory_bytes()] {
+        assert!(empty < full / 10, "an empty shard still holds {empty} of {full} bytes");
+    }
 }

@@ -19,6 +19,9 @@ const STATUSES: [&str; 5] = ["saved", "invalid", "conflict", "late", "retry"];
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 const DISK_RESERVE_INODES: u64 = 10_000;
 
+/// Peers are told these words, and know the pressure by them.
+pub(crate) const MEMORY_IS_FULL: &str = "memory is at its limit";
+
 /// A disk that is further behind is a problem, even if the others are no better.
 const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
 /// One that is further behind than this would hold up a slice or a handover.
@@ -142,7 +145,7 @@ impl Node {
 
     pub(crate) fn memory_pressure(&self) -> Option<&'static str> {
         let used = self.meters.readings.lock().gauges.memory_bytes;
-        (used > self.config.memory_bytes_max).then_some("memory is at its limit")
+        (used > self.config.memory_bytes_max).then_some(MEMORY_IS_FULL)
     }
 
     /// Why this node should store no more fixes.

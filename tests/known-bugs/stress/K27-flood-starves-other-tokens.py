@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""One token's flood fills the nodes' memory, and another token's single tracker is then refused too.
+"""One token's flood fills the nodes' memory, and another token's fleet is then refused too.
 
 The flood is 250,000 vehicles that report up to ten times a second, to a node of 256 MiB. With --control there is none.
+The fleet sends 2,000 fixes four times a second, which is too much for a light token.
 """
 
 import os, ssl, subprocess, sys, tempfile, time, urllib.error, urllib.request
@@ -45,17 +46,18 @@ def flood(part):
 
 
 def tracker():
-    return cluster.request(0, "POST", "/v1/positions", HEADER + b"truck,%d,50,8\n" % cluster.now_ms(), sender="ingest")[1]
+    rows = b"".join(b"truck%d,%d,%.3f,20\n" % (k, cluster.now_ms(), 40 + k / 100) for k in range(2_000))
+    return cluster.request(0, "POST", "/v1/positions", HEADER + rows, sender="ingest")[1]
 
 
-if b'"saved":1' not in tracker():
+if b'"saved":2000' not in tracker():
     give_up("the tracker is refused before the flood")
 for part in range(0 if CONTROL else 5):
     background(flood, part)
 end, saved_at = time.time() + 90, time.time()
 while time.time() < end:
     answer = tracker()
-    if b'"saved":1' in answer:
+    if b'"saved":2000' in answer:
         saved_at = time.time()
     elif b"memory" in answer and time.time() - saved_at > 10:
         log("BUG: the other token has saved nothing for 10 s:", answer.decode().strip())

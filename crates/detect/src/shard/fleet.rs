@@ -43,6 +43,8 @@ pub struct Fleet {
     hasher: RandomState,
     free: BinaryHeap<Reverse<Slot>>,
     swept: usize,
+    /// The most slots that it had before it last shrank.
+    slots_before: usize,
 }
 
 impl Fleet {
@@ -62,6 +64,29 @@ impl Fleet {
 
     pub fn len(&self) -> usize {
         self.records.len() - self.free.len()
+    }
+
+    /// How many slots it would have, had it never shrunk.
+    pub fn slots_ever(&self) -> usize {
+        self.slots_before.max(self.records.len())
+    }
+
+    /// One more than the highest slot that has a vehicle.
+    pub fn slots_in_use(&self) -> usize {
+        self.records.iter().rposition(|record| !record.vehicle.is_empty()).map_or(0, |at| at + 1)
+    }
+
+    /// Gives back all but so many slots. The others must be free. They are the last that a new
+    /// vehicle would take, so the numbering stays as it would have been.
+    pub fn shrink_to(&mut self, slots: usize) {
+        self.slots_before = self.slots_ever();
+        self.records.truncate(slots);
+        self.records.shrink_to_fit();
+        self.pages.truncate(slots.div_ceil(PAGE_SLOTS));
+        self.free.retain(|Reverse(slot)| (*slot as usize) < slots);
+        self.free.shrink_to_fit();
+        self.swept = self.swept.min(slots);
+        self.reindex();
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -118,6 +118,12 @@ impl Changes {
         }
     }
 
+    /// One more than the highest slot that changes.
+    fn slots(&self) -> usize {
+        let last = self.slots.iter().rposition(|byte| *byte != 0);
+        last.map_or(0, |at| 8 * at + self.slots[at].ilog2() as usize + 1)
+    }
+
     fn fits(&self, slots: usize) -> bool {
         let mut fits = true;
         self.each(|slot, mark| fits &= slot < slots && mark.0 != 1);
@@ -145,7 +151,7 @@ pub fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
 }
 
 /// One slot's past, when slice `n` is next. The sums are over slices `n-D+1` to `n-1`, without `n-R`.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 #[repr(C, packed(4))]
 pub struct Past {
     /// Equal for two vehicles that had the same labels.
@@ -240,6 +246,13 @@ impl History {
         let bytes = |changes: &Changes| changes.slots.len() + changes.marks.len();
         super::allocated(&self.pasts)
             + self.settled.iter().chain(&self.fresh).map(bytes).sum::<usize>()
+    }
+
+    /// One more than the highest slot that it knows anything of, or will once it has `coming`.
+    pub fn slots_in_use(&self, coming: &Judgements) -> usize {
+        let marked = self.pasts.iter().rposition(|past| *past != Past::default());
+        let changes = self.settled.iter().chain(&self.fresh).chain([&coming.first, &coming.second]);
+        changes.map(Changes::slots).fold(marked.map_or(0, |at| at + 1), usize::max)
     }
 
     pub fn has_labels(&self) -> bool {

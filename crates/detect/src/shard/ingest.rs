@@ -70,7 +70,7 @@ impl Shard {
     ) {
         let (epoch, open) = (self.epoch(), self.sealed + 1);
         let between_closes = self.settings().close_of(self.sealed)..self.settings().close_of(open);
-        let (mut rows, mut latest_ms) = (rows.fuse(), None);
+        let (mut rows, mut latest_ms, mut stored) = (rows.fuse(), None, 0);
         let (mut run, mut count) = (Vec::with_capacity(RUN), 0);
         while take_run(&mut rows, &mut run) {
             count += run.len();
@@ -84,13 +84,14 @@ impl Shard {
                 let verdict = self.judge(&epoch, &mut slot, row);
                 let saved = slot.filter(|_| verdict == Verdict::Saved);
                 latest_ms = latest_ms.max(saved.map(|_| fix.time_ms));
+                stored += usize::from(saved.is_some());
                 let memo = saved.map(|at| &mut self.fleet.records[at as usize].memo);
                 each(vehicle, fix, verdict, memo);
             }
         }
         self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);
         if let Some(latest_ms) = latest_ms {
-            self.note_arrival(open, latest_ms);
+            self.note_arrival(open, latest_ms, stored);
         }
     }
 
@@ -101,7 +102,7 @@ impl Shard {
         each: &mut impl FnMut(&[u8], &Fix, Millis, Verdict, Option<&mut u64>),
     ) {
         let (epoch, closed_ms) = (self.epoch(), self.settings().close_of(self.sealed));
-        let mut latest_ms = None;
+        let (mut latest_ms, mut stored) = (None, 0);
         for run in rows.chunks(RUN) {
             self.fleet.load_records(run.iter().map(|row| row.slot));
             self.fleet.load_shelves(run.iter().map(|row| (row.slot, row.fix.time_ms)));
@@ -110,12 +111,13 @@ impl Shard {
                 let verdict = self.judge(&epoch, &mut Some(slot), &(&[], fix, received_ms));
                 let is_saved = verdict == Verdict::Saved;
                 latest_ms = latest_ms.max(is_saved.then_some(fix.time_ms));
+                stored += usize::from(is_saved);
                 let Record { vehicle, memo, .. } = &mut self.fleet.records[slot as usize];
                 each(vehicle.as_bytes(), &fix, received_ms, verdict, is_saved.then_some(memo));
             }
         }
         if let Some(latest_ms) = latest_ms {
-            self.note_arrival(epoch.open, latest_ms);
+            self.note_arrival(epoch.open, latest_ms, stored);
         }
     }
 
@@ -167,7 +169,8 @@ impl Shard {
         (self.fleet.len() + 1) * self.shards as usize > KEYS_MAX
     }
 
-    fn note_arrival(&mut self, open: Slice, time_ms: Millis) {
+    fn note_arrival(&mut self, open: Slice, time_ms: Millis, fixes: usize) {
+        *self.arrived.entry(open).or_default() += fixes;
         let latest_ms = self.arrivals.entry(open).or_insert(time_ms);
         *latest_ms = time_ms.max(*latest_ms);
     }
@@ -211,6 +214,9 @@ impl Shard {
                 stamped.clear();
                 stamped.extend(track.iter().filter(is_recent).map(stamp));
                 self.fleet.store_track(slot, rule, &stamped, floor_ms);
+                let (_, middle_ms) = track[track.len() - stamped.len().div_ceil(2)];
+                *self.arrived.entry(rule.settings.closed_at(middle_ms) + 1).or_default() +=
+                    stamped.len();
             }
         }
     }

@@ -78,6 +78,8 @@ pub struct Shard {
     forming: BTreeMap<Slot, Slice>,
     /// For each slice in which fixes came into view, the time of the latest.
     arrivals: BTreeMap<Slice, Millis>,
+    /// For the same slices, how many fixes came.
+    arrived: BTreeMap<Slice, usize>,
     /// The slots whose segment a fix may have changed since `next` moved, in order of arrival.
     touched: Vec<Slot>,
     /// Replaced when `touched` starts afresh, so that [`Segments`] can tell.
@@ -108,6 +110,7 @@ impl Shard {
             lingering: BTreeMap::new(),
             forming: BTreeMap::new(),
             arrivals: BTreeMap::new(),
+            arrived: BTreeMap::new(),
             touched: Vec::new(),
             touched_identity: Arc::new(()),
         };
@@ -136,6 +139,11 @@ impl Shard {
 
     pub fn vehicles(&self) -> usize {
         self.fleet.len()
+    }
+
+    /// About how many fixes it holds. Those that came between two closes count until the last expires.
+    pub fn fixes(&self) -> usize {
+        self.arrived.values().sum()
     }
 
     pub fn holds(&self, vehicle: &[u8]) -> bool {
@@ -182,6 +190,20 @@ impl Shard {
             self.change_at(stop);
             self.move_to(stop);
         }
+        self.shrink(&Judgements::default());
+    }
+
+    /// Gives back the slots at the end that nothing needs, if they are a quarter of all. That changes
+    /// no verdict, event or snapshot, so replicas need not agree on it.
+    fn shrink(&mut self, coming: &Judgements) {
+        let lingering = self.lingering.last_key_value().map_or(0, |(slot, _)| *slot as usize + 1);
+        let kept = self.fleet.slots_in_use().max(self.history.slots_in_use(coming)).max(lingering);
+        if kept < self.slots() - self.slots() / 4 {
+            self.fleet.shrink_to(kept);
+            let pasts = &mut self.history.get_mut().pasts;
+            pasts.truncate(kept);
+            pasts.shrink_to_fit();
+        }
     }
 
     /// Makes a slice the next, and forgets what neither it nor a repeat can need.
@@ -199,6 +221,7 @@ impl Shard {
         };
         self.fleet.evict(&self.rule, floor_ms, is_needed);
         self.arrivals.retain(|_, latest_ms| *latest_ms >= floor_ms);
+        self.arrived.retain(|slice, _| self.arrivals.contains_key(slice));
         self.touched = Vec::new();
         self.touched_identity = Arc::new(());
     }
@@ -245,7 +268,7 @@ impl Shard {
         self.fleet.find(vehicle).into_iter().flat_map(|slot| self.recent(slot)).collect()
     }
 
-    /// One more than the highest slot that has been used.
+    /// Every vehicle's slot is below this.
     pub fn slots(&self) -> usize {
         self.fleet.records.len()
     }

@@ -106,6 +106,7 @@ impl Shard {
             banner.place = segment.expect("a member has a segment").ends[1];
         }
         let judgements = Judgements { first: outcome.changes, second };
+        self.shrink(&judgements);
         self.history.get_mut().mark(&judgements, self.fleet.records.len());
         let roll = move |history: &mut History| history.roll(outcome.slice, judgements);
         if self.coming.front().is_some_and(|change| change.from_slice == self.next + 1) {

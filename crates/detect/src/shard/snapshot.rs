@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::change::{Legacy, rule};
 use super::fleet::{Fleet, Slot};
-use super::history::{History, SavedFirsts, SavedHistory};
+use super::history::{History, Judgements, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
@@ -77,6 +77,8 @@ impl Shard {
             vehicles.push(record.vehicle.len() as u8);
             vehicles.extend_from_slice(record.vehicle.as_bytes());
         }
+        let given_back = self.fleet.slots_ever() - self.fleet.records.len();
+        vehicles.resize(vehicles.len() + given_back, 0);
         let head = Head {
             version: SNAPSHOT_VERSION,
             settings: *self.settings(),
@@ -113,7 +115,9 @@ impl Shard {
             }
             Some(&other) => return Err(LoadError::Version(other)),
         };
-        saved.ok().and_then(Self::restore).ok_or(LoadError::Damaged)
+        let mut shard = saved.ok().and_then(Self::restore).ok_or(LoadError::Damaged)?;
+        shard.shrink(&Judgements::default());
+        Ok(shard)
     }
 
     fn restore(((saved, finals, tail), (firsts, addendum)): Snapshot) -> Option<Self> {

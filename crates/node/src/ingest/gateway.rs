@@ -8,7 +8,7 @@ use std::time::Duration;
 use convoy_core::{FixBatch, Verdict};
 use convoy_detect::shard_of;
 use convoy_replica::NodeId;
-use convoy_service::{Admission, Bounds, Ingested, ServiceError, Source, Ticket};
+use convoy_service::{Admission, Bounds, Ingested, SECOND_VERSION, ServiceError, Source, Ticket};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +18,7 @@ use super::interval::{Interval, URGENT};
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use crate::Node;
 use crate::cluster::topology::{View, group_of};
-use crate::rpc::{Call, Fault};
+use crate::rpc::{Call, Fault, Tagged};
 
 /// The most fixes that a gateway holds unanswered, for each core.
 const HELD_FIXES_A_CORE: usize = 400_000;
@@ -31,7 +31,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Gateway {
     pub admission: Admission,
-    queue: Queue,
+    /// For other tokens, and for light ones.
+    queues: [Queue; 2],
     interval: Mutex<Interval>,
     /// By shard: its last call found no leader. That is a fault and not load, so it must not narrow
     /// the window.
@@ -46,7 +47,7 @@ impl Gateway {
         };
         Self {
             admission: Admission::new(bounds),
-            queue: Queue::default(),
+            queues: Default::default(),
             interval: Mutex::default(),
             is_leaderless: (0..view.topology.shard_count()).map(|_| false.into()).collect(),
         }
@@ -58,13 +59,21 @@ impl Gateway {
     }
 
     /// Sends batches to the node that leads their shards. Those that it cannot take go on alone.
-    async fn send(&self, node: &Node, to: Option<NodeId>, batches: Vec<Batch>, wait: Duration) {
+    async fn send<const IS_LIGHT: bool>(
+        &self,
+        node: &Node,
+        to: Option<NodeId>,
+        batches: Vec<Batch>,
+        wait: Duration,
+    ) where
+        Append<IS_LIGHT>: Tagged<Reply = Vec<Outcome>>,
+    {
         let sent = Instant::now();
         let call = async {
             let view = node.view()?;
             let member = to.and_then(|id| view.topology.nodes.get(&id));
             let address = &member.ok_or(Fault::Elsewhere(None))?.address;
-            let (call, body) = Append::of(&batches, wait);
+            let (call, body) = Append::<IS_LIGHT>::of(&batches, wait);
             let none_silent = BTreeSet::new();
             let outcomes = tokio::select! {
                 biased;
@@ -87,7 +96,7 @@ impl Gateway {
                     let leader = named.or_else(|| other_leader(node, &batch, to));
                     node.note_leader(group_of(batch.shard()), leader);
                     let patience = PATIENCE.saturating_sub(sent.elapsed());
-                    again.push(self.send_alone(node, batch, fault, patience));
+                    again.push(self.send_alone::<IS_LIGHT>(node, batch, fault, patience));
                 }
                 outcome => self.answer(batch, &outcome),
             }
@@ -96,14 +105,22 @@ impl Gateway {
     }
 
     /// Looks for a shard's leader, after a fault. A call that got no answer may yet be served.
-    async fn send_alone(&self, node: &Node, mut batch: Batch, after: Fault, patience: Duration) {
+    async fn send_alone<const IS_LIGHT: bool>(
+        &self,
+        node: &Node,
+        mut batch: Batch,
+        after: Fault,
+        patience: Duration,
+    ) where
+        Append<IS_LIGHT>: Tagged<Reply = Vec<Outcome>>,
+    {
         if self.is_leaderless[batch.shard()].load(Relaxed) {
             batch.release_tickets();
         }
-        let (call, body) = Append::of(std::slice::from_ref(&batch), Duration::ZERO);
+        let (call, body) = Append::<IS_LIGHT>::of(std::slice::from_ref(&batch), Duration::ZERO);
         let mut reply = node.call_group(group_of(batch.shard()), &call, body, patience).await;
         if let Fault::Unreachable(_) = after {
-            reply = reply.map(Append::hedge);
+            reply = reply.map(Append::<IS_LIGHT>::hedge);
         }
         self.answer(batch, &reply.and_then(|mut outcomes| outcomes.remove(0)));
     }
@@ -139,16 +156,22 @@ async fn leaders_moved(node: &Node, batches: &[Batch], from: Option<NodeId>) {
 }
 
 /// Makes one call for each wave and each node that leads.
-async fn forward(node: Arc<Node>, gateway: Arc<Gateway>) {
+async fn forward<const IS_LIGHT: bool>(node: Arc<Node>, gateway: Arc<Gateway>)
+where
+    Append<IS_LIGHT>: Tagged<Reply = Vec<Outcome>>,
+{
     let start = |wave: Wave| {
         let wait = if wave.is_urgent { Duration::ZERO } else { gateway.interval(&node) / 2 };
         let (leaders, mut calls) = (node.leaders.lock(), BTreeMap::<_, Vec<_>>::new());
         for (shard, batch) in wave.batches {
             calls.entry(leaders.get(&group_of(shard)).copied()).or_default().push(batch);
         }
-        calls.into_iter().map(|(to, batches)| gateway.send(&node, to, batches, wait)).collect()
+        calls
+            .into_iter()
+            .map(|(to, batches)| gateway.send::<IS_LIGHT>(&node, to, batches, wait))
+            .collect()
     };
-    gateway.queue.run(start).await;
+    gateway.queues[usize::from(IS_LIGHT)].run(start).await;
 }
 
 fn leaving() -> ServiceError {
@@ -166,7 +189,8 @@ fn gateway(node: &Node) -> convoy_service::Result<&Gateway> {
     let view = node.view()?;
     Ok(node.ingest.gateway.get_or_init(|| {
         let gateway = Arc::new(Gateway::new(node, &view));
-        node.spawn(forward(node.shared(), gateway.clone()));
+        node.spawn(forward::<false>(node.shared(), gateway.clone()));
+        node.spawn(forward::<true>(node.shared(), gateway.clone()));
         gateway
     }))
 }
@@ -177,7 +201,8 @@ pub async fn admit(
     fixes: usize,
 ) -> convoy_service::Result<Ticket> {
     let gateway = gateway(node)?;
-    match node.memory_pressure() {
+    let is_light = gateway.admission.note_offer(source, fixes);
+    match node.memory_pressure().filter(|_| !is_light) {
         Some(cause) => Err(ServiceError::Overloaded(cause.into())),
         None => gateway.admission.admit(source, fixes).await,
     }
@@ -204,13 +229,14 @@ async fn deal(
     let (fixes, withheld) = super::ahead::screen(node, fixes).await?;
     let (came, left) = (Instant::now(), node.time_left(&fixes));
     ticket.take_turn(fixes.len(), left).await?;
+    let is_light = ticket.is_light() && node.known_charter()?.version() >= SECOND_VERSION;
     let (parts, homes) = split(fixes, gateway.is_leaderless.len(), ticket);
     let due = (left.saturating_sub(came.elapsed()) >= URGENT).then(|| {
         let (length, now_ms) = (gateway.interval(node), node.guessed_wall_ms());
         Instant::now() + gateway.interval.lock().wait(length, now_ms)
     });
     let (mut by_shard, mut cause) = (BTreeMap::new(), None);
-    for (shard, outcome) in gateway.queue.push(parts, due).await {
+    for (shard, outcome) in gateway.queues[usize::from(is_light)].push(parts, due).await {
         match outcome {
             Ok(verdicts) => _ = by_shard.insert(shard, verdicts),
             Err(fault) => cause = Some(fault.into()),

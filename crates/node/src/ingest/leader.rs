@@ -15,6 +15,7 @@ use crate::Node;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span, until_close};
 use crate::cluster::hosting::require_leading;
 use crate::codec::decode;
+use crate::health::MEMORY_IS_FULL;
 use crate::rpc::{Fault, Result, unavailable};
 use crate::shard::{Command, ShardCopy};
 
@@ -52,29 +53,35 @@ fn agreed_ms(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
     Ok(charter.clock_ms(*wall_ms.start())..=charter.clock_ms(*wall_ms.end()))
 }
 
-fn admit(node: &Node, copy: &ShardCopy) -> Result<()> {
+fn admit(node: &Node, copy: &ShardCopy, is_light: bool) -> Result<()> {
     require_leading(&copy.replica)?;
     let progress = *copy.machine.progress.borrow();
     let lagging = progress.sealed - progress.next >= LAG_SLICES_MAX;
     let lagging = lagging.then(|| "detection is too far behind".into());
-    match lagging.or_else(|| pressure(node, copy)) {
+    match lagging.or_else(|| pressure(node, copy, is_light)) {
         Some(cause) => Err(ServiceError::Overloaded(cause).into()),
         None => Ok(()),
     }
 }
 
 /// Why a shard should store no more fixes: some copy has no room, and those that do have room,
-/// and answer, are no majority.
-fn pressure(node: &Node, copy: &ShardCopy) -> Option<String> {
-    let voters = copy.replica.state().voters;
-    let of = |&id| {
-        if id == node.id {
-            Some(node.pressure().map(String::from))
-        } else {
-            node.peers.pressure(id)
+/// and answer, are no majority. A single copy counts if this shard's own fixes have filled its
+/// memory, since that passes as they expire. For light tokens there is always memory.
+fn pressure(node: &Node, copy: &ShardCopy, is_light: bool) -> Option<String> {
+    let (voters, mut known) = (copy.replica.state().voters, Vec::new());
+    for (&id, address) in voters.iter() {
+        let said = match id == node.id {
+            true => Some(node.pressure().map(String::from)),
+            false => node.peers.pressure(id),
+        };
+        match said {
+            Some(Some(cause)) if cause == MEMORY_IS_FULL && is_light => known.push(None),
+            Some(Some(cause)) if cause == MEMORY_IS_FULL && node.overfills(copy, address) => {
+                return Some(cause);
+            }
+            said => known.extend(said),
         }
-    };
-    let known: Vec<_> = voters.keys().filter_map(of).collect();
+    }
     let with_room = known.iter().filter(|pressure| pressure.is_none()).count();
     known.into_iter().flatten().next().filter(|_| with_room <= voters.len() / 2)
 }
@@ -84,11 +91,12 @@ pub async fn append(
     node: &Node,
     batches: Vec<(usize, FixBatch)>,
     wait_max: Duration,
+    is_light: bool,
 ) -> Vec<Outcome> {
     let shards = Vec::from_iter(batches.iter().map(|(shard, _)| *shard));
     let (mut parts, mut outcomes, mut held_rows) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     for (shard, mut fixes) in batches {
-        match node.shard_copy(shard).and_then(|copy| admit(node, &copy).map(|()| copy)) {
+        match node.shard_copy(shard).and_then(|copy| admit(node, &copy, is_light).map(|()| copy)) {
             Ok(copy) if node.is_full(&copy) => {
                 let (held, is_held) = newcomers::turn_away(&copy, &fixes).await;
                 held_rows.insert(shard, is_held);

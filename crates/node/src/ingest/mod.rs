@@ -51,15 +51,16 @@ impl Ingest {
 }
 
 /// Hands batches to the node that leads their shards. The call's body has them one after another.
+/// Those of light tokens have a call of their own, which is served even while memory is full.
 #[derive(Serialize, Deserialize)]
-pub struct Append {
+pub struct Append<const IS_LIGHT: bool> {
     /// Each batch's shard, and where in the body it ends.
     ends: Vec<(usize, usize)>,
     /// How long they may wait for other gateways' batches.
     wait_max: Duration,
 }
 
-impl Append {
+impl<const IS_LIGHT: bool> Append<IS_LIGHT> {
     fn of(batches: &[Batch], wait_max: Duration) -> (Self, Bytes) {
         let mut body = Vec::with_capacity(batches.iter().map(Batch::bytes).sum());
         let write = |batch: &Batch| {
@@ -70,7 +71,7 @@ impl Append {
     }
 }
 
-impl Call for Append {
+impl<const IS_LIGHT: bool> Call for Append<IS_LIGHT> {
     /// For each batch. A lone batch's fault is the call's, so that its leader can be looked for.
     type Reply = Vec<Outcome>;
 
@@ -89,7 +90,7 @@ impl Call for Append {
             start = end;
         }
         drop(body);
-        let outcomes = leader::append(node, batches, self.wait_max).await;
+        let outcomes = leader::append(node, batches, self.wait_max, IS_LIGHT).await;
         if let [Err(fault)] = &outcomes[..] { Err(fault.clone()) } else { Ok(outcomes) }
     }
 }

@@ -25,6 +25,10 @@ use crate::shard::ShardCopy;
 
 /// What a node needs for a vehicle of one of its copies, at the peak of a slice.
 const BYTES_A_VEHICLE: u64 = 600;
+/// The part of that which does not depend on how often the vehicle reports, and what each fix adds
+/// while it is held.
+const BYTES_A_SILENT_VEHICLE: u64 = 300;
+const BYTES_A_FIX: u64 = 24;
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// Each fellow's last answer to [`AskRoom`]. That of one which is down holds until it returns.
@@ -74,6 +78,18 @@ impl Node {
             return Some("it has as many vehicles as its cores can detect in time");
         }
         (vehicles >= self.room_a_shard()).then_some("it has as many vehicles as its memory holds")
+    }
+
+    /// Whether a shard, with the fixes that it holds, is larger than its share of a holder's memory.
+    pub(super) fn overfills(&self, copy: &ShardCopy, holder: &Address) -> bool {
+        let room = match *holder == self.config.address {
+            true => Some(self.room_a_shard()),
+            false => self.ingest.rooms.0.lock().get(holder).copied(),
+        };
+        let progress = *copy.machine.progress.borrow();
+        let bytes =
+            progress.vehicles as u64 * BYTES_A_SILENT_VEHICLE + progress.fixes as u64 * BYTES_A_FIX;
+        room.is_some_and(|room| bytes / BYTES_A_VEHICLE >= room as u64)
     }
 
     pub(crate) fn is_full(&self, copy: &ShardCopy) -> bool {

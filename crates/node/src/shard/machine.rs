@@ -62,6 +62,7 @@ pub struct Progress {
     pub sealed: Slice,
     pub next: Slice,
     pub vehicles: usize,
+    pub fixes: usize,
 }
 
 pub struct ShardMachine {
@@ -104,7 +105,12 @@ impl State {
 
     fn progress(&self) -> Progress {
         let shard = &self.shard;
-        Progress { sealed: shard.sealed(), next: shard.next(), vehicles: shard.vehicles() }
+        Progress {
+            sealed: shard.sealed(),
+            next: shard.next(),
+            vehicles: shard.vehicles(),
+            fixes: shard.fixes(),
+        }
     }
 
     fn ingest(&mut self, fixes: &PackedFixes) -> Bytes {

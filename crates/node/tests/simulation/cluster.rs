@@ -29,6 +29,8 @@ pub struct Server {
     pub machine: usize,
     pub disk: SimDisk,
     memory_bytes_max: u64,
+    /// What its node's gauge shows.
+    pub memory_bytes: Arc<AtomicU64>,
     pub clock_error_ms: Arc<AtomicI64>,
     pub disk_nearly_full: Arc<AtomicBool>,
     /// How long each piece of work waits for a processor.
@@ -126,8 +128,9 @@ impl Cluster {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),
             machine: index % machines,
             doomed: Arc::default(),
-            memory_bytes_max: u64::MAX,
+            memory_bytes_max: u64::MAX - 1,
             disk: SimDisk::new(seed << 8 | index as u64),
+            memory_bytes: Arc::default(),
             clock_error_ms: Arc::default(),
             disk_nearly_full: Arc::default(),
             job_delay: Arc::default(),
@@ -202,7 +205,7 @@ impl Cluster {
         };
         let (began, error_ms, full) =
             (self.began, server.clock_error_ms.clone(), server.disk_nearly_full.clone());
-        let job_delay = server.job_delay.clone();
+        let (job_delay, memory_bytes) = (server.job_delay.clone(), server.memory_bytes.clone());
         let compute = Compute::inline(move || *job_delay.lock());
         let env = Env {
             disk: disk.mount(),
@@ -211,6 +214,7 @@ impl Cluster {
                 EPOCH_MS + began.elapsed().as_millis() as Millis + error_ms.load(Relaxed)
             }),
             gauges: Arc::new(move || Gauges {
+                memory_bytes: memory_bytes.load(Relaxed),
                 disk_total_bytes: 1 << 40,
                 disk_free_bytes: if full.load(Relaxed) { (1 << 30) - 1 } else { 1 << 39 },
                 ..Gauges::default()

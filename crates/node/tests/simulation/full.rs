@@ -1,6 +1,7 @@
 //! A fleet that is larger than the nodes can detect in time, or hold.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_service::Service;
@@ -12,13 +13,17 @@ use crate::seconds;
 
 /// Sends a fix for each vehicle. They are too far apart to group.
 async fn report(cluster: &Cluster, vehicles: Range<usize>) -> Vec<Verdict> {
+    report_with(cluster, "", vehicles).await
+}
+
+async fn report_with(cluster: &Cluster, token: &str, vehicles: Range<usize>) -> Vec<Verdict> {
     let mut batch = FixBatch::default();
     for number in vehicles {
         let [lat_e7, lon_e7] = [number / 300, number % 300].map(|step| 100_000 * (1 + step as i32));
         let fix = Fix::new(cluster.now_ms(), Point { lat_e7, lon_e7 });
         batch.push(format!("v{number}").as_bytes(), &fix).unwrap();
     }
-    cluster.node(0).unwrap().ingest("", batch).await.verdicts
+    cluster.node(0).unwrap().ingest(token, batch).await.verdicts
 }
 
 #[test]
@@ -67,5 +72,46 @@ fn a_cluster_takes_no_more_vehicles_than_its_smallest_memory_holds() {
         let problems = |node| cluster.node(node).unwrap().health().problems;
         assert_eq!(problems(2), ["it has as many vehicles as its memory holds"]);
         assert!(problems(0).is_empty());
+    });
+}
+
+/// Its gauge stays over the limit throughout, which by itself must stop nothing.
+#[test]
+fn a_small_node_that_is_over_its_memory_is_sent_no_more_fixes_than_that_holds() {
+    run_all(0..2, async |seed| {
+        let (cluster, fleet) = (Cluster::found_with_a_small_node(seed, 2_400_000).await, 2_000);
+        cluster.servers[2].memory_bytes.store(u64::MAX, Relaxed);
+        sleep(seconds(3.0)).await;
+        let (mut saved, room) = (0, (2_400_000 - 300 * fleet) / 24);
+        for _ in 0..100 {
+            let verdicts = report(&cluster, 0..fleet).await;
+            saved += verdicts.iter().filter(|it| **it == Verdict::Saved).count();
+            sleep(seconds(0.05)).await;
+        }
+        assert!((room..room + 2 * fleet).contains(&saved), "{saved} fixes were taken");
+        sleep(seconds(40.0)).await;
+        assert_eq!(report(&cluster, 0..fleet).await, vec![Verdict::Saved; fleet]);
+    });
+}
+
+/// The gateway is over its memory with both peers, or only they are.
+#[test]
+fn a_light_token_is_served_while_memory_is_full_and_a_flood_is_not() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(3.0)).await;
+        let full = &cluster.servers[seed as usize..];
+        full.iter().for_each(|server| server.memory_bytes.store(u64::MAX, Relaxed));
+        sleep(seconds(2.0)).await;
+        for _ in 0..5 {
+            let flood = report_with(&cluster, "flood", 0..20_000).await;
+            assert!(flood.iter().all(|it| *it == Verdict::Retry));
+            assert_eq!(report_with(&cluster, "light", 0..50).await, [Verdict::Saved; 50]);
+            assert_eq!(report(&cluster, 50..100).await, [Verdict::Retry; 50]);
+            sleep(seconds(0.5)).await;
+        }
+        cluster.servers.iter().for_each(|server| server.disk_nearly_full.store(true, Relaxed));
+        sleep(seconds(2.0)).await;
+        assert_eq!(report_with(&cluster, "light", 0..50).await, [Verdict::Retry; 50]);
     });
 }

@@ -10,6 +10,7 @@
 //! `journal/admission.md` has the reasons and the figures.
 
 mod fair;
+mod ration;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -77,6 +78,12 @@ impl Admission {
     pub fn new(bounds: Bounds) -> Self {
         let window = Window::new(bounds, Instant::now());
         Self(Arc::new(Mutex::new(State { window, waiting: BTreeMap::new() })))
+    }
+
+    /// Notes an offer of about so many fixes, and says whether its token sends little enough to be
+    /// served while memory is full. It comes before [`Self::admit`].
+    pub fn note_offer(&self, source: Source<'_>, fixes: usize) -> bool {
+        self.0.lock().window.offer(source.token, fixes, Instant::now())
     }
 
     /// Waits until a request of about so many fixes may be read.
@@ -149,7 +156,12 @@ impl Admission {
 impl Ticket {
     /// Corrects the guess at the request's fixes, while it is being read.
     pub fn resize(&self, fixes: usize) {
-        self.admission.change(|state, _| state.window.resize(self.id, fixes));
+        self.admission.change(|state, now| state.window.resize(self.id, fixes, now));
+    }
+
+    /// What [`Admission::note_offer`] said, now that the request's size is known.
+    pub fn is_light(&self) -> bool {
+        self.admission.0.lock().window.is_light(self.id, Instant::now())
     }
 
     /// Waits until so many fixes may go to the shards. The first of them becomes late after `left`.

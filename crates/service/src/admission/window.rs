@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::fair::{FLOWS, FairQueue, Flow};
+use super::ration::Ration;
 use super::{Bounds, Source};
 
 /// So much work is in flight. It is over twice the longest batch interval, which thus cannot narrow
@@ -49,6 +50,7 @@ struct Request {
 pub struct Window {
     bounds: Bounds,
     tokens: BTreeMap<String, usize>,
+    ration: Ration,
     requests: BTreeMap<Id, Request>,
     next_id: Id,
     /// Charged for each request from when it may be read. The newest goes first, since the senders of
@@ -69,6 +71,7 @@ impl Window {
         Self {
             bounds,
             tokens: BTreeMap::new(),
+            ration: Ration::default(),
             requests: BTreeMap::new(),
             next_id: 0,
             backlog: FairQueue::default(),
@@ -102,11 +105,9 @@ impl Window {
     /// Queues a request that is thought to have so many fixes. Requests of unlike sizes are unlike
     /// flows, so bulk senders cannot shut out the trackers behind the same proxy.
     pub fn arrive(&mut self, source: Source, fixes: usize) -> Id {
-        if !self.tokens.contains_key(source.token) {
-            self.tokens.insert(source.token.into(), self.tokens.len());
-        }
         let size_class = fixes.max(1).ilog2() as usize / 2;
-        let flow = (self.tokens[source.token], (source.host as usize % FLOWS + size_class) % FLOWS);
+        let flow =
+            (self.number_of(source.token), (source.host as usize % FLOWS + size_class) % FLOWS);
         let id = self.next_id;
         self.next_id += 1;
         self.requests.insert(id, Request { flow, fixes, stage: Stage::Unread });
@@ -114,15 +115,40 @@ impl Window {
         id
     }
 
+    fn number_of(&mut self, token: &str) -> usize {
+        if !self.tokens.contains_key(token) {
+            self.tokens.insert(token.into(), self.tokens.len());
+        }
+        self.tokens[token]
+    }
+
+    /// Notes that a token offers so many fixes, and says whether it is a light one.
+    pub fn offer(&mut self, token: &str, fixes: usize, now: Instant) -> bool {
+        let number = self.number_of(token);
+        self.ration.note(number, 0, fixes, now);
+        self.covers(number, now)
+    }
+
+    /// Whether a request's token is a light one.
+    pub fn is_light(&self, id: Id, now: Instant) -> bool {
+        self.covers(self.requests[&id].flow.0, now)
+    }
+
+    /// Where there are no tokens, there is no other sender to spare.
+    fn covers(&self, token: usize, now: Instant) -> bool {
+        self.tokens.get("") != Some(&token) && self.ration.covers(token, now)
+    }
+
     /// Corrects the size of a request that is being read.
-    pub fn resize(&mut self, id: Id, fixes: usize) {
+    pub fn resize(&mut self, id: Id, fixes: usize, now: Instant) {
         let request = self.requests.get_mut(&id).expect("it has not left");
+        self.ration.note(request.flow.0, request.fixes, fixes, now);
         self.backlog.charge(request.flow, std::mem::replace(&mut request.fixes, fixes), fixes);
     }
 
     /// Queues a parsed request for the shards. The first of its fixes becomes late after `left`.
     pub fn ready(&mut self, id: Id, fixes: usize, left: Duration, now: Instant) {
-        self.resize(id, fixes);
+        self.resize(id, fixes, now);
         let request = self.requests.get_mut(&id).expect("it has not left");
         let deadline = now + left.min(HORIZON);
         request.stage = Stage::Ready(deadline);
