@@ -8,10 +8,31 @@ State: open
 865,582 fixes that were sent in time ended as `late`, and batches waited for up to 29 s. On slowed nodes, the tester saw one batch wait 68 s while
 fresh fixes waited 9.3 s at most. So old batches starve, and the cluster does not stand still.
 
-**Cause.** The backlog arrives faster than it can be saved, and its oldest fixes are nearest to their close. Unread requests are
-[read newest first](../admission.md), and senders repeat a request that is still waiting. Those two are likely to add to it, but were not isolated.
+**Cause.** The backlog arrives faster than it can be saved, and four things then decide which fixes wait.
 
-**Fix.** None has been tried, for lack of time. Reading the oldest first had failed earlier, since the queue then did not drain after an overload.
+- **Unread requests are a lottery.** They are [read newest first](../admission.md), and have no known close. In a model of ten gateways with patient senders, 645 of 14,400 requests
+  were late, though the shard had time for all. So the order is a cause.
+- **The order among parsed requests says little.** It goes by a request's first close. But a tenth of the trackers deliver up to 45 s late, so nearly every large request has a fix of the next slice to close.
+- **Repeats take more of the cluster than the backlog.** The recorder sends a further copy of whatever has waited 0.5 s. In 80 s at 800,000 vehicles it was answered `saved` 12.1 million times, for about 7.5 million fixes.
+  The backlog was 3.2 million.
+- **Our own sender keeps most of a backlog to itself.** After 429s it has as few as 8 requests under way, and the rest wait first in, first out. A carrier sends its oldest fixes last, so no order on the nodes can reach them.
+  This is read from the code.
 
-**Expected failure.** `tests/known-bugs/stress/K22-backlog-makes-fixes-late.py` puts 800,000 vehicles on three nodes that share one core. 4,701 timely fixes ended as `late`, and none
+**Tried, and failed: a last look.** [The patch](../experiments/last-look.patch) sends the fixes within 10 s of their close ahead of the rest of their request. And it reads a request that is about to be refused,
+to save those fixes, at up to four times the shards' pace. In the model, 215 requests were late in place of 645. On real nodes it was worse in all three pairs of runs.
+
+| sender, to three nodes on one core with 800,000 vehicles | timely fixes late: before | with the patch | `saved` answers: before | with the patch |
+|---|---|---|---|---|
+| the recorder, 100 s | 9,329 | about 190,000 | 14.6 million | 16.0 million |
+| the recorder, 80 s, both at the same place in a slice | 6,951 | 33,343 | 12.1 million | 14.6 million |
+| `bench` | 29,212 | 335,149 | | |
+
+The machine had a load of 70 to 200 on 32 cores and the nodes' core was not theirs alone, so the sizes mean little. But the recorder's case has a reason: the lottery also throws away most copies of a request,
+and a last look saves every one of them. We did not find the reason for `bench`, which hardly repeats. Sending the pressing fixes ahead was not measured by itself.
+
+Reading the oldest first had failed earlier, since the queue then did not drain after an overload.
+
+**Left to try.** A sender that orders its waiting fixes by time, row by row. And a leader that answers a repeat from its state, with no entry in the log, which a last look needs first.
+
+**Expected failure.** `tests/known-bugs/stress/K22-backlog-makes-fixes-late.py` puts 800,000 vehicles on three nodes that share one core. On a quiet machine 4,701 timely fixes ended as `late`, and none
 without the outage. With 333,000 vehicles only one did. So it depends on the core's speed, and it does not show the starving of single batches.
