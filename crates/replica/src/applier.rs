@@ -19,7 +19,7 @@ use crate::entry::{Entry, Membership, Payload, SnapshotMeta};
 use crate::files::Pending;
 use crate::manifest::Manifest;
 use crate::replica::Context;
-use crate::{Checkpoint, Machine, Replica};
+use crate::{Checkpoint, Machine, Replica, ReplicaState};
 
 /// How many checkpoints' worth of log is kept for a peer that is fetching a snapshot.
 const CHECKPOINTS_KEPT_MAX: usize = 4;
@@ -27,6 +27,8 @@ const CHECKPOINTS_KEPT_MAX: usize = 4;
 const CUT_DELAY: Duration = Duration::from_secs(15);
 /// How much of a backlog is read at once.
 const READ_BYTES_MAX: usize = 1 << 20;
+/// About how many times its saved size a state takes, once it is restored beside the old one.
+const RESTORED_TIMES: u64 = 8;
 
 pub(crate) struct Job {
     meta: SnapshotMeta,
@@ -70,7 +72,10 @@ impl Applier {
                     biased;
                     () = replica.committed.notified() => {}
                     Some((manifest, done)) = installs.recv() => {
-                        self.install(manifest).await?;
+                        if replica.group.lock().needs_snapshot(manifest.meta.last) {
+                            let bytes = RESTORED_TIMES * manifest.state.length;
+                            store.installs.take(bytes, self.install(manifest)).await?;
+                        }
                         done.send(()).ok();
                     }
                 }
@@ -101,14 +106,25 @@ impl Applier {
                 return Ok(());
             }
         };
-        let _pending = context.files.pending();
+        let (is_disk_idle, _pending) = (context.files.is_settled(), context.files.pending());
         let applied = guard(self.machine.apply(command)).await?;
+        let mut unmade = None;
         if let Some(checkpoint) = applied.checkpoint {
             let meta = SnapshotMeta { last: id, membership: self.membership.clone() };
+            let (making, made) = oneshot::channel::<()>();
+            unmade = is_disk_idle.then_some(made);
+            let checkpoint = checkpoint.inspect(|_| drop(making)).boxed();
             let sent = self.jobs.send(Job { meta, checkpoint, _pending }).await;
             sent.map_err(|_| io::Error::other("checkpoints are no longer saved"))?;
         }
         self.replica.note_applied(id, applied.reply);
+        // A checkpoint holds the old version of all that changes until it is made. Copies that catch
+        // up come to theirs all at once, and would run on far ahead of them. But one that also waited for
+        // a slow disk might never catch up.
+        let is_behind = |state: ReplicaState| !state.current && !state.leading;
+        if let Some(made) = unmade.filter(|_| is_behind(self.replica.state())) {
+            made.await.ok();
+        }
         Ok(())
     }
 

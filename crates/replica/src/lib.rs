@@ -37,6 +37,7 @@ mod serve;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod store;
+mod turns;
 mod wal;
 mod wire;
 

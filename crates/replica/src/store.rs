@@ -27,6 +27,7 @@ use crate::failure::Failure;
 use crate::files::{Losses, Room};
 use crate::manifest::Manifest;
 use crate::sealed::{self, damage, is_damage};
+use crate::turns::Turns;
 use crate::wal::Wal;
 use crate::{Disk, GroupId, Members, NodeId};
 
@@ -70,6 +71,9 @@ pub struct Store {
     pub(crate) holders: Mutex<BTreeMap<GroupId, Members>>,
     pub(crate) losses: Losses,
     pub(crate) room: Room,
+    /// For fetching the blobs of snapshots, and for installing those.
+    pub(crate) fetches: Turns,
+    pub(crate) installs: Turns,
     pub(crate) growth: AtomicI64,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
 }
@@ -116,6 +120,8 @@ impl Store {
             holders: Mutex::default(),
             losses: Losses::default(),
             room: Room::default(),
+            fetches: Turns::default(),
+            installs: Turns::default(),
             growth: AtomicI64::new(0),
             lock: Mutex::new(Some(lock)),
         })

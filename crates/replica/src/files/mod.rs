@@ -151,7 +151,7 @@ impl Files {
         self.0.pending.clone()
     }
 
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         Arc::strong_count(&self.0.pending) == 1
     }
 

@@ -64,7 +64,8 @@ impl Files {
                 {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
-                match self.fetch(blob, &sources).await {
+                // It is held as chunks, and then whole.
+                match self.0.store.fetches.take(2 * blob.length, self.fetch(blob, &sources)).await {
                     Err(error) if is_lost(&error) && manifest.lists(blob) => {
                         self.note_lost(blob);
                         continue;

@@ -1,12 +1,13 @@
 //! Checkpoints, archive files, and catching up from them.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use convoy_net::Lane;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, each_seed, ms, others};
-use crate::ledger::{FILE_BYTES, file_name};
+use crate::ledger::{COMMANDS_PER_FILE, FILE_BYTES, RESTORE_TIME, file_name};
 
 #[test]
 fn a_follower_far_behind_fetches_only_the_files_it_lacks() {
@@ -115,5 +116,47 @@ fn a_file_lost_everywhere_fails_reads_but_not_the_group() {
             assert_eq!(files.read("part-1").await.unwrap_err().kind(), ErrorKind::InvalidData);
             assert!(files.read("part-2").await.is_ok() && cluster.replica(node).state().current);
         }
+    });
+}
+
+#[test]
+fn the_copies_of_a_node_that_returns_install_large_snapshots_in_turn() {
+    convoy_replica::sim::run(0, async {
+        let cluster = Cluster::found_groups(0, 3, 3, 3).await;
+        let groups = Vec::from_iter(cluster.siblings.iter().chain([&cluster]));
+        for group in &groups {
+            group.assert_whole(&[0, 1, 2]).await;
+        }
+        cluster.crash(2);
+        for group in &groups {
+            *group.history.padding_bytes.lock() = 5 << 20;
+            group.write(COMMANDS_PER_FILE).await;
+        }
+        sleep(ms(20_000)).await;
+        cluster.start(2).await;
+        let mut began = Vec::new();
+        for group in &groups {
+            group.assert_whole(&[0, 1, 2]).await;
+            began.extend(group.history.restores.lock().iter().copied());
+        }
+        began.sort();
+        assert_eq!(began.len(), 3);
+        assert!(began.windows(2).all(|pair| pair[1] - pair[0] >= RESTORE_TIME), "{began:?}");
+    });
+}
+
+#[test]
+fn a_copy_that_catches_up_from_the_log_does_not_run_ahead_of_its_checkpoint() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 3).await;
+        cluster.assert_whole(&[0, 1, 2]).await;
+        let follower = others(cluster.leader().await).0;
+        cluster.crash(follower);
+        cluster.write(COMMANDS_PER_FILE + 10).await;
+        cluster.start(follower).await;
+        let ledger = cluster.process(follower).ledger;
+        let has_passed = || (ledger.commands.lock().len() > COMMANDS_PER_FILE).then_some(());
+        cluster.until("the commands after the checkpoint", has_passed).await;
+        assert_eq!(Arc::strong_count(&ledger.unmade), 1);
     });
 }
