@@ -385,6 +385,11 @@ impl<'a> Look<'a> {
                 self.state.note(note::REPORTED, true);
             }
             self.raise_halt(stopped_s, verdict);
+            if !self.scene.rules.are_first() {
+                // It may have stopped nearly a move from its anchor, and noise would then do the rest.
+                let fixes = self.fixes();
+                self.state.set_anchor(fixes[fixes.len() / 2].point);
+            }
         }
     }
 

@@ -154,3 +154,18 @@ fn a_gap_that_hides_the_call_at_a_customer_does_not_make_the_next_trip_a_detour(
     alerts.retain(|line| line.contains("route."));
     assert_eq!(alerts, [""; 0]);
 }
+
+/// Some of the trucks stop just short of a move's length from where they were last looked at.
+#[test]
+fn a_halted_truck_whose_position_drifts_is_not_moving_again() {
+    for east_m in (0..12).map(|step| 4e3 + 30.0 * f64::from(step)) {
+        let mut world = World::new();
+        world.traffic(15, ROAD);
+        world.now_s += 1_200.0;
+        let halts = Drive::new().via(&[[east_m, 0.0]]).wait(480.0);
+        world.send("x", halts.at_speed(1.0, &[[east_m + 35.0, 0.0]]).wait(480.0).via(ROAD));
+        let [(_, started), (_, ended)] = &world.events()[..] else { panic!("not one episode") };
+        assert_eq!([&started.reason, &ended.reason], ["halt", "moving"]);
+        assert!(started.place.distance_m(ended.place) > 60.0, "it still stood at {east_m} m");
+    }
+}
