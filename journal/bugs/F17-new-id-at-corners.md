@@ -50,7 +50,8 @@ Each row has the IDs of 200 convoys with turns of 45 to 120°: trackers at 1 to 
 Moving all the way fails on real roads, presumably because a vehicle that slows on a bend looks as if it had turned a corner. With the last row, all six SUMO sets have the same found, on time, precision and IDs as before, to the digits
 that the scorer prints. On a seed that nothing was tuned on, the IDs fell from 218, 224 and 255 to 202, 203 and 223. The story above now gives 30.
 
-**Cost.** The second judgement's segments take more arithmetic, after the alerts are out. We did not measure it.
+**Cost.** The second judgement's segments take more arithmetic, after the alerts are out. In `scan --threads 1` on 420 s of `--preset peak --vehicles 200000`, that stage took 2.0 and 2.3 s in two runs
+on a busy machine, against 1.9 s.
 
 **What remains.** Trackers that all report every 30 s and are also up to 45 s late. The tester's own story of that kind still gives 1.07 IDs a convoy. Some fixes round the corner have then not arrived when the slice is judged again.
 `rejudge_slices` 3 with `linger_slices` 10 brings the 223 down to 213, but ends every group 20 s later. Either alone gains little or loses: 232, and 221 with a linger of 12.

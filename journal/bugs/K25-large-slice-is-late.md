@@ -11,6 +11,7 @@ State: partly fixed
 **A slice that never finished.** A stage that is long on every node already got more time with each attempt. But one that was long on a few, as when one jam is most of a slice, did not: those nodes
 were blamed as stragglers after about 10 s, and the next attempt gave the part to another, for ever. Once a slice is 10 s late, each attempt that is given up for stragglers now doubles the wait for them
 (`node/src/slice/suspicion.rs`). Earlier attempts are as quick as before. The test is `a_slice_is_published_however_long_a_part_of_it_takes` in `node/tests/simulation/slowness.rs`.
+Without the fix it publishes nothing in 50 minutes. Its first form slowed two nodes of three, and passed without the fix, since the third took all the work. It now slows every copy of one shard.
 
 **What remains** is the delay, which only more speed would mend.
 

@@ -17,7 +17,8 @@ for early warnings. Nothing keyed is stored, so there is no secret to keep or re
 
 **Tests.** The last two in `detect/tests/reducers.rs` hold the two collisions.
 
-**Cost.** A pass over the history's changes for each slice, between its close and its alerts, and 20 bytes a vehicle while the attempt lasts.
+**Cost.** A pass over the history's changes for each slice, between its close and its alerts, and 20 bytes a vehicle while the attempt lasts. In `scan --threads 1` on 420 s of
+`--preset peak --vehicles 200000`, with the change of K24, nominating and reducing took 0.86 and 1.01 s in two runs, against 0.61 s. The machine was busy.
 
 **Not taken.** One secret of the cluster, in the rolling sum. Every shard would have to change over at the same slice, and its snapshot would have to hold the key.
 

@@ -127,17 +127,21 @@ fn three_sites_work_and_survive_the_loss_of_one() {
     });
 }
 
-/// As when one jam is most of a slice: whichever node is left out, another takes minutes over its part.
+/// As when one jam is most of a slice: one shard's part takes minutes, whichever of its copies is asked.
 #[test]
 fn a_slice_is_published_however_long_a_part_of_it_takes() {
     run_all(0..2, async |seed| {
-        let cluster = Cluster::found(seed, 3).await;
+        let cluster = Cluster::found(seed, 6).await;
         let clients = Clients::start(&cluster, seed);
-        cluster.heal().await;
         sleep(seconds(10.0)).await;
-        let coordinator = cluster.servers[cluster.coordinator().unwrap()].machine;
-        let set_others = |kind| (1..3).for_each(|by| set(&cluster, (coordinator + by) % 3, kind));
-        set_others(Some(Kind::Processor { ms_a_job: 30_000 }));
+        let status = cluster.heal().await;
+        let coordinator = cluster.servers[cluster.coordinator().unwrap()].address.to_string();
+        let shard = status.replicas.iter().find(|it| !it.wanted.contains(&coordinator)).unwrap();
+        for server in
+            cluster.servers.iter().filter(|it| shard.wanted.contains(&it.address.to_string()))
+        {
+            set(&cluster, server.machine, Some(Kind::Processor { ms_a_job: 30_000 }));
+        }
         sleep(seconds(60.0)).await;
         let before = cluster.until("it answers", |_| true).await.published;
         let goes_on = |status: &ClusterStatus| status.published > before;
