@@ -12,5 +12,7 @@ State: fixed
 
 **Test.** `a_halted_truck_whose_position_drifts_is_not_moving_again` in `routes/tests/routes/dirty.rs`. The tester's script passes.
 
+**Cost.** The manual's accuracy tables find the same, and have up to six fewer repeated alerts. Repeats count as true, so precision falls by 0.1 points with closures and with `--noise-m 25`.
+
 **Not taken.** Moving the anchor after a minute's standing. A truck that creeps at 0.5 m/s would then need 260 s for its next move, and be a halt where it is now `slow`. So noise can still restart the four minutes
 once before the alert, which comes that much later.
