@@ -10,8 +10,10 @@
 //!
 //! Every restore is a history of its own, with a cluster ID of its own. So it is deaf to the nodes of
 //! any other, such as one that joined later, and deletes none of their objects. The first of the
-//! restored holders draws the ID, and the others take it from a node that vouches for them.
+//! restored holders draws the ID, and the others take it from a node that vouches for them. Two must
+//! never draw, so none does without most of the control log's holders, or without one that it has heard.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +28,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::founding::{VIEW_NOTE, common_view, greet, remember};
-use super::topology::View;
+use super::topology::{CONTROL, View};
 use crate::Node;
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result, unavailable};
@@ -161,9 +163,9 @@ pub async fn check(node: &Node) -> io::Result<()> {
     };
     let (store, ticket) = (node.host.store(), *mark.ticket.get_or_insert(node.env.fresh_id));
     store.set_note(NOTE, encode(&mark)).await?;
-    let backup = &mark.backup;
+    let (backup, mut heard) = (&mark.backup, BTreeSet::new());
     let Passed { cluster, companions, absent } = loop {
-        let obstacle = match ask_holders(node, backup, ticket).await {
+        let obstacle = match ask_holders(node, backup, ticket, &mut heard).await {
             Ok(outcome) => break outcome,
             Err(obstacle) => format!("restored from the backup {}, but {obstacle}", backup.name),
         };
@@ -195,11 +197,12 @@ struct Passed {
     absent: Vec<Address>,
 }
 
-/// Fails with what is wrong with the other folders.
+/// Fails with what is wrong with the other folders. `heard` gathers the holders that have shown theirs.
 async fn ask_holders(
     node: &Node,
     backup: &Backup,
     ticket: u64,
+    heard: &mut BTreeSet<Address>,
 ) -> std::result::Result<Passed, String> {
     let (mut tickets, mut strays) = (Vec::new(), Vec::new());
     let [mut waiting, mut companions, mut running, mut silent]: [Vec<Address>; 4] = <_>::default();
@@ -209,6 +212,7 @@ async fn ask_holders(
             Ok(Origin::Empty) => {}
             Ok(Origin::Restored { id, ticket, .. }) if id == backup.id => {
                 tickets.push(ticket);
+                heard.insert(at.clone());
                 waiting.push(at);
             }
             Ok(Origin::Restored { name, .. }) => {
@@ -240,6 +244,17 @@ async fn ask_holders(
     if !silent.is_empty() && !node.host.is_disk_trusted() {
         let advice = "if one is lost for good, see `convoy admin trust-disk`";
         return Err(format!("waiting to hear from {} ({advice})", silent.join(", ")));
+    }
+    if let Some(at) = silent.iter().find(|at| heard.contains(*at)) {
+        let advice = "if it is lost for good, restart this node and give `trust-disk` again";
+        return Err(format!("waiting to hear from {at}, which may have begun it ({advice})"));
+    }
+    let voters = node.view().map_err(|fault| fault.to_string())?.topology.holders(CONTROL);
+    if 2 * voters.iter().filter(|(_, at)| !silent.contains(at)).count() <= voters.len() {
+        return Err(format!(
+            "waiting to hear from more of {}, to make a majority",
+            silent.join(", ")
+        ));
     }
     if let Some(first) = waiting.first().filter(|first| **first != node.config.address) {
         return Err(format!("waiting for {first} to begin the restore"));

@@ -307,3 +307,28 @@ fn a_cluster_that_has_just_become_whole_can_be_backed_up() {
         cluster.node(0).unwrap().order(Order::Backup { name: "first".into() }).await.unwrap();
     });
 }
+
+/// The third is gone. The two cannot reach each other when they get the order, and may never have.
+#[test]
+fn two_survivors_that_lose_touch_do_not_restore_two_clusters() {
+    run_all(0..4, async |seed| {
+        let (cluster, images) = backed_up_before_growing(seed, 3).await;
+        let saved = export(&cluster, 0).await;
+        let node = |server| cluster.node(server).unwrap();
+        let first = cluster.servers[0].address.clone();
+        if seed % 2 == 0 {
+            cluster.net.isolate(&first);
+        }
+        restart_from(&cluster, &images[..2]).await;
+        sleep(seconds(5.0)).await;
+        cluster.net.isolate(&first);
+        for server in 0..2 {
+            node(server).order(Order::TrustDisk).await.unwrap();
+        }
+        sleep(seconds(5.0)).await;
+        cluster.net.heal();
+        cluster.until("it publishes", |status| status.lag_slices == 0).await;
+        assert_eq!(node(0).timeline(), node(1).timeline());
+        assert_eq!(export(&cluster, 0).await, saved);
+    });
+}
