@@ -1,6 +1,6 @@
 # F108: a restore with an object store and retention stops triage, and status names nothing
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on the tools, with the script `tools/restore_with_store_and_retention.py`.
 
@@ -19,8 +19,8 @@ the coordinator makes the stop count, as `trust-clock` would, and retention stri
 Striking off only the missing files lost, since `retained_from` would then claim what is not there. Doing so for any missing object lost too: it may be an accident, and can be put back.
 A wrong clock alone still deletes nothing. With the oldest inherited object lost by accident as well, it could.
 
-**What is left.** Until the next checkpoints have moved retention on, the files are listed as lost, and a read of them is refused with 409.
+**Meanwhile.** Until the next checkpoints have moved retention on, the files are listed as lost, and a read of them is refused with 409.
 
-**Test.** In `simulation/compaction/lost.rs`: `a_restore_does_not_miss_what_its_originals_retention_has_deleted`, and `an_object_that_is_lost_by_accident_makes_a_restore_delete_nothing_more`.
+**Test.** In `simulation/compaction/lost.rs`: `a_restore_does_not_miss_what_its_originals_retention_has_deleted`, and `an_object_that_is_lost_by_accident_makes_a_restore_delete_nothing_more`. The script that was the expected failure passes.
 
 **Cost.** Such a restore also deletes whatever else the original would have by then.

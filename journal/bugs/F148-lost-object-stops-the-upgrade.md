@@ -9,7 +9,7 @@ State: fixed
 **Cause.** A regression from the fix of F122. A node may not ask the others about an object before cluster version 2, and reported that as a problem. So the problem waited for the upgrade, and the upgrade for the problem.
 
 **Fix.** Until the version has risen, a missed object is no problem, as in 0.4.0. A warning would not do, since 0.4.0's `status` takes every problem of a node for a reason to wait. Reads of the object fail meanwhile,
-and it is listed as lost within 30 s of the rise, or ten minutes if it is damaged.
+and it is listed as lost within seconds of the rise.
 
 **Test.** The tester's script. The simulation has no cluster at version 1.
 

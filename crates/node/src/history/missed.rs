@@ -27,6 +27,9 @@ use crate::rpc::{Call, Fault, Result, unavailable};
 /// How soon an object is sought again, if it is absent, and if it must be read in full.
 const SEEK_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(30), SWEEP_EVERY];
 
+/// How soon a question that a holder has not answered is put again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
 /// Asks whether a node finds a remote segment with its own settings.
 #[derive(Serialize, Deserialize)]
 pub struct FindObject {
@@ -126,16 +129,24 @@ async fn probe(node: &Node, history: &History, replica: &Replica) -> Result<bool
 
 /// Finds out whether the objects that a read or a sweep has missed are lost, or have been put back.
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
-    // By name, those that are in doubt, and when to seek them again.
-    let mut doubts = BTreeMap::<String, (Fault, Instant)>::new();
+    // By name, those that are in doubt, and when to seek them again: in any case, and if all can be asked.
+    let mut doubts = BTreeMap::<String, (Fault, [Instant; 2])>::new();
     loop {
         let probed = probe(node, history, replica).await;
+        let can_ask = node.known_charter().is_ok_and(|it| it.version() >= SECOND_VERSION);
+        let is_heard = |at: &String| node.silence(at) < Duration::MAX;
+        let can_ask_all = can_ask
+            && !doubts.is_empty()
+            && holders(node, history.group).is_ok_and(|all| all.iter().all(is_heard));
         let suspects: Vec<_> = {
             let state = history.state.lock();
             doubts.retain(|name, _| state.damaged.contains(name));
             let is_due = |it: &&Segment| {
                 let name = it.file_name();
-                state.is_due(&name) && doubts.get(&name).is_none_or(|it| it.1 <= Instant::now())
+                state.is_due(&name)
+                    && doubts
+                        .get(&name)
+                        .is_none_or(|it| it.1[usize::from(can_ask_all)] <= Instant::now())
             };
             state.missed_objects().filter(is_due).cloned().collect()
         };
@@ -154,16 +165,17 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
                     losses.push(history.note_lost(replica, segment, rest));
                     continue;
                 };
+                let mut rests = [rest, ASK_AGAIN_AFTER];
                 if let Doubt::Found(_) = doubt {
                     history.state.lock().lost.remove(&name);
+                    rests[1] = rest;
                 }
-                doubts.insert(name, (doubt.into_fault(), Instant::now() + rest));
+                doubts.insert(name, (doubt.into_fault(), rests.map(|rest| Instant::now() + rest)));
             }
             Result::Ok(())
         };
         let failure = check.await.err().or(probed.clone().err());
         // Until the upgrade is over nobody can be asked, and a problem would keep it from going on.
-        let can_ask = node.known_charter().is_ok_and(|it| it.version() >= SECOND_VERSION);
         let doubt = doubts.values().next().filter(|_| can_ask).map(|(fault, _)| fault);
         history.note_trouble(Job::RemoteCheck, failure.as_ref().or(doubt).map(Fault::to_string));
         let is_starting = matches!(probed, Ok(false));

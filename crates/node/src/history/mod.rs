@@ -83,6 +83,9 @@ struct State {
     catalog: Arc<Catalog>,
     /// Segments that were struck off, and until when their files stay.
     retired: Vec<(Segment, Instant)>,
+    /// The segments' names that exports hold, and until when. A copy that has restarted does not know
+    /// them as retired.
+    held: BTreeMap<String, Instant>,
     /// The log's files that were adopted since its last checkpoint, and before that one, and when
     /// each begins.
     adopted: [BTreeMap<String, Millis>; 2],
@@ -127,6 +130,11 @@ impl State {
     fn names_in_use(&self) -> BTreeSet<String> {
         let retired = self.retired.iter().map(|(segment, _)| segment);
         self.catalog.segments.iter().chain(retired).map(Segment::file_name).collect()
+    }
+
+    fn is_held(&self, file_name: &str) -> bool {
+        let name = file_name.split('.').next().unwrap_or_default();
+        self.held.get(name).is_some_and(|until| *until > Instant::now())
     }
 
     /// Whether a remote segment is listed, or has lately been.

@@ -81,7 +81,11 @@ impl Call for Hold {
     type Reply = ();
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        for (segment, until) in &mut node.histories.of(self.group)?.state.lock().retired {
+        let history = node.histories.of(self.group)?;
+        let state = &mut *history.state.lock();
+        state.held.retain(|_, until| *until > Instant::now());
+        state.held.extend(self.names.iter().map(|name| (name.clone(), Instant::now() + GRACE)));
+        for (segment, until) in &mut state.retired {
             if self.names.binary_search(&segment.name).is_ok() {
                 *until = Instant::now() + GRACE;
             }

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::folder::pieces;
-use super::{History, Job, pace};
+use super::{GRACE, History, Job, pace};
 use crate::Node;
 use crate::rpc::{Result, unavailable};
 
@@ -107,6 +107,8 @@ pub(super) async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> 
 pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
     let Some(store) = &node.env.remote else { return miss_store(node, history).await };
     let mut swept: Option<Instant> = None;
+    // By then every running export has said again what it holds.
+    let heard_at = Instant::now() + GRACE / 2;
     loop {
         if !replica.state().leading {
             history.note_trouble(Job::Remote, None);
@@ -118,7 +120,7 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
             let is_due = swept.is_none_or(|at| at.elapsed() > SWEEP_EVERY);
             if is_due || history.state.lock().needs_sweep() {
                 swept = None;
-                sweep(node, history, store).await?;
+                sweep(node, history, store, heard_at).await?;
                 swept = Some(Instant::now());
             }
             upload_next(node, history, store).await
@@ -144,8 +146,13 @@ async fn miss_store(node: &Node, history: &History) {
 
 /// Deletes the objects that no catalog will list again, by the same rule as files on disk, and
 /// misses those that it lists.
-async fn sweep(node: &Node, history: &History, store: &RemoteStore) -> Result<()> {
-    let (catalog, kept, is_final) = {
+async fn sweep(
+    node: &Node,
+    history: &History,
+    store: &RemoteStore,
+    heard_at: Instant,
+) -> Result<()> {
+    let (catalog, kept, mut is_final) = {
         let state = history.state.lock();
         (state.catalog.clone(), state.names_in_use(), state.is_sweepable())
     };
@@ -156,7 +163,11 @@ async fn sweep(node: &Node, history: &History, store: &RemoteStore) -> Result<()
         for object in require(listing.try_collect::<Vec<_>>()).await? {
             let name = object.location.filename().unwrap_or_default();
             if cluster == own && catalog.has_passed(name) && !kept.contains(name) {
-                ask(store.objects.delete(&object.location)).await?;
+                if Instant::now() < heard_at || history.state.lock().is_held(name) {
+                    is_final = false;
+                } else {
+                    ask(store.objects.delete(&object.location)).await?;
+                }
             }
             sizes.insert((cluster, name.to_owned()), object.size);
         }

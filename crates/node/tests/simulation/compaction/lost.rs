@@ -310,3 +310,52 @@ fn a_store_is_turned_on_node_by_node() {
         assert!(sum(&cluster.heal().await, |it| it.remote_bytes) > 0);
     });
 }
+
+#[test]
+fn a_cluster_with_a_damaged_object_is_whole_soon_after_a_staggered_start() {
+    run_all(0..1, async |_| {
+        let (cluster, clients, store) = found(1, 3).await;
+        sleep(seconds(90.0)).await;
+        clients.stop().await;
+        sleep(seconds(150.0)).await;
+        let objects = store.list(None).try_collect::<Vec<_>>().await.unwrap();
+        let object = objects.iter().find(|it| it.location.as_ref().contains("/1/")).unwrap();
+        store.put(&object.location, vec![0; object.size as usize].into()).await.unwrap();
+        assert!(export(&cluster).await.is_err());
+        cluster.until("it is named", |status| !status.lost_files().is_empty()).await;
+        sleep(seconds(5.0)).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        for server in 0..3 {
+            cluster.start(server).await;
+            sleep(seconds(5.0)).await;
+        }
+        sleep(seconds(15.0)).await;
+        assert!((0..3).all(|server| !says(&cluster, server, "cannot ask")));
+    });
+}
+
+#[test]
+fn a_leader_that_restarts_keeps_the_objects_that_an_export_holds() {
+    run_all(0..1, async |_| {
+        let (cluster, clients, _) = found(1, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        sleep(seconds(150.0)).await;
+        let (all, leader) = (export(&cluster).await.unwrap(), shard_leader(&cluster).await);
+        let (node, vehicle) =
+            (cluster.node((leader + 1) % 3).unwrap(), super::vehicle_of_shard_0(&all));
+        let slow = node.export(0, TIME_END_MS).await.unwrap();
+        node.order(Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+        sleep(seconds(45.0)).await;
+        cluster.stop(leader).await;
+        cluster.start(leader).await;
+        sleep(seconds(120.0)).await;
+        let others = |mut rows: Vec<super::Row>| {
+            rows.retain(|row| row.0 != vehicle.as_bytes());
+            rows
+        };
+        assert_eq!(others(rows(slow).await.unwrap()), others(all));
+        let is_erased = |status: &ClusterStatus| sum(status, |it| it.erasures_pending) == 0;
+        cluster.within(seconds(300.0), "it is erased", is_erased).await;
+    });
+}

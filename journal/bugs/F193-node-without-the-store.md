@@ -1,4 +1,4 @@
-# F153: a node without its cluster's `history_store` passes for whole
+# F193: a node without its cluster's `history_store` passes for whole
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# F155: an object store cannot be turned on by a rolling restart
+# F192: an object store cannot be turned on by a rolling restart
 
 State: fixed
 
@@ -9,7 +9,7 @@ State: fixed
 **Cause.** The other holders could not find the object, which counted as a failure of compaction. The upload was forgotten at each try, and so made again.
 
 **Fix.** An upload is kept, and waits without a problem while any holder answers that it cannot find it. A majority was enough before. That would not do now: after the second node, history would move, and the third
-would have the problem of [F153](F153-node-without-the-store.md), and keep the restart from reaching it.
+would have the problem of [F193](F193-node-without-the-store.md), and keep the restart from reaching it.
 
 **Test.** `a_store_is_turned_on_node_by_node`, in `simulation/compaction/lost.rs`.
 
