@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `dispatch/src/board/tests/stories.rs`, over HTTP: `a_search_finds_a_member_that_left_hours_ago`.
 
-**Cost.** Reads of the past, as that entry says. The timeline's limits still apply: 47 changes, with 20 leavers each.
+**Cost.** Reads of the past, as that entry says. The timeline's limits still applied, which is [F191](F191-search-loses-former-members.md).

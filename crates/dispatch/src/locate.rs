@@ -9,6 +9,7 @@ use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 use convoy_service::Service;
 use tokio::time::{Instant, timeout_at};
 
+use crate::triage::AWAY_M;
 use crate::triage::facts::Tracks;
 
 /// With three members, one wild fix cannot move a group out of its zone.
@@ -41,6 +42,7 @@ pub async fn tracks(
 
 /// The place of each set of vehicles at a slice's close. It is `None` if they were all silent, or if
 /// their shards cannot answer in time: the caller keeps the last place, and asks again next slice.
+/// So it is for a standing group that has broken up, which is listed for a while yet.
 pub async fn places<'a>(
     service: &dyn Service,
     settings: &Settings,
@@ -51,10 +53,20 @@ pub async fn places<'a>(
     let tracks = tracks(service, sets.concat(), window, TIME_MAX).await;
     let latest = |vehicle| Some(tracks.get(vehicle)?.last()?.point);
     let points = |set: &'a [Vehicle]| set.iter().filter_map(latest).collect();
-    sets.iter().map(|set| medoid(points(set))).collect()
+    let place = |set: &'a Vec<Vehicle>| {
+        if set.len() > WITNESSES { middle_of_most(points(set)) } else { medoid(points(set)) }
+    };
+    sets.iter().map(place).collect()
 }
 
-pub fn medoid(points: Vec<Point>) -> Option<Point> {
+/// The medoid, if most of the points are near it.
+pub fn middle_of_most(points: Vec<Point>) -> Option<Point> {
+    let middle = medoid(points.clone())?;
+    let near = points.iter().filter(|it| it.distance_m(middle) <= AWAY_M).count();
+    (2 * near > points.len()).then_some(middle)
+}
+
+fn medoid(points: Vec<Point>) -> Option<Point> {
     let spread_m = |from: &Point| points.iter().map(|to| from.distance_m(*to)).sum::<f64>() as u64;
     points.iter().copied().min_by_key(spread_m)
 }

@@ -1,6 +1,6 @@
 //! One group, one route or pace episode, or one silence of a watched vehicle, from its start to its end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -217,6 +217,8 @@ pub struct Incident {
     pub kind: IncidentKind,
     /// Sorted. After the end, the last members.
     pub vehicles: Vec<Vehicle>,
+    /// Those that have left while it was an alert. The timeline may not name them all.
+    former: BTreeSet<Vehicle>,
     pub place: Point,
     /// The place of its last event, which is the same on every board.
     event_place: Point,
@@ -261,6 +263,7 @@ impl Incident {
             as_raised: if kind.is_alert() { vehicles.clone() } else { Vec::new() },
             vehicles,
             place,
+            former: BTreeSet::new(),
             event_place: place,
             escaped: false,
             strangers: Vec::new(),
@@ -455,7 +458,7 @@ impl Incident {
             let time_ms = settings.close_of(slice);
             self.pass(rules, place, time_ms);
             // Only the ruling may tell that it was outside between two assessments.
-            self.escaped |= assessment.ruling.as_ref().is_some_and(|it| !it.muted)
+            self.escaped |= assessment.ruling.as_ref().is_some_and(|it| it.out_of_zones)
                 && raised_at.is_some_and(|at| rules.mutes_places(at, place, time_ms));
         }
         self.alarm.hear(called, assessment.concern.is_some());
@@ -480,7 +483,10 @@ impl Incident {
 
     /// The members, and then those who have left.
     pub fn cast(&self) -> impl Iterator<Item = &Vehicle> {
-        self.vehicles.iter().chain(self.timeline.iter().rev().flat_map(|(_, what)| what.left()))
+        self.vehicles
+            .iter()
+            .chain(self.timeline.iter().rev().flat_map(|(_, what)| what.left()))
+            .chain(&self.former)
     }
 
     /// Whether it is open, and may be somewhere else than at its last event.
@@ -525,6 +531,9 @@ impl Incident {
                 },
                 GroupChange::Changed { joined, left, was } => {
                     change_members(&mut self.vehicles, joined, left);
+                    if self.is_alert() && !self.alarm.has_lapsed(settings, slice) {
+                        self.former.extend(left.iter().cloned());
+                    }
                     if self.is_alert() && rules.mutes_vehicles(&self.vehicles, time_ms) {
                         let is_stranger = |it: &&Vehicle| !rules.mutes_vehicles([*it], time_ms);
                         self.strangers.extend(left.iter().filter(is_stranger).cloned());

@@ -88,7 +88,9 @@ impl Filter {
                 && shape.as_ref().is_none_or(|shape| shape.contains(incident.place))
                 && vehicle.as_ref().is_none_or(has)
                 && member.as_ref().is_none_or(|id| incident.cast().take(count).any(|it| it == id))
-                && tag.as_ref().is_none_or(|tag| tags.any_has(&incident.vehicles, tag))
+                && tag
+                    .as_ref()
+                    .is_none_or(|tag| incident.cast().take(count).any(|it| tags.of(it).has(tag)))
         })
     }
 }

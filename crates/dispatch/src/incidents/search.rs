@@ -71,7 +71,7 @@ pub struct SearchQuery {
     #[param(value_type = Option<Vec<IncidentKind>>, explode = false, min_items = 1)]
     kind: Option<List<IncidentKind>>,
     zone: Option<String>,
-    /// Only those with a member that has this tag.
+    /// Only those with a member, or a former one, that has this tag.
     tag: Option<Tag>,
     /// Only those that were open at this instant or later.
     #[param(value_type = Option<String>)]

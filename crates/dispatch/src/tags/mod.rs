@@ -195,10 +195,6 @@ impl Tags {
         row.unwrap_or_default()
     }
 
-    pub fn any_has(&self, vehicles: &[Vehicle], tag: &Tag) -> bool {
-        vehicles.iter().any(|vehicle| self.of(vehicle).has(tag))
-    }
-
     pub fn watched(&self) -> impl Iterator<Item = &Vehicle> {
         self.buckets.iter().flat_map(|(_, bucket)| bucket.watched())
     }

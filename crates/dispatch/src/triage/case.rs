@@ -205,11 +205,10 @@ impl Case {
             return latest.max_by_key(|fix| fix.time_ms).map(|fix| fix.point);
         }
         let latest = Vec::from_iter(latest.map(|fix| fix.point));
-        let middle = locate::medoid(latest.clone())?;
-        let near = latest.iter().filter(|it| it.distance_m(middle) <= AWAY_M).count();
+        latest.first()?;
         let stood = self.assessment.motion.is_none_or(|it| it.heading_deg.is_none());
         // One that has just broken up is judged where it stood.
-        (2 * near > latest.len()).then_some(middle).or(stood.then_some(self.assessment.place))
+        locate::middle_of_most(latest).or(stood.then_some(self.assessment.place))
     }
 
     /// Whether it has left a place. The middle of a long row is far from its ends, so a group is

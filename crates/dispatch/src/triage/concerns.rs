@@ -229,7 +229,8 @@ pub fn others<'a>(case: &'a Case, around: &'a Sighting) -> impl Iterator<Item = 
 
 fn raise(case: &mut Case, concern: Concern) {
     let assessment = &mut case.assessment;
-    if !case.is_alert {
+    let sets_off = (assessment.concern, concern) == (Some(Concern::Gathering), Concern::Creeping);
+    if !case.is_alert || sets_off {
         (assessment.raised, assessment.raised_at) = (assessment.slice, Some(assessment.place));
     }
     (assessment.concern, assessment.called, case.is_alert) =
@@ -254,7 +255,7 @@ pub fn follow(case: &mut Case, tracks: &Tracks) {
         {
             raise(case, Concern::Creeping)
         }
-        // It was only waiting, as at a red light.
+        // It is raised anew, like one that becomes a convoy.
         (IncidentKind::Stationary, Some(Concern::Gathering))
             if has_left() && speed_kmh <= *CREEPING_KMH.end() && crawls_together() =>
         {

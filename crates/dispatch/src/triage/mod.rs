@@ -39,6 +39,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::assessment::Assessment;
 pub use self::case::RENEW_SLICES;
 use self::round::Triage;
+pub use self::standing::AWAY_M;
 use crate::tags::Tags;
 use crate::{Dispatch, store, webhooks};
 

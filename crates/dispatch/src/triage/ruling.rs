@@ -18,6 +18,8 @@ const NAMES_MAX: usize = 16;
 pub struct Ruling {
     /// At the close of the assessment's slice.
     pub muted: bool,
+    /// Whether no zone could mute it any more, wherever it was.
+    pub out_of_zones: bool,
     /// Whether the alert had ended or lapsed, so that this ruling is its last.
     pub closed: bool,
     /// Those that held its place, by the names that they had then.
@@ -45,6 +47,7 @@ impl Ruling {
         Self {
             muted: anchor.is_some_and(|anchor| rules.mutes_places(anchor, place, time_ms))
                 || rules.mutes_vehicles(members.iter().chain(strangers), time_ms),
+            out_of_zones: anchor.is_none(),
             closed: false,
             zones: rules.zones_at(place).into_iter().take(NAMES_MAX).collect(),
             watched: tagged.iter().any(|it| it.watched),

@@ -201,10 +201,13 @@ async fn a_convoy_that_stops_and_goes_is_raised_whatever_it_did_at_its_birth() {
         events.push(starts((name, 18), 5, spot(road, way(180)), None));
     }
     story.run(18, events).await;
+    story.run(18 + 12, Vec::new()).await;
+    for name in &groups {
+        story.alert((name, 18)).await.expect(name);
+    }
     story.run(45, Vec::new()).await;
     for name in &groups {
-        let (concern, raised) = story.alert((name, 18)).await.expect(name);
-        assert!(concern == Creeping && raised <= 18 + 12, "{name}: {concern:?} in {raised}");
+        assert_eq!(story.concern((name, 18)).await, Some(Creeping), "{name}");
     }
 }
 
@@ -392,4 +395,52 @@ async fn a_gathering_whose_members_drive_off_does_not_creep() {
         .await;
     story.run(48, Vec::new()).await;
     assert_eq!([story.concern(apart).await, story.concern(along).await], [Some(Gathering); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gathering_that_moves_on_is_raised_anew_once() {
+    let (story, drives, creeps) = (Story::new(), ("drives", 18), ("creeps", 18));
+    story.drive(names("drives", 0..5), 0, |s| arrives(0)(s) + 15 * (s - 400).clamp(0, 60));
+    story.drive(names("creeps", 0..5), 1, |s| arrives(0)(s) + 3 * (s - 400).max(0) / 2);
+    story
+        .run(18, vec![starts(drives, 5, spot(0, 0), None), starts(creeps, 5, spot(1, 0), None)])
+        .await;
+    story.run(100, Vec::new()).await;
+    for group in [drives, creeps] {
+        let alert = story.alert(group).await;
+        assert!(matches!(alert, Some((Creeping, 37..65))), "{group:?}: {alert:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gathering_that_breaks_up_in_a_muted_zone_stays_muted() {
+    use crate::testing::{DEPOT, at, mute, rules};
+    let story = Story::new();
+    let (now, yard) = (FIRST + 50, at(DEPOT));
+    for (member, way) in [[-9, 0], [9, 0], [0, 9], [0, -9], [9, 9]].into_iter().enumerate() {
+        let [lat, lon] = way.map(|it| f64::from(it) * 0.1);
+        let place = Point::from_degrees(yard.lat() + lat, yard.lon() + lon);
+        story
+            .cluster
+            .stored
+            .lock()
+            .ways
+            .insert(names("vans", 0..5).remove(member), Box::new(move |_| place));
+    }
+    story.cluster.publish(now, Vec::new());
+    let rules = Arc::new(rules(vec![mute(FIRST..now + 9, Vec::new())]));
+    let (settings, vans) = (Settings::default(), ("vans", 18));
+    let mut board = Board::new(settings, FIRST, &Roster::default(), rules);
+    let Event::Group(start) = starts(vans, 5, yard, None) else { unreachable!() };
+    let (joined, left, was) = (Vec::new(), Vec::new(), Kind::Convoy);
+    let events = vec![
+        Event::Group(GroupEvent { kind: Kind::Convoy, ..start }),
+        event(vans, 5, yard, GroupChange::Changed { joined, left, was }),
+    ];
+    board.advance(&[Arc::new(SliceEvents { slice: FIRST + 18, events })], now);
+    board.settle(settings.close_of(now));
+    let (ids, sets) = board.moving();
+    board.relocate(&ids, &crate::locate::places(&*story.cluster, &settings, now, &sets).await);
+    board.settle(settings.close_of(now));
+    assert!(board.get(&ids[0]).unwrap().muted);
 }

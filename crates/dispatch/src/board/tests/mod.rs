@@ -249,3 +249,41 @@ fn an_incident_is_named_as_its_events_are() {
         assert_eq!(event.id().parse(), Ok(IncidentId::of(&event)));
     }
 }
+
+#[test]
+fn a_ruling_by_other_mutes_than_the_boards_is_no_sign_that_an_alert_has_left_its_zone() {
+    let (settings, id) = (Settings::default(), IncidentId::from(&id("a")));
+    let muted = Arc::new(rules(vec![mute(0..100, Vec::new())]));
+    let mut board = Board::new(settings, 0, &Roster::default(), muted);
+    let events = vec![starts("a", Kind::Convoy, DEPOT)];
+    board.advance(&[Arc::new(SliceEvents { slice: 1, events })], 1);
+    let (place, time_ms) = (at(DEPOT), settings.close_of(1));
+    let ruling =
+        Some(Ruling::new(&rules(Vec::new()), &five("a"), &[], Some(place), place, time_ms));
+    board.expect(vec![Assessment { ruling, ..assessment("a", 1, DEPOT, DEPOT) }]);
+    board.settle(time_ms);
+    assert!(board.get(&id).unwrap().muted);
+}
+
+#[test]
+fn an_alert_is_found_by_a_former_member_or_its_tag_however_many_changes_follow() {
+    let (settings, tags) =
+        (Settings::default(), crate::tags::Tags::from_csv("vehicle,watched\na1,true\n"));
+    let mut rules = rules(Vec::new());
+    rules.tags = Arc::new(tags);
+    let mut board = Board::new(settings, 0, &Roster::default(), Arc::new(rules));
+    let Event::Group(start) = starts("a", Kind::Convoy, ROAD) else { unreachable!() };
+    let change = |left| {
+        let change = GroupChange::Changed { joined: Vec::new(), left, was: Kind::Convoy };
+        Event::Group(convoy_core::GroupEvent { change, ..start.clone() })
+    };
+    let mut events = vec![Event::Group(start.clone()), change(vec!["a1".into()])];
+    events.extend((0..60).map(|_| change(Vec::new())));
+    board.advance(&[Arc::new(SliceEvents { slice: 1, events })], 1);
+    let search = query::Filter { former_members: true, ..Default::default() };
+    let by_member = query::Filter { member: Some("a1".into()), ..search.clone() };
+    let by_tag = query::Filter { tag: "watched".to_owned().try_into().ok(), ..search };
+    for filter in [by_member, by_tag] {
+        assert!(filter.test(&board.rules).unwrap()(board.iter().next().unwrap().1));
+    }
+}
