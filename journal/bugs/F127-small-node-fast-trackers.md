@@ -13,6 +13,8 @@ at 300 bytes a vehicle and 24 a fix. The first condition keeps a wrong estimate 
 
 **Test.** `a_small_node_that_is_over_its_memory_is_sent_no_more_fixes_than_that_holds` in `node/tests/simulation/full.rs`. Its gauge never falls, and ingest comes back all the same.
 
+In the tester's script the small node now peaks at 445 MiB, where 512 are allowed. With 16 bytes a fix, which is about the mean, it reached 508: a fix costs more in its first minute, while the archive holds it too.
+
 **Cost.** A node that is too small for the load now stops its shards' ingest until fixes expire, which takes up to two minutes, and again whenever it is full. Status names it. Stopping that node lets the other two go on.
 
 **Limit.** A node that is down limits no fixes, so it can return to more than it has room for. Its shards then refuse until that has expired. The same holds for a small node that joins, and for the copies that a dead node's peers take on.

@@ -15,6 +15,6 @@ State: fixed
 We had thought that this needs a cluster version, since log entries name vehicles by slot. But a new vehicle takes the lowest free slot, so it gets the same number whether or not the free ones at the end exist.
 Checkpoints still list every slot, at a byte each, so a copy that has shrunk saves the same bytes as one that has not.
 
-**Test.** `a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets` in `detect/tests/statuses.rs`. The tests of equivalence compare copies that shrink at different times.
+**Test.** `a_shard_gives_back_the_memory_of_the_vehicles_that_it_forgets` in `detect/tests/statuses.rs`. The tests of equivalence compare copies that shrink at different times. The tester's script was not run again after the second fix.
 
 **Limit.** A vehicle that came during the burst keeps the slots below its own until it has once been silent for about two minutes. Moving it would need a cluster version. A start holds one shard's empty slots for a moment.

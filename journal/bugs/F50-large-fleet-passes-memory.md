@@ -12,6 +12,9 @@ State: fixed
 
 **Test.** `a_cluster_takes_no_more_vehicles_than_its_smallest_memory_holds` in `node/tests/simulation/full.rs`. Without the rule, nothing stops that fleet below five times its size.
 
+**Checked again**, since the script came to peak at only 1.4 GiB. The same sender takes nodes of 0.4.0 to 2,691 MiB, so the limit is what holds them. But the low figure is the sender's doing: its retries for refused
+vehicles crowd out the fixes of the known ones, and it saved 14 million in 140 s. With 3.55 million vehicles, just under the limit, it saved 57.5 million, and the nodes of 2 GiB peaked at 1,925 MiB.
+
 **Cost.** A fleet that needs less than 600 bytes a vehicle, as without routes, is refused sooner than it must be. A full route model or a fix every second needs more, and is still left to the limit on the present size.
 
 **Not taken.** We could add the cost of only the young vehicles to the measured size. That adapts to the fleet. But a flood of requests raises the size for a while, and new vehicles would then be refused for minutes after it.

@@ -14,6 +14,9 @@ A copy that is behind waits until its checkpoint is made before it applies more,
 
 **Tests.** `the_copies_of_a_node_that_returns_install_large_snapshots_in_turn` and `a_copy_that_catches_up_from_the_log_does_not_run_ahead_of_its_checkpoint` in `replica/tests/cluster/snapshots.rs`. The turns at fetching have only the test of `Turns`.
 
+With the tester's script, made to watch for 45 s in place of 25, the returning node peaked at 2,783 MiB before and 2,287 after, where `memory` is 2,300. That is one run each, and the three changes were measured together.
+On a very busy machine the bug did not show in 25 s, since the node was still loading.
+
 **Cost.** A node with many cores catches up more slowly than it could. One copy's state is still held twice, which matters on a node with very few, very large shards.
 
 **Tried, and failed.** A copy that is behind first waited until its checkpoint was on disk. On a slow disk it then never caught up, as `a_slow_transfer_finishes_while_checkpoints_keep_coming` showed. So it was if it waited only for the making, but behind an earlier save.
