@@ -82,9 +82,11 @@ impl Places {
 
     pub async fn load(service: &dyn Service) -> Result<Self> {
         let mut places = Self::new(service.now_ms());
+        // Until some part has been saved, nothing records when learning began.
+        places.changed[0] = true;
         for (number, part) in places.parts.iter_mut().enumerate() {
             if let Some(saved) = store::get(service, &format!("{PREFIX}{number:02}")).await? {
-                *part = saved.value;
+                (*part, places.changed[0]) = (saved.value, false);
             }
         }
         Ok(places)
@@ -148,7 +150,21 @@ impl Places {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::board::tests::memory::Memory;
     use crate::testing::*;
+
+    #[tokio::test]
+    async fn the_first_day_does_not_begin_again_at_a_restart_though_nothing_was_learnt() {
+        let cluster = Memory::new();
+        let began_ms = cluster.now_ms();
+        Places::load(&*cluster).await.unwrap().save(&*cluster).await.unwrap();
+        for _restart in 0..2 {
+            cluster.publish(cluster.latest() + 100, Vec::new());
+            let mut places = Places::load(&*cluster).await.unwrap();
+            assert!(places.is_young(began_ms + DAY_MS - 1) && !places.is_young(began_ms + DAY_MS));
+            places.save(&*cluster).await.unwrap();
+        }
+    }
 
     #[test]
     fn three_different_groups_make_a_place_usual_but_one_that_returns_does_not() {
