@@ -41,6 +41,12 @@ async function open(name) {
 const told = (text) => page.getByRole("status").getByText(text).waitFor();
 /** @param {string} target */
 const read = (target) => cluster.ask("GET", target);
+/** @param {string} label @param {string} value */
+const comesToHold = (label, value) =>
+  eventually(
+    `${label} is ${value}`,
+    async () => (await page.getByLabel(label).inputValue()) === value,
+  );
 /** @returns {Promise<LogEntry[]>} */
 const logged = async () => (await read("/v1/log")).entries;
 
@@ -149,6 +155,73 @@ test("a webhook's edit changes and logs only the field that was edited", async (
   await cluster.ask("DELETE", "/v1/webhooks/pager");
 });
 
+test("a webhook's form follows a colleague, and after a clash saves even its first value", async () => {
+  const filter = { min_priority: 5, tags: ["cargo:fuel", "watched"] };
+  await cluster.ask("PUT", "/v1/webhooks/pager", { url: `${url}/ours`, filter });
+  const saved = async () => (await read("/v1/webhooks")).webhooks[0];
+  const before = await saved();
+  await open("settings");
+  await click("Edit");
+  const least = page.getByLabel("Least priority");
+  await least.fill("7");
+  await cluster.ask("PATCH", "/v1/webhooks/pager", { filter: { min_priority: 90 } });
+  await click("Save webhook");
+  await told(/^Not saved: a colleague has set min priority to 90/);
+  await least.fill("5");
+  await click("Save webhook");
+  await told("Saved pager");
+  assert.deepEqual((await saved()).filter, before.filter);
+
+  await click("Edit");
+  await cluster.ask("PATCH", "/v1/webhooks/pager", { parallel: 4 });
+  await comesToHold("Messages at once", "4");
+  await cluster.ask("DELETE", "/v1/webhooks/pager");
+  await click("Save webhook");
+  await told("Not saved: a colleague has deleted pager.");
+});
+
+test("a field that is typed back to its old value still clashes with a colleague's", async () => {
+  await cluster.ask("PUT", "/v1/priorities", { watched: 50 });
+  await open("settings");
+  await page.getByLabel("A watched member").fill("7");
+  await cluster.ask("PUT", "/v1/priorities", { watched: 90, empty_road: 33 });
+  await comesToHold("An empty road", "33");
+  await page.getByLabel("A watched member").fill("50");
+  await click("Save priorities");
+  await page.getByRole("status").getByText(/./).waitFor();
+  assert.match(await page.getByRole("status").innerText(), /a colleague has set watched to 90/);
+  await click("Save priorities");
+  await told(/^Open alerts are ranked/);
+  assert.equal((await read("/v1/priorities")).watched, 50);
+});
+
+test("a colleague's save takes no space from the end of what is being typed", async () => {
+  await open("settings");
+  await page.getByLabel("Tile URL").fill("half ");
+  await cluster.ask("PUT", "/console/settings", { attribution: "theirs" });
+  await comesToHold("Attribution", "theirs");
+  assert.equal(await page.getByLabel("Tile URL").inputValue(), "half ");
+  await cluster.ask("PUT", "/console/settings", {});
+});
+
+test("a vehicle's tags follow a colleague's, but for those that are being edited", async () => {
+  const vehicle = "tagged";
+  await cluster.ask("POST", "/v1/tags", [{ vehicle, watched: true }]);
+  await open(`vehicle/${vehicle}`);
+  await page.getByText("Change its tags").click();
+  await page.getByLabel("Owner").fill("Acme ");
+  await cluster.ask("POST", "/v1/tags", [{ vehicle, watched: false, cargo: "fuel" }]);
+  await comesToHold("Cargo", "fuel");
+  assert(!(await page.getByLabel("Watched").isChecked()));
+  await page.getByLabel("Owner").press("End");
+  await page.getByLabel("Owner").pressSequentially("Ltd");
+  await page.getByLabel("Watched").check();
+  await click("Save tags");
+  await told("Tags saved");
+  const { tags } = await read(`/v1/vehicles/${vehicle}`);
+  assert.deepEqual(tags, { owner: "Acme Ltd", cargo: "fuel", watched: true });
+});
+
 test("a webhook's secret is shown though its answer was lost, and goes with the webhook", async () => {
   await open("settings");
   await page.getByLabel("Name", { exact: true }).fill("second");
@@ -253,6 +326,23 @@ test("ticks outlast their rows' move to the next page", async () => {
   await click("Acknowledge 5");
   await told("Acknowledged 5 incidents");
   await counted("New", 91);
+});
+
+test("ticks in Search outlast an action on another row, and go with the question", async () => {
+  await open("search");
+  await click("Older");
+  const rows = page.locator("li.incident");
+  const boxes = rows.filter({ hasNotText: "late8-0" }).getByLabel("Pick");
+  for (const index of [0, 60, 61]) await boxes.nth(index).check();
+  const other = rows.filter({ hasText: "late8-0" });
+  await other.getByRole("button", { name: "Acknowledge" }).click();
+  await other.getByText("Acknowledged by").waitFor();
+  await page.getByText(/alerts in all/).waitFor();
+  assert.equal(await rows.locator(":checked").count(), 3);
+  await page.getByLabel("Kind").selectOption("convoy");
+  await click("Search");
+  await page.getByText(/^50 alerts back to/).waitFor();
+  assert.equal(await page.getByRole("button", { name: /^Resolve \d/ }).count(), 0);
 });
 
 test("a bulk action does not claim a colleague's", async () => {

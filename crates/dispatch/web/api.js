@@ -157,30 +157,6 @@ export async function amend(plan) {
 /** @param {unknown} a @param {unknown} b */
 export const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 
-/** @param {Record<string, any>} fields @param {Record<string, any>} from */
-export const differing = (fields, from) =>
-  Object.fromEntries(Object.entries(fields).filter(([name, value]) => !isSame(value, from[name])));
-
-/**
- * The fields of a form that its user has changed. It fails if a colleague has given one of them
- * another value, and then takes that value as shown, so that saving again replaces it knowingly.
- * @param {Record<string, any>} shown what the form was filled with
- * @param {Record<string, any>} typed
- * @param {Record<string, any>} saved what the cluster has now
- */
-export function changedFields(shown, typed, saved) {
-  const changed = differing(typed, shown);
-  const clashes = Object.entries(changed)
-    .filter(([name, value]) => !isSame(saved[name], shown[name]) && !isSame(saved[name], value))
-    .map(([name]) => name);
-  if (!clashes.length) return changed;
-  clashes.forEach((name) => (shown[name] = saved[name]));
-  const told = clashes.map(
-    (name) => `${name.replaceAll("_", " ")} to ${JSON.stringify(saved[name])}`,
-  );
-  throw new Error(`Not saved: a colleague has set ${told.join(", ")}. Save again to replace that.`);
-}
-
 /** @param {string} id */
 export const incidentPath = (id) => `/v1/incidents/${encodeURIComponent(id)}`;
 

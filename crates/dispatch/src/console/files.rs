@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = files![
     "api.js",
     "banner.js",
     "dom.js",
+    "edit.js",
     "live.js",
     "sound.js",
     "words.js",

@@ -30,14 +30,18 @@ export function tagField(tag, none = "Any tag") {
   const choices = { "": none, watched: "Watched", "owner:": "Owner…", "cargo:": "Cargo…" };
   const sort = h("select", { ariaLabel: "Tag" }, options(Object.entries(choices)));
   const word = h("input", { ariaLabel: "Owner or cargo", placeholder: "Which?", maxLength: 100 });
-  const colon = tag.indexOf(":") + 1;
-  [sort.value, word.value] = colon ? [tag.slice(0, colon), tag.slice(colon)] : [tag, ""];
   const show = () => (word.hidden = !sort.value.endsWith(":"));
+  /** @param {string} tag */
+  const write = (tag) => {
+    const colon = tag.indexOf(":") + 1;
+    [sort.value, word.value] = colon ? [tag.slice(0, colon), tag.slice(colon)] : [tag, ""];
+    show();
+  };
   sort.oninput = show;
-  show();
+  write(tag);
   const read = () =>
     word.hidden ? sort.value : word.value.trim() && sort.value + word.value.trim();
-  return { element: h("div", "row tag", sort, word), read };
+  return { element: h("div", "row tag", sort, word), read, write };
 }
 
 /** Links to the vehicles whose IDs hold what is typed. @param {HTMLInputElement} input */

@@ -1,6 +1,6 @@
 // Searches all the alerts that are retained.
 
-import { json } from "../api.js";
+import { isSame, json } from "../api.js";
 import { button, causeOf, draft, field, fill, form, h, options } from "../dom.js";
 import { on } from "../live.js";
 import { KINDS, clock, plural } from "../words.js";
@@ -34,6 +34,7 @@ export class Results {
    * @param {number} patienceMs how long to go on before asking whether to
    */
   start(query, patienceMs = Infinity, wanted = PAGE_ROWS) {
+    if (!isSame(query, this.#query)) this.#list.unpick();
     [this.#query, this.#found, this.patienceMs] = [query, [], patienceMs];
     fill(this.#foot, h("span", "quiet", "Searching…"));
     this.#go(undefined, Math.max(wanted, PAGE_ROWS));
@@ -52,7 +53,7 @@ export class Results {
     }
     const { incidents, next, reached } = page;
     this.#found.push(...incidents);
-    this.#list.show(this.#found, next ? "" : "No alert matches.");
+    this.#list.show(this.#found, next ? "" : "No alert matches.", Boolean(next));
     const told = `${plural(this.#found.length, "alert")} ${next ? `back to ${clock(reached)}` : "in all"}`;
     const pause = () => {
       const more = () => {

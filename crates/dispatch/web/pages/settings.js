@@ -1,59 +1,34 @@
 // What only an admin may set: webhooks, priorities and the base map.
 
-import { amend, changedFields, differing, get, isSame, may } from "../api.js";
+import { get, may } from "../api.js";
 import { field, fill, form, h, options, toast } from "../dom.js";
+import { Edit, asNumber, asText } from "../edit.js";
 import { live, on, watch } from "../live.js";
 import { baseMap } from "../map/tiles.js";
 import { webhookSettings } from "./webhooks.js";
 
 /**
- * Keeps the fields of a form that nobody has touched as the cluster has them.
+ * Ties a form to settings that are read and saved as a whole.
  * @param {AbortSignal} signal @param {string} path
- * @param {Record<string, any>} shown what the form is filled with
- * @param {() => Record<string, any>} typed
- * @param {(values: any) => void} show
- * @returns {() => Promise<object>} saves the other fields, and gives them all
+ * @param {Record<string, import("../edit.js").Binding>} bindings
+ * @returns {() => Promise<object>} saves the edited fields, and gives them all
  */
-function follow(signal, path, shown, typed, show) {
-  /** @param {Record<string, any>} saved */
-  const take = (saved) => {
-    const values = typed();
-    for (const name in values)
-      if (isSame(values[name], shown[name])) values[name] = shown[name] = saved[name];
-    show(values);
-  };
-  let saves = 0;
-  const load = async () => {
-    const [before, saved] = [saves, await get(path)];
-    if (saves === before) take(saved);
-    else refresh();
-  };
-  const refresh = watch(signal, (pulse) => pulse.rules, load);
-  return async () => {
-    // The untouched ones may follow a colleague's save before this one is made.
-    const sent = differing(typed(), shown);
-    let all = {};
-    await amend(async () => {
-      const saved = await get(path);
-      all = { ...saved, ...changedFields(shown, sent, saved) };
-      return ["PUT", path, all];
-    });
-    saves += 1;
-    Object.assign(shown, sent);
-    take(all);
-    return all;
-  };
+function follow(signal, path, bindings, onLoad = () => {}) {
+  const edit = new Edit(bindings, () => get(path));
+  watch(
+    signal,
+    (pulse) => pulse.rules,
+    () => edit.load().then(onLoad),
+  );
+  return () => edit.save((edited, saved) => ["PUT", path, { ...saved, ...edited }]);
 }
 
 /** @param {AbortSignal} signal */
 function baseMapForm(signal) {
   const url = h("input", { placeholder: "https://tiles.example/{z}/{x}/{y}.png" });
   const credit = h("input");
-  const shown = { tile_url: "", attribution: "" };
-  const typed = () => ({ tile_url: url.value.trim(), attribution: credit.value });
-  const show = (/** @type {any} */ it) =>
-    ([url.value, credit.value] = [it.tile_url, it.attribution]);
-  const saveChanges = follow(signal, "/console/settings", shown, typed, show);
+  const bindings = { tile_url: asText(url), attribution: asText(credit) };
+  const saveChanges = follow(signal, "/console/settings", bindings);
   const save = async () => {
     Object.assign(baseMap, await saveChanges());
     toast("Saved. Other consoles get it when they are reloaded.");
@@ -88,19 +63,13 @@ function prioritiesForm(signal) {
   // Until the saved values have come, an edit would be overwritten, or saved without the others.
   const controls = [...inputs, zones];
   controls.forEach((control) => (control.disabled = true));
-  const typed = () => ({
-    ...Object.fromEntries(inputs.map((it) => [it.name, it.valueAsNumber])),
-    risk_zones: chosen(),
-  });
-  /** @param {Record<string, any>} values */
-  const show = (values) => {
-    const outdated = inputs.filter((it) => !Object.is(it.valueAsNumber, values[it.name]));
-    outdated.forEach((input) => (input.valueAsNumber = values[input.name]));
-    showZones(values.risk_zones);
-    controls.forEach((control) => (control.disabled = false));
+  const enable = () => controls.forEach((control) => (control.disabled = false));
+  const bindings = {
+    ...Object.fromEntries(inputs.map((input) => [input.name, asNumber(input)])),
+    risk_zones: { read: chosen, write: showZones },
   };
   on("rules", signal, () => showZones(chosen()));
-  const saveChanges = follow(signal, "/v1/priorities", typed(), typed, show);
+  const saveChanges = follow(signal, "/v1/priorities", bindings, enable);
   const save = async () => {
     await saveChanges();
     toast("Open alerts are ranked by these from the next slice on.");

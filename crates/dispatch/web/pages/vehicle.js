@@ -1,7 +1,8 @@
 // One vehicle: where it is, its tags, its last refusal, its alerts, and its track at any time.
 
-import { changedFields, get, may, nodes, once, send } from "../api.js";
+import { get, may, nodes, once } from "../api.js";
 import { button, chip, definitions, download, field, fill, form, h, tick, toast } from "../dom.js";
+import { Edit, asText, asTick } from "../edit.js";
 import { clusterNow, watch } from "../live.js";
 import { clock, motionWords, span, whereabouts } from "../words.js";
 import { readOnlyHint } from "./fields.js";
@@ -49,15 +50,13 @@ function heading({ vehicle, tags, last_fix: fix, unseen_since, motion, zones }, 
   ];
 }
 
-/** @param {VehicleDetail} detail @param {() => void} refresh */
-function tagsForm({ vehicle, tags }, refresh) {
-  const [owner, cargo] = [tags.owner, tags.cargo].map((value) => h("input", { value }));
-  const watched = h("input", { checked: tags.watched });
+/** Its `load` gives the vehicle's details. @param {string} vehicle @param {() => void} refresh */
+function tagsForm(vehicle, refresh) {
+  const [owner, cargo, watched] = [h("input"), h("input"), h("input")];
+  const bindings = { owner: asText(owner), cargo: asText(cargo), watched: asTick(watched) };
+  const edit = new Edit(bindings, () => detailOf(vehicle).then((it) => ({ ...it, ...it.tags })));
   const save = async () => {
-    const row = { owner: owner.value.trim(), cargo: cargo.value.trim(), watched: watched.checked };
-    const changed = changedFields(tags, row, (await detailOf(vehicle)).tags);
-    await send("POST", "/v1/tags", [{ vehicle, ...changed }]);
-    Object.assign(tags, row);
+    await edit.save((edited) => ["POST", "/v1/tags", [{ vehicle, ...edited }]]);
     toast("Tags saved");
     refresh();
   };
@@ -65,7 +64,11 @@ function tagsForm({ vehicle, tags }, refresh) {
     h("div", "row", field("Owner", owner), field("Cargo", cargo)),
     tick("Watched", watched),
   ];
-  return h("details", {}, h("summary", {}, "Change its tags"), form("Save tags", save, fields));
+  const summary = h("summary", {}, "Change its tags");
+  return {
+    element: h("details", {}, summary, form("Save tags", save, fields)),
+    load: () => edit.load(),
+  };
 }
 
 /** @type {Page} */
@@ -77,11 +80,12 @@ export function vehiclePage(main, signal, vehicle) {
     h("div"),
     h("input", { type: "datetime-local", required: true }),
   ];
+  const tags = tagsForm(vehicle, () => refresh());
   const load = async () => {
     /** @type {[VehicleDetail, Refused | undefined]} */
-    const [detail, refusal] = await Promise.all([detailOf(vehicle), lastRefusal(vehicle)]);
+    const [detail, refusal] = await Promise.all([tags.load(), lastRefusal(vehicle)]);
     fill(head, heading(detail, refusal));
-    if (!tagging.firstChild && may("dispatch")) tagging.append(tagsForm(detail, refresh));
+    if (!tagging.firstChild && may("dispatch")) tagging.append(tags.element);
     if (detail.unseen_since && !replay.until) return;
     await (replay.until
       ? replay.extend()

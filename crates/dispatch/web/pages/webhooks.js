@@ -1,6 +1,6 @@
 // The webhooks: their progress, and a form that adds or edits one.
 
-import { amend, changedFields, differing, get, json, send } from "../api.js";
+import { Refusal, amend, get, json, send } from "../api.js";
 import {
   button,
   chip,
@@ -15,6 +15,7 @@ import {
   tick,
   toast,
 } from "../dom.js";
+import { Edit, asNumber, asText, asTick, valuesOf } from "../edit.js";
 import { live, on, watch } from "../live.js";
 import { KINDS, number, plural } from "../words.js";
 import { tagField } from "./fields.js";
@@ -74,96 +75,138 @@ function webhookRow(webhook, refresh, edit) {
   ]);
 }
 
-/** The inputs for a filter. @param {AbortSignal} signal @param {Partial<Webhook["filter"]>} old */
-function filterFields(
-  signal,
-  { kinds = [], zones = [], tags = [], min_priority = 0, warnings = false },
-) {
-  const [zone, tag] = [h("select"), tagField(tags[0] ?? "")];
-  const warns = h("input", { checked: warnings });
-  const least = h("input", { type: "number", min: "0", required: true, value: `${min_priority}` });
-  const boxes = Object.keys(KINDS).map((value) =>
-    h("input", { value, checked: (kinds.length ? kinds : ALERT_KINDS).some((it) => it === value) }),
-  );
-  on("rules", signal, () => {
-    const chosen = zone.options.length ? zone.value : JSON.stringify(zones);
-    const lists = [[], zones, ...live.zones.map(({ properties }) => [properties.name])];
-    const choices = new Map(lists.map((it) => [JSON.stringify(it), it.join(", ") || "Anywhere"]));
-    fill(zone, options([...choices]));
-    zone.value = chosen;
-  });
-  const read = () => {
-    const ticked = boxes.filter((box) => box.checked).map((box) => box.value);
-    if (!ticked.length) throw new Error("Choose at least one kind.");
-    const isDefault = !kinds.length && ticked.join() === ALERT_KINDS.join();
-    return {
-      kinds: isDefault ? [] : ticked,
-      zones: JSON.parse(zone.value),
-      tags: tag.read() === (tags[0] ?? "") ? tags : [tag.read()].filter(Boolean),
-      min_priority: least.valueAsNumber,
-      warnings: warns.checked,
-    };
+/** @returns {Promise<Webhook[]>} */
+const savedWebhooks = async () => (await get("/v1/webhooks")).webhooks;
+
+/** A webhook as its form has it. @param {Webhook} webhook */
+const flat = (webhook) => ({ ...webhook, ...webhook.filter });
+
+/** The body of a request, from some of a form's values. @param {Record<string, any>} values */
+const nested = ({ url, parallel, ...filter }) => ({ url, parallel, filter });
+
+/** Ticks for the kinds. A webhook that names none gets all alerts. */
+function kindsField() {
+  const boxes = Object.keys(KINDS).map((value) => h("input", { value }));
+  const ticked = () => boxes.filter((box) => box.checked).map((box) => box.value);
+  let namesNone = true;
+  /** @param {string[]} kinds */
+  const write = (kinds) => {
+    namesNone = !kinds.length;
+    boxes.forEach((box) => (box.checked = (namesNone ? ALERT_KINDS : kinds).includes(box.value)));
   };
-  const ticks = Object.values(KINDS).map((text, index) => tick(text, boxes[index]));
-  const inputs = [field("Zone", zone), field("With", tag.element), field("Least priority", least)];
+  const read = () =>
+    namesNone && ticked().join() === ALERT_KINDS.join() ? [] : ticked().length ? ticked() : null;
+  write([]);
   return {
+    ticks: Object.values(KINDS).map((text, index) => tick(text, boxes[index])),
     read,
-    fields: [h("div", "row", inputs), h("div", "row wrap", ticks, tick("Early warnings", warns))],
+    write,
   };
 }
 
-/**
- * An edit changes only what its user has changed.
- * @param {AbortSignal} signal @param {Webhook | undefined} old
- * @param {(name: string, shown: object, typed: object) => Promise<() => void>} save gives what to do next
- */
-function webhookForm(signal, old, save) {
-  const name = h("input", { required: true, value: old?.name ?? "", readOnly: Boolean(old) });
+/** Picks one zone, or keeps the several that a webhook has. @param {AbortSignal} signal */
+function zonesField(signal) {
+  const element = h("select");
+  /** @type {string[]} */
+  let saved = [];
+  /** @returns {string[]} */
+  const read = () => JSON.parse(element.value || "[]");
+  /** @param {string[]} chosen */
+  const show = (chosen) => {
+    const lists = [[], saved, chosen, ...live.zones.map(({ properties }) => [properties.name])];
+    const choices = new Map(lists.map((it) => [JSON.stringify(it), it.join(", ") || "Anywhere"]));
+    fill(element, options([...choices]));
+    element.value = JSON.stringify(chosen);
+  };
+  on("rules", signal, () => show(read()));
+  return { element, read, write: (/** @type {string[]} */ zones) => show((saved = zones)) };
+}
+
+/** The inputs of a webhook, but for its name. @param {AbortSignal} signal */
+function webhookFields(signal) {
   const url = h("input", { required: true, type: "url", placeholder: "https://" });
-  url.value = old?.url ?? "";
-  const drafts = old ? [] : [draft("webhook-name", name), draft("webhook-url", url)];
-  const parallel = h("input", { type: "number", min: "1", max: "64", required: true });
-  parallel.valueAsNumber = old?.parallel ?? 1;
-  const filter = filterFields(signal, old?.filter ?? {});
-  const typed = () => ({ url: url.value, parallel: parallel.valueAsNumber, ...filter.read() });
-  const shown = old ? { ...old, ...old.filter } : {};
-  const untouched = old ? typed() : {};
-  const submit = async () => {
-    // The form may put a filter's lists in another order.
-    const values = differing(typed(), untouched);
-    element.inert = true;
-    const show = await save(name.value.trim(), shown, values).finally(
-      () => (element.inert = false),
-    );
-    drafts.forEach((it) => Object.assign(it, { value: "" }).dispatchEvent(new Event("input")));
-    show();
+  const parallel = h("input", { type: "number", min: "1", max: "64", required: true, value: "1" });
+  const least = h("input", { type: "number", min: "0", required: true, value: "0" });
+  const [kinds, zones, tag, warns] = [kindsField(), zonesField(signal), tagField(""), h("input")];
+  const bindings = {
+    url: asText(url),
+    parallel: asNumber(parallel),
+    kinds,
+    zones,
+    tags: {
+      read: () => [tag.read()].filter(Boolean),
+      write: (/** @type {string[]} */ tags) => tag.write(tags[0] ?? ""),
+    },
+    min_priority: asNumber(least),
+    warnings: asTick(warns),
   };
-  const element = form(
-    old ? "Save webhook" : "Add webhook",
-    submit,
-    h("div", "row", field("Name", name), field("URL", url), field("Messages at once", parallel)),
-    filter.fields,
-  );
-  return element;
+  /** @param {string} label @param {HTMLInputElement} name @param {() => Promise<unknown>} save */
+  const formOf = (label, name, save) => {
+    const submit = async () => {
+      if (!kinds.read()) throw new Error("Choose at least one kind.");
+      element.inert = true;
+      await save().finally(() => (element.inert = false));
+    };
+    const element = form(
+      label,
+      submit,
+      h("div", "row", field("Name", name), field("URL", url), field("Messages at once", parallel)),
+      h(
+        "div",
+        "row",
+        field("Zone", zones.element),
+        field("With", tag.element),
+        field("Least priority", least),
+      ),
+      h("div", "row wrap", kinds.ticks, tick("Early warnings", warns)),
+    );
+    return element;
+  };
+  return { url, bindings, formOf };
 }
 
-/**
- * The request that adds a webhook, or changes some of its fields.
- * @param {string} name @param {object | undefined} shown none, if it is new @param {object} typed
- * @returns {Promise<[string, string, object]>}
- */
-async function saving(name, shown, typed) {
-  /** @type {{webhooks: Webhook[]}} */
-  const { webhooks } = await get("/v1/webhooks");
-  const saved = webhooks.find((webhook) => webhook.name === name);
-  if (saved && !shown)
-    throw new Error(`There is a webhook named ${name}. Edit that, or choose another name.`);
-  if (shown && !saved) throw new Error(`Not saved: a colleague has deleted ${name}.`);
-  const { url, parallel, ...filter } = changedFields(shown ?? {}, typed, {
-    ...saved,
-    ...saved?.filter,
+/** @param {AbortSignal} signal @param {(name: string, secret: string) => void} onAdded */
+function addingForm(signal, onAdded) {
+  const [input, { url, bindings, formOf }] = [
+    h("input", { required: true }),
+    webhookFields(signal),
+  ];
+  const drafts = [draft("webhook-name", input), draft("webhook-url", url)];
+  return formOf("Add webhook", input, async () => {
+    const [name, body] = [input.value.trim(), nested(valuesOf(bindings))];
+    const answer = await amend(async () => {
+      if ((await savedWebhooks()).some((webhook) => webhook.name === name))
+        throw new Error(`There is a webhook named ${name}. Edit that, or choose another name.`);
+      return ["PUT", webhookPath(name), body];
+    });
+    // The answer that had the secret may have been lost.
+    const { secret } = answer ?? (await send("PATCH", webhookPath(name), {}));
+    drafts.forEach((it) => Object.assign(it, { value: "" }).dispatchEvent(new Event("input")));
+    onAdded(name, secret);
   });
-  return [shown ? "PATCH" : "PUT", webhookPath(name), { url, parallel, filter }];
+}
+
+/** @param {AbortSignal} signal @param {Webhook} old @param {() => void} onClosed */
+function editingForm(signal, old, onClosed) {
+  const [{ name }, { bindings, formOf }] = [old, webhookFields(signal)];
+  const edit = new Edit(bindings, async () => {
+    const saved = (await savedWebhooks()).find((webhook) => webhook.name === name);
+    if (!saved) throw new Refusal(404, `Not saved: a colleague has deleted ${name}.`);
+    return flat(saved);
+  });
+  edit.take(flat(old));
+  const load = () =>
+    edit.load().catch((error) => {
+      if (!(error instanceof Refusal && error.status === 404)) throw error;
+    });
+  watch(signal, (pulse) => pulse.rules, load);
+  const element = formOf("Save webhook", h("input", { value: name, readOnly: true }), async () => {
+    await edit.save((edited) => ["PATCH", webhookPath(name), nested(edited)]);
+    toast(`Saved ${name}`);
+    onClosed();
+  });
+  element.lastElementChild?.append(button("Cancel", onClosed));
+  return element;
 }
 
 /** @param {AbortSignal} signal */
@@ -177,29 +220,34 @@ export function webhookSettings(signal) {
   let webhooks = [];
   /** The webhook whose secret is shown. */
   let secretOf = "";
+  let formLife = new AbortController();
+  signal.addEventListener("abort", () => formLife.abort());
+  const close = () => {
+    refresh();
+    edit();
+  };
+  /** @param {string} name @param {string} signing */
+  const showSecret = (name, signing) => {
+    [secret.hidden, secretOf] = [false, name];
+    fill(secret, `Give the receiver of ${name} this signing secret: `, h("code", {}, signing));
+    close();
+  };
   /** Shows the form for a webhook, or for a new one. @param {string} [edited] */
   const edit = (edited) => {
+    if (signal.aborted) return;
+    formLife.abort();
+    formLife = new AbortController();
     const old = webhooks.find((webhook) => webhook.name === edited);
-    const element = webhookForm(signal, old, async (name, shown, typed) => {
-      const answer = await amend(() => saving(name, old && shown, typed));
-      // The answer that had the secret may have been lost.
-      const signing = old ? "" : (answer ?? (await send("PATCH", webhookPath(name), {}))).secret;
-      secretOf = name;
-      const code = h("code", {}, signing);
-      fill(secret, `Give the receiver of ${name} this signing secret: `, code);
-      secret.hidden = Boolean(old);
-      if (old) toast(`Saved ${name}`);
-      refresh();
-      return () => edit();
-    });
-    if (old) element.lastElementChild?.append(button("Cancel", () => edit()));
+    const element = old
+      ? editingForm(formLife.signal, old, close)
+      : addingForm(formLife.signal, showSecret);
     const isShown = editor.isConnected;
     editor.replaceChildren(element);
     if (old || isShown) element.querySelector("input")?.focus({ preventScroll: !old });
   };
   const load = async () => {
     const shownBefore = secretOf;
-    ({ webhooks } = await get("/v1/webhooks"));
+    webhooks = await savedWebhooks();
     if (secretOf === shownBefore && !webhooks.some(({ name }) => name === secretOf)) {
       [secret.hidden, secretOf] = [true, ""];
       fill(secret);
