@@ -137,6 +137,34 @@ async fn trucks_that_are_driven_from_a_depot_to_a_lonely_spot_are_raised_there()
     assert_eq!([story.concern(taken).await, story.concern(depot).await], [Some(Gathering), None]);
 }
 
+/// Five trucks leave a depot of twenty, and stop 400 m on. They drive on after so many seconds.
+async fn halt_near_a_depot(halt_s: i64) -> (Story, Name<'static>) {
+    let (story, depot, five) = (Story::new(), ("depot", 18), ("five", 32));
+    story.drive(names("depot", 0..20), 0, |_| 0);
+    let way = move |s: i64| 10 * (s - 300).clamp(0, 40) + 12 * (s - 340 - halt_s).max(0);
+    story.drive(names("five", 0..5), 0, way);
+    story.run(18, vec![starts(depot, 20, spot(0, 0), None)]).await;
+    story.run(32, vec![starts(five, 5, spot(0, 50), Some(depot))]).await;
+    (story, five)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "raised at the light")]
+async fn trucks_that_leave_a_depot_and_wait_at_a_light_are_no_gathering() {
+    let (story, five) = halt_near_a_depot(110).await;
+    story.run(50, Vec::new()).await;
+    assert_eq!(story.concern(five).await, None, "raised at the light");
+}
+
+#[tokio::test(start_paused = true)]
+async fn trucks_that_leave_a_depot_and_are_switched_off_after_a_short_halt_are_raised() {
+    let (story, five) = halt_near_a_depot(9_999).await;
+    let end = GroupChange::Ended(Ending::Silent);
+    story.run(46, vec![event(five, 5, spot(0, 400), end)]).await;
+    story.run(90, Vec::new()).await;
+    assert_eq!(story.concern(five).await, Some(Gathering));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_depot_has_not_moved_when_some_of_its_vehicles_drive_off() {
     let (story, depot) = (Story::new(), ("depot", 18));
