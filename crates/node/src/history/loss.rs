@@ -7,10 +7,12 @@ use std::io;
 use std::time::Duration;
 
 use convoy_history::{Catalog, Segment};
-use convoy_replica::Replica;
+use convoy_replica::{GroupId, Replica};
 use tokio::time::{Instant, sleep};
 
+use super::read::holders;
 use super::{History, State};
+use crate::Node;
 
 const MARK_PREFIX: &str = "lost-";
 /// How long a copy may take to apply an edit that another has applied.
@@ -19,6 +21,13 @@ const EDIT_DELAY: Duration = Duration::from_millis(500);
 /// The name of the file that a mark stands for.
 pub(super) fn marked(name: &str) -> Option<&str> {
     name.strip_prefix(MARK_PREFIX)
+}
+
+/// Whether those that the node would ask for a file are all who may have it. A node that is back
+/// on an old disk starts with an old topology, whose holders may have let the whole log go.
+pub(super) fn knows_the_holders(node: &Node, group: GroupId, replica: &Replica) -> bool {
+    let (now, asked) = (replica.state(), holders(node, group).unwrap_or_default());
+    now.current && now.voters.values().all(|voter| asked.contains(voter))
 }
 
 impl State {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{draft_name, pieces};
+use super::loss::knows_the_holders;
 use super::loss::marked;
 use super::read::{holders, read_from};
 use super::room::Claim;
@@ -173,13 +174,14 @@ impl History {
         let (mut stint, mut pause) = (None, RETRY_PAUSE);
         let (mut is_cramped, mut unreadable) = (false, None);
         for &segment in missing {
+            let asks_all = knows_the_holders(node, self.group, replica);
             match self.obtain(node, replica, segment).await {
                 Ok(Outcome::Here) => {
                     stint.get_or_insert_with(Instant::now);
                     pause = Duration::ZERO;
                 }
-                Ok(Outcome::Unanswered) => {}
-                Ok(Outcome::Lost) => self.note_lost(replica, segment, REST).await,
+                Ok(Outcome::Lost) if asks_all => self.note_lost(replica, segment, REST).await,
+                Ok(Outcome::Unanswered | Outcome::Lost) => {}
                 Ok(Outcome::Unreadable) => unreadable = Some(segment.file_name()),
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                     is_cramped = true;
