@@ -14,12 +14,15 @@ use std::time::Duration;
 use convoy_core::{Millis, Slice};
 use convoy_replica::Members;
 use convoy_service::Charter;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
+use crate::rpc::{Result, unavailable};
 
 /// Clocks this close together agree.
 pub const TOLERANCE_MS: Millis = 1_000;
+const HEARING_TIME_MAX: Duration = Duration::from_secs(3);
+const HEARING_PAUSE: Duration = Duration::from_millis(20);
 
 /// The earliest and the latest that a time can be.
 pub type Bounds = RangeInclusive<Millis>;
@@ -87,6 +90,17 @@ impl Node {
         self.coordinator_clock
             .lock()
             .map_or_else(|| self.wall_ms(), |reading| *reading.now_ms().start())
+    }
+
+    /// Waits until the coordinator has told this node the time.
+    pub(crate) async fn hear_the_time(&self) -> Result<()> {
+        let heard = async {
+            while self.coordinator_clock.lock().is_none() {
+                sleep(HEARING_PAUSE).await;
+            }
+        };
+        let cause = "this node has not learnt the cluster's time yet";
+        timeout(HEARING_TIME_MAX, heard).await.map_err(|_| unavailable(cause))
     }
 }
 

@@ -34,6 +34,10 @@ impl Service for Node {
         self.known_charter().map_or(wall_ms, |charter| charter.clock_ms(wall_ms))
     }
 
+    async fn learn_time(&self) -> Result<()> {
+        Ok(self.hear_the_time().await?)
+    }
+
     fn health(&self) -> Health {
         self.own_health()
     }

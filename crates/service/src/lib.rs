@@ -157,6 +157,12 @@ pub trait Service: Send + Sync + 'static {
     /// This node's best guess at the cluster's time.
     fn now_ms(&self) -> Millis;
 
+    /// Waits briefly until that guess rests on the cluster's clocks, and not on this node's alone.
+    /// Whoever stores the time asks this first.
+    async fn learn_time(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// This node's own state. It asks no peer.
     fn health(&self) -> Health;
 

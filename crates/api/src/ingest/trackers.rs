@@ -79,6 +79,8 @@ pub async fn osmand_post(
     RawQuery(query): RawQuery,
     upload: Result<Upload, ApiError>,
 ) -> Response {
+    // A position without a time is given the present one.
+    let upload = api.service.learn_time().await.map_err(ApiError::from).and(upload);
     let (query, now_ms) = (query.unwrap_or_default(), api.service.now_ms());
     let read = move |media_type: &str, body: &[u8]| {
         Ok(trackers::osmand(&query, Some(media_type), body, now_ms, &options(&query)?))

@@ -45,6 +45,19 @@ async fn after_delivering(node: &Node, count: u64) -> Value {
     }
 }
 
+#[tokio::test]
+async fn a_node_that_has_only_its_own_clock_stores_no_time() {
+    let node = Node::open().await;
+    for (lacks_the_time, code) in [(true, 503), (false, 200)] {
+        node.fake.script.lock().lacks_the_time = lacks_the_time;
+        let mute = json!({"vehicles": ["a"], "duration_s": 60});
+        json(node.request(Method::POST, "/v1/mutes").json(&mute), code).await;
+        json(node.get("/v1/osmand?id=a&lat=1&lon=2"), code).await;
+    }
+    assert_eq!(json(node.get("/v1/mutes"), 200).await["mutes"].as_array().unwrap().len(), 1);
+    assert_eq!(node.fake.script.lock().saved.fixes.len(), 1);
+}
+
 /// It sets only a least wait, which a slow machine cannot break. Unasked, the wait is 0.1 s.
 #[tokio::test]
 async fn a_webhook_waits_as_long_as_its_receiver_asks() {

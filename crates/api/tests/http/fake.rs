@@ -25,6 +25,7 @@ pub struct Script {
     pub failure: Option<ServiceError>,
     pub saved: ReceivedBatch,
     pub senders: Vec<String>,
+    pub lacks_the_time: bool,
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
@@ -164,6 +165,13 @@ impl Service for Fake {
 
     fn now_ms(&self) -> Millis {
         NOW_MS + self.script.lock().elapsed_ms
+    }
+
+    async fn learn_time(&self) -> Result<()> {
+        match self.script.lock().lacks_the_time {
+            true => Err(ServiceError::Unavailable("no time".into())),
+            false => Ok(()),
+        }
     }
 
     fn health(&self) -> Health {

@@ -82,6 +82,7 @@ pub async fn heed(
         return Ok(next.run(request).await);
     }
     let service = &*dispatch.service;
+    service.learn_time().await?;
     let terms = terms(service, &request)?;
     let is_done = async || match &terms.receipt {
         Some(receipt) => store::get::<Millis>(service, &receipt.key).await.map(|it| it.is_some()),

@@ -265,3 +265,17 @@ fn a_weekend_ends_at_the_first_fresh_position_or_soon_if_only_a_backlog_waits() 
         }
     });
 }
+
+#[test]
+fn a_node_that_starts_with_a_wrong_clock_does_not_vouch_for_its_time() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.net.isolate(&cluster.servers[2].address);
+        restart(&cluster, 2..3, 700 * DAY_MS).await;
+        let node = cluster.node(2).unwrap();
+        assert!(node.learn_time().await.is_err());
+        cluster.net.heal();
+        node.learn_time().await.unwrap();
+        assert!((node.now_ms() - cluster.now_ms()).abs() < 10_000);
+    });
+}
