@@ -480,7 +480,11 @@ async fn a_gathering_that_ended_without_a_coordinator_is_sent_once_with_its_end(
     node.step(Vec::new()).await;
     node.depose().await;
     node.close(vec![started(FIRST + 1, "field", Kind::Stationary)]).await;
-    node.close(vec![end(1, "field")]).await;
+    let Event::Group(dwindled) = end(1, "field") else { unreachable!() };
+    let (left, was) = (vec!["field4".into()], Kind::Stationary);
+    let leaves = GroupChange::Changed { joined: Vec::new(), left, was };
+    node.close(vec![change(1, "field", was, leaves)]).await;
+    node.close(vec![Event::Group(GroupEvent { size: 4, ..dwindled })]).await;
     for _ in 0..30 {
         node.close(Vec::new()).await;
     }
@@ -494,6 +498,9 @@ async fn a_gathering_that_ended_without_a_coordinator_is_sent_once_with_its_end(
     }
     pager.catch_up().await;
     assert_eq!(pager.heard(), ["group.changed field0", "group.ended field0"]);
+    let end = pager.inbox.lock().taken[1].1["data"].clone();
+    assert!(end["released"].is_object() && end["index"] == 0 && end["size"] == 4, "{end}");
+    assert_eq!(end["vehicles"].as_array().unwrap().len(), 4);
     assert_eq!(pager.listed().await["delivered"], 2);
     assert!(node.fake.script.lock().records.keys().all(|key| !key.starts_with("told/")));
 }

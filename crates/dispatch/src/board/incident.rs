@@ -334,7 +334,7 @@ impl Incident {
         let new = |kind| Self::new(kind, vec![vehicle.clone()], *born, assessment.place);
         match subject {
             Subject::Group => assessment.bygone.as_ref().map(|it| {
-                let (kind, members) = (IncidentKind::Stationary, it.members.clone());
+                let (kind, members) = (IncidentKind::Stationary, it.last_members.clone());
                 let ended = Some(assessment.slice);
                 Self { ended, ..Self::new(kind, members, *born, assessment.place).begun_earlier() }
             }),

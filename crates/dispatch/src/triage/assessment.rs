@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use convoy_core::{Ending, Millis, Point, Slice, Vehicle};
+use convoy_core::{GroupEvent, Millis, Point, Slice, Vehicle};
 use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -55,9 +55,10 @@ pub struct Bygone {
     /// The latest slice published when it was judged.
     pub found: Slice,
     pub members: Vec<Vehicle>,
-    /// Its end's place in its slice.
+    /// Its end as the feed has it, with its place in its slice, and the members then.
+    pub end: GroupEvent,
     pub index: u32,
-    pub ending: Ending,
+    pub last_members: Vec<Vehicle>,
 }
 
 /// Each replaces the one before on its incident.

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{Ending, Event, Group, GroupChange, GroupId, Kind, Millis, Settings, Slice};
+use convoy_core::{
+    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Settings, Slice,
+};
 use convoy_service::{RecordChange, Result, SECOND_VERSION, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -53,8 +55,8 @@ struct Frontier {
 struct Pending {
     id: GroupId,
     ended: Slice,
-    /// Its end's place in that slice, and its cause.
-    end: (u32, Ending),
+    /// Its end's place in that slice, and the event.
+    end: (u32, GroupEvent),
     /// When it was found to have ended.
     since: Slice,
     /// Its verdict is due from this slice on.
@@ -161,8 +163,7 @@ impl Inquest {
                 for (index, event) in (0..).zip(&events.events) {
                     let Event::Group(event) = event else { continue };
                     // The members of a group that has merged are judged in its heir.
-                    let GroupChange::Ended(why @ (Ending::Dispersed | Ending::Silent)) =
-                        &event.change
+                    let GroupChange::Ended(Ending::Dispersed | Ending::Silent) = &event.change
                     else {
                         continue;
                     };
@@ -178,7 +179,7 @@ impl Inquest {
                     };
                     if event.kind == Kind::Stationary && !handed_over.contains(&event.id) {
                         let (id, ended, end) =
-                            (event.id.clone(), events.slice, (index, why.clone()));
+                            (event.id.clone(), events.slice, (index, event.clone()));
                         let since = slice;
                         self.pending.push_back(Pending {
                             id,
@@ -218,6 +219,8 @@ impl Inquest {
             let group = self.when_alone(&charter.at(id.born).settings, &id, &incident).await?;
             alone.extend(group.map(|group| (id, incident, group)));
         }
+        let last_members = alone.iter().map(|(id, it, _)| (id.clone(), it.vehicles.clone()));
+        let mut last_members = BTreeMap::from_iter(last_members);
         let describe = move |board: &Board| {
             let case = |(id, incident, group)| Case::bygone(board, &id, &incident, group);
             Vec::from_iter(alone.into_iter().map(case))
@@ -271,8 +274,10 @@ impl Inquest {
             if group.is_visit {
                 concerns.places.learn(place, Some(&id.vehicle), now_ms);
             }
-            let ((index, ending), members) = (group.end.clone(), case.members.clone());
-            case.assessment.bygone = Some(Bygone { found: slice, members, index, ending });
+            let ((index, end), members) = (group.end.clone(), case.members.clone());
+            let last_members = last_members.remove(&id).unwrap_or_default();
+            case.assessment.bygone =
+                Some(Bygone { found: slice, members, end, index, last_members });
             raised.push(case);
         }
         self.pending.retain(|it| {

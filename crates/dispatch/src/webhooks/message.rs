@@ -121,18 +121,19 @@ impl Writer<'_> {
     }
 
     /// A gathering that was judged after its end, as its concern and that end.
+    /// The end is out of the feed's order, since it had to wait for that verdict, so it is a released event.
     pub fn of_bygone(&self, assessment: &Assessment, bygone: &Bygone) -> Option<[Message; 2]> {
-        let (kind, place, vehicles) = (Kind::Stationary, assessment.place, bygone.members.clone());
+        let (place, vehicles) = (assessment.place, bygone.members.clone());
         let concern =
-            self.of_concern(assessment, &Group { kind, vehicles: vehicles.clone(), place })?;
-        let (id, size) = (assessment.incident.group()?, vehicles.len() as u32);
-        let change = GroupChange::Ended(bygone.ending.clone());
-        let event = Event::Group(GroupEvent { id, kind, size, place, change });
-        let (slice, index) = (assessment.slice, bygone.index);
-        let end = self.of_event(
-            &event,
-            Notice { slice, index, vehicles, released_at: None, learnt: Vec::new() },
-        );
+            self.of_concern(assessment, &Group { kind: Kind::Stationary, vehicles, place })?;
+        let notice = Notice {
+            slice: assessment.slice,
+            index: bygone.index,
+            vehicles: bygone.last_members.clone(),
+            released_at: Some(bygone.end.place),
+            learnt: Vec::new(),
+        };
+        let end = self.of_event(&Event::Group(bygone.end.clone()), notice);
         Some([concern, Message { receipt: Receipt::default(), ..end }])
     }
 
