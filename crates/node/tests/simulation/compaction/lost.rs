@@ -344,7 +344,10 @@ fn a_leader_that_restarts_keeps_the_objects_that_an_export_holds() {
         let (all, leader) = (export(&cluster).await.unwrap(), shard_leader(&cluster).await);
         let (node, vehicle) =
             (cluster.node((leader + 1) % 3).unwrap(), super::vehicle_of_shard_0(&all));
-        let slow = node.export(0, TIME_END_MS).await.unwrap();
+        let mut slow = node.export(0, TIME_END_MS).await.unwrap();
+        // Only reading makes it list the first shard's objects.
+        let first = slow.try_next().await.unwrap().unwrap();
+        let slow = Box::pin(futures::StreamExt::chain(futures::stream::iter([Ok(first)]), slow));
         node.order(Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
         sleep(seconds(45.0)).await;
         cluster.stop(leader).await;
