@@ -1,6 +1,6 @@
 # F71: one `retry` row stops the MQTT bridge for the whole fleet
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on clients, with the scripts `clients/bridge-one-shard-stalls-all.py` and `clients/bridge-full-fleet.py`.
 
@@ -21,21 +21,15 @@ small window. A broker that objects can only close the connection and send again
 **Tests.** `a_fix_that_must_wait_holds_up_no_other_and_is_not_acknowledged`, in `cli/tests/processes/bridge.rs`, sends more than a window past a stuck fix, kills the bridge, and expects that fix again.
 `bridge/src/held.rs` tests the order, and `node/tests/simulation/full.rs` the newcomer's verdicts.
 
+**What is left.** The stuck messages themselves fill the window. With 1,000 messages a second and one shard in twelve down, that takes about three minutes, and then the rest wait too.
+`tests/known-bugs/bridge/window-and-rivals.py` shows it. The bridge could call a row `late` by itself once its slice must have closed. But it would need the cluster's settings, which a token for ingest cannot read. A spool on disk would be a new feature.
+
 **Cost.** Two fixes that conflict can change places if the first one's request takes over 200 ms.
 
-## The full window
+## A fix for the full window, which we undid
 
-After that fix, the stuck messages themselves still filled the window. With 1,000 messages a second and one shard in twelve down, that took about three minutes, and then the rest waited too.
+Once a message had waited for 2 s, the bridge opened a second connection with no session, at QoS 0, which has no window. It sent on what the session had not brought a second
+later, acknowledged nothing, and kept digests so that the session's copies were not recorded as `late`. The expected failure passed. But on some brokers it
+[wiped the bridge's own session](F213-second-connection-wipes-the-session.md), which is worse than a stall. The code and its tests are in [second-connection.patch](../experiments/second-connection.patch).
 
-**Fix.** `bridge/src/bypass.rs`. Once a message has waited for 2 s, the bridge opens a second connection with no session, and subscribes at QoS 0, which has no window. A message that the session has not brought
-a second later is sent to the cluster, for up to 10 s. The bypass acknowledges and records nothing, so the promise still rests on the session alone. It remembers digests of the last 400,000 to 800,000 messages
-that it has saved, so that their copies from the session are not recorded as `late`.
-
-**Test.** `a_window_full_of_waiting_messages_holds_up_no_other`, in `cli/tests/processes/bridge.rs`. The script `window-and-rivals.py`, which was the expected failure, passed unchanged.
-
-**What was ruled out.** A window of 65,535 only delays the stop. Calling a row `late` in the bridge frees 300 places a second at most, and needs settings that a token for ingest cannot read.
-Acknowledging stuck messages and keeping them in memory breaks the promise at a crash. A spool on disk would make the bridge a second store.
-
-**Cost.** During a stall the broker sends each message twice, and the digests can take some tens of MiB. The broker must accept a second client ID. What is published after the window has filled, but
-before the second connection has subscribed, waits for the session. That is at most about 2 s of messages, and none unless the window fills in that time. A fix that only the bypass has saved is recorded
-as `late` if the bridge restarts or has forgotten it.
+Also ruled out: a window of 65,535 only delays the stop, and acknowledging stuck messages while keeping them in memory breaks the promise at a crash.

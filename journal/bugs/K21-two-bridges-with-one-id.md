@@ -10,17 +10,16 @@ State: partly fixed
 |---|---|---|
 | have different `--topic`s | each refused and acknowledged the other's messages | such a message is held until the connection has lasted 10 s, which it never does with a rival |
 | need over a second for a request | neither ever acknowledged anything | after two evictions in a row, a bridge stays away for 4 s |
-| feed different clusters | each cluster got a part | after a lost connection, a bridge also takes every message over [the second connection](F71-one-retry-stops-the-bridge.md#the-full-window), under an ID of its own |
+| feed different clusters | each cluster gets a part | **open** |
 
-**Test.** `bridges_with_one_id_do_not_refuse_each_others_messages`, in `cli/tests/processes/bridge.rs`. `bridges_with_one_id_each_give_their_cluster_every_message` is beside it.
-
-**What is left.** The broker keeps one queue for the two. What one acknowledges while the other is down, or the other's cluster is, never reaches that cluster. Nor may what was under way at the
-first eviction. `tests/known-bugs/bridge/rival-takes-the-queue.py` shows the former. Both bridges name the cause at each eviction.
+**Test.** `bridges_with_one_id_do_not_refuse_each_others_messages`, in `cli/tests/processes/bridge.rs`. `tests/known-bugs/bridge/window-and-rivals.py` shows what is open.
 
 **What we did not build.** A default ID made from the cluster and the filters would part them. But it leaves the waiting messages behind at the upgrade, and at each change of a filter or restore, for users who have done nothing wrong.
-The same goes for an ID made from the URLs, at each node that is added. Moving to such an ID only after an eviction would let a bad network strand a lone bridge's queue.
 Stopping at an eviction would be clean, but Mosquitto 2.0.11 gives no reason when it closes, so a bad network would stop a lone bridge.
 
 `--share` on Mosquitto still deals to a dead bridge. That is the broker's rule, and the flag is off by default.
 
 **Cost.** A message under an old filter is recorded up to 10 s later. Rivals delay fixes by up to 4 s, and may record as `late` what the other has saved.
+
+**Tried and undone.** A [second connection](F71-one-retry-stops-the-bridge.md#a-fix-for-the-full-window-which-we-undid) under an ID of its own gave each cluster every message while both
+bridges ran. It [lost messages on some brokers](F213-second-connection-wipes-the-session.md). Moving to another ID only after an eviction would let a bad network strand a lone bridge's queue.

@@ -1,7 +1,6 @@
-//! One connection to the broker: to a lasting session with manual acknowledgements, or to none.
+//! One connection to the broker: a lasting session, at-least-once delivery, manual acknowledgements.
 
 use std::convert::Infallible;
-use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -72,8 +71,7 @@ pub(crate) struct Connection {
     messages: mpsc::UnboundedSender<Publish>,
     /// Bounds the bytes in `messages`.
     room: Arc<Semaphore>,
-    /// Those of the session, if the connection has one.
-    topics: Option<Vec<String>>,
+    topics: Vec<String>,
 }
 
 /// The side that takes messages and acknowledges them.
@@ -86,26 +84,24 @@ pub(crate) struct Inbox {
 impl BrokerOptions {
     /// Nothing is sent until the connection runs.
     pub(crate) fn connect(&self, topics: &TopicOptions) -> Result<(Connection, Inbox)> {
-        let mut options = self.mqtt_options(&self.client_id)?;
-        options.set_clean_start(false).set_session_expiry_interval(Some(self.session_s));
-        let (connection, inbox) = pair(options, Some(topics.wanted().map(String::from).collect()));
+        let (client, events) = AsyncClient::new(self.mqtt_options()?, WINDOW.into());
         // In this order, so that no message falls between an old filter and a new one.
-        inbox.client.try_subscribe_many(topics.subscriptions())?;
+        client.try_subscribe_many(topics.subscriptions())?;
         for filter in topics.unwanted() {
-            inbox.client.try_unsubscribe(filter)?;
+            client.try_unsubscribe(filter)?;
         }
-        Ok((connection, inbox))
+        let (sender, messages) = mpsc::unbounded_channel();
+        let room = Arc::new(Semaphore::new(HELD_BYTES_MAX));
+        let connection = Connection {
+            events,
+            messages: sender,
+            room: room.clone(),
+            topics: topics.wanted().map(String::from).collect(),
+        };
+        Ok((connection, Inbox { client, messages, room }))
     }
 
-    /// A connection under an ID of its own, of which the broker keeps nothing.
-    pub(crate) fn listen(&self, topics: &TopicOptions) -> Result<(Connection, Inbox)> {
-        let id = format!("{}-{:08x}", self.client_id, RandomState::new().hash_one(()) as u32);
-        let (connection, inbox) = pair(self.mqtt_options(&id)?, None);
-        inbox.client.try_subscribe_many(topics.passing_subscriptions())?;
-        Ok((connection, inbox))
-    }
-
-    fn mqtt_options(&self, id: &str) -> Result<MqttOptions> {
+    fn mqtt_options(&self) -> Result<MqttOptions> {
         const FORM: &str = "--broker must be mqtt://HOST[:PORT] or mqtts://HOST[:PORT]";
         let (url, host) = (&self.broker, self.broker.host_str().context(FORM)?);
         ensure!(
@@ -124,7 +120,7 @@ impl BrokerOptions {
             }
             _ => bail!(FORM),
         };
-        let mut options = MqttOptions::new(id, host, url.port().unwrap_or(port));
+        let mut options = MqttOptions::new(&self.client_id, host, url.port().unwrap_or(port));
         if self.broker_user.is_some() || self.broker_password.is_some() {
             let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
             let private = url.scheme() == "mqtts"
@@ -144,19 +140,13 @@ impl BrokerOptions {
             .set_transport(transport)
             .set_network_options(network)
             .set_keep_alive(KEEP_ALIVE)
+            .set_clean_start(false)
+            .set_session_expiry_interval(Some(self.session_s))
             .set_receive_maximum(Some(WINDOW))
             .set_max_packet_size(Some(PACKET_BYTES_MAX))
             .set_manual_acks(true);
         Ok(options)
     }
-}
-
-fn pair(options: MqttOptions, topics: Option<Vec<String>>) -> (Connection, Inbox) {
-    let (client, events) = AsyncClient::new(options, WINDOW.into());
-    let (sender, messages) = mpsc::unbounded_channel();
-    let room = Arc::new(Semaphore::new(HELD_BYTES_MAX));
-    let connection = Connection { events, messages: sender, room: room.clone(), topics };
-    (connection, Inbox { client, messages, room })
 }
 
 /// The room that a message takes, with something for its bookkeeping.
@@ -169,8 +159,8 @@ impl Connection {
         let (mut connected_at, mut warned) = (None, false);
         loop {
             let event = self.events.poll().await.map_err(|error| classify(error, connected_at))?;
-            match (event, &self.topics) {
-                (Event::Incoming(Packet::ConnAck(answer)), Some(_)) => {
+            match event {
+                Event::Incoming(Packet::ConnAck(answer)) => {
                     connected_at = Some(Instant::now());
                     let session = if answer.session_present {
                         "resuming its session"
@@ -179,28 +169,18 @@ impl Connection {
                     };
                     eprintln!("connected to the broker, {session}");
                 }
-                (Event::Incoming(Packet::SubAck(answer)), Some(topics)) => {
-                    for (topic, code) in topics.iter().zip(answer.return_codes) {
+                Event::Incoming(Packet::SubAck(answer)) => {
+                    for (topic, code) in self.topics.iter().zip(answer.return_codes) {
                         if code != SubscribeReasonCode::Success(QoS::AtLeastOnce) {
                             let error =
                                 anyhow!("the broker does not grant QoS 1 on {topic:?}: {code:?}");
                             return Err(Fault::Final(error));
                         }
                     }
-                    eprintln!("subscribed to {}", topics.join(", "));
+                    eprintln!("subscribed to {}", self.topics.join(", "));
                 }
-                (Event::Incoming(Packet::SubAck(answer)), None) => {
-                    let is_granted = |it: &_| matches!(it, SubscribeReasonCode::Success(_));
-                    if !answer.return_codes.iter().any(is_granted) {
-                        return Err(Fault::Final(anyhow!("the broker grants it no topic")));
-                    }
-                    eprintln!("also listening beside the session, for as long as that is held up");
-                }
-                (Event::Incoming(Packet::Publish(message)), topics) => {
-                    if topics.is_some()
-                        && message.qos == QoS::AtMostOnce
-                        && !std::mem::replace(&mut warned, true)
-                    {
+                Event::Incoming(Packet::Publish(message)) => {
+                    if message.qos == QoS::AtMostOnce && !std::mem::replace(&mut warned, true) {
                         eprintln!(
                             "a message was published at QoS 0; the broker never resends those"
                         );
@@ -255,14 +235,9 @@ impl Inbox {
         self.messages.try_recv().ok()
     }
 
-    /// Gives back a message's room.
-    pub fn free(&self, message: &Publish) {
-        self.room.add_permits(weight(message));
-    }
-
     pub async fn acknowledge(&self, messages: Vec<Publish>) -> Result<(), Fault> {
         // First, since a connection that waits for room sends nothing.
-        messages.iter().for_each(|message| self.free(message));
+        self.room.add_permits(messages.iter().map(weight).sum());
         for message in &messages {
             self.client.ack(message).await.map_err(Fault::last)?;
         }

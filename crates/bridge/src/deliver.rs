@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use convoy_client::{ClientError, Sender, StatusCode};
 use convoy_core::{Fix, FixBatch};
-use convoy_formats::body::Parsed;
 use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -34,17 +33,6 @@ pub(crate) struct Row {
     pub index: usize,
     pub vehicle: Box<[u8]>,
     pub fix: Fix,
-}
-
-impl Row {
-    pub fn all(message: Serial, parsed: &Parsed) -> impl Iterator<Item = Self> {
-        parsed.fixes.iter().zip(&parsed.indexes).map(move |((vehicle, fix), &index)| Self {
-            message,
-            index: index as usize,
-            vehicle: vehicle.into(),
-            fix,
-        })
-    }
 }
 
 struct Lane {
@@ -87,11 +75,6 @@ impl Delivery {
 
     pub fn push(&mut self, row: Row) {
         self.lanes[FRESH].rows.push_back(row);
-    }
-
-    /// Gives up the waiting rows of the messages before one.
-    pub fn forget_before(&mut self, message: Serial) {
-        self.lanes.iter_mut().for_each(|lane| lane.rows.retain(|row| row.message >= message));
     }
 
     /// Starts the requests that are due. Each takes what has come during the one before.

@@ -43,18 +43,13 @@ impl Held {
         &entry.message
     }
 
-    /// Whether a message has waited too long.
-    pub fn is_stuck(&self) -> bool {
-        self.entries.values().next().is_some_and(|it| it.came.elapsed() >= ORDER_TIME_MAX)
-    }
-
     /// Gives up the messages that are to be acknowledged now, in that order.
     pub fn release(&mut self) -> Vec<Publish> {
         let mut released = Vec::new();
         while let Some(first) = self.entries.first_entry().filter(|it| it.get().unsettled == 0) {
             released.push(first.remove().message);
         }
-        if self.is_stuck() {
+        if self.entries.values().next().is_some_and(|it| it.came.elapsed() >= ORDER_TIME_MAX) {
             // Mosquitto reuses a number that is still in flight, and then takes its
             // acknowledgement for the older message's.
             let mut numbers = BTreeSet::new();

@@ -8,11 +8,9 @@
 //! crossed from one connection to the next could release a message that was never saved.
 
 mod broker;
-mod bypass;
 mod deliver;
 mod held;
 mod payload;
-mod recent;
 mod record;
 mod topics;
 
@@ -26,14 +24,12 @@ use convoy_client::{Client, SendOptions, Sender};
 use convoy_service::{Refusal, RefusalStatus};
 pub use payload::PayloadOptions;
 use rumqttc::v5::mqttbytes::v5::Publish;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 pub use topics::TopicOptions;
 
 use self::broker::{Fault, Inbox};
-use self::bypass::Bypass;
 use self::deliver::{Delivery, Row};
 use self::held::{Held, Serial};
-use self::payload::Reader;
 use self::record::Recorder;
 
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -58,50 +54,21 @@ pub struct BridgeOptions {
     pub payload: PayloadOptions,
 }
 
-/// The two ends, and how a message becomes fixes.
-struct Link {
-    broker: BrokerOptions,
-    topics: TopicOptions,
-    reader: Reader,
+pub struct Bridge {
+    options: BridgeOptions,
     sender: Sender,
     node_count: usize,
-}
-
-pub struct Bridge {
-    link: Link,
     recorder: Recorder,
     saved: u64,
 }
 
-/// The work on the lasting session.
-struct Session<'a> {
-    link: &'a Link,
-    bypass: &'a Bypass,
-    recorder: &'a mut Recorder,
-    saved: &'a mut u64,
-}
-
-impl Link {
-    fn delivery(&self) -> Delivery {
-        Delivery::new(self.sender.clone(), self.node_count)
-    }
-}
-
-fn ticks() -> Interval {
-    let mut ticks = interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    ticks
-}
-
 impl Bridge {
     pub fn new(options: BridgeOptions, cluster: Client) -> Result<Self> {
-        let BridgeOptions { refusals, broker, topics, payload } = options;
-        topics.check()?;
-        let recorder = Recorder::open(refusals.as_deref())?;
+        options.topics.check()?;
+        let recorder = Recorder::open(options.refusals.as_deref())?;
         let node_count = cluster.node_count();
         let sender = Sender::new(cluster, SendOptions::default());
-        let link = Link { broker, topics, reader: Reader::new(payload), sender, node_count };
-        Ok(Self { link, recorder, saved: 0 })
+        Ok(Self { options, sender, node_count, recorder, saved: 0 })
     }
 
     pub fn summary(&self) -> String {
@@ -111,20 +78,9 @@ impl Bridge {
     /// Runs until a fault that no retry can mend, such as a wrong token. It can be dropped at any
     /// moment without loss.
     pub async fn run(&mut self) -> Result<Infallible> {
-        let (Self { link, recorder, saved }, bypass) = (self, &Bypass::default());
-        let mut session = Session { link, bypass, recorder, saved };
-        tokio::select! {
-            ended = session.run() => ended,
-            never = bypass.run(link) => Ok(never),
-        }
-    }
-}
-
-impl Session<'_> {
-    async fn run(&mut self) -> Result<Infallible> {
         let (mut last_cause, mut evictions) = (String::new(), 0);
         loop {
-            let (connection, inbox) = self.link.broker.connect(&self.link.topics)?;
+            let (connection, inbox) = self.options.broker.connect(&self.options.topics)?;
             let Err(fault) = tokio::select! {
                 ended = connection.run() => ended,
                 ended = self.forward(inbox) => ended,
@@ -132,14 +88,11 @@ impl Session<'_> {
             match fault {
                 Fault::Final(error) => return Err(error),
                 Fault::Passing { cause, was_connected, may_be_evicted } => {
-                    if was_connected {
-                        self.bypass.session_lost(may_be_evicted);
-                    }
                     if was_connected || cause != last_cause {
                         eprintln!("no connection to the broker ({cause}); retrying");
                     }
                     if may_be_evicted {
-                        let id = &self.link.broker.client_id;
+                        let id = &self.options.broker.client_id;
                         eprintln!(
                             "is another bridge connected as {id:?}? Each needs its own --client-id"
                         );
@@ -153,9 +106,10 @@ impl Session<'_> {
     }
 
     async fn forward(&mut self, mut inbox: Inbox) -> Result<Infallible, Fault> {
-        let mut delivery = self.link.delivery();
+        let mut delivery = Delivery::new(self.sender.clone(), self.node_count);
         let (mut held, mut unwanted) = (Held::default(), Vec::new());
-        let (began, mut ticks) = (Instant::now(), ticks());
+        let (began, mut ticks) = (Instant::now(), interval(TICK));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             delivery.start();
             let has_room = delivery.has_room();
@@ -163,7 +117,7 @@ impl Session<'_> {
                 message = inbox.next(), if has_room => {
                     let mut next = Some(message);
                     while let Some(message) = next {
-                        match self.link.topics.covers(&message.topic) {
+                        match self.options.topics.covers(&message.topic) {
                             true => self.add(message, &mut held, &mut delivery),
                             false => unwanted.push(held.add(message, 1)),
                         }
@@ -184,25 +138,19 @@ impl Session<'_> {
             }
             self.recorder.commit().map_err(Fault::last)?;
             inbox.acknowledge(held.release()).await?;
-            if held.is_stuck() {
-                self.bypass.open();
-            }
         }
     }
 
     fn add(&mut self, message: Publish, held: &mut Held, delivery: &mut Delivery) {
-        let parsed = self.link.reader.read(&message.topic, &message.payload);
+        let parsed = self.options.payload.read(&message.topic, &message.payload);
         for ((index, reason), vehicle) in parsed.refused.iter().zip(&parsed.refused_vehicles) {
             let line = record::Line::new(&message, *index, RefusalStatus::Invalid, reason);
             self.recorder.add(&line.of_payload(vehicle.as_deref(), &message.payload));
         }
-        if self.bypass.has_saved(&message) {
-            *self.saved += parsed.fixes.len() as u64;
-            held.add(message, 0);
-            return;
-        }
         let message = held.add(message, parsed.fixes.len());
-        Row::all(message, &parsed).for_each(|row| delivery.push(row));
+        for ((vehicle, fix), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
+            delivery.push(Row { message, index: index as usize, vehicle: vehicle.into(), fix });
+        }
     }
 
     fn settle(&mut self, row: &Row, refusal: Option<Refusal>, message: &Publish) {
@@ -211,7 +159,7 @@ impl Session<'_> {
                 let line = record::Line::new(message, row.index, status, &reason);
                 self.recorder.add(&line.of_fix(&row.vehicle, &row.fix));
             }
-            None => *self.saved += 1,
+            None => self.saved += 1,
         }
     }
 

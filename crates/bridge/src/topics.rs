@@ -60,14 +60,6 @@ impl TopicOptions {
         })
     }
 
-    /// Every new message, with no window to fill.
-    pub(crate) fn passing_subscriptions(&self) -> impl Iterator<Item = Filter> {
-        self.topics.iter().map(|filter| Filter {
-            retain_forward_rule: RetainForwardRule::Never,
-            ..Filter::new(unshared(filter), QoS::AtMostOnce)
-        })
-    }
-
     /// Those named, and the other form of each shared filter.
     pub(crate) fn unwanted(&self) -> impl Iterator<Item = &str> {
         let forms = self.topics.iter().flat_map(|filter| [filter.as_str(), unshared(filter)]);

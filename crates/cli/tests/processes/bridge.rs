@@ -12,7 +12,6 @@ use std::sync::{Arc, Mutex};
 use convoy_formats::body::{self, BodyFormat};
 use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
 use rustix::process::Signal;
-use tokio::runtime::Runtime;
 
 use crate::support::{Listed, Running, Site, eventually, signal};
 
@@ -21,9 +20,14 @@ fn broker_port(site: &Site) -> u16 {
 }
 
 fn start_broker(site: &Site) -> Running {
+    start_broker_with(site, "")
+}
+
+fn start_broker_with(site: &Site, setting: &str) -> Running {
     let port = broker_port(site);
-    let config =
-        format!("listener {port} 127.0.0.1\nallow_anonymous true\nmax_queued_messages 1000000\n");
+    let config = format!(
+        "listener {port} 127.0.0.1\nallow_anonymous true\nmax_queued_messages 1000000\n{setting}\n"
+    );
     fs::write(site.path("mosquitto.conf"), config).unwrap();
     let path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap());
     let mut command = Command::new("mosquitto");
@@ -223,98 +227,62 @@ fn bridges_with_one_id_do_not_refuse_each_others_messages() {
     assert_eq!(site.read("refusals.jsonl"), "");
 }
 
-/// What a stand-in node has saved, and how many vehicles from 0 on it puts off.
-#[derive(Default)]
-struct Choosy {
-    saved: BTreeSet<u32>,
-    put_off: u32,
-    /// Whether the slices of what it has saved have closed.
-    repeats_are_late: bool,
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
+fn a_broker_that_assigns_client_ids_keeps_the_session_through_a_stall() {
+    let site = Site::new();
+    let nodes = site.up("--nodes 1");
+    let _broker = start_broker_with(&site, "use_username_as_clientid true");
+    let _bridge = start_named(&site, &nodes, "bridge.log", "--topic fleet/# --broker-user bridge");
+    signal(nodes[0].pid, Signal::STOP);
+    publish_with(&site, "-t fleet/all -u tracker", &positions(0..100));
+    // Longer than a message may wait before the bridge takes it for stuck.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    signal(nodes[0].pid, Signal::CONT);
+    await_saved(&site, &nodes, 100);
 }
 
-fn stand_in(site: &Site, runtime: &Runtime, put_off: u32) -> ([Listed; 1], Arc<Mutex<Choosy>>) {
-    let node = Arc::new(Mutex::new(Choosy { put_off, ..Choosy::default() }));
-    let shared = node.clone();
-    let answer = async move |body: axum::body::Bytes| {
-        let parsed = body::parse(BodyFormat::Binary, &body, &Default::default()).unwrap();
-        let (mut node, mut answer) = (shared.lock().unwrap(), IngestAnswer::default());
-        for (index, (vehicle, _)) in parsed.fixes.iter().enumerate() {
-            let vehicle = str::from_utf8(vehicle).unwrap().parse().unwrap();
-            let status = if vehicle < node.put_off {
-                RefusalStatus::Retry
-            } else if !node.saved.insert(vehicle) && node.repeats_are_late {
-                RefusalStatus::Late
-            } else {
-                answer.saved += 1;
-                continue;
-            };
-            answer.refused.push(Refusal { index, status, reason: "".into() });
-        }
-        axum::Json(answer)
-    };
-    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    ([Listed { url, pid: 0, folder: site.path("") }], node)
+/// What a stand-in node has saved, and whether it takes vehicle 0.
+#[derive(Default)]
+struct Choosy {
+    saved: BTreeSet<Vec<u8>>,
+    takes_all: bool,
 }
 
 #[test]
 #[ignore = "needs mosquitto and mosquitto_pub"]
 fn a_fix_that_must_wait_holds_up_no_other_and_is_not_acknowledged() {
-    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
-    let ((nodes, node), _broker) = (stand_in(&site, &runtime, 1), start_broker(&site));
+    let (site, node) = (Site::new(), Arc::new(Mutex::new(Choosy::default())));
+    let shared = node.clone();
+    let answer = async move |body: axum::body::Bytes| {
+        let parsed = body::parse(BodyFormat::Binary, &body, &Default::default()).unwrap();
+        let (mut node, mut answer) = (shared.lock().unwrap(), IngestAnswer::default());
+        for (index, (vehicle, _)) in parsed.fixes.iter().enumerate() {
+            if vehicle == b"0" && !node.takes_all {
+                answer.refused.push(Refusal {
+                    index,
+                    status: RefusalStatus::Retry,
+                    reason: "".into(),
+                });
+            } else {
+                node.saved.insert(vehicle.into());
+                answer.saved += 1;
+            }
+        }
+        axum::Json(answer)
+    };
+    let (runtime, _broker) = (tokio::runtime::Runtime::new().unwrap(), start_broker(&site));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let nodes = [Listed { url, pid: 0, folder: site.path("") }];
+
     let bridge = start_bridge(&site, &nodes);
     // More than the broker sends ahead of an acknowledgement.
     publish(&site, &positions(0..20_000));
     eventually("the others are saved", || node.lock().unwrap().saved.len() == 19_999);
     drop(bridge);
     let _bridge = start_bridge(&site, &nodes);
-    node.lock().unwrap().put_off = 0;
+    node.lock().unwrap().takes_all = true;
     eventually("it is sent again", || node.lock().unwrap().saved.len() == 20_000);
-}
-
-#[test]
-#[ignore = "needs mosquitto and mosquitto_pub"]
-fn a_window_full_of_waiting_messages_holds_up_no_other() {
-    const STUCK: u32 = 17_000;
-    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
-    let ((nodes, node), _broker) = (stand_in(&site, &runtime, STUCK), start_broker(&site));
-    let _bridge = start_bridge(&site, &nodes);
-    let has = |vehicle| node.lock().unwrap().saved.contains(&vehicle);
-    publish(&site, &positions(0..STUCK));
-    let mut next = STUCK;
-    let mut publish_one = || {
-        publish(&site, &positions(next..next + 1));
-        next += 1;
-        next - 1
-    };
-    eventually("another fix is saved", || (STUCK..=publish_one()).any(has));
-    let passed = publish_one();
-    eventually("the next is saved", || has(passed));
-    // Its answer was given before this one was even published.
-    let last = publish_one();
-    eventually("the last is saved", || has(last));
-
-    let mut state = node.lock().unwrap();
-    (state.put_off, state.repeats_are_late) = (0, true);
-    drop(state);
-    eventually("what waited is saved", || (0..=last).all(has));
-    publish(&site, "online\n");
-    eventually("the session has caught up", || site.read("refusals.jsonl").contains("online"));
-    assert!(!site.read("refusals.jsonl").contains(&format!("\"{passed}\"")), "saved, yet late");
-}
-
-#[test]
-#[ignore = "needs mosquitto and mosquitto_pub"]
-fn bridges_with_one_id_each_give_their_cluster_every_message() {
-    let (site, runtime) = (Site::new(), Runtime::new().unwrap());
-    let (logs, _broker) = (["a.log", "b.log"], start_broker(&site));
-    let rivals = logs.map(|log| {
-        let (nodes, node) = stand_in(&site, &runtime, 0);
-        (start_named(&site, &nodes, log, "--topic fleet/#"), node)
-    });
-    let is_beside = |log: &&str| site.read(log).contains("beside the session");
-    eventually("both have noticed", || logs.iter().all(is_beside));
-    publish(&site, &positions(0..500));
-    eventually("both have all", || rivals.iter().all(|it| it.1.lock().unwrap().saved.len() == 500));
 }

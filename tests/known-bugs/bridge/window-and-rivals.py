@@ -1,5 +1,9 @@
 #!/usr/bin/env python3
-"""Two bridges with the default client ID feed different clusters. What comes while one is down never reaches its cluster."""
+"""Two limits of the MQTT bridge, against Mosquitto and stand-in nodes.
+
+1. Once 16,384 messages wait for a retry, the broker sends no more, and a fix that could be saved is not.
+2. Two bridges with the default client ID that feed different clusters each get a part of the messages.
+"""
 
 import atexit
 import json
@@ -27,16 +31,16 @@ def spawn(*words):
     return child
 
 
-def node(port):
-    """A stand-in that takes everything. Gives the bodies that it has saved."""
+def bridge(port, *flags):
+    """A bridge to a node that takes every vehicle but `stuck`. Gives the bodies that it has saved."""
     saved = []
 
     class Node(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["content-length"]))
-            count = body.count(b"truck")
-            saved.append(body)
-            self.send_response(200)
+            count = 0 if b"stuck" in body else body.count(b"truck")
+            saved.extend([body] if count else [])
+            self.send_response(200 if count else 503)
             self.end_headers()
             self.wfile.write(json.dumps({"saved": count, "refused": []}).encode())
 
@@ -45,18 +49,15 @@ def node(port):
 
     server = ThreadingHTTPServer(("127.0.0.1", port), Node)
     threading.Thread(target=server.serve_forever, daemon=True).start()
+    broker, url = f"mqtt://127.0.0.1:{PORT}", f"http://127.0.0.1:{port}"
+    spawn(os.environ["CONVOY"], "bridge", "--broker", broker, "--url", url, *flags)
     return saved
 
 
-def bridge(port):
-    broker, url = f"mqtt://127.0.0.1:{PORT}", f"http://127.0.0.1:{port}"
-    return spawn(os.environ["CONVOY"], "bridge", "--broker", broker, "--url", url, "--topic", "b")
-
-
-def publish(topic, vehicle):
+def publish(topic, vehicle, count=1):
     fix = {"vehicle": vehicle, "time": int(time.time()), "lat": 52, "lon": 13}
     words = ["mosquitto_pub", "-h", "127.0.0.1", "-p", str(PORT), "-q", "1"]
-    lines = json.dumps(fix) + "\n"
+    lines = (json.dumps(fix) + "\n") * count
     subprocess.run([*words, "-t", topic, "-l"], input=lines, text=True, check=True)
 
 
@@ -65,13 +66,13 @@ with open(f"{FOLDER.name}/conf", "w") as conf:
     conf.write("max_queued_messages 1000000\n")
 spawn(BROKER, "-c", conf.name)
 
-saved = [node(PORT + step) for step in (1, 2)]
-first, _ = [bridge(PORT + step) for step in (1, 2)]
-first.kill()
+alone = bridge(PORT + 1, "--topic", "a", "--client-id", "alone")
+rivals = [bridge(PORT + step, "--topic", "b") for step in (2, 3)]
+publish("a", "stuck", 17_000)
+time.sleep(3)
+publish("a", "truck")
 publish("b", "truck")
-time.sleep(6)
-bridge(PORT + 1)
-time.sleep(8)
-served = sum(map(bool, saved))
-print(f"clusters served: {served} of 2")
-sys.exit(int(served < 2))
+time.sleep(12)
+served = sum(map(bool, rivals))
+print(f"past a full window: {len(alone)} of 1 saved; clusters served: {served} of 2")
+sys.exit(int(not alone or served < 2))
