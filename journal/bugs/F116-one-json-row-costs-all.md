@@ -17,7 +17,8 @@ affect each other. The summary names the keys of the most rows.
 asserted the fault, and changed: `device_id` in one row beside `vehicle_id` in another is now read, and the long file has 10,000 rows
 with the better key instead of one.
 
-**Cost.** F75 came back where most rows leave the better key out, until its second fix. In a tie the barring wins, as it does if the odd row is all that a slow pipe has at first: a refusal is seen, and a
+**Cost.** F75 is back where most rows leave the better key out; `no_key_stands_in_for_one_that_most_rows_leave_out` shows it, and is
+expected to fail. In a tie the barring wins, as it does if the odd row is all that a slow pipe has at first: a refusal is seen, and a
 wrong vehicle is not.
 
 **What was ruled out.** Only ignoring bad rows: a good row with a key too many would still cost all. Reading the odd row under the

@@ -22,27 +22,18 @@ parsed twice.
 
 **What was ruled out.** Taking the first row's keys, as a header: the first row may be the one with the gap.
 
-That choice let one odd row cost all the others, and F116 replaced it with a count: a key was barred if half the rows that had it had a better one too.
+**What is left.** A request or MQTT message in which no row has the better key has no neighbour to be held to, and is saved under the
+key that it has. Remembering keys between requests would make a row's fate depend on the node and on its last restart.
+`--vehicle-column`, or `?vehicle_column=`, closes that gap.
+The test `a_message_keeps_to_the_vehicle_key_of_those_before_it` in `bridge/src/payload.rs` shows it, and is expected to fail.
 
-**The second fix.** The count left two holes. Where most rows lacked their vehicle, they were saved under their trips. And the few rows with the better key were
-saved under that, so one truck had two IDs. By their keys alone, the two inputs cannot be told apart. But the names can:
+**Since then.** That choice let one odd row cost all the others. F116 replaced it, and says what that gave up.
 
-- A trip or a track is never a vehicle where any good row names one.
-- For `imei`, `id` and the like the count still decides, but the side that loses is now always refused, with both keys named.
-- A key that first appears after a file's first block is judged by the block in which it stands. Before, it was not judged at all.
-- The bridge remembers which topics have named a vehicle, and takes no trip for one there.
+**A second fix, which we undid.** The count leaves two holes. Where most rows lack their vehicle, they are saved under their trips. And the few rows with the better key are
+saved under that, so one truck has two IDs. We tried to go by the names: a trip was never a vehicle where any good row, or any earlier message on the topic, named one. For `imei`,
+`id` and the like, the side that lost the count was always refused. A key that came late in a file was judged by its block. Both expected failures passed, but
+[one odd message ended a topic](F214-one-message-ends-a-topic.md), [mixed sources were refused](F215-mixed-sources-refused.md), and [late keys still gave two IDs](F218-late-keys-give-two-ids.md).
+By their keys alone, good and bad input look the same. The code is in [refuse-the-losing-key.patch](../experiments/refuse-the-losing-key.patch), and the bridge's part in
+[second-connection.patch](../experiments/second-connection.patch).
 
-**Its tests.** `no_key_stands_in_for_one_that_most_rows_leave_out` and the bridge's `a_message_keeps_to_the_vehicle_key_of_those_before_it` were expected failures, and now pass.
-`no_vehicle_gets_two_ids_from_keys_that_come_late_in_a_file` is new. The long file again has a case with a single named row. `an_odd_row_costs_no_other` required
-the odd row to be saved under `Volvo FH`, which was the fault, and now requires its refusal.
-
-**Its cost.** A source that has only trips cannot share a body or a topic with one that names vehicles, and one stray row with a vehicle costs such a source its rows.
-`--vehicle-column trip_id` settles it.
-
-**Also ruled out.** Reading the odd row under the others' key: its ID would change with the company that it came in. Letting a topic remember `imei` or `id`:
-if the first message decides, one odd message costs all later ones, and a running count flips back and forth when half the messages lack the key.
-Refusing `trip_id` in all requests: 0.4.0's manual allows it, and such a feed would lose everything at the upgrade.
-
-**What is left.** A request in which no row has the better key has no neighbour to be held to, and is saved under the key that it has. Remembering keys between
-requests would make a row's fate depend on the node and on its last restart. The same goes for an MQTT message with `imei` or `id`, and for what a slow pipe has sent
-before the rows that tip the count. `--vehicle-column`, or `?vehicle_column=`, closes the gap. `a_request_keeps_to_the_vehicle_key_of_those_before_it` shows it, and is expected to fail.
+Also ruled out: reading the odd row under the others' key, since its ID would change with the company that it came in; and refusing `trip_id` in all requests, which 0.4.0's manual allows.

@@ -94,29 +94,9 @@ impl Parsed {
     }
 }
 
-/// What a source's earlier bodies have shown about its keys.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Precedent {
-    /// It names its vehicles, so a JSON row's trip is none.
-    pub has_vehicles: bool,
-}
-
 /// Reads a body. It fails only if the rows cannot be told apart, or nearly all is bad.
 pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<Parsed> {
-    parse_after(&mut Precedent::default(), format, body, options)
-}
-
-/// Reads one of a source's bodies, and adds to the precedent.
-pub fn parse_after(
-    precedent: &mut Precedent,
-    format: BodyFormat,
-    body: &[u8],
-    options: &ReadOptions,
-) -> Result<Parsed> {
-    let mut keys = Keys::default();
-    keys.has_vehicles = precedent.has_vehicles;
-    let rows = parse_rows(format, body, options, &mut keys)?;
-    precedent.has_vehicles = keys.has_vehicles;
+    let rows = parse_rows(format, body, options)?;
     if rows.is_hopeless(REFUSED_ROWS_MAX) {
         let first = &rows.refused[0];
         return Err(Error::unreadable(format!(
@@ -138,17 +118,13 @@ pub fn parse_after(
     Ok(Parsed { fixes: rows.batch.fixes, indexes, refused, refused_vehicles })
 }
 
-fn parse_rows(
-    format: BodyFormat,
-    body: &[u8],
-    options: &ReadOptions,
-    keys: &mut Keys,
-) -> Result<Rows> {
+fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<Rows> {
     let decoded = if format == BodyFormat::Binary { Cow::default() } else { decoded(body) };
     let text =
         &*if format == BodyFormat::Csv { Cow::from(&*decoded) } else { json::standard(&decoded) };
-    let mut json =
-        |framing, text| json::parse(framing, text, (options, false), keys, REFUSED_ROWS_MAX);
+    let json = |framing, text| {
+        json::parse(framing, text, (options, false), &mut Keys::default(), REFUSED_ROWS_MAX)
+    };
     Ok(match (format, text.trim_ascii()) {
         (BodyFormat::Binary, _) => binary::parse(body, REFUSED_ROWS_MAX)?,
         (BodyFormat::Csv, []) => Rows::default(),

@@ -22,10 +22,6 @@ pub(crate) enum Cause {
     Rivals(Field),
     #[error("the row lacks the key that gives other rows their {0}, and has another")]
     OtherKey(Field),
-    #[error(
-        "the row has a key for its vehicle beside the one that other rows use; choose with --vehicle-column"
-    )]
-    KeyTooMany,
     #[error("{0} is not a number")]
     NotNumber(Field),
     #[error("{0} {1}")]

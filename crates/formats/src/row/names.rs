@@ -151,11 +151,6 @@ pub(crate) fn simplify(name: &str) -> String {
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
-/// Whether a plain name for the vehicle is that of one journey, of which a vehicle makes many.
-pub(crate) fn is_trip(plain: &str) -> bool {
-    matches!(plain, "trip" | "tripid" | "trackid" | "trajectoryid" | "trajid")
-}
-
 /// Which columns a file is read from.
 #[derive(Clone, Debug)]
 pub(crate) struct Chosen {

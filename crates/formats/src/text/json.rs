@@ -95,6 +95,8 @@ pub(crate) fn check_id(raw: &RawValue) -> Result<(), Fault> {
 /// A set of keys, in order, and what they mean.
 struct Shape<'a> {
     keys: Vec<Cow<'a, str>>,
+    /// By key, in the first row that had these keys.
+    are_numbers: Vec<bool>,
     mapping: Mapping,
     plain: Option<PlainObjects>,
     /// Why no row with these keys can be read.
@@ -109,7 +111,7 @@ pub(crate) enum Framing {
     Elements,
 }
 
-/// Reads rows under `keys`, which first learn from the rows any key that is new to them.
+/// Reads rows under `keys`, which are first learned from the rows if they are not settled yet.
 pub(crate) fn parse(
     framing: Framing,
     text: &[u8],
@@ -183,7 +185,8 @@ impl<'a> Parser<'a> {
     /// Forgets all but the latest shapes, and tells `keys` of their rows.
     fn keep_shapes(&mut self, count: usize) {
         for shape in self.shapes.drain(count.min(self.shapes.len())..).rev() {
-            self.keys.count(shape.good_rows, &shape.keys, &shape.mapping, self.options);
+            let Shape { keys, are_numbers, mapping, good_rows, .. } = shape;
+            self.keys.count(good_rows, &keys, &are_numbers, &mapping, self.options);
         }
     }
 
@@ -260,10 +263,13 @@ impl<'a> Parser<'a> {
             self.keep_shapes(Self::SHAPES_MAX - 1);
             let keys = self.object.keys.clone();
             let mapping = Mapping::new(&keys, self.options, self.with_received);
-            let fault = mapping.ambiguity(&keys).or_else(|| self.keys.judge(&keys, &mapping));
+            let is_number = |it: &&RawValue| it.get().starts_with(|c: char| c.is_ascii_digit());
+            let are_numbers = Vec::from_iter(self.object.values.iter().map(is_number));
+            let fault =
+                mapping.ambiguity(&keys).or_else(|| self.keys.judge(&keys, &are_numbers, &mapping));
             let plain =
                 PlainObjects::new(&keys, &mapping, self.options).filter(|_| fault.is_none());
-            self.shapes.insert(0, Shape { keys, mapping, plain, fault, good_rows: 0 });
+            self.shapes.insert(0, Shape { keys, are_numbers, mapping, plain, fault, good_rows: 0 });
             0
         });
         self.shapes[..=shape].rotate_right(1);
