@@ -17,8 +17,12 @@ It still runs to its time limit. On a slow link all requests are slow alike, so 
 **Cost.** When a link suddenly slows, the requests of that moment stop counting, so twice the allowance may be under way once.
 
 **The first batches.** If all that was under way hung, nothing was answered beside it, and the sender still waited the 10 s. A file's first batch fills the allowance alone, so one choice of the
-balancer was enough. Now, after 1 s with no answer at all, a scout with an eighth of the allowance goes beyond it, up to four times. Its answer is the evidence that the rule above needs.
-The test is `first_requests_that_all_hang_leave_room_for_the_others`. A slow link can carry half as much again for a moment, and the test of slow links passes unchanged.
+balancer was enough. Now, after 1 s with no answer at all, a scout with a sixteenth of the allowance goes beyond it, up to twice. Its answer is the evidence that the rule above needs.
+The test is `first_requests_that_all_hang_leave_room_for_the_others`. A slow link can carry an eighth more for a moment, and the test of slow links passes unchanged.
 A batch that has reached the hung node is still sent again only after its 10 s, as in 0.4.0: behind one URL, a repeat of every slow request would double the load of a busy cluster.
+
+**The scouts' size.** At first there were four, of an eighth each. An independent tester (a model) showed with `scouts-time-out-a-slow-link.py` that at 30 to 35 kB/s they pushed a first batch
+of 8 or 9 s past its 10 s, so that it was sent again. Now that takes a batch of about 9 s; `scouts_do_not_time_out_a_first_batch_that_the_link_can_carry` is the test.
+Smaller scouts would not do: their time is mostly the round trip, which says little about a large request.
 
 **What was ruled out.** Freeing the room after a fixed time, or by answers from before the request began. Either floods a link that has become slow, which was F102.

@@ -25,9 +25,9 @@ const FLOOR_MIN: usize = 50;
 /// A request is stuck after so many times what its neighbour took, for its size.
 const STUCK_FACTOR: f64 = 4.0;
 const STUCK_AFTER_MIN: Duration = Duration::from_secs(1);
-/// A scout has at most this part of the allowance.
-const SCOUT_SHARE: usize = 8;
-const SCOUTS_MAX: usize = 4;
+/// A scout has at most this part of the allowance. On a slow link, scouts delay the rest by as much.
+const SCOUT_SHARE: usize = 16;
+const SCOUTS_MAX: usize = 2;
 
 struct Request {
     began: Instant,
@@ -277,6 +277,13 @@ mod tests {
             link.room(FLOOR_MAX).await.fixes
         };
         assert_eq!(timeout(3 * STUCK_AFTER_MIN, others).await, Ok(FLOOR_MAX));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn scouts_do_not_time_out_a_first_batch_that_the_link_can_carry() {
+        let fixes_per_s = FLOOR_MAX as f64 / (0.85 * ATTEMPT_TIMEOUT.as_secs_f64());
+        let slowdown = slowdown(fixes_per_s, 4).await;
+        assert!(slowdown < 1.1, "{slowdown}");
     }
 
     #[tokio::test(start_paused = true)]
