@@ -1,6 +1,7 @@
 //! Failover, retries and hedging, against stand-in nodes on loopback.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -14,13 +15,15 @@ use convoy_formats::body::{self, BodyFormat};
 use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 #[derive(Clone, Copy)]
 enum Temper {
     Sound,
     /// Answers `retry` for odd times and `late` for time 0.
     Picky,
+    /// Has no room for odd times, and answers 429 if it saves nothing.
+    Full,
     Overloaded,
     Hung,
     Locked,
@@ -51,7 +54,7 @@ async fn answer(
     for (index, (_, fix)) in parsed.fixes.iter().enumerate() {
         let status = match (temper, fix.time_ms - FIRST_MS) {
             (Temper::Picky, 0) => RefusalStatus::Late,
-            (Temper::Picky, time) if time % 2 == 1 => RefusalStatus::Retry,
+            (Temper::Picky | Temper::Full, time) if time % 2 == 1 => RefusalStatus::Retry,
             (_, time) => {
                 saved.lock().push(time);
                 answer.saved += 1;
@@ -59,6 +62,9 @@ async fn answer(
             }
         };
         answer.refused.push(Refusal { index, status, reason: format!("it is {index} s over") });
+    }
+    if matches!(temper, Temper::Full) && answer.saved == 0 {
+        return (StatusCode::TOO_MANY_REQUESTS, [(header::RETRY_AFTER, "1")]).into_response();
     }
     answer.saved -= usize::from(matches!(temper, Temper::Sloppy));
     Json(answer).into_response()
@@ -103,6 +109,52 @@ async fn only_what_may_be_retried_is_sent_again_in_every_format() {
         assert_eq!((tally.saved, tally.late, tally.unsent), (5, 1, 0));
         assert!(format!("{tally:#}").contains("1 late, such as: it is 0 s over"));
     }
+}
+
+/// Far less than the time for retries, after which any batch makes way.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[tokio::test]
+async fn fixes_that_are_put_off_hold_up_no_later_batch() {
+    for is_live in [true, false] {
+        let (client, saved) = cluster(&[Temper::Full; 3]).await;
+        let sender = Sender::new(client, SendOptions { in_flight: 2, ..SendOptions::default() });
+        let all = async {
+            for _ in 0..20 {
+                match is_live {
+                    true => sender.offer(fixes(2), Instant::now()).unwrap(),
+                    false => sender.send(fixes(2)).await.unwrap(),
+                }
+            }
+            while saved.lock().len() < 20 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(PATIENCE, all).await.expect("the others are saved");
+        assert_eq!(sender.tally().unsent, 0);
+        assert!(timeout(Duration::from_millis(50), sender.finish()).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_is_refused_whole_makes_way_while_others_are_saved() {
+    let (client, _) = cluster(&[Temper::Full]).await;
+    let sender = Sender::new(client, SendOptions { in_flight: 2, ..SendOptions::default() });
+    let odd = || {
+        let mut rows = 0..;
+        fixes(2).split(2, |_| rows.next().unwrap()).swap_remove(1)
+    };
+    sender.send(odd()).await.unwrap();
+    let all = async {
+        // A fourth try comes after the three that put it off.
+        while sender.tally().retries < 4 {
+            sender.send(fixes(1)).await.unwrap();
+            sleep(Duration::from_millis(20)).await;
+        }
+        sender.send(odd()).await.unwrap();
+        sender.send(fixes(1)).await.unwrap();
+    };
+    timeout(PATIENCE, all).await.expect("there is room beside two such batches");
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 //! harmless, which allows both retries on another node and a second try while the first still
 //! hangs. What waits for an answer is bounded in bytes.
 
+mod lane;
 mod link;
 mod nodes;
 mod tally;
@@ -21,19 +22,16 @@ use convoy_service::{IngestAnswer, RefusalStatus};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, StatusCode, header};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::lane::{Lane, WAITING_BYTES_MAX, weight};
 use self::link::{Link, Room};
 use self::nodes::Nodes;
 pub use self::tally::SendTally;
-use self::window::Window;
 use crate::connect::parse;
 use crate::{Client, ClientError};
 
-const WAITING_BYTES_MAX: u32 = 512 << 20;
-/// About what a batch's task takes beside its fixes.
-const TASK_BYTES: usize = 4_096;
 /// For an answer to begin, and for each piece of it.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const HEDGE_CHECK: Duration = Duration::from_millis(50);
@@ -50,7 +48,7 @@ pub struct SendOptions {
     #[arg(long, value_name = "FIXES", default_value_t = Self::default().batch)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=50_000))]
     pub batch: u32,
-    /// The most batches on their way at once
+    /// The most batches on their way at once, beside as many that the cluster has put off
     #[arg(long, value_name = "BATCHES", default_value_t = Self::default().in_flight)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub in_flight: u32,
@@ -82,7 +80,8 @@ struct Shared {
     nodes: Arc<Nodes>,
     options: SendOptions,
     in_flight: Semaphore,
-    window: Window,
+    fresh: Lane,
+    put_off: Lane,
     link: Arc<Link>,
     tally: Mutex<SendTally>,
     /// The first answer that no retry can mend, such as a wrong token.
@@ -94,7 +93,6 @@ struct Shared {
 #[derive(Clone)]
 pub struct Sender {
     shared: Arc<Shared>,
-    room: Arc<Semaphore>,
 }
 
 impl Sender {
@@ -112,16 +110,14 @@ impl Sender {
             nodes: Arc::new(Nodes::new(client)),
             options,
             in_flight: Semaphore::new(options.in_flight as usize),
-            window: Window::new(options.in_flight as usize),
+            fresh: Lane::new(options.in_flight as usize),
+            put_off: Lane::new(options.in_flight as usize),
             link: Arc::default(),
             tally: Mutex::default(),
             failure: Mutex::default(),
             observe: Box::new(observe),
         };
-        Self {
-            shared: Arc::new(shared),
-            room: Arc::new(Semaphore::new(WAITING_BYTES_MAX as usize)),
-        }
+        Self { shared: Arc::new(shared) }
     }
 
     pub fn options(&self) -> SendOptions {
@@ -132,11 +128,12 @@ impl Sender {
         self.shared.tally.lock().clone()
     }
 
-    /// Starts a batch once one of those on their way has ended, so the cluster sets the pace.
-    /// Fails if an earlier batch met a final error, or was given up on.
+    /// Starts a batch once one of those on their way has ended or been put off, so the cluster
+    /// sets the pace. Fails if an earlier batch met a final error, or was given up on.
     pub async fn send(&self, fixes: FixBatch) -> Result<(), ClientError> {
         let share = WAITING_BYTES_MAX / self.shared.options.in_flight;
-        let room = self.room.clone().acquire_many_owned(weight(&fixes).max(share)).await;
+        let room =
+            self.shared.fresh.bytes.clone().acquire_many_owned(weight(&fixes).max(share)).await;
         // The time for retries does not run while the batch waits for the link.
         let on_link = self.shared.link.room(fixes.len()).await;
         self.check()?;
@@ -158,23 +155,25 @@ impl Sender {
     /// should hold no more than the [`Self::allowance`].
     pub async fn attempt(&self, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
         let _room = self.shared.link.whole_room(fixes.len()).await;
-        self.shared.attempt(self.shared.nodes.next(), fixes).await
+        let node = self.shared.nodes.next();
+        self.shared.attempt(node, fixes, None).await
     }
 
     /// Starts a batch without waiting, whatever has become of earlier ones. If too much is
     /// waiting already, the batch is counted as unsent. Fails if a batch met a final error.
     pub fn offer(&self, fixes: FixBatch, due: Instant) -> Result<(), ClientError> {
         self.check()?;
-        match self.room.clone().try_acquire_many_owned(weight(&fixes)) {
-            Ok(room) => self.spawn(fixes, due, room, None),
-            Err(_) => self.shared.tally.lock().unsent += fixes.len() as u64,
+        match self.shared.fresh.try_hold(&fixes) {
+            Some(room) => self.spawn(fixes, due, room, None),
+            None => self.shared.tally.lock().unsent += fixes.len() as u64,
         }
         Ok(())
     }
 
     /// Waits until every batch has ended.
     pub async fn finish(&self) -> Result<(), ClientError> {
-        drop(self.room.acquire_many(WAITING_BYTES_MAX).await);
+        self.shared.fresh.emptied().await;
+        self.shared.put_off.emptied().await;
         self.check()
     }
 
@@ -187,15 +186,15 @@ impl Sender {
         &self,
         mut fixes: FixBatch,
         due: Instant,
-        room: OwnedSemaphorePermit,
+        mut room: OwnedSemaphorePermit,
         on_link: Option<Room>,
     ) {
         let (shared, strict) = (self.shared.clone(), on_link.is_some());
         tokio::spawn(async move {
             let give_up_s = shared.options.give_up_s;
             let deadline = due + Duration::from_secs(give_up_s.into());
-            let failure = match timeout_at(deadline, shared.deliver(&mut fixes, due, on_link)).await
-            {
+            let delivery = shared.deliver(&mut fixes, due, &mut room, on_link);
+            let failure = match timeout_at(deadline, delivery).await {
                 Ok(delivered) => delivered.err(),
                 Err(_) if !strict => None,
                 Err(_) => {
@@ -210,10 +209,6 @@ impl Sender {
             drop(room);
         });
     }
-}
-
-fn weight(fixes: &FixBatch) -> u32 {
-    (fixes.as_bytes().len() + TASK_BYTES).min(WAITING_BYTES_MAX as usize) as u32
 }
 
 fn late_times_ms(fixes: &FixBatch, answer: &IngestAnswer) -> Vec<Millis> {
@@ -233,26 +228,32 @@ fn cut(fixes: &FixBatch, count: usize) -> (Cow<'_, FixBatch>, FixBatch) {
 }
 
 impl Shared {
-    /// Sends until `fixes` is empty, leaving in it what is not yet settled.
+    /// Sends until `fixes` is empty, leaving in it what is not yet settled. `bytes` is its room
+    /// in the lane that it is in.
     async fn deliver(
         &self,
         fixes: &mut FixBatch,
         due: Instant,
+        bytes: &mut OwnedSemaphorePermit,
         mut room: Option<Room>,
     ) -> Result<(), ClientError> {
         // One that has its room was counted when it was sent.
-        let _turn = if room.is_none() { Some(self.in_flight.acquire().await) } else { None };
+        let is_offered = room.is_none();
+        let mut turn = if is_offered { Some(self.in_flight.acquire().await) } else { None };
+        let (mut is_put_off, mut saved_before) = (false, 0);
         let (mut node, mut failures, mut pause) = (None, 0, PAUSE_MIN);
         while !fixes.is_empty() {
+            // Before the link's queue, which is shared with new batches.
+            let place = if is_put_off { Some(self.put_off.window.place().await) } else { None };
             let room = match room.take() {
                 Some(room) => room,
                 None => self.link.room(fixes.len()).await,
             };
             let (sent, rest) = cut(fixes, room.fixes);
             let asked = node.unwrap_or_else(|| self.nodes.next());
-            let answer = self.attempt(asked, &sent).await;
+            let answer = self.attempt(asked, &sent, place).await;
             drop(room);
-            let wait = match answer {
+            let (wait, is_passed_over) = match answer {
                 Ok(answer) => {
                     let late_ms = late_times_ms(&sent, &answer);
                     *fixes = self.settle(&sent, &answer);
@@ -267,17 +268,34 @@ impl Shared {
                     if fixes.is_empty() {
                         break;
                     }
-                    wait
+                    (wait, rest.is_empty())
                 }
                 Err(error) if error.is_retryable() => {
                     self.tally.lock().retry(sent.len(), error.to_string());
                     failures += 1;
                     // Another node may take it at once. Wait only when several have not.
                     let asked = error.retry_after().unwrap_or_default();
-                    (failures % self.nodes.count().min(3) == 0).then_some(pause.max(asked))
+                    let wait =
+                        (failures % self.nodes.count().min(3) == 0).then_some(pause.max(asked));
+                    // A request in which every fix is put off fails as a whole.
+                    let saved = self.tally.lock().saved;
+                    if failures == 1 {
+                        saved_before = saved;
+                    }
+                    (wait, failures >= 3 && error.status().is_some() && saved > saved_before)
                 }
                 Err(error) => return Err(error),
             };
+            if is_passed_over && !is_put_off {
+                match self.put_off.try_hold(fixes) {
+                    Some(held) => {
+                        (*bytes, is_put_off) = (held, true);
+                        drop(turn.take());
+                    }
+                    None if is_offered => break,
+                    None => {}
+                }
+            }
             if let Some(wait) = wait {
                 sleep(wait).await;
                 pause = PAUSE_MAX.min(2 * pause);
@@ -287,19 +305,29 @@ impl Shared {
         Ok(())
     }
 
-    async fn attempt(&self, node: usize, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
-        let place = self.window.place().await;
+    /// Fixes that were put off bring their place in that lane's window.
+    async fn attempt(
+        &self,
+        node: usize,
+        fixes: &FixBatch,
+        place: Option<SemaphorePermit<'_>>,
+    ) -> Result<IngestAnswer, ClientError> {
+        let is_put_off = place.is_some();
+        let (window, place) = match place {
+            Some(place) => (&self.put_off.window, place),
+            None => (&self.fresh.window, self.fresh.window.place().await),
+        };
         let asked = Instant::now();
-        let answer = self.hedged(node, fixes).await;
+        let answer = self.hedged(node, fixes, is_put_off).await;
         match answer.as_ref().map_err(ClientError::status) {
             Ok(_) => {
-                self.window.answered();
+                window.answered();
                 self.link.carried(fixes.len(), asked.elapsed());
             }
             Err(Some(StatusCode::SERVICE_UNAVAILABLE)) => {
                 self.link.carried(fixes.len(), asked.elapsed())
             }
-            Err(Some(StatusCode::TOO_MANY_REQUESTS)) => self.window.refused(place),
+            Err(Some(StatusCode::TOO_MANY_REQUESTS)) => window.refused(place),
             Err(_) if asked.elapsed() >= ATTEMPT_TIMEOUT => self.link.timed_out(),
             Err(_) => {}
         }
@@ -307,7 +335,12 @@ impl Shared {
     }
 
     /// Posts to a node, and also to another if that one has fallen silent. The first answer wins.
-    async fn hedged(&self, node: usize, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
+    async fn hedged(
+        &self,
+        node: usize,
+        fixes: &FixBatch,
+        is_put_off: bool,
+    ) -> Result<IngestAnswer, ClientError> {
         let (body, began) = (Bytes::from(body::encode(self.options.body, fixes)), Instant::now());
         let rescuers = |asked: &[usize]| {
             let mut others = self.nodes.rescuers(asked);
@@ -322,7 +355,7 @@ impl Shared {
                 self.tally.lock().hedges += 1;
             }
             // A failure ends the race too, since the batch then goes on to the next fit node.
-            self.post(to, body.clone(), fixes.len()).map(Ok)
+            self.post(to, body.clone(), fixes.len(), is_put_off).map(Ok)
         };
         self.nodes.client().race(&[node], HEDGE_CHECK, rescuers, post).await?
     }
@@ -332,12 +365,15 @@ impl Shared {
         node: usize,
         body: Bytes,
         rows: usize,
+        is_put_off: bool,
     ) -> Result<IngestAnswer, ClientError> {
         let client = self.nodes.client();
         self.nodes.asked(node);
         let asked = Instant::now();
         let answer = self.exchange(node, body).await;
-        self.nodes.answered(node, asked.elapsed(), answer.as_ref().err());
+        // To refuse such fixes again says nothing about the node.
+        let fault = answer.as_ref().err().filter(|it| !is_put_off || it.status().is_none());
+        self.nodes.answered(node, asked.elapsed(), fault);
         let answer: IngestAnswer = answer?;
         if !answer.accounts_for(rows) {
             let cause = format!("it does not account for each of the {rows} fixes");
