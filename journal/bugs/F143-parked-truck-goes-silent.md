@@ -9,12 +9,12 @@ A fourth was cut off 15 s after it had set off, at 54 km/h, and raised nothing.
 
 **Cause.** Whether a vehicle was driving went by its mean speed over the last 30 s or more. That span suits a group's speed, where noise matters more than delay.
 
-**Fix.** It goes by the last *leg*: from the last fix back to the latest one that is at least 10 s older (`dispatch/src/triage/silence.rs`). The alert shows that speed too.
-Over 10 s, 15 km/h is only 42 m, which 10 m of independent noise gives about once in a hundred stops. So a leg of under 75 m counts only if the old 30 s measure agrees.
+**Fix.** It goes by the last *leg*: from the last fix back to the latest one that is at least 10 s older (`dispatch/src/triage/last_leg.rs`). The alert shows that speed too.
+Over 10 s, 15 km/h is only 42 m, which 10 m of independent noise gives about once in a hundred stops. So other fixes must bear the leg out: [F217](F217-one-bad-fix-decides-a-silence.md) has the rule, and the first one that failed.
 
-**Test.** `the_last_fixes_say_whether_a_vehicle_was_driving`, in the same file.
+**Test.** `a_stop_or_a_start_shows_at_once`, in the same file.
 
-**Cost.** A parked truck whose very last fix is a spike raises a silence from 75 m on, where it took 125 m. A truck that is jammed after 10 s at a red light raises none, where the old mean might have.
+**Cost.** A truck that is jammed after 10 s at a red light raises none, where the old mean might have.
 
 **What was set aside.** A fix's own `speed` would be the best witness, but the shards' memory does not keep it, and some trackers always send 0.
 

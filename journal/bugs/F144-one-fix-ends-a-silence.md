@@ -13,7 +13,7 @@ So whenever one ends, the next can begin.
 
 **Test.** `a_lone_fix_does_not_end_a_silence`, in the same file.
 
-**Cost.** A tracker that sends only a lone heartbeat from then on keeps its alert open for the full six hours, or until a dispatcher resolves it.
+**Cost.** A tracker that sends only heartbeats from then on keeps its alert open until two come from one place. At first it stayed open for the full six hours, which a second tester pointed out.
 
 **What was set aside.** Ending the alert and raising another, by the distance across the gap. A new coordinator would then need the fix from before the gap,
 which can be six hours old, and would have to read that far back for every watched vehicle to find the same alerts.

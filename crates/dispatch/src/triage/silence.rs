@@ -8,15 +8,10 @@ use std::collections::HashMap;
 use convoy_core::{Fix, Millis, Settings, Slice, Vehicle};
 
 use super::assessment::{Assessment, Silence, SilenceEnd};
-use super::facts::{self, Course, Tracks};
+use super::facts::{self, Tracks};
+use super::last_leg::{self, spans_a_leg, was_driving};
 use crate::board::incident::{IncidentId, Subject};
 
-/// A vehicle that was slower than this may have parked and switched its tracker off.
-const MOVING_KMH_MIN: f64 = 15.0;
-/// Its speed is that over about this long before its last fix, so a stop or a start shows at once.
-const LEG_MS: Millis = 10_000;
-/// A shorter leg may be noise, and counts only if the vehicle was driving before it too.
-const LEG_M_MIN: f64 = 75.0;
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
 /// Fixes are kept for this long before the last, to tell the speed from.
 const KEPT_MS: Millis = 30_000;
@@ -42,25 +37,10 @@ impl Watch {
         self.fixes.last().map(|fix| fix.time_ms)
     }
 
-    /// Its last fixes, as far back as its speed is taken.
-    fn leg(&self) -> &[Fix] {
-        let is_before = |fix: &Fix| Some(fix.time_ms + LEG_MS) <= self.last_ms();
-        &self.fixes[self.fixes.partition_point(is_before).saturating_sub(1)..]
-    }
-
-    fn was_moving(&self) -> bool {
-        let [from, .., last] = self.leg() else { return false };
-        let [east_m, north_m] = from.point.offset_m(last.point);
-        let (leg_m, leg_ms) = (east_m.hypot(north_m), (last.time_ms - from.time_ms).max(LEG_MS));
-        let is_driving = |course: Course| course.speed_kmh() >= MOVING_KMH_MIN;
-        leg_m * 3_600.0 / leg_ms as f64 >= MOVING_KMH_MIN
-            && (leg_m >= LEG_M_MIN || Course::of(&self.fixes, Millis::MAX).is_some_and(is_driving))
-    }
-
     /// Whether it has reported enough since an instant to tell if it drives. A lone fix that gets
     /// past a jammer would otherwise end one silence, and begin no other.
     fn is_back_since(&self, time_ms: Millis) -> bool {
-        self.last_ms() > Some(time_ms) && (spans_a_leg(&self.fixes) || self.was_moving())
+        self.last_ms() > Some(time_ms) && (spans_a_leg(&self.fixes) || was_driving(&self.fixes))
     }
 
     /// Takes all its fixes of a span that begins at `from_ms` and is complete up to `read_ms`.
@@ -78,8 +58,10 @@ impl Watch {
         let Some(last_ms) = self.last_ms() else { return };
         let stale = self.fixes.partition_point(|fix| fix.time_ms <= last_ms - KEPT_MS);
         self.fixes.drain(..stale.saturating_sub(1));
+        // Fixes on both sides of a gap give no speed, unless they show that it has stayed put.
         if let [first, second, ..] = self.fixes[..]
             && second.time_ms - first.time_ms > step_ms_max(settings)
+            && (self.fixes.len() > 2 || last_leg::are_apart(&first, &second))
         {
             self.fixes.remove(0);
         }
@@ -106,10 +88,6 @@ pub struct Lookout {
     unjudged_ms: Millis,
     /// Until when vehicles get to report again, after a break in which no slice was looked at.
     grace_ms: Option<Millis>,
-}
-
-fn spans_a_leg(fixes: &[Fix]) -> bool {
-    matches!(fixes, [first, .., last] if last.time_ms - first.time_ms >= LEG_MS)
 }
 
 /// Fixes that are further apart than this had a silence between them, and give no speed.
@@ -183,7 +161,7 @@ impl Lookout {
         for (vehicle, watch) in &mut self.watches {
             let is_silent = watch.last_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
             if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
-                watch.is_judged = !watch.was_moving();
+                watch.is_judged = !was_driving(&watch.fixes);
                 silent.extend((!watch.is_judged).then_some((vehicle, watch)));
             }
         }
@@ -201,7 +179,7 @@ impl Lookout {
                     && (watch.last_ms() >= Some(overdue_ms) || found.len() >= OUTAGE_RAISED_MAX);
                 watch.is_judged = !watch.is_held;
                 if watch.is_judged {
-                    found.push(first_assessment(settings, slice, vehicle, watch.leg()));
+                    found.push(first_assessment(settings, slice, vehicle, &watch.fixes));
                 }
             }
         }
@@ -235,6 +213,7 @@ fn first_assessment(
     track: &[Fix],
 ) -> Assessment {
     let (last, members) = (track[track.len() - 1], [vehicle.clone()]);
+    let leg = [(vehicle.clone(), last_leg::of(track).to_vec())].into();
     let born = settings.slice_of(last.time_ms + settings.gap_ms_max);
     Assessment {
         incident: IncidentId { born, vehicle: vehicle.clone(), subject: Subject::Silent },
@@ -245,7 +224,7 @@ fn first_assessment(
         place: last.point,
         concern: None,
         silence: Some(Silence { last_fix_ms: last.time_ms, ended: None }),
-        motion: facts::motion(&[(vehicle.clone(), track.to_vec())].into(), &members, last.time_ms),
+        motion: facts::motion(&leg, &members, last.time_ms),
         others_near: None,
         reasons: Vec::new(),
         earlier: Vec::new(),
@@ -356,25 +335,13 @@ mod tests {
     }
 
     #[test]
-    fn the_last_fixes_say_whether_a_vehicle_was_driving() {
-        let parks = |second: f64| 20.0 * second.min(100.0);
-        let leaves = |second: f64| 12.0 * (second - 100.0).max(0.0);
-        for every in [1, 5, 10, 25] {
-            let seconds = || (0..=100 + every.max(10)).step_by(every as usize);
-            assert!(!watch(seconds(), parks).was_moving(), "{every}");
-            assert!(watch(seconds(), leaves).was_moving(), "{every}");
-            assert!(watch(seconds(), |second| 5.0 * second).was_moving(), "{every}");
-        }
-        assert!(!watch(0..=100, |second| if second < 100.0 { 0.0 } else { 60.0 }).was_moving());
-    }
-
-    #[test]
     fn a_lone_fix_does_not_end_a_silence() {
         let is_back = |later: &[i64], speed: f64| {
             watch([0, 10].iter().chain(later).copied(), |it| speed * it).is_back_since(10_000)
         };
         assert!(!is_back(&[400], 20.0) && !is_back(&[400, 401], 20.0));
         assert!(is_back(&[400, 405], 20.0) && is_back(&[400, 410], 0.0) && is_back(&[90], 20.0));
+        assert!(is_back(&[400, 520], 0.0) && !is_back(&[400, 520], 20.0));
     }
 
     #[test]

@@ -1,0 +1,108 @@
+//! Whether a vehicle was driving when it was last heard. It does no I/O.
+//!
+//! The speed is taken over a short leg, so that a stop or a start shows at once. One bad fix can fake
+//! such a leg, so other fixes must bear it out.
+
+use convoy_core::{Fix, Millis};
+
+use super::facts::Course;
+
+/// A vehicle that was slower than this may have parked and switched its tracker off.
+const DRIVING_KMH_MIN: f64 = 15.0;
+const LEG_MS: Millis = 10_000;
+const LEG_M_MIN: f64 = DRIVING_KMH_MIN * LEG_MS as f64 / 3_600.0;
+/// No truck brakes harder, in metres a second each second.
+const BRAKING_MAX: f64 = 5.0;
+/// What noise can add to the distance between two fixes.
+const NOISE_M: f64 = 10.0;
+
+fn distance_m(from: &Fix, to: &Fix) -> f64 {
+    let [east_m, north_m] = from.point.offset_m(to.point);
+    east_m.hypot(north_m)
+}
+
+pub fn are_apart(from: &Fix, to: &Fix) -> bool {
+    distance_m(from, to) >= LEG_M_MIN
+}
+
+pub fn spans_a_leg(track: &[Fix]) -> bool {
+    matches!(track, [first, .., last] if last.time_ms - first.time_ms >= LEG_MS)
+}
+
+/// A tracker that has lost the satellites repeats its last place. That shows as a halt which no
+/// brakes allow, and those repeats are left out.
+fn thawed(track: &[Fix]) -> &[Fix] {
+    let place = track.last().map(|fix| fix.point);
+    let Some(before) = track.iter().rposition(|fix| Some(fix.point) != place) else { return track };
+    let step_s = (track[before + 1].time_ms - track[before].time_ms) as f64 / 1e3;
+    let braking_m_max = BRAKING_MAX * step_s * step_s / 2.0 + NOISE_M;
+    let is_frozen = distance_m(&track[before], &track[before + 1]) > braking_m_max;
+    let until_then = &track[..before + 2];
+    if is_frozen && before > 0 && drives(until_then) { until_then } else { track }
+}
+
+fn leg(track: &[Fix]) -> &[Fix] {
+    let last_ms = track.last().map(|fix| fix.time_ms);
+    &track[track.partition_point(|fix| Some(fix.time_ms + LEG_MS) <= last_ms).saturating_sub(1)..]
+}
+
+/// The fixes that give its speed.
+pub fn of(track: &[Fix]) -> &[Fix] {
+    leg(thawed(track))
+}
+
+pub fn was_driving(track: &[Fix]) -> bool {
+    drives(thawed(track))
+}
+
+fn drives(track: &[Fix]) -> bool {
+    let ([from, .., last], [.., last_but_one, _]) = (leg(track), track) else { return false };
+    let leg_ms = (last.time_ms - from.time_ms).max(LEG_MS);
+    let was_under_way =
+        Course::of(track, Millis::MAX).is_some_and(|it| it.speed_kmh() >= DRIVING_KMH_MIN);
+    let has_set_off = are_apart(from, last_but_one) && are_apart(&track[0], last_but_one);
+    distance_m(from, last) * 3_600.0 / leg_ms as f64 >= DRIVING_KMH_MIN
+        && (was_under_way || has_set_off)
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+
+    use super::*;
+
+    /// It reports at a rate from 70 s until `last_s`, and is so many metres east at each second.
+    fn drove(every_s: usize, last_s: i64, east_m: impl Fn(f64) -> f64) -> bool {
+        let point = |second| Point::from_degrees(0.0, east_m(second as f64) / 111_195.0);
+        let seconds = (70..=last_s).rev().step_by(every_s);
+        let mut track = Vec::from_iter(seconds.map(|it| Fix::new(it * 1_000, point(it))));
+        track.reverse();
+        was_driving(&track)
+    }
+
+    #[test]
+    fn a_stop_or_a_start_shows_at_once() {
+        let parks = |at: f64| 20.0 * at.min(90.0) + 100.0 - (100.0 - at.clamp(90.0, 100.0)).powi(2);
+        let leaves = |at: f64| 12.0 * (at - 100.0).max(0.0);
+        for (every_s, last_s) in [(1, 110), (5, 110), (10, 120), (25, 125)] {
+            assert!(!drove(every_s, last_s, parks), "{every_s}");
+            assert!(drove(every_s, last_s, leaves), "{every_s}");
+            assert!(drove(every_s, last_s, |at| 5.0 * at), "{every_s}");
+        }
+    }
+
+    #[test]
+    fn one_bad_fix_does_not_move_a_parked_vehicle() {
+        for (every_s, bad_s) in
+            [1, 5, 10].into_iter().flat_map(|it| (70..=100).map(move |s| (it, s)))
+        {
+            let east_m = |at| if at == f64::from(bad_s) { 80.0 } else { 0.0 };
+            assert!(!drove(every_s, 100, east_m), "{every_s} {bad_s}");
+        }
+    }
+
+    #[test]
+    fn a_place_that_freezes_at_speed_is_no_stop() {
+        assert!(drove(1, 110, |at| 22.0 * at.min(100.0)));
+    }
+}
