@@ -1,6 +1,6 @@
 # F108: a restore with an object store and retention stops triage, and status names nothing
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on the tools, with the script `tools/restore_with_store_and_retention.py`.
 
@@ -12,15 +12,17 @@ reading them (F25), and nothing noticed their absence ([F87](F87-lost-object.md)
 **Fix.** Those two fixes. Triage no longer waits for history, and the script passes. A leader lists the original's folder as soon as it leads, and the missing objects are `LOST` some seconds later.
 `trust-clock` makes the stop count, so that retention strikes them off.
 
-**The rest.** The objects then stayed listed as lost until the restored cluster had run for as long as the original had after the backup, and exports got 409. But their absence is evidence: the original deletes only by its
-running time. So from cluster version 2 on, a leader that misses an unbroken run of inherited objects from its oldest segment on tells the coordinator (call 122). If the last of them is past its period by the clocks too,
-the coordinator makes the stop count, as `trust-clock` would, and retention strikes them off in the usual way.
+**What is left.** The objects stay listed as lost until the restored cluster has run for as long as the original had after the backup, or until `trust-clock`. Meanwhile an export that covers them gets 409, and a feed without
+a cursor a 409 that says where to go on.
 
-Striking off only the missing files lost, since `retained_from` would then claim what is not there. Doing so for any missing object lost too: it may be an accident, and can be put back.
-A wrong clock alone still deletes nothing. With the oldest inherited object lost by accident as well, it could.
+**A fix that was tried and undone.** The original deletes only by its running time, so the absence of the oldest objects looked like evidence that the time since the backup had really passed. A leader that missed an unbroken run
+of inherited objects told the coordinator, which made the stop count if they were past their period by the clocks too. The code is in [absence-as-evidence.patch](../experiments/absence-as-evidence.patch).
+With a mistyped `history_store` it deleted history that was all there ([F205](F205-typo-at-a-restore-deletes-history.md)).
 
-**Meanwhile.** Until the next checkpoints have moved retention on, the files are listed as lost, and a read of them is refused with 409.
+Striking off only the missing files lost too, since `retained_from` would then claim what is not there, and a missing object can be put back.
 
-**Test.** In `simulation/compaction/lost.rs`: `a_restore_does_not_miss_what_its_originals_retention_has_deleted`, and `an_object_that_is_lost_by_accident_makes_a_restore_delete_nothing_more`. The script that was the expected failure passes.
+**Test.** `a_restore_misses_what_its_originals_retention_has_deleted_until_the_clock_is_trusted`, in `simulation/compaction/lost.rs`.
 
-**Cost.** Such a restore also deletes whatever else the original would have by then.
+**Cost.** None.
+
+**Expected failure.** `tests/known-bugs/cluster/F108-restore-lists-deleted-objects.py`. Ten seconds after the restore, a whole export gets a 409 for a file that retention had rightly deleted.

@@ -19,6 +19,7 @@ and would have split the batches that a leader merges, since each part has its o
 And during an upgrade, a gateway of 0.4.0, or one without copies, works as before, so the older guard within one request (`Append::hedge`) stays.
 
 **Test.** `simulation/ahead.rs`: `a_fix_that_is_refused_for_good_is_not_saved_by_an_earlier_sending` and `a_gateway_with_a_wrong_clock_judges_by_the_clusters`. The first replaces a test that
-required some early sending to be saved late, which can no longer happen. It makes the same check, over two requests and with a gateway that has no copies too. The tester's script passes.
+required some early sending to be saved late, which can no longer happen. It makes the same check, over two requests and with a gateway that has no copies too.
+The older test, `a_fix_is_not_refused_for_good_while_an_earlier_sending_may_arrive`, now guards `Append::hedge`, with such a gateway at cluster version 1. The tester's script passes.
 
 **Cost.** One more pass over a request's times. A gateway without copies makes one more call for a request with a fix near or past the limit.

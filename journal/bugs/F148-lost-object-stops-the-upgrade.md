@@ -11,6 +11,6 @@ State: fixed
 **Fix.** Until the version has risen, a missed object is no problem, as in 0.4.0. A warning would not do, since 0.4.0's `status` takes every problem of a node for a reason to wait. Reads of the object fail meanwhile,
 and it is listed as lost within seconds of the rise.
 
-**Test.** The tester's script. The simulation has no cluster at version 1.
+**Test.** `a_lost_object_does_not_hold_up_an_upgrade_and_is_named_after_it`, in `simulation/compaction/lost.rs`. Its nodes are all of this build, and offer only version 1 until their restart. The tester's script has the real 0.4.0.
 
 **Cost.** A mistyped `history_store` does not show in status during this upgrade.

@@ -8,6 +8,7 @@ use anyhow::ensure;
 use convoy_core::{Millis, Settings};
 use convoy_net::{Address, Network};
 use convoy_replica::{Disk, NodeId, RealDisk};
+use convoy_service::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::Compute;
@@ -112,6 +113,8 @@ pub struct Env {
     pub remote: Option<crate::RemoteStore>,
     /// A longer command goes into a log in chunks of this size. Nodes need not agree on it.
     pub chunk_bytes: usize,
+    /// The newest cluster version that the node offers. A simulation lowers it to hold an upgrade back.
+    pub newest_version: ClusterVersion,
 }
 
 impl Env {
@@ -130,6 +133,7 @@ impl Env {
             history_limits: Default::default(),
             remote: None,
             chunk_bytes: crate::chunks::CHUNK_BYTES,
+            newest_version: crate::cluster::version::NEWEST,
         }
     }
 }

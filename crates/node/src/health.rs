@@ -194,8 +194,6 @@ impl Node {
             obstacles.push("taking over the copies of the disk that it replaces".into());
         }
         let (mut recovering, mut behind, mut timeless) = (Vec::new(), Vec::new(), Vec::new());
-        // A balancer must let the positions through that the cluster is waiting for.
-        let awaits_fixes = self.holdover.lock().hearing().is_some_and(|it| it.has_begun());
         // Copies that move here do not count, or a drain would make every other node unready at once.
         let held = view.topology.held_by(self.id);
         for (group, _) in held.filter(|(_, placement)| !placement.is_moving_to(self.id)) {
@@ -204,8 +202,7 @@ impl Node {
                 recovering.push(view.topology.name(group));
             } else if !state.current || (state.leader.is_none() && !self.was_just_led(group)) {
                 behind.push(view.topology.name(group));
-            } else if state.leading && !awaits_fixes && self.agreed_wall_ms(&state.voters).is_none()
-            {
+            } else if state.leading && self.agreed_wall_ms(&state.voters).is_none() {
                 timeless.push(view.topology.name(group));
             }
         }

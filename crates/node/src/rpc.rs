@@ -132,8 +132,6 @@ calls! {
     130 => ingest::Append<true>,
     115 => ingest::newcomers::AskRoom,
     120 => ingest::ahead::AskBounds,
-    121 => cluster::witnesses::Testify,
-    122 => crate::history::inherited::Outlived,
     123 => routes::overtaken::TakeTurn,
     124 => routes::overtaken::AddInTurn,
     18 => cluster::holdover::AskTime,

@@ -12,9 +12,16 @@ const CERTIFICATE_NOTICE_DAYS: i64 = 21;
 
 /// Ends a node's problem that names work which can wait.
 pub const WAITS_FOR_ROOM: &str = "waits for room on the disk";
+/// Starts a node's problem that names the nodes which do not find what it has uploaded.
+pub const UPLOADS_WAIT: &str = "history stays on the disks";
 /// Starts the problem that [`Report::TriageStopped`] makes.
 pub const TRIAGE_STOPPED: &str =
     "triage has stopped, so alerts are not ranked, and no silence or gathering is raised";
+
+/// Whether a node's problem only names work that waits, and leaves the node sound.
+pub fn can_wait(problem: &str) -> bool {
+    problem.ends_with(WAITS_FOR_ROOM) || problem.starts_with(UPLOADS_WAIT)
+}
 
 /// How far a webhook has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -53,11 +60,11 @@ impl ClusterStatus {
             };
             Some(format!("{}: a certificate {when}; renew it and restart the node", node.address))
         });
-        let cramped = self.nodes.iter().flat_map(|node| {
-            let waits = node.health.problems.iter().filter(|it| it.ends_with(WAITS_FOR_ROOM));
+        let waiting = self.nodes.iter().flat_map(|node| {
+            let waits = node.health.problems.iter().filter(|it| can_wait(it));
             waits.map(|problem| format!("{}: {problem}", node.address))
         });
         let triage = self.problems.iter().filter(|it| it.starts_with(TRIAGE_STOPPED)).cloned();
-        webhooks.chain(certificates).chain(cramped).chain(triage).collect()
+        webhooks.chain(certificates).chain(waiting).chain(triage).collect()
     }
 }

@@ -132,7 +132,7 @@ impl Call for TakeCut {
         check_name(&backup.name)?;
         // A copy that is still catching up may lack what this node once acknowledged.
         let (address, mut problems) = (&node.config.address, node.own_health().problems);
-        problems.retain(|problem| !problem.ends_with(convoy_service::WAITS_FOR_ROOM));
+        problems.retain(|problem| !convoy_service::can_wait(problem));
         if !problems.is_empty() {
             return Err(unavailable(format!("{address}: {}", problems.join("; "))));
         }

@@ -5,8 +5,8 @@
 //! meanwhile, and clocks that come back find it at the right time.
 //!
 //! A node that starts takes its anchor from a peer. If none has one, the whole cluster has been
-//! stopped, and nothing can prove for how long. A stop of ordinary length is believed unless
-//! [`witnesses`] speak against it, and a longer one waits for the operator. Nothing is deleted by either: see [`crate::control::retention`].
+//! stopped, and nothing can prove for how long. A stop of ordinary length is believed, and a longer
+//! one waits for the operator. Nothing is deleted by either: see [`crate::control::retention`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,7 +25,6 @@ use tokio::time::{sleep, timeout};
 
 use super::heartbeat;
 use super::topology::{CONTROL, View};
-use super::witnesses::{self, Hearing};
 use crate::Node;
 use crate::clock::Bounds;
 use crate::codec::{decode, encode};
@@ -70,14 +69,6 @@ pub struct Holdover {
     suspended_ms: Millis,
     /// Why the clocks are not being followed.
     pub doubt: Option<String>,
-    hearing: Hearing,
-}
-
-impl Holdover {
-    /// It ends once the node has a time.
-    pub fn hearing(&mut self) -> Option<&mut Hearing> {
-        self.anchor.is_none().then_some(&mut self.hearing)
-    }
 }
 
 impl Node {
@@ -204,7 +195,6 @@ fn find_jump(node: &Node) -> Option<String> {
 /// Takes the furthest anchor that a peer has. If there is none, judges the stop, and says what is
 /// wrong with it.
 async fn consult(node: &Node, view: &View) -> Option<String> {
-    witnesses::testify(node, view).await;
     let teams = teams(node);
     let mut peers = Members::from_iter(view.topology.holders(CONTROL));
     peers.extend(teams.iter().flat_map(|voters| Members::clone(voters)));
@@ -235,17 +225,9 @@ async fn consult(node: &Node, view: &View) -> Option<String> {
             let [now, noted] = [now_ms, noted_ms].map(rfc3339);
             Some(format!("the clocks say {now}, but the cluster last ran at about {noted}"))
         }
-        noted_ms => {
-            let has_stopped = noted_ms.is_some_and(|noted_ms| now_ms - noted_ms > STEP_MS_MAX);
-            let hears_all = view.topology.groups[CONTROL as usize].holders.contains(&node.id);
-            let charter = view.topology.charter.as_ref().filter(|_| has_stopped);
-            let objection = charter.and_then(|charter| {
-                node.holdover.lock().hearing.objection(charter, now_ms, hears_all)
-            });
-            if objection.is_none() {
-                node.set_anchor(Anchor::at(now_ms));
-            }
-            objection
+        _ => {
+            node.set_anchor(Anchor::at(now_ms));
+            None
         }
     }
 }

@@ -28,4 +28,3 @@ pub mod restore;
 pub mod steward;
 pub mod topology;
 pub mod version;
-pub mod witnesses;

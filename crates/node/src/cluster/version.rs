@@ -40,7 +40,11 @@ pub struct Versions {
 
 impl Versions {
     pub fn of(node: &Node) -> Self {
-        Self { release: RELEASE.into(), newest: NEWEST, promised: promised(node.host.store()) }
+        Self {
+            release: RELEASE.into(),
+            newest: node.env.newest_version,
+            promised: promised(node.host.store()),
+        }
     }
 }
 

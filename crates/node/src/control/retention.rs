@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Millis, Slice};
-use convoy_history::Kind;
 use convoy_service::{Order, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -145,17 +144,6 @@ impl State {
 
     pub fn fixes_retained_from(&self) -> Slice {
         self.fixes.from.unwrap_or(self.alerts.retained_from())
-    }
-
-    /// Whether data of this time is past its period by the clocks, but not by the running time.
-    pub fn is_kept_only_for_a_stop(&self, kind: Kind, time_ms: Millis, now_ms: Millis) -> bool {
-        let period_s =
-            if kind == Kind::Fixes { self.fixes_retention_s() } else { self.topology.retention_s };
-        let period_ms = Millis::try_from(period_s).unwrap_or(Millis::MAX).saturating_mul(1000);
-        let aged_until_ms = self.uptime.aged_until_ms(period_ms).unwrap_or(Millis::MAX);
-        period_s > 0
-            && self.uptime.stretches.len() > 1
-            && (aged_until_ms..now_ms.saturating_sub(period_ms)).contains(&time_ms)
     }
 
     /// Moves the start of the retained fixes on, once the alerts have been filed.

@@ -13,7 +13,7 @@ use convoy_core::{Millis, Vehicle};
 use convoy_formats::archive::decode_block;
 use convoy_history::{Catalog, Edit, Erasure, Filter, Policy, Rewriter, Segment, Task, plan};
 use convoy_replica::{NodeId, Replica};
-use convoy_service::{Charter, Service};
+use convoy_service::{Charter, SECOND_VERSION, Service};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
@@ -89,6 +89,7 @@ impl Compactor<'_> {
     /// What is left to do while another copy leads.
     fn rest(&self) -> Result<bool> {
         self.history.state.lock().erased_but_for_lost = 0;
+        self.history.state.lock().awaited.clear();
         self.history.note_cramped(MERGING, false);
         self.history.note_cramped(ERASING, false);
         Ok(false)
@@ -122,24 +123,28 @@ impl Compactor<'_> {
     /// An upload waits while some holder answers that it cannot find it, as when a store is being
     /// turned on node by node. That holder could not read the history that has moved.
     async fn uploaded(&self, catalog: &Catalog) -> Result<Option<Edit>> {
-        let Some(remote) = self.history.state.lock().uploaded.clone() else { return Ok(None) };
+        let Some(remote) = self.history.state.lock().uploaded.clone() else {
+            self.history.state.lock().awaited.clear();
+            return Ok(None);
+        };
         let (node, name) = (self.node, remote.file_name());
         let call = &Prepare { group: self.history.group, segments: vec![remote.clone()] };
-        let misses = async |(id, address): (NodeId, String)| {
+        let misses = async |(_, address): (NodeId, String)| {
             let answer = timeout(INTERVAL, node.call(&address, call, Bytes::new())).await;
-            matches!(answer, Ok(Ok(outcome)) if outcome != Outcome::Here).then_some(id)
+            matches!(answer, Ok(Ok(outcome)) if outcome != Outcome::Here).then_some(address)
         };
+        let holders = node.view()?.topology.holders(call.group);
         let missing =
-            join_all(node.view()?.topology.holders(call.group).into_iter().map(misses)).await;
+            Vec::from_iter(join_all(holders.into_iter().map(misses)).await.into_iter().flatten());
         let place = catalog.segments.iter().position(|it| it.file_name() == name);
-        if place.is_some()
-            && missing.iter().any(Option::is_some)
-            && !missing.contains(&Some(node.id))
-        {
-            tracing::debug!(name, "an upload waits until every holder finds it");
+        // To the status of release 0.4.0, a warning is a reason to stop the upgrade.
+        let can_warn = node.known_charter()?.version() >= SECOND_VERSION;
+        let mut state = self.history.state.lock();
+        if place.is_some() && !missing.is_empty() && !missing.contains(&node.config.address) {
+            state.awaited = if can_warn { missing } else { Vec::new() };
             return Ok(None);
         }
-        self.history.state.lock().uploaded = None;
+        (state.uploaded, state.awaited) = (None, Vec::new());
         Ok(place.map(|place| Edit::Replace(place..place + 1, Some(remote))))
     }
 

@@ -181,9 +181,6 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
         let is_starting = matches!(probed, Ok(false));
         history.state.lock().has_probed = matches!(probed, Ok(true));
         join_all(losses).await;
-        if replica.state().leading {
-            super::inherited::report(node, history).await.ok();
-        }
         node.next_tick(if is_starting { INTERVAL / 20 } else { INTERVAL }).await;
     }
 }

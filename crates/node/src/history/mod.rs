@@ -10,7 +10,6 @@
 pub mod compaction;
 pub mod erasure;
 pub mod folder;
-pub mod inherited;
 pub mod lease;
 pub mod logs;
 mod loss;
@@ -30,7 +29,7 @@ use std::time::Duration;
 use convoy_core::Millis;
 use convoy_history::{Catalog, Kind, Segment};
 use convoy_replica::{GroupId, Replica};
-use convoy_service::{HistoryStatus, LostFile, WAITS_FOR_ROOM};
+use convoy_service::{HistoryStatus, LostFile, UPLOADS_WAIT, WAITS_FOR_ROOM};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -99,6 +98,8 @@ struct State {
     has_probed: bool,
     /// A segment whose upload has been checked, and that the catalog does not have as remote yet.
     uploaded: Option<Segment>,
+    /// The addresses of the holders for which it waits, since they do not find it.
+    awaited: Vec<String>,
     /// The version of the catalog for which the object store is known to hold nothing else.
     swept: Option<u64>,
     /// The latest version that calls for a sweep.
@@ -292,7 +293,7 @@ impl Histories {
     }
 
     /// The first thing that is wrong, since a failing disk makes every log say the same, and
-    /// whatever waits for room.
+    /// whatever waits for room or for another node.
     pub fn problem(&self) -> Vec<String> {
         let copies = self.copies.lock();
         let troubles = copies.values().flat_map(|it| it.state.lock().trouble.clone());
@@ -307,8 +308,16 @@ impl Histories {
             BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().cramped.clone()));
         let is_refused = self.log_refused.lock().is_some_and(|at| at.elapsed() < REFUSAL_AGE_MAX);
         cramped.extend(is_refused.then_some("a new copy of a log"));
+        let awaited =
+            BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().awaited.clone()));
+        let unfound = |address| {
+            format!(
+                "{UPLOADS_WAIT}: its uploads are not found by {address}; compare their history_store"
+            )
+        };
         trouble
             .into_iter()
+            .chain(awaited.into_iter().map(unfound))
             .chain(cramped.iter().map(|job| format!("{job} {WAITS_FOR_ROOM}")))
             .collect()
     }

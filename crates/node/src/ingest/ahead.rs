@@ -57,7 +57,6 @@ fn limit_ms(charter: &Charter, wall_ms: Millis) -> Millis {
 /// Returns the fixes that are surely not ahead by now.
 pub async fn screen(node: &Node, fixes: FixBatch) -> Result<(FixBatch, Withheld)> {
     let charter = node.known_charter()?;
-    node.hear_fixes(&charter, &fixes);
     let times_ms = || fixes.iter().map(|(_, fix)| fix.time_ms);
     // One of the two may be a wrong clock's.
     let clear_ms = limit_ms(&charter, node.wall_ms().min(node.guessed_wall_ms()) - TOLERANCE_MS);

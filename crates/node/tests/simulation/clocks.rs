@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::{Fix, FixBatch, Millis, Point, RouteInput, Verdict};
-use convoy_node::Node;
 use convoy_service::{ClusterStatus, Order, Service};
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep};
@@ -34,14 +33,10 @@ fn doubts_the_clocks(status: &ClusterStatus) -> bool {
 
 /// The verdict on a fix from a tracker whose clock has this error.
 async fn report(cluster: &Cluster, error_ms: Millis) -> Verdict {
-    report_to(cluster, &cluster.node(0).unwrap(), error_ms).await
-}
-
-async fn report_to(cluster: &Cluster, gateway: &Node, error_ms: Millis) -> Verdict {
     let time_ms = cluster.now_ms() + error_ms * Millis::from(CLOCK_SPEED);
     let mut batch = FixBatch::default();
     batch.push(b"truck", &Fix::new(time_ms, Point { lat_e7: 1, lon_e7: 1 })).unwrap();
-    gateway.ingest("", batch).await.verdicts[0]
+    cluster.node(0).unwrap().ingest("", batch).await.verdicts[0]
 }
 
 async fn keep_reporting(cluster: &Cluster, error_ms: Millis, count: usize) {
@@ -223,44 +218,16 @@ fn a_start_a_few_minutes_before_the_last_stop_waits_for_the_clocks() {
     });
 }
 
-/// The fourth node has been drained, so what it hears must be passed on.
+/// Its times keep rising, as those of a whole fleet would under clocks that are fast.
 #[test]
-fn a_fleet_that_reports_keeps_a_cluster_from_following_the_fast_clocks_of_its_start() {
-    run_all(0..8, async |seed| {
-        let cluster = Cluster::found(seed, 4).await;
-        let drain = Order::Drain { node: cluster.servers[3].address.clone() };
-        cluster.node(0).unwrap().order(drain).await.unwrap();
-        sleep(seconds(40.0)).await;
-        restart(&cluster, 0..4, [3_600_000, 3 * DAY_MS][seed as usize % 2]).await;
-        let gateway = cluster.node(seed as usize / 2).unwrap();
-        for _ in 0..60 {
-            assert_eq!(report_to(&cluster, &gateway, 0).await, Verdict::Retry);
-            sleep(seconds(2.0)).await;
-        }
-        assert!(gateway.health().ready && doubts_the_clocks(&gateway.status().await.unwrap()));
-        set_clocks(&cluster, 0..4, 0);
-        sleep(seconds(1.0)).await;
-        report_to(&cluster, &gateway, 0).await;
-        sleep(seconds(2.0)).await;
-        assert_eq!(report_to(&cluster, &gateway, 0).await, Verdict::Saved);
-        cluster.heal().await;
-    });
-}
-
-#[test]
-fn a_weekend_ends_at_the_first_fresh_position_or_soon_if_only_a_backlog_waits() {
-    run_all(0..4, async |seed| {
+fn a_slow_tracker_does_not_hold_up_a_cluster_after_a_weekend() {
+    run_all(0..2, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
         sleep(seconds(5.0)).await;
         restart(&cluster, 0..3, 3 * DAY_MS).await;
-        let (began, is_fresh) = (Instant::now(), seed % 2 == 0);
-        // The backlog's time stands still.
-        let error_ms =
-            || if is_fresh { 3 * DAY_MS } else { DAY_MS - began.elapsed().as_millis() as Millis };
-        let (wanted, time_max) =
-            if is_fresh { (Verdict::Saved, 4.0) } else { (Verdict::Late, 20.0) };
-        while report(&cluster, error_ms()).await != wanted {
-            assert!(began.elapsed() < seconds(time_max));
+        let began = Instant::now();
+        while report(&cluster, 3 * DAY_MS - 300_000).await != Verdict::Late {
+            assert!(began.elapsed() < seconds(5.0));
             sleep(seconds(0.2)).await;
         }
     });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use convoy_core::time::TIME_END_MS;
 use convoy_node::RemoteStore;
-use convoy_service::{ClusterStatus, Order, Service, ServiceError};
+use convoy_service::{ClusterStatus, FIRST_VERSION, Order, Service, ServiceError};
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
@@ -223,20 +223,20 @@ fn an_erasure_ends_without_a_lost_file_and_reaches_it_once_it_is_put_back() {
     });
 }
 
-/// The original runs on for half its period. With `is_stopped` it only waits, and the newest of its
-/// objects is lost by accident.
-async fn restore_later(is_stopped: bool) -> (Arc<Cluster>, ClusterStatus) {
-    let (cluster, clients, store) = found(1, 3).await;
+/// Restores a backup that is past its retention by the clocks, and gives the status at the backup.
+async fn restore_later(is_store_wrong: bool) -> (Arc<Cluster>, ClusterStatus) {
+    let (cluster, clients, _) = found(1, 3).await;
     cluster.node(0).unwrap().order(Order::Retain { seconds: 2_400 }).await.unwrap();
     sleep(seconds(500.0)).await;
     drop(clients);
     let images = back_up(&cluster, "then").await;
     let then = cluster.heal().await;
-    let objects: Vec<_> = store.list(None).try_collect().await.unwrap();
-    if is_stopped {
-        (0..3).for_each(|server| cluster.crash(server));
-        let newest = objects.iter().max_by_key(|object| object.last_modified).unwrap();
-        store.delete(&newest.location).await.unwrap();
+    if is_store_wrong {
+        let wrong = RemoteStore { objects: Arc::new(InMemory::new()), after_ms: 300_000 };
+        for server in 0..3 {
+            cluster.crash(server);
+            *cluster.servers[server].other_store.lock() = Some(wrong.clone());
+        }
     }
     sleep(seconds(300.0)).await;
     restart_from(&cluster, &images).await;
@@ -245,22 +245,24 @@ async fn restore_later(is_stopped: bool) -> (Arc<Cluster>, ClusterStatus) {
 }
 
 #[test]
-fn a_restore_does_not_miss_what_its_originals_retention_has_deleted() {
+fn a_restore_misses_what_its_originals_retention_has_deleted_until_the_clock_is_trusted() {
     run_all(0..1, async |_| {
         let (cluster, _) = restore_later(false).await;
-        let status = cluster.within(seconds(5.0), "it is whole", Cluster::is_whole).await;
-        assert!(status.lost_files().is_empty(), "{:?}", status.lost_files());
+        let node = cluster.node(0).unwrap();
+        assert!(!node.status().await.unwrap().lost_files().is_empty());
+        node.order(Order::TrustClock).await.unwrap();
+        cluster.until("they are struck off", |status| status.lost_files().is_empty()).await;
         assert!(!export(&cluster).await.unwrap().is_empty());
     });
 }
 
 #[test]
-fn an_object_that_is_lost_by_accident_makes_a_restore_delete_nothing_more() {
+fn a_restore_with_the_wrong_store_deletes_nothing_more() {
     run_all(0..1, async |_| {
         let (cluster, then) = restore_later(true).await;
         let status = cluster.node(0).unwrap().status().await.unwrap();
-        assert_eq!(status.lost_files().len(), 1);
         assert!(status.fixes_retained_from < then.fixes_retained_from + 75, "{then:?} {status:?}");
+        assert!(!status.lost_files().is_empty());
     });
 }
 
@@ -295,12 +297,40 @@ fn a_node_that_restarts_with_the_wrong_store_is_never_whole() {
 }
 
 #[test]
+fn an_upload_that_waits_for_a_node_with_the_wrong_store_is_a_warning() {
+    run_all(0..1, async |_| {
+        let (cluster, _clients, store) = found(0, 3).await;
+        let restart_with = async |server: usize, objects| {
+            *cluster.servers[server].other_store.lock() =
+                Some(RemoteStore { objects, after_ms: 300_000 });
+            cluster.stop(server).await;
+            cluster.start(server).await;
+        };
+        restart_with(0, store.clone()).await;
+        restart_with(1, store.clone()).await;
+        restart_with(2, Arc::new(InMemory::new())).await;
+        sleep(seconds(150.0)).await;
+        let status = cluster.node(0).unwrap().status().await.unwrap();
+        let named = format!("by {};", cluster.servers[2].address);
+        assert!(status.warnings().iter().any(|it| it.contains(&named)), "{:?}", status.problems);
+        assert_eq!(sum(&status, |it| it.remote_bytes), 0);
+        cluster.node(0).unwrap().order(Order::Backup { name: "meanwhile".into() }).await.unwrap();
+        restart_with(2, store.clone()).await;
+        sleep(seconds(30.0)).await;
+        assert!(sum(&cluster.heal().await, |it| it.remote_bytes) > 0);
+    });
+}
+
+#[test]
 fn a_store_is_turned_on_node_by_node() {
     run_all(0..1, async |_| {
         let (cluster, _clients, store) = found(0, 3).await;
         sleep(seconds(100.0)).await;
+        // As for `status --wait`, warnings do not count.
+        let is_whole = |it: &ClusterStatus| it.problems == it.warnings() && it.lag_slices <= 1;
         for server in 0..3 {
-            assert_eq!(sum(&cluster.heal().await, |it| it.remote_bytes), 0);
+            let status = cluster.until("it is whole", is_whole).await;
+            assert_eq!(sum(&status, |it| it.remote_bytes), 0);
             let remote = RemoteStore { objects: store.clone(), after_ms: 300_000 };
             *cluster.servers[server].other_store.lock() = Some(remote);
             cluster.stop(server).await;
@@ -360,5 +390,32 @@ fn a_leader_that_restarts_keeps_the_objects_that_an_export_holds() {
         assert_eq!(others(rows(slow).await.unwrap()), others(all));
         let is_erased = |status: &ClusterStatus| sum(status, |it| it.erasures_pending) == 0;
         cluster.within(seconds(300.0), "it is erased", is_erased).await;
+    });
+}
+
+#[test]
+fn a_lost_object_does_not_hold_up_an_upgrade_and_is_named_after_it() {
+    run_all(0..1, async |seed| {
+        let store = Arc::new(InMemory::new());
+        let remote = RemoteStore { objects: store.clone(), after_ms: 300_000 };
+        let cluster = Cluster::found_old(seed, 3, super::EAGER, Some(remote)).await;
+        let clients = super::Clients::start(&cluster, seed);
+        sleep(seconds(90.0)).await;
+        clients.stop().await;
+        sleep(seconds(150.0)).await;
+        let objects = store.list(None).try_collect::<Vec<_>>().await.unwrap();
+        let object = objects.iter().find(|it| it.location.as_ref().contains("/1/")).unwrap();
+        store.delete(&object.location).await.unwrap();
+        for server in 0..3 {
+            assert!(export(&cluster).await.is_err());
+            sleep(seconds(10.0)).await;
+            let status = cluster.within(seconds(5.0), "it is whole", Cluster::is_whole).await;
+            assert_eq!(status.charter.version(), FIRST_VERSION);
+            cluster.servers[server].is_old.store(false, std::sync::atomic::Ordering::Relaxed);
+            cluster.stop(server).await;
+            cluster.start(server).await;
+            sleep(seconds(10.0)).await;
+        }
+        cluster.until("it is named", |status| status.lost_files().len() == 1).await;
     });
 }

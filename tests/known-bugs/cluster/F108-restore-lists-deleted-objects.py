@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""After a restore, the export fails on objects that the original's retention has since deleted.
+
+They stay listed, as lost. The cluster has an object store, and runs on for 20 minutes after the backup. With --control it is restored at once.
+"""
+
+from cluster_kit import *
+from store_kit import Store
+
+store = Store(int(os.environ.get("PORT", 3800)) + 30)
+os.environ.update(store.env)
+flags = ["--shards", "3", "--history-store", "s3://fleet/c", "--history-local", "2min"]
+cluster = Cluster(3800, speed=40, flags=flags).boot(0, 1, 2)
+need(cluster.cli("admin", "retain", "40min")[0] == 0, "no retention")
+Load(cluster)
+time.sleep(68)
+need(store.data, "nothing is in the store")
+back_up(cluster, "nightly")
+time.sleep(0 if CONTROL else 30)
+cluster.stop(0, 1, 2)
+cluster.restore("nightly", [0, 1, 2])
+cluster.start(0, 1, 2)
+until(30, lambda: cluster.request(0, "GET", "/readyz")[0] == 200)
+time.sleep(10)
+need(cluster.get("/v1/groups"), "the cluster did not come back")
+answers = {path: cluster.request(0, "GET", path) for path in ("/v1/export", "/v1/search", "/v1/incidents")}
+failed = {path: (code, body[:120]) for path, (code, body) in answers.items() if code != 200}
+verdict(bool(failed), "after the restore, these fail: %s" % failed)
