@@ -11,6 +11,8 @@ State: fixed
 **Fix** (`ingest/leader.rs`, `ingest/newcomers.rs`). A shard counts the fixes that it holds. It refuses more while any one copy says that it is over its memory, *and* the shard is larger than its share of that copy's memory,
 at 300 bytes a vehicle and 24 a fix. The first condition keeps a wrong estimate from refusing what fits. The second keeps a node whose size never falls from stopping ingest for good, since fixes expire.
 
+That rule refused loads that fit, and [F212](F212-small-node-stops-ingest.md) changed both of its conditions.
+
 **Test.** `a_small_node_that_is_over_its_memory_is_sent_no_more_fixes_than_that_holds` in `node/tests/simulation/full.rs`. Its gauge never falls, and ingest comes back all the same.
 
 In the tester's script the small node now peaks at 445 MiB, where 512 are allowed. With 16 bytes a fix, which is about the mean, it reached 508: a fix costs more in its first minute, while the archive holds it too.

@@ -10,7 +10,7 @@ State: partly fixed
 holds before it answers is outside [the budget for clients](../client-budget.md).
 
 **Fix** (`service/src/admission/ration.rs`). Each gateway sums what each token has offered in about 10 s. The tokens that offer least, up to 1,000 fixes a second together, are *light*. Their fixes go to the leaders in a call
-of their own, from cluster version 2, and neither end refuses them for memory. A full disk still does. A cluster without tokens has no light ones.
+of their own, from cluster version 2, and neither end refuses them for memory. A full disk still does. A cluster without tokens has no light ones. The sums were first of guesses: see [F211](F211-light-token-judged-by-guess.md).
 
 **Test.** `a_light_token_is_served_while_memory_is_full_and_a_flood_is_not` in `node/tests/simulation/full.rs`.
 

@@ -19,8 +19,11 @@ const STATUSES: [&str; 5] = ["saved", "invalid", "conflict", "late", "retry"];
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 const DISK_RESERVE_INODES: u64 = 10_000;
 
-/// Peers are told these words, and know the pressure by them.
+/// Peers are told these words, and know the pressures by them.
 pub(crate) const MEMORY_IS_FULL: &str = "memory is at its limit";
+pub(crate) const MEMORY_IS_OVERRUN: &str = "memory is at its limit, and far past it";
+/// Half of what an operator leaves a node beyond its `memory`.
+const OVERRUN_BYTES: u64 = 128 << 20;
 
 /// A disk that is further behind is a problem, even if the others are no better.
 const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
@@ -145,7 +148,11 @@ impl Node {
 
     pub(crate) fn memory_pressure(&self) -> Option<&'static str> {
         let used = self.meters.readings.lock().gauges.memory_bytes;
-        (used > self.config.memory_bytes_max).then_some(MEMORY_IS_FULL)
+        match used.saturating_sub(self.config.memory_bytes_max) {
+            0 => None,
+            1..=OVERRUN_BYTES => Some(MEMORY_IS_FULL),
+            _ => Some(MEMORY_IS_OVERRUN),
+        }
     }
 
     /// Why this node should store no more fixes.

@@ -201,8 +201,7 @@ pub async fn admit(
     fixes: usize,
 ) -> convoy_service::Result<Ticket> {
     let gateway = gateway(node)?;
-    let is_light = gateway.admission.note_offer(source, fixes);
-    match node.memory_pressure().filter(|_| !is_light) {
+    match node.memory_pressure().filter(|_| !gateway.admission.spares(source, fixes)) {
         Some(cause) => Err(ServiceError::Overloaded(cause.into())),
         None => gateway.admission.admit(source, fixes).await,
     }
@@ -229,7 +228,11 @@ async fn deal(
     let (fixes, withheld) = super::ahead::screen(node, fixes).await?;
     let (came, left) = (Instant::now(), node.time_left(&fixes));
     ticket.take_turn(fixes.len(), left).await?;
-    let is_light = ticket.is_light() && node.known_charter()?.version() >= SECOND_VERSION;
+    let is_light = ticket.is_light();
+    if let Some(cause) = node.memory_pressure().filter(|_| !is_light) {
+        return Err(ServiceError::Overloaded(cause.into()));
+    }
+    let is_light = is_light && node.known_charter()?.version() >= SECOND_VERSION;
     let (parts, homes) = split(fixes, gateway.is_leaderless.len(), ticket);
     let due = (left.saturating_sub(came.elapsed()) >= URGENT).then(|| {
         let (length, now_ms) = (gateway.interval(node), node.guessed_wall_ms());

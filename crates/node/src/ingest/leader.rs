@@ -15,7 +15,7 @@ use crate::Node;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span, until_close};
 use crate::cluster::hosting::require_leading;
 use crate::codec::decode;
-use crate::health::MEMORY_IS_FULL;
+use crate::health::{MEMORY_IS_FULL, MEMORY_IS_OVERRUN};
 use crate::rpc::{Fault, Result, unavailable};
 use crate::shard::{Command, ShardCopy};
 
@@ -65,8 +65,8 @@ fn admit(node: &Node, copy: &ShardCopy, is_light: bool) -> Result<()> {
 }
 
 /// Why a shard should store no more fixes: some copy has no room, and those that do have room,
-/// and answer, are no majority. A single copy counts if this shard's own fixes have filled its
-/// memory, since that passes as they expire. For light tokens there is always memory.
+/// and answer, are no majority. A single copy counts if this shard's own fixes have taken it far
+/// past its memory, since that passes as they expire. For light tokens there is always memory.
 fn pressure(node: &Node, copy: &ShardCopy, is_light: bool) -> Option<String> {
     let (voters, mut known) = (copy.replica.state().voters, Vec::new());
     for (&id, address) in voters.iter() {
@@ -75,8 +75,8 @@ fn pressure(node: &Node, copy: &ShardCopy, is_light: bool) -> Option<String> {
             false => node.peers.pressure(id),
         };
         match said {
-            Some(Some(cause)) if cause == MEMORY_IS_FULL && is_light => known.push(None),
-            Some(Some(cause)) if cause == MEMORY_IS_FULL && node.overfills(copy, address) => {
+            Some(Some(cause)) if cause.starts_with(MEMORY_IS_FULL) && is_light => known.push(None),
+            Some(Some(cause)) if cause == MEMORY_IS_OVERRUN && node.overfills(copy, address) => {
                 return Some(cause);
             }
             said => known.extend(said),

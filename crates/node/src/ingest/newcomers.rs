@@ -25,10 +25,8 @@ use crate::shard::ShardCopy;
 
 /// What a node needs for a vehicle of one of its copies, at the peak of a slice.
 const BYTES_A_VEHICLE: u64 = 600;
-/// The part of that which does not depend on how often the vehicle reports, and what each fix adds
-/// while it is held.
-const BYTES_A_SILENT_VEHICLE: u64 = 300;
-const BYTES_A_FIX: u64 = 24;
+/// The fixes that this allows it. One that reports every 8 s has 17 held, under the default settings.
+const FIXES_A_VEHICLE: usize = 20;
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// Each fellow's last answer to [`AskRoom`]. That of one which is down holds until it returns.
@@ -80,16 +78,14 @@ impl Node {
         (vehicles >= self.room_a_shard()).then_some("it has as many vehicles as its memory holds")
     }
 
-    /// Whether a shard, with the fixes that it holds, is larger than its share of a holder's memory.
     pub(super) fn overfills(&self, copy: &ShardCopy, holder: &Address) -> bool {
-        let room = match *holder == self.config.address {
+        let room_at = |at: &Address| match *at == self.config.address {
             true => Some(self.room_a_shard()),
-            false => self.ingest.rooms.0.lock().get(holder).copied(),
+            false => self.ingest.rooms.0.lock().get(at).copied(),
         };
-        let progress = *copy.machine.progress.borrow();
-        let bytes =
-            progress.vehicles as u64 * BYTES_A_SILENT_VEHICLE + progress.fixes as u64 * BYTES_A_FIX;
-        room.is_some_and(|room| bytes / BYTES_A_VEHICLE >= room as u64)
+        let (fixes, voters) = (copy.machine.progress.borrow().fixes, copy.replica.state().voters);
+        let rooms = Vec::from_iter(voters.values().map(room_at));
+        room_at(holder).is_some_and(|room| overfill_alone(fixes, room, &rooms))
     }
 
     pub(crate) fn is_full(&self, copy: &ShardCopy) -> bool {
@@ -99,6 +95,13 @@ impl Node {
             |at| self.ingest.rooms.0.lock().get(at).is_some_and(|room| vehicles >= *room);
         self.fleet_problem(copy).is_some() || voters.values().any(lacks_room)
     }
+}
+
+/// Whether a shard's fixes are more than the largest fleet in `room` would hold, and most of its
+/// copies have more room. Otherwise those fill as soon, and refuse by themselves.
+fn overfill_alone(fixes: usize, room: usize, rooms: &[Option<usize>]) -> bool {
+    let roomier = rooms.iter().filter(|other| **other > Some(room));
+    fixes / FIXES_A_VEHICLE >= room && roomier.count() > rooms.len() / 2
 }
 
 /// The fixes of the shard's own vehicles, and which rows those are. A fix whose time rules it out
@@ -123,4 +126,16 @@ pub fn with_retries(verdicts: Vec<Verdict>, is_held: &[bool]) -> Vec<Verdict> {
     let mut verdicts = verdicts.into_iter();
     let verdict = |is_held: &bool| is_held.then(|| verdicts.next()).flatten();
     is_held.iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_copy_with_less_room_than_most_is_overfilled_alone() {
+        let shapes = [[10, 11, 11], [10, 10, 10], [10, 10, 99]];
+        let overfilled = shapes.map(|rooms| overfill_alone(1_000_000, 10, &rooms.map(Some)));
+        assert_eq!(overfilled, [true, false, false]);
+    }
 }

@@ -82,7 +82,7 @@ fn a_small_node_that_is_over_its_memory_is_sent_no_more_fixes_than_that_holds() 
         let (cluster, fleet) = (Cluster::found_with_a_small_node(seed, 2_400_000).await, 2_000);
         cluster.servers[2].memory_bytes.store(u64::MAX, Relaxed);
         sleep(seconds(3.0)).await;
-        let (mut saved, room) = (0, (2_400_000 - 300 * fleet) / 24);
+        let (mut saved, room) = (0, 2_400_000 / 30);
         for _ in 0..100 {
             let verdicts = report(&cluster, 0..fleet).await;
             saved += verdicts.iter().filter(|it| **it == Verdict::Saved).count();
@@ -91,6 +91,36 @@ fn a_small_node_that_is_over_its_memory_is_sent_no_more_fixes_than_that_holds() 
         assert!((room..room + 2 * fleet).contains(&saved), "{saved} fixes were taken");
         sleep(seconds(40.0)).await;
         assert_eq!(report(&cluster, 0..fleet).await, vec![Verdict::Saved; fleet]);
+    });
+}
+
+/// Sends the same fleet so many times, and none of its fixes expires meanwhile.
+async fn saves_all(cluster: &Cluster, fleet: usize, times: usize) {
+    for time in 0..times {
+        let verdicts = report(cluster, 0..fleet).await;
+        assert!(verdicts.iter().all(|it| *it == Verdict::Saved), "report {time} was refused");
+        sleep(seconds(0.05)).await;
+    }
+}
+
+/// It has room for 4,000 vehicles, and the shards are not quite of a size.
+#[test]
+fn a_fleet_that_fits_a_small_node_is_served_whatever_that_nodes_gauge_says() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found_with_a_small_node(seed, 2_400_000).await;
+        cluster.servers[2].memory_bytes.store(u64::MAX, Relaxed);
+        sleep(seconds(3.0)).await;
+        saves_all(&cluster, 3_600, 19).await;
+    });
+}
+
+#[test]
+fn one_node_that_is_well_within_its_headroom_stops_no_fixes() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found_with_a_small_node(seed, 2_400_000).await;
+        cluster.servers[2].memory_bytes.store(2_400_000 + (128 << 20), Relaxed);
+        sleep(seconds(3.0)).await;
+        saves_all(&cluster, 2_000, 50).await;
     });
 }
 

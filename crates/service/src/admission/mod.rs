@@ -80,10 +80,10 @@ impl Admission {
         Self(Arc::new(Mutex::new(State { window, waiting: BTreeMap::new() })))
     }
 
-    /// Notes an offer of about so many fixes, and says whether its token sends little enough to be
-    /// served while memory is full. It comes before [`Self::admit`].
-    pub fn note_offer(&self, source: Source<'_>, fixes: usize) -> bool {
-        self.0.lock().window.offer(source.token, fixes, Instant::now())
+    /// Whether a request of about so many fixes may go on to [`Self::admit`] while memory is full.
+    /// Only [`Ticket::is_light`] says whether its fixes may be saved.
+    pub fn spares(&self, source: Source<'_>, fixes: usize) -> bool {
+        self.0.lock().window.spares(source.token, fixes, Instant::now())
     }
 
     /// Waits until a request of about so many fixes may be read.
@@ -156,10 +156,11 @@ impl Admission {
 impl Ticket {
     /// Corrects the guess at the request's fixes, while it is being read.
     pub fn resize(&self, fixes: usize) {
-        self.admission.change(|state, now| state.window.resize(self.id, fixes, now));
+        self.admission.change(|state, _| state.window.resize(self.id, fixes));
     }
 
-    /// What [`Admission::note_offer`] said, now that the request's size is known.
+    /// Whether its token sends little enough to be served while memory is full. Ask once it has had
+    /// its turn, which counts its fixes.
     pub fn is_light(&self) -> bool {
         self.admission.0.lock().window.is_light(self.id, Instant::now())
     }

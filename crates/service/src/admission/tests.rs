@@ -265,3 +265,38 @@ async fn no_pace_widens_the_window_past_its_cap() {
     let _held = admission.admit(Source::default(), 1_000).await.unwrap();
     assert!(admission.admit(Source::default(), 1).await.is_err());
 }
+
+/// While memory is full, a token makes so many requests at once, each second. Gives how many of
+/// them were read, and how many were served.
+async fn offer_while_full(
+    admission: &Admission,
+    (requests, guess, fixes): (usize, usize, usize),
+    seconds: usize,
+) -> (usize, usize) {
+    let (source, mut read, mut served) = (Source { token: "a", host: 0 }, 0, 0);
+    for _ in 0..seconds {
+        let mut tickets = Vec::new();
+        for _ in (0..requests).filter(|_| admission.spares(source, guess)) {
+            tickets.push(admission.admit(source, guess).await.unwrap());
+        }
+        for ticket in tickets {
+            ticket.take_turn(fixes, FAR).await.unwrap();
+            (read, served) = (read + 1, served + usize::from(ticket.is_light()));
+        }
+        sleep(SECOND).await;
+    }
+    (read, served)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_is_light_by_the_fixes_that_it_sends_and_not_by_the_guess_at_them() {
+    let (trackers, wordy, flood) = ((20, 1_311, 1), (1, 20_000, 300), (20, 1_311, 5_000));
+    assert_eq!(offer_while_full(&admission(400_000), trackers, 30).await, (600, 600));
+    assert_eq!(offer_while_full(&admission(400_000), wordy, 30).await, (30, 30));
+
+    let admission = admission(400_000);
+    offer_while_full(&admission, flood, 1).await;
+    assert_eq!(offer_while_full(&admission, flood, 60).await, (60, 0));
+    offer_while_full(&admission, trackers, 90).await;
+    assert_eq!(offer_while_full(&admission, trackers, 30).await, (600, 600));
+}

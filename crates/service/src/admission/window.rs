@@ -43,6 +43,8 @@ enum Stage {
 
 struct Request {
     flow: Flow,
+    /// The fixes that it was thought to have when it came.
+    guess: usize,
     fixes: usize,
     stage: Stage,
 }
@@ -110,7 +112,7 @@ impl Window {
             (self.number_of(source.token), (source.host as usize % FLOWS + size_class) % FLOWS);
         let id = self.next_id;
         self.next_id += 1;
-        self.requests.insert(id, Request { flow, fixes, stage: Stage::Unread });
+        self.requests.insert(id, Request { flow, guess: fixes, fixes, stage: Stage::Unread });
         self.backlog.push(flow, Reverse(id));
         id
     }
@@ -122,11 +124,15 @@ impl Window {
         self.tokens[token]
     }
 
-    /// Notes that a token offers so many fixes, and says whether it is a light one.
-    pub fn offer(&mut self, token: &str, fixes: usize, now: Instant) -> bool {
+    /// Whether a request of about so many fixes is to be read although memory is full.
+    pub fn spares(&mut self, token: &str, guess: usize, now: Instant) -> bool {
         let number = self.number_of(token);
-        self.ration.note(number, 0, fixes, now);
-        self.covers(number, now)
+        let is_spared =
+            self.covers(number, now) || (!token.is_empty() && self.ration.take_sample(number, now));
+        if !is_spared {
+            self.ration.note_unread(number, guess, now);
+        }
+        is_spared
     }
 
     /// Whether a request's token is a light one.
@@ -140,16 +146,16 @@ impl Window {
     }
 
     /// Corrects the size of a request that is being read.
-    pub fn resize(&mut self, id: Id, fixes: usize, now: Instant) {
+    pub fn resize(&mut self, id: Id, fixes: usize) {
         let request = self.requests.get_mut(&id).expect("it has not left");
-        self.ration.note(request.flow.0, request.fixes, fixes, now);
         self.backlog.charge(request.flow, std::mem::replace(&mut request.fixes, fixes), fixes);
     }
 
     /// Queues a parsed request for the shards. The first of its fixes becomes late after `left`.
     pub fn ready(&mut self, id: Id, fixes: usize, left: Duration, now: Instant) {
-        self.resize(id, fixes, now);
+        self.resize(id, fixes);
         let request = self.requests.get_mut(&id).expect("it has not left");
+        self.ration.note_read(request.flow.0, request.guess, fixes, now);
         let deadline = now + left.min(HORIZON);
         request.stage = Stage::Ready(deadline);
         self.flight.push(request.flow, (deadline, id));
@@ -157,9 +163,11 @@ impl Window {
 
     /// Forgets a request. One that was in flight has had its answer from the shards.
     pub fn leave(&mut self, id: Id, now: Instant) {
-        let Request { flow, fixes, stage } = self.requests.remove(&id).expect("it leaves once");
+        let Request { flow, guess, fixes, stage } =
+            self.requests.remove(&id).expect("it leaves once");
         match stage {
             Stage::Unread => {
+                self.ration.note_unread(flow.0, guess, now);
                 // Whether senders have grown more patient is not worth trying while some are refused.
                 if now < self.short_until {
                     self.hang_up(now);
