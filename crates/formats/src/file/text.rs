@@ -178,6 +178,30 @@ fn parse_json(framing: Framing, text: &[u8], options: &ReadOptions, keys: &mut K
     json::parse(framing, &json::standard(text), (options, true), keys, usize::MAX)
 }
 
+/// Side by side, until a block has a late key to be watched. From that one on, in order.
+fn parse_json_blocks(
+    framing: Framing,
+    texts: &[Vec<u8>],
+    options: &ReadOptions,
+    keys: &mut Keys,
+) -> Vec<Rows> {
+    let mut all = Vec::new();
+    if !keys.late.is_watching() {
+        let alone = |text: &Vec<u8>| {
+            let mut keys = keys.clone();
+            (parse_json(framing, text, options, &mut keys), keys.late)
+        };
+        let parsed: Vec<_> = texts.par_iter().map(alone).collect();
+        for (rows, late) in parsed.into_iter().take_while(|(_, late)| !late.is_watching()) {
+            keys.late.extend(late);
+            all.push(rows);
+        }
+    }
+    let rest = &texts[all.len()..];
+    all.extend(rest.iter().map(|text| parse_json(framing, text, options, keys)));
+    all
+}
+
 fn xml(text: &[u8]) -> Option<Error> {
     let complaint = || Error::unreadable(format!("this is XML, such as GPX or KML; {FORMS}"));
     text.starts_with(b"<").then(complaint)
@@ -202,20 +226,22 @@ impl Table for TextFile {
             self.extend_opening();
         }
         let Self { syntax, options, keys, blocks, waiting, .. } = self;
-        let parse = |text: &Vec<u8>| match &*syntax {
-            Syntax::Csv(layout) => layout.parse(Rows::default(), text, options, usize::MAX),
-            Syntax::JsonLines => parse_json(Framing::Lines, text, options, &mut keys.clone()),
-            Syntax::JsonArray => parse_json(Framing::Elements, text, options, &mut keys.clone()),
+        let mut parse = || match &*syntax {
+            Syntax::Csv(layout) => waiting
+                .par_iter()
+                .map(|text| layout.parse(Rows::default(), text, options, usize::MAX))
+                .collect(),
+            Syntax::JsonLines => parse_json_blocks(Framing::Lines, waiting, options, keys),
+            Syntax::JsonArray => parse_json_blocks(Framing::Elements, waiting, options, keys),
         };
         // Reading ahead would hold these rows until more have come.
         if count == 1 || blocks.is_live {
-            let rows = waiting.par_iter().map(parse).collect();
+            let rows = parse();
             blocks.spare.append(waiting);
             blocks.spare.truncate(count);
             return Ok(rows);
         }
-        let (next, rows) =
-            rayon::join(|| blocks.take(count, syntax), || waiting.par_iter().map(parse).collect());
+        let (next, rows) = rayon::join(|| blocks.take(count, syntax), parse);
         blocks.spare.extend(std::mem::replace(waiting, next?));
         Ok(rows)
     }

@@ -101,6 +101,8 @@ struct Shape<'a> {
     plain: Option<PlainObjects>,
     /// Why no row with these keys can be read.
     fault: Option<Fault>,
+    /// The late keys whose values matter, with their places.
+    watched: Vec<(usize, String)>,
     good_rows: usize,
 }
 
@@ -267,13 +269,18 @@ impl<'a> Parser<'a> {
             let are_numbers = Vec::from_iter(self.object.values.iter().map(is_number));
             let fault =
                 mapping.ambiguity(&keys).or_else(|| self.keys.judge(&keys, &are_numbers, &mapping));
-            let plain =
-                PlainObjects::new(&keys, &mapping, self.options).filter(|_| fault.is_none());
-            self.shapes.insert(0, Shape { keys, are_numbers, mapping, plain, fault, good_rows: 0 });
+            let watched = match fault {
+                None => self.keys.watch(&keys, &are_numbers, &mapping, self.options),
+                Some(_) => Vec::new(),
+            };
+            let plain = PlainObjects::new(&keys, &mapping, self.options)
+                .filter(|_| fault.is_none() && watched.is_empty());
+            let shape = Shape { keys, are_numbers, mapping, plain, fault, watched, good_rows: 0 };
+            self.shapes.insert(0, shape);
             0
         });
         self.shapes[..=shape].rotate_right(1);
-        let (Shape { mapping, fault, good_rows, .. }, values) =
+        let (Shape { mapping, fault, watched, good_rows, .. }, values) =
             (&mut self.shapes[0], &self.object.values);
         if let Some(fault) = fault {
             return Err(fault.clone());
@@ -281,6 +288,12 @@ impl<'a> Parser<'a> {
         if self.options.vehicle.is_none() {
             let vehicle = mapping.column(Field::Vehicle);
             check_id(values[vehicle.ok_or_else(|| Cause::Missing(Field::Vehicle).at(text))?])?;
+        }
+        let is_taken = |at| mapping.column(Field::Vehicle) == Some(at);
+        if let Some((at, key)) = watched.iter().find(|(at, _)| is_taken(*at))
+            && self.keys.late.is_stand_in(key, &value_text(values[*at]))
+        {
+            return Err(Cause::OtherKey(Field::Vehicle).at(self.object.keys[*at].as_bytes()));
         }
         let texts =
             Field::ALL.map(|f| mapping.column(f).map_or("".into(), |at| value_text(values[at])));
@@ -290,7 +303,12 @@ impl<'a> Parser<'a> {
         }
         let refused = self.rows.refused.len();
         self.rows.add(&fields, self.options, mapping.speed_unit);
-        *good_rows += usize::from(self.rows.refused.len() == refused);
+        if self.rows.refused.len() == refused {
+            *good_rows += 1;
+            for (at, key) in watched.iter().filter(|(at, _)| !is_taken(*at)) {
+                self.keys.late.pass_over(key, &value_text(values[*at]));
+            }
+        }
         Ok(())
     }
 }

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use super::late::LateKeys;
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
 use crate::row::{Chosen, Field, Mapping, VAGUE, simplify};
@@ -45,6 +46,7 @@ pub(crate) struct Keys {
     pub chosen: Option<Chosen>,
     chosen_rows: usize,
     is_settled: bool,
+    pub late: LateKeys,
 }
 
 impl Keys {
@@ -63,6 +65,34 @@ impl Keys {
                 .is_barred()
                 .then(|| Cause::OtherKey(field).at(key.as_bytes()))
         })
+    }
+
+    /// The places and plain names of the late keys whose values matter in rows with these keys.
+    pub fn watch(
+        &mut self,
+        keys: &[impl AsRef<str>],
+        are_numbers: &[bool],
+        mapping: &Mapping,
+        options: &ReadOptions,
+    ) -> Vec<(usize, String)> {
+        let mut watched = Vec::new();
+        if !self.is_settled || options.vehicle.is_some() {
+            return watched;
+        }
+        for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
+            let (name, is_taken) =
+                (name(key, are_numbers[at]), mapping.column(Field::Vehicle) == Some(at));
+            let is_late =
+                Field::Vehicle.fit(key, options).is_some() && !self.uses[0].contains_key(&name);
+            // A row's number may equal another source's ID by chance.
+            if let (plain, false) = name
+                && is_late
+                && self.late.meet(&plain, is_taken)
+            {
+                watched.push((at, plain));
+            }
+        }
+        watched
     }
 
     /// Learns that so many rows with these keys were good.

@@ -4,6 +4,7 @@
 pub(crate) mod csv;
 pub(crate) mod json;
 pub(crate) mod keys;
+mod late;
 mod later_header;
 mod plain;
 mod plain_json;

@@ -89,6 +89,24 @@ fn the_vehicles_key_holds_through_a_file_in_which_one_row_has_it() {
 }
 
 #[test]
+fn a_key_that_comes_late_in_a_file_stands_in_for_no_other_and_costs_no_source() {
+    let rows = |ids: &str, count| {
+        format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n").repeat(count)
+    };
+    let (both, alone, other) = (r#""device_id":"b","imei":"i""#, r#""imei":"i""#, r#""imei":"j""#);
+    for (parts, expected, refused) in [
+        ([(both, 20_000), (alone, 30_000), (other, 5)], "abj", 30_000),
+        ([(both, 1), (alone, 20_000), (other, 5)], "abij", 0),
+        ([(alone, 20_000), (both, 5), (alone, 20_000)], "abi", 0),
+    ] {
+        let text = rows(r#""vehicle":"a""#, 12_000) + &parts.map(|(ids, n)| rows(ids, n)).concat();
+        let (read, tally) = read(text, &ReadOptions::default()).unwrap();
+        let ids = std::collections::BTreeSet::from_iter(read.iter().map(|(id, ..)| id.as_str()));
+        assert_eq!((&*String::from_iter(ids), tally.refused()), (expected, refused));
+    }
+}
+
+#[test]
 fn an_odd_row_costs_no_other() {
     let good = r#""device_id":"a","ts":1780315200"#;
     for bad in [r#""vehicle":null"#, r#""vehicle":{"make":"MAN"}"#, r#""time":null"#] {
