@@ -19,7 +19,9 @@ bad sector stop all later adoption and every erasure of that shard.
 `node/tests/simulation/compaction/lost.rs`. Their error is one of `open`, and the scripts' one of `pread`.
 
 The first script passed with this fix alone. Since [F88](F88-second-node-takes-only-copies.md) a second node takes no copy, so the script waits in vain for a move and cannot set its scene.
-With `--four` it grows the cluster to three copies instead, and passes with some 4,000 failed reads.
+With `--four` it passes, but that form is weaker: it tries no single error, and passed once in three runs on 0.4.0, which has the bug.
+[`F85-read-error-during-drain.py`](../../tests/known-bugs/cluster/fixed/F85-read-error-during-drain.py) replaces it. It forces the move with a drain, and counts a run in which no read failed as no scene.
+An independent tester (a model) checked it before it was moved onto the project's kit: it showed the bug on 0.4.0 in six runs of six, and passed in four of four after the fix.
 
 **Cost.** An only copy that can never be read again is a problem in status, and no longer `LOST`, until the operator deletes it.
 
