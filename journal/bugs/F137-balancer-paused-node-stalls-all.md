@@ -21,8 +21,6 @@ balancer was enough. Now, after 1 s with no answer at all, a scout with a sixtee
 The test is `first_requests_that_all_hang_leave_room_for_the_others`. A slow link can carry an eighth more for a moment, and the test of slow links passes unchanged.
 A batch that has reached the hung node is still sent again only after its 10 s, as in 0.4.0: behind one URL, a repeat of every slow request would double the load of a busy cluster.
 
-**The scouts' size.** At first there were four, of an eighth each. An independent tester (a model) showed with `scouts-time-out-a-slow-link.py` that at 30 to 35 kB/s they pushed a first batch
-of 8 or 9 s past its 10 s, so that it was sent again. Now that takes a batch of about 9 s; `scouts_do_not_time_out_a_first_batch_that_the_link_can_carry` is the test.
-Smaller scouts would not do: their time is mostly the round trip, which says little about a large request.
+The scouts were larger at first, which was [F238](F238-scouts-time-out-a-slow-link.md).
 
 **What was ruled out.** Freeing the room after a fixed time, or by answers from before the request began. Either floods a link that has become slow, which was F102.

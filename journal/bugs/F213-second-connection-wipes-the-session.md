@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The fix of [F71](F71-one-retry-stops-the-bridge.md)'s full window connected a second time with a clean start, and trusted that its client ID was its own. This broker gave it the session's ID, so it discarded the session and its queue.
 
-**Fix.** The second connection is gone, and the bridge is as it was before. It had a second flaw too: after an outage on a narrow link it competed with the backlog. In four runs of the tester's `bypass-starves-the-backlog.py`, a mean of 3,250 fixes ended as `late`, against 1,000 without it.
+**Fix.** The second connection is gone, and the bridge is as it was before. It had [a second flaw](F237-second-connection-starves-the-backlog.md) too.
 
 **Test.** `a_broker_that_assigns_client_ids_keeps_the_session_through_a_stall`, in `cli/tests/processes/bridge.rs`.
 

@@ -22,7 +22,7 @@ enum Temper {
     Sound,
     /// Answers `retry` for odd times and `late` for time 0.
     Picky,
-    /// Has no room for odd times, and answers 429 if it saves nothing.
+    /// Has no room for odd times, and answers 503 if it saves nothing.
     Full,
     Overloaded,
     Hung,
@@ -64,7 +64,7 @@ async fn answer(
         answer.refused.push(Refusal { index, status, reason: format!("it is {index} s over") });
     }
     if matches!(temper, Temper::Full) && answer.saved == 0 {
-        return (StatusCode::TOO_MANY_REQUESTS, [(header::RETRY_AFTER, "1")]).into_response();
+        return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")]).into_response();
     }
     answer.saved -= usize::from(matches!(temper, Temper::Sloppy));
     Json(answer).into_response()
@@ -137,24 +137,23 @@ async fn fixes_that_are_put_off_hold_up_no_later_batch() {
 }
 
 #[tokio::test]
-async fn a_batch_that_is_refused_whole_makes_way_while_others_are_saved() {
+async fn a_batch_that_is_refused_whole_makes_way() {
     let (client, _) = cluster(&[Temper::Full]).await;
     let sender = Sender::new(client, SendOptions { in_flight: 2, ..SendOptions::default() });
     let odd = || {
         let mut rows = 0..;
         fixes(2).split(2, |_| rows.next().unwrap()).swap_remove(1)
     };
-    sender.send(odd()).await.unwrap();
     let all = async {
-        // A fourth try comes after the three that put it off.
-        while sender.tally().retries < 4 {
-            sender.send(fixes(1)).await.unwrap();
-            sleep(Duration::from_millis(20)).await;
+        for _ in 0..5 {
+            sender.send(odd()).await.unwrap();
         }
-        sender.send(odd()).await.unwrap();
         sender.send(fixes(1)).await.unwrap();
+        while sender.tally().saved == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
     };
-    timeout(PATIENCE, all).await.expect("there is room beside two such batches");
+    timeout(PATIENCE, all).await.expect("the last is saved");
 }
 
 #[tokio::test]

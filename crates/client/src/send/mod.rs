@@ -240,7 +240,7 @@ impl Shared {
         // One that has its room was counted when it was sent.
         let is_offered = room.is_none();
         let mut turn = if is_offered { Some(self.in_flight.acquire().await) } else { None };
-        let (mut is_put_off, mut saved_before) = (false, 0);
+        let mut is_put_off = false;
         let (mut node, mut failures, mut pause) = (None, 0, PAUSE_MIN);
         while !fixes.is_empty() {
             // Before the link's queue, which is shared with new batches.
@@ -277,12 +277,11 @@ impl Shared {
                     let asked = error.retry_after().unwrap_or_default();
                     let wait =
                         (failures % self.nodes.count().min(3) == 0).then_some(pause.max(asked));
-                    // A request in which every fix is put off fails as a whole.
-                    let saved = self.tally.lock().saved;
-                    if failures == 1 {
-                        saved_before = saved;
-                    }
-                    (wait, failures >= 3 && error.status().is_some() && saved > saved_before)
+                    // That is the answer if every fix of a request is put off.
+                    (
+                        wait,
+                        wait.is_some() && error.status() == Some(StatusCode::SERVICE_UNAVAILABLE),
+                    )
                 }
                 Err(error) => return Err(error),
             };
@@ -319,15 +318,21 @@ impl Shared {
         };
         let asked = Instant::now();
         let answer = self.hedged(node, fixes, is_put_off).await;
+        // Such batches can be thousands, and would be refused as fast as a node can read them.
+        let rest = answer.as_ref().err().and_then(ClientError::retry_after).filter(|_| is_put_off);
         match answer.as_ref().map_err(ClientError::status) {
             Ok(_) => {
                 window.answered();
                 self.link.carried(fixes.len(), asked.elapsed());
             }
             Err(Some(StatusCode::SERVICE_UNAVAILABLE)) => {
-                self.link.carried(fixes.len(), asked.elapsed())
+                self.link.carried(fixes.len(), asked.elapsed());
+                // A slow refusal has waited for a leader, and needs no brake.
+                if rest.is_some_and(|rest| asked.elapsed() < rest) {
+                    window.refused(place, rest);
+                }
             }
-            Err(Some(StatusCode::TOO_MANY_REQUESTS)) => window.refused(place),
+            Err(Some(StatusCode::TOO_MANY_REQUESTS)) => window.refused(place, rest),
             Err(_) if asked.elapsed() >= ATTEMPT_TIMEOUT => self.link.timed_out(),
             Err(_) => {}
         }
