@@ -15,11 +15,14 @@ If the second lane is full, a live load counts the batch as unsent, and a plain 
 
 **Tests.** `fixes_that_are_put_off_hold_up_no_later_batch` and `a_batch_that_is_refused_whole_makes_way`, in `client/tests/sending.rs`, and `rests_bound_the_refusals_a_second_however_many_wait` in `window.rs`.
 
+On the real programs, one node with `--memory 768MiB` got `sim --preset peak --vehicles 2000000 --interval-s 20 --batch 2000` for 80 s, once with each build. Before, it saved 1.9 million fixes, and none for 40 s.
+Now it saved 5.39 million, of the 5.41 million that its 1.35 million vehicles had.
+
 **Cost.** A sender may hold twice the bytes and have twice the requests under way. After a spell of 503s, new fixes no longer wait for the backlog, which matters on a link with little to spare.
 In a full cluster, a fix that was put off for another reason queues behind the newcomers' fixes.
 
 **What we tried first.** Moving a batch that was refused whole only if other fixes were saved meanwhile. But newcomers come in runs: 256 such batches take every place, and then nothing is saved to tell.
-And with no brake on the second lane, the sender repeated 1.5 million fixes a second, and a small node ran out of memory for the known vehicles.
+And with no brake on the second lane, the sender repeated 1.5 million fixes a second, and a node of 256 MiB still stood for 10 s at a time, probably at its memory limit.
 
 **What was ruled out.** A fixed handful of places for repeats: each takes 2 s while a shard has no leader, so a passing `retry` would wait behind hundreds. Moving batches after a 429 or no answer: those are not
 about their fixes, and new fixes would compete with the backlog, as in [F237](F237-second-connection-starves-the-backlog.md).
