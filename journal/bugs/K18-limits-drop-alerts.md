@@ -45,5 +45,4 @@ which it was made, for the boards and webhooks that have passed that end. Dating
 cannot be looked up afterwards, so a short queue may be raised after a failover. For the same reason, a group that was last seen in a jam, and ends before the next look, is not.
 Nothing is raised this way before cluster version 2.
 
-**Tried and failed.** The late `group.ended` was first made from the group as it had stood, and sent as an ordinary event. The fault runner saw it come out of order, and it
-could also differ from the feed's event of that ID. It is now the feed's own event, and is marked as released. Raising without the wait made 239 false alerts in 20 minutes.
+**Tried and failed.** The first version had two regressions, [F210](F210-late-end-out-of-order.md) and [F216](F216-failover-raises-queues.md). Raising without the wait made 239 false alerts in 20 minutes.

@@ -22,7 +22,7 @@ use super::assessment::Bygone;
 use super::case::Case;
 use super::concerns::{self, Concerns};
 use super::round::{EVIDENCE_TIME_MAX, latest_window};
-use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX};
+use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX, Stock};
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::{Board, Dossier};
 use crate::incidents::history;
@@ -33,18 +33,19 @@ pub const HANDOVER_KEY: &str = "standing-unjudged";
 const VERDICTS_WAIT: Duration = Duration::from_millis(500);
 /// A group whose members' approach cannot be read for this long is raised without it.
 const APPROACH_WAIT_MS: Millis = 3_600_000;
-/// So many pending groups are handed over one by one.
+/// So many pending groups are handed over one by one, and so many undecided ones.
 const HANDED_OVER_MAX: usize = 2_000;
 
 #[derive(Serialize, Deserialize)]
 struct Handover {
-    /// It lies before any pending group that is not listed. A successor judges all that follow it,
+    /// It lies before any such group that is not listed. A successor judges all that follow it,
     /// with less evidence than those had that were judged while they stood.
     unread: Frontier,
     pending: Vec<Pending>,
+    undecided: BTreeSet<IncidentId>,
 }
 
-/// Every standing group that was born or has ended earlier is pending, or has had its verdict.
+/// Every standing group that was born or has ended earlier is pending or undecided, or has had its verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Frontier {
     born: Slice,
@@ -77,6 +78,8 @@ struct Inquest {
     /// What was known of the groups whose ends have yet to be read.
     departed: BTreeMap<IncidentId, Departed>,
     pending: VecDeque<Pending>,
+    /// The groups born before `unread` that still stood then, and had never been excused.
+    undecided: BTreeSet<IncidentId>,
 }
 
 pub struct Bygones {
@@ -92,23 +95,29 @@ impl Bygones {
             Some(left) => left.value,
             None => {
                 let born = service.published().await?;
-                Handover { unread: Frontier { born, ended: born + 1 }, pending: Vec::new() }
+                Handover {
+                    unread: Frontier { born, ended: born + 1 },
+                    pending: Vec::new(),
+                    undecided: BTreeSet::new(),
+                }
             }
         };
         let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover.unread);
         let (departed, pending) = (BTreeMap::new(), handover.pending.clone().into());
-        let inquest = Inquest { dispatch, concerns, approaches, unread, departed, pending };
+        let undecided = handover.undecided.clone();
+        let inquest =
+            Inquest { dispatch, concerns, approaches, unread, departed, pending, undecided };
         Ok(Self { idle: Some(inquest), busy: JoinSet::new(), handover })
     }
 
     /// The groups that have been found to be gatherings, as of a slice.
     pub async fn look(&mut self, slice: Slice) -> Vec<Case> {
         if let Some(mut inquest) = self.idle.take() {
-            let (departed, undecided_from) = inquest.concerns.lock().await.take_departed();
+            let Stock { departed, undecided } = inquest.concerns.lock().await.take_stock();
             inquest.departed.extend(departed);
             self.busy.spawn(async move {
                 let judged = async {
-                    inquest.read_ends(slice, undecided_from).await?;
+                    inquest.read_ends(slice, undecided).await?;
                     inquest.judge(slice).await
                 };
                 let failed = |error: &_| tracing::debug!(%error, "ended groups must wait");
@@ -120,13 +129,17 @@ impl Bygones {
             return Vec::new();
         };
         let (inquest, mut cases) = done.expect("it is never cancelled");
-        let unread =
+        let mut unread =
             inquest.pending.iter().skip(HANDED_OVER_MAX).fold(inquest.unread, |all, it| Frontier {
                 born: all.born.min(it.id.born),
                 ended: all.ended.min(it.ended),
             });
         let pending = inquest.pending.iter().take(HANDED_OVER_MAX).cloned().collect();
-        self.handover = Handover { unread, pending };
+        let undecided = inquest.undecided.iter().take(HANDED_OVER_MAX).cloned().collect();
+        if let Some(unlisted) = inquest.undecided.iter().nth(HANDED_OVER_MAX) {
+            unread.born = unread.born.min(unlisted.born);
+        }
+        self.handover = Handover { unread, pending, undecided };
         self.idle = Some(inquest);
         cases.iter_mut().flat_map(|it| &mut it.assessment.bygone).for_each(|it| it.found = slice);
         cases
@@ -140,9 +153,8 @@ impl Bygones {
 }
 
 impl Inquest {
-    /// Takes in the groups that have ended up to a slice. Of those that still stood then, none that
-    /// was born before `undecided_from` waits for anything.
-    async fn read_ends(&mut self, slice: Slice, undecided_from: Slice) -> Result<()> {
+    /// Takes in the groups that have ended up to a slice. `undecided` has some that still stood then.
+    async fn read_ends(&mut self, slice: Slice, undecided: Vec<(IncidentId, Debt)>) -> Result<()> {
         let (service, charter) = (&*self.dispatch.service, self.dispatch.service.charter()?);
         let handed_over = BTreeSet::from_iter(self.pending.iter().map(|it| it.id.clone()));
         while self.unread.ended <= slice {
@@ -171,7 +183,9 @@ impl Inquest {
                     let Departed { debt, is_visit } =
                         known.unwrap_or(Departed { debt: Debt::Unjudged, is_visit: true });
                     let (due, has_come, bystanders) = match debt {
-                        Debt::Unjudged if event.id.born >= self.unread.born => (slice, false, None),
+                        Debt::Unjudged if self.is_unjudged(&(&event.id).into()) => {
+                            (slice, false, None)
+                        }
                         Debt::Alone { held_until, bystanders } => {
                             (held_until.unwrap_or(slice), held_until.is_some(), Some(bystanders))
                         }
@@ -197,8 +211,17 @@ impl Inquest {
             self.unread.ended = page.through.min(slice) + 1;
         }
         self.departed.clear();
-        self.unread.born = self.unread.born.max(undecided_from.min(slice + 1));
+        let is_owed = |(id, debt): &(IncidentId, Debt)| {
+            matches!(debt, Debt::Alone { .. }) || self.is_unjudged(id)
+        };
+        self.undecided = undecided.into_iter().filter(is_owed).map(|(id, _)| id).collect();
+        self.unread.born = self.unread.born.max(slice + 1);
         Ok(())
+    }
+
+    /// Whether no coordinator has excused a group. A successor's own notes cannot tell.
+    fn is_unjudged(&self, id: &IncidentId) -> bool {
+        id.born >= self.unread.born || self.undecided.contains(id)
     }
 
     /// Judges those that are due. After a failure all are still pending, and others are first.

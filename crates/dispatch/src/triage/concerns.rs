@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
+use convoy_core::{Millis, Point, Settings, Vehicle};
 use convoy_service::{Service, Sighting};
 
 use super::approach::{Approaches, Meeting};
@@ -14,9 +14,9 @@ use super::assessment::Concern;
 use super::case::{Case, TripAlerts};
 use super::facts::{self, Course, Tracks};
 use super::places::Places;
-use super::standing::{self, AWAY_M, Debt, Departed, Patrol, Standings};
+use super::standing::{self, AWAY_M, Debt, Patrol, Standings, Stock};
 use crate::board::Board;
-use crate::board::incident::{IncidentId, IncidentKind};
+use crate::board::incident::IncidentKind;
 use crate::tags::Tags;
 
 /// A crowd that is slower than this is a jam.
@@ -61,9 +61,8 @@ impl Concerns {
         self.standings.note_patrol(patrol, tracks);
     }
 
-    /// See [`Standings::take_departed`].
-    pub fn take_departed(&mut self) -> (Vec<(IncidentId, Departed)>, Slice) {
-        self.standings.take_departed()
+    pub fn take_stock(&mut self) -> Stock {
+        self.standings.take_stock()
     }
 
     /// Raises a suspect that moves. Returns whether it may be a gathering instead. One that lacks

@@ -49,6 +49,13 @@ pub struct Departed {
     pub is_visit: bool,
 }
 
+pub struct Stock {
+    /// The groups that have ended since stock was last taken.
+    pub departed: Vec<(IncidentId, Departed)>,
+    /// Those that stand, and may yet be raised with no change around them.
+    pub undecided: Vec<(IncidentId, Debt)>,
+}
+
 /// What is known of one group.
 pub struct Standing {
     /// Where it is, or a part of it, to within [`AWAY_M`], and since when.
@@ -280,10 +287,10 @@ impl Standings {
         (due.into_iter().take(JUDGED_MAX).map(|(_, id, it)| (id, it)).collect(), patrol)
     }
 
-    /// The groups that have ended since the last call, and the first birth of those that are undecided.
-    pub fn take_departed(&mut self) -> (Vec<(IncidentId, Departed)>, Slice) {
-        let undecided = self.groups.iter().find(|(_, group)| group.is_undecided());
-        (std::mem::take(&mut self.departed), undecided.map_or(Slice::MAX, |(id, _)| id.born))
+    pub fn take_stock(&mut self) -> Stock {
+        let undecided = self.groups.iter().filter(|(_, group)| group.is_undecided());
+        let undecided = undecided.map(|(id, group)| (id.clone(), group.debt)).collect();
+        Stock { departed: std::mem::take(&mut self.departed), undecided }
     }
 
     pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {

@@ -472,3 +472,23 @@ async fn a_gathering_that_breaks_up_in_a_muted_zone_stays_muted() {
     board.settle(settings.close_of(now));
     assert!(board.get(&ids[0]).unwrap().muted);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_raise_a_queue_that_was_excused_while_an_older_group_waited() {
+    let (mut story, groups) = (Story::new(), Vec::from_iter((0..30).map(|it| format!("g{it}"))));
+    let (mut born, queue) = (Vec::new(), ("queue", 20));
+    for (road, name) in groups.iter().enumerate() {
+        story.drive(names(name, 0..5), road, arrives(0));
+        born.push(starts((name, 18), 5, spot(road, 0), None));
+    }
+    story.drive(names("queue", 0..5), 40, |s| arrives(20)(s) + 30 * (s - 260).max(0));
+    story.drive(names("tail", 0..4), 40, |s| arrives(20)(s) - 180 - 30 * (s - 260).max(0));
+    story.run(18, born).await;
+    story.run(20, vec![starts(queue, 5, spot(40, 0), None)]).await;
+    story.run(23, Vec::new()).await;
+    story.fail_over();
+    story.run(30, vec![ends(queue, 5, spot(40, 0)), ends(("g0", 18), 5, spot(0, 0))]).await;
+    story.run(60, Vec::new()).await;
+    let raised = story.unhandled().await;
+    assert!(raised.len() == 30 && !raised.contains(&"queue-00".into()), "{raised:?}");
+}
