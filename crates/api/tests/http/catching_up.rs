@@ -537,11 +537,25 @@ async fn replays_are_logged_once_and_an_export_when_the_log_is_back() {
 
 #[tokio::test]
 async fn a_convoy_that_strangers_make_a_moving_crowd_is_sent_again_once() {
+    for was_told_by_0_4_0 in [false, true] {
+        strangers_make_a_crowd(was_told_by_0_4_0).await;
+    }
+}
+
+async fn strangers_make_a_crowd(was_told_by_0_4_0: bool) {
     let node = open().await;
     let joined = Vec::from_iter((0..50).map(|it| format!("z{it:02}")));
     joined.iter().for_each(|vehicle| node.drive(vehicle, -9..30));
     let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
     node.step(vec![start(0, "a")]).await;
+    if was_told_by_0_4_0 {
+        pager.catch_up().await;
+        node.depose().await;
+        // The format, and the alarm of a convoy.
+        let key = format!("told/pager\t{FIRST}-a0");
+        node.fake.script.lock().records.get_mut(&key).unwrap().value = vec![1, 1].into();
+        node.elect();
+    }
     let joined = joined.into_iter().map(Into::into).collect();
     let grows = GroupChange::Changed { joined, left: Vec::new(), was: Kind::Convoy };
     node.step(vec![change(0, "a", Kind::Crowd, grows)]).await;

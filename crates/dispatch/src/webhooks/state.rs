@@ -196,6 +196,9 @@ impl<'a> State<'a> {
             let alarm = if parked.contains(&id) { Alarm::Resting(0) } else { Alarm::Calling };
             memory.told.insert(id, Told { alarm, members: Vec::new(), since: None });
         }
+        // Release 0.4.0 did not record when it told them, but that was no later than this.
+        let remembered = saved.value.remembered().slice;
+        memory.told.values_mut().for_each(|told| _ = told.since.get_or_insert(remembered));
         let (progress, saved_at) = (saved.value.clone(), Instant::now());
         Ok(Self { service, name, progress, memory, has_learnt, saved, saved_apart, saved_at })
     }
