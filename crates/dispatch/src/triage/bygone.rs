@@ -91,8 +91,12 @@ pub struct Bygones {
 impl Bygones {
     pub async fn load(dispatch: &Arc<Dispatch>, concerns: Arc<Mutex<Concerns>>) -> Result<Self> {
         let service = &*dispatch.service;
-        let handover = match store::get(service, HANDOVER_KEY).await? {
-            Some(left) => left.value,
+        let handover = match store::get::<Handover>(service, HANDOVER_KEY).await? {
+            Some(left) => {
+                let Handover { unread, undecided, .. } = &left.value;
+                concerns.lock().await.standings.inherit(unread.born, undecided.clone());
+                left.value
+            }
             None => {
                 let born = service.published().await?;
                 Handover {
@@ -113,7 +117,8 @@ impl Bygones {
     /// The groups that have been found to be gatherings, as of a slice.
     pub async fn look(&mut self, slice: Slice) -> Vec<Case> {
         if let Some(mut inquest) = self.idle.take() {
-            let Stock { departed, undecided } = inquest.concerns.lock().await.take_stock();
+            let Stock { departed, undecided } =
+                inquest.concerns.lock().await.standings.take_stock();
             inquest.departed.extend(departed);
             self.busy.spawn(async move {
                 let judged = async {

@@ -14,7 +14,7 @@ use super::assessment::Concern;
 use super::case::{Case, TripAlerts};
 use super::facts::{self, Course, Tracks};
 use super::places::Places;
-use super::standing::{self, AWAY_M, Debt, Patrol, Standings, Stock};
+use super::standing::{self, AWAY_M, Debt, Patrol, Standings};
 use crate::board::Board;
 use crate::board::incident::IncidentKind;
 use crate::tags::Tags;
@@ -34,7 +34,7 @@ const YARD_HOLD_MS: Millis = 900_000;
 
 pub struct Concerns {
     pub places: Places,
-    standings: Standings,
+    pub standings: Standings,
     approaches: Approaches,
     /// The settings in force.
     settings: Settings,
@@ -59,10 +59,6 @@ impl Concerns {
 
     pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {
         self.standings.note_patrol(patrol, tracks);
-    }
-
-    pub fn take_stock(&mut self) -> Stock {
-        self.standings.take_stock()
     }
 
     /// Raises a suspect that moves. Returns whether it may be a gathering instead. One that lacks

@@ -1,7 +1,7 @@
 //! Keeps track of the standing groups that are no alerts, and says which to judge next. It does no I/O.
 //!
 //! No verdict is final. A group in company is judged again every minute and whenever it changes, and
-//! any group when it has moved. So a successor needs none of this: it judges them all once more.
+//! any group when it has moved. So a successor needs little of this: it judges them all once more.
 //! One that ends before its verdict is left to [`super::bygone`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,6 +100,8 @@ pub struct Standings {
     /// The slice of the last look.
     reviewed: Option<Slice>,
     departed: Vec<(IncidentId, Departed)>,
+    /// Until the first look: a predecessor has excused the groups born before a slice, but for some.
+    inherited: Option<(Slice, BTreeSet<IncidentId>)>,
 }
 
 pub fn slices(settings: &Settings, span_ms: Millis) -> Slice {
@@ -214,6 +216,10 @@ impl Standings {
         self.groups.get_mut(id)
     }
 
+    pub fn inherit(&mut self, judged_before: Slice, undecided: BTreeSet<IncidentId>) {
+        self.inherited = Some((judged_before, undecided));
+    }
+
     /// Follows the board, and teaches `places`. Returns the groups to judge, and those to patrol.
     pub fn review<'a>(
         &mut self,
@@ -222,6 +228,7 @@ impl Standings {
     ) -> (Vec<(&'a IncidentId, &'a Incident)>, Patrol) {
         let (slice, settings) = (board.published, &board.settings_at(board.published));
         let (now_ms, began) = (settings.close_of(slice), *self.began.get_or_insert(slice));
+        let inherited = self.inherited.take();
         let has_missed = self.reviewed.replace(slice).is_some_and(|last| last + 1 < slice);
         let (mut earlier, mut due, mut patrol) = (std::mem::take(&mut self.groups), vec![], vec![]);
         for (id, incident) in board.iter().filter(|(_, it)| is_at_rest(board, it)) {
@@ -230,6 +237,13 @@ impl Standings {
                 let visit = is_visit.then_some(incident.place);
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
+            if inherited
+                .as_ref()
+                .is_some_and(|(before, but)| id.born < *before && !but.contains(id))
+            {
+                // Its company may have just left.
+                group.hold(settings, slice, settings.duration_ms);
+            }
             if group.due.is_none() && board.is_taken_over(incident) {
                 // It was an alert, so it has driven here, or this is no depot.
                 (group.place, group.since, group.has_come) = (incident.place, slice, true);
