@@ -223,7 +223,7 @@ fn an_erasure_ends_without_a_lost_file_and_reaches_it_once_it_is_put_back() {
     });
 }
 
-/// Restores a backup that is past its retention by the clocks, and gives the status at the backup.
+/// Restores a backup whose older part is past its retention by the clocks, and gives the status at the backup.
 async fn restore_later(is_store_wrong: bool) -> (Arc<Cluster>, ClusterStatus) {
     let (cluster, clients, _) = found(1, 3).await;
     cluster.node(0).unwrap().order(Order::Retain { seconds: 2_400 }).await.unwrap();
@@ -237,6 +237,8 @@ async fn restore_later(is_store_wrong: bool) -> (Arc<Cluster>, ClusterStatus) {
             cluster.crash(server);
             *cluster.servers[server].other_store.lock() = Some(wrong.clone());
         }
+        // Even the newest object is then past its period.
+        sleep(seconds(300.0)).await;
     }
     sleep(seconds(300.0)).await;
     restart_from(&cluster, &images).await;
