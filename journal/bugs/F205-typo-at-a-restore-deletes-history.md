@@ -14,6 +14,9 @@ In the wrong store all are missing.
 We weighed asking for proof of the right store first, such as a later object in the original's folder. But a bucket that is half copied, or a mirror that was set up late, has just that: the new objects without the old.
 The deletion cannot be taken back, whereas the old bug lists as lost what is really gone, and one order ends it.
 
+The script now finds every fix. While all nodes have the same wrong prefix they upload to it, as they were told. After the correction those files, 16 in our run, lie under the wrong prefix, and count as lost
+until they are copied over.
+
 **Test.** `a_restore_with_the_wrong_store_deletes_nothing_more`, in `simulation/compaction/lost.rs`.
 
 **Cost.** F108 is only partly fixed again.
