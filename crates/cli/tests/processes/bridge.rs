@@ -235,9 +235,11 @@ fn a_broker_that_assigns_client_ids_keeps_the_session_through_a_stall() {
     let _broker = start_broker_with(&site, "use_username_as_clientid true");
     let _bridge = start_named(&site, &nodes, "bridge.log", "--topic fleet/# --broker-user bridge");
     signal(nodes[0].pid, Signal::STOP);
-    publish_with(&site, "-t fleet/all -u tracker", &positions(0..100));
-    // Longer than a message may wait before the bridge takes it for stuck.
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    // For well over the time after which the bridge takes a message for stuck.
+    for step in 0..25 {
+        publish_with(&site, "-t fleet/all -u tracker", &positions(4 * step..4 * step + 4));
+        std::thread::sleep(std::time::Duration::from_millis(250));
+    }
     signal(nodes[0].pid, Signal::CONT);
     await_saved(&site, &nodes, 100);
 }
