@@ -397,9 +397,9 @@ impl<'a> Look<'a> {
     /// may share its fate. The model hears of it, so that one that recurs becomes usual.
     fn tell_of_halt(&mut self) {
         if !self.scene.rules.are_first() {
-            self.finish_trail();
-            // Away from its company's roads, it is no sign of a jam.
+            // Away from its company's roads, it is no sign of a jam, and is learned with the trip.
             if self.state.streak == 0 {
+                self.finish_trail();
                 self.vote_report(self.stretch(), Trouble::Standing);
             }
         }

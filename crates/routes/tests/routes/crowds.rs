@@ -192,3 +192,25 @@ fn three_or_four_trucks_do_not_excuse_each_others_detour_or_pace_without_an_aler
         }
     }
 }
+
+fn assert_each_is_reported(drive: &Drive, headway_s: f64) {
+    let alerts = alerts_of_a_file(4, drive, headway_s);
+    let is_reported = |truck| alerts.iter().any(|line| line.starts_with(&format!("x{truck} ")));
+    assert!((0..4).all(is_reported), "a truck raises nothing: {alerts:?}");
+}
+
+#[test]
+fn a_halted_truck_that_is_moved_a_little_excuses_nobody() {
+    let to_a_field = Drive::new().via(&[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]);
+    assert_each_is_reported(
+        &to_a_field.wait(330.0).at_speed(4.0, &[[6e3, -4.15e3]]).wait(1_380.0),
+        300.0,
+    );
+}
+
+#[test]
+#[should_panic(expected = "a truck raises nothing")]
+fn a_truck_that_has_stood_for_over_an_hour_excuses_nobody() {
+    let to_a_field = Drive::new().via(&[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]);
+    assert_each_is_reported(&to_a_field.wait(9_000.0), 2_400.0);
+}
