@@ -12,7 +12,7 @@ State: partly fixed
 
 **Test.** `a_halted_truck_that_is_moved_a_little_excuses_nobody` in `routes/tests/routes/crowds.rs`.
 
-**Cost.** We reran the manual's generated trucks, its buses and its shuttles at 30 s. One row moved: on Andorra's roads 0.06% are flagged where 0.05% were, and precision fell from 98.0 to 97.6%.
+**Cost.** We reran the manual's generated trucks, its buses and its shuttles. One row moved: on Andorra's roads 0.06% are flagged where 0.05% were, and precision fell from 98.0 to 97.6%.
 
 **What remains.** The hour, and a tracker that is switched off: both end the trip, which is what lets a new customer's yard become usual. No fix was tried. The expected failure is `a_truck_that_has_stood_for_over_an_hour_excuses_nobody`.
 A halt on the company's own road still ends with the first move, and a trip from an unfamiliar origin is still learned in pieces.
