@@ -29,9 +29,12 @@ pub struct Args {
     /// How many scenarios to run at once [default: two for every three cores]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
-    /// Also fail if alerts or ingest were slow, which a busy machine can cause
+    /// Also fail the scenarios of overload if they were slow
     #[arg(long)]
     timed: bool,
+    /// Fail no scenario for being slow, which a busy machine can cause
+    #[arg(long, conflicts_with = "timed")]
+    untimed: bool,
     /// The first of the loopback ports to use, three a scenario
     #[arg(long, default_value_t = 22_100)]
     port: u16,
@@ -41,6 +44,13 @@ pub struct Args {
     /// Keep every cluster's folder
     #[arg(long)]
     keep: bool,
+}
+
+impl Args {
+    /// A scenario of overload holds its nodes to a few cores, so any other work there makes it slow.
+    fn judges_time(&self, scenario: &Scenario) -> bool {
+        self.timed || (!self.untimed && scenario.shape.cores.is_empty())
+    }
 }
 
 /// Returns whether every scenario passed.
@@ -102,8 +112,7 @@ async fn report(
 ) -> Option<Failure> {
     let started = Instant::now();
     let outcome = Outcome::of(player).await.unwrap_or_else(|error| Outcome::wrecked(&error));
-    let is_timed = args.timed || scenario.shape.is_about_time;
-    let passed = outcome.is_clean || (outcome.is_right && !is_timed);
+    let passed = outcome.is_clean || (outcome.is_right && !args.judges_time(scenario));
     let mut text = format!(
         "{} (seed {}, {:.0?}) {}",
         scenario.name,
@@ -117,4 +126,19 @@ async fn report(
     }
     println!("{text}");
     (!passed).then(|| Failure { report: text, folder: folder.path().into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn only_the_scenarios_of_overload_may_be_slow() {
+        let given = Args::augment_args(clap::Command::new("run")).get_matches_from(["run"]);
+        let (args, all) = (Args::from_arg_matches(&given).unwrap(), scenarios::all());
+        let spared = all.iter().filter(|it| !args.judges_time(it)).map(|it| &it.name);
+        assert_eq!(Vec::from_iter(spared), ["burst", "overload", "swamped"]);
+    }
 }

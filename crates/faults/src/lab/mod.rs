@@ -89,8 +89,6 @@ pub struct Shape {
     pub memory_bytes_max: u64,
     /// The timed promises that hold under the scenario's faults.
     pub timed: &'static [Promise],
-    /// Its faults can cost only time, so it fails when it is slow, even without `--timed`.
-    pub is_about_time: bool,
 }
 
 pub struct Lab {

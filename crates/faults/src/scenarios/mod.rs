@@ -53,7 +53,6 @@ const PLAIN: Shape = Shape {
     is_large: false,
     memory_bytes_max: 1 << 30,
     timed: Promise::TIMED,
-    is_about_time: false,
 };
 /// With two machines down, nothing is promised about time.
 const UNTIMED: Shape = Shape { timed: &[], ..PLAIN };

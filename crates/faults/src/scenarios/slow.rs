@@ -14,7 +14,7 @@ use crate::lab::fault::{Fault, Role};
 use crate::lab::slowness::Slowness::{self, *};
 use crate::lab::{Lab, Shape};
 
-pub(super) const SHAPE: Shape = Shape { is_about_time: true, ..PROXIED };
+pub(super) const SHAPE: Shape = PROXIED;
 /// On a real clock, since a slice has many round trips and a fast clock would multiply only their
 /// number. The groups' duration is short so that there are events.
 const SITES: Shape =
