@@ -10,7 +10,7 @@ State: fixed
 Also, a request with only such fixes gets a 503, which rested the node for all other batches.
 
 **Fix.** `client/src/send/lane.rs`. Once the cluster has put off the rest of a batch, it moves to a second lane with its own window and bytes, and gives up its place. Its refusals no longer rest a node.
-A batch that is refused whole with 503 moves too, once three nodes, or all, have failed it. Prompt refusals narrow the second lane to 8 requests, and then leave a place empty for their `Retry-After`.
+A batch that is refused whole for that reason moves too, once three nodes, or all, have failed it. Prompt refusals narrow the second lane to 8 requests, and then leave a place empty for their `Retry-After`.
 If the second lane is full, a live load counts the batch as unsent, and a plain `send` keeps it where it is.
 
 **Tests.** `fixes_that_are_put_off_hold_up_no_later_batch` and `a_batch_that_is_refused_whole_makes_way`, in `client/tests/sending.rs`, and `rests_bound_the_refusals_a_second_however_many_wait` in `window.rs`.
@@ -18,7 +18,7 @@ If the second lane is full, a live load counts the batch as unsent, and a plain 
 On the real programs, one node with `--memory 768MiB` got `sim --preset peak --vehicles 2000000 --interval-s 20 --batch 2000` for 80 s, once with each build. Before, it saved 1.9 million fixes, and none for 40 s.
 Now it saved 5.39 million, of the 5.41 million that its 1.35 million vehicles had.
 
-**Cost.** A sender may hold twice the bytes and have twice the requests under way. After a spell of 503s, new fixes no longer wait for the backlog, which matters on a link with little to spare.
+**Cost.** A sender may hold twice the bytes and have twice the requests under way. At first an outage moved batches too, which was [F248](F248-new-fixes-starve-the-backlog.md).
 In a full cluster, a fix that was put off for another reason queues behind the newcomers' fixes.
 
 **What we tried first.** Moving a batch that was refused whole only if other fixes were saved meanwhile. But newcomers come in runs: 256 such batches take every place, and then nothing is saved to tell.

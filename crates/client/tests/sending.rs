@@ -24,6 +24,8 @@ enum Temper {
     Picky,
     /// Has no room for odd times, and answers 503 if it saves nothing.
     Full,
+    /// As `Full`, but for want of a majority in the shard of the odd times.
+    Leaderless,
     Overloaded,
     Hung,
     Locked,
@@ -51,20 +53,32 @@ async fn answer(
     let format = BodyFormat::from_content_type(headers[header::CONTENT_TYPE].to_str().unwrap());
     let parsed = body::parse(format.unwrap(), &body, &ReadOptions::default()).unwrap();
     let mut answer = IngestAnswer::default();
+    let cause = match temper {
+        Temper::Full => {
+            Some("unavailable: a slice is being closed, or the cluster can take no more vehicles")
+        }
+        Temper::Leaderless => Some("unavailable: the shard has no leader"),
+        _ => None,
+    };
     for (index, (_, fix)) in parsed.fixes.iter().enumerate() {
         let status = match (temper, fix.time_ms - FIRST_MS) {
             (Temper::Picky, 0) => RefusalStatus::Late,
-            (Temper::Picky | Temper::Full, time) if time % 2 == 1 => RefusalStatus::Retry,
+            (Temper::Picky | Temper::Full | Temper::Leaderless, time) if time % 2 == 1 => {
+                RefusalStatus::Retry
+            }
             (_, time) => {
                 saved.lock().push(time);
                 answer.saved += 1;
                 continue;
             }
         };
-        answer.refused.push(Refusal { index, status, reason: format!("it is {index} s over") });
+        let reason = cause.map_or(format!("it is {index} s over"), String::from);
+        answer.refused.push(Refusal { index, status, reason });
     }
-    if matches!(temper, Temper::Full) && answer.saved == 0 {
-        return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")]).into_response();
+    if let Some(cause) = cause.filter(|_| answer.saved == 0) {
+        let body = format!(r#"{{"error":"{cause}"}}"#);
+        return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")], body)
+            .into_response();
     }
     answer.saved -= usize::from(matches!(temper, Temper::Sloppy));
     Json(answer).into_response()
@@ -154,6 +168,22 @@ async fn a_batch_that_is_refused_whole_makes_way() {
         }
     };
     timeout(PATIENCE, all).await.expect("the last is saved");
+}
+
+#[tokio::test]
+async fn a_batch_that_waits_for_a_majority_keeps_its_place() {
+    let (client, saved) = cluster(&[Temper::Leaderless]).await;
+    let sender = Sender::new(client, SendOptions { in_flight: 1, ..SendOptions::default() });
+    // Half of it is saved, and the other half is then refused whole.
+    sender.offer(fixes(2), Instant::now()).unwrap();
+    sender.offer(fixes(1), Instant::now()).unwrap();
+    let retried = async {
+        while sender.tally().retries < 3 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, retried).await.expect("the first is sent again");
+    assert_eq!(saved.lock().len(), 1, "a newer batch went first");
 }
 
 #[tokio::test]

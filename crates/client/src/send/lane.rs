@@ -3,6 +3,9 @@
 //! The cluster may put some fixes off for a minute, such as those of vehicles that it has no room
 //! for, while it saves all others. Their batches move to a lane with limits of its own, so that
 //! they take nothing from new batches, and their refusals do not count as overload.
+//!
+//! A batch that waits for an outage to end stays where it is. New batches would fare no better, and
+//! afterwards they would take the link from the oldest fixes, which have the least time left.
 
 use std::sync::Arc;
 
@@ -15,6 +18,12 @@ use super::window::Window;
 pub const WAITING_BYTES_MAX: u32 = 512 << 20;
 /// About what a batch's task takes beside its fixes.
 const TASK_BYTES: usize = 4_096;
+
+/// Whether a node's reason for a retry lies in the fixes themselves. An outage has the same
+/// statuses, so only the words of the node's gateway tell the two apart.
+pub fn puts_off(reason: &str) -> bool {
+    reason.contains("the cluster can take no more vehicles")
+}
 
 pub struct Lane {
     pub bytes: Arc<Semaphore>,

@@ -25,7 +25,7 @@ use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::lane::{Lane, WAITING_BYTES_MAX, weight};
+use self::lane::{Lane, WAITING_BYTES_MAX, puts_off, weight};
 use self::link::{Link, Room};
 use self::nodes::Nodes;
 pub use self::tally::SendTally;
@@ -268,7 +268,7 @@ impl Shared {
                     if fixes.is_empty() {
                         break;
                     }
-                    (wait, rest.is_empty())
+                    (wait, rest.is_empty() && answer.refused.iter().any(|it| puts_off(&it.reason)))
                 }
                 Err(error) if error.is_retryable() => {
                     self.tally.lock().retry(sent.len(), error.to_string());
@@ -278,10 +278,7 @@ impl Shared {
                     let wait =
                         (failures % self.nodes.count().min(3) == 0).then_some(pause.max(asked));
                     // That is the answer if every fix of a request is put off.
-                    (
-                        wait,
-                        wait.is_some() && error.status() == Some(StatusCode::SERVICE_UNAVAILABLE),
-                    )
+                    (wait, wait.is_some() && puts_off(&error.to_string()))
                 }
                 Err(error) => return Err(error),
             };

@@ -1,0 +1,21 @@
+# F248: after an outage, new fixes starve a sender's backlog
+
+State: fixed
+
+**Found by** an independent tester (a model), who read the fixes to the clients: the script `new-fixes-starve-the-backlog.py`. It was never released.
+
+**How it showed.** `send --now` used three quarters of a slow link, and two nodes of three were down for 35 s. Of 90,000 fixes, 3,199 then ended as `late` and 490 as `unsent`. 0.4.0 saved them all.
+
+**Cause.** The fix of [F219](F219-retries-starve-other-fixes.md) set a batch aside after any 503 or `retry`, also if a shard merely had no majority. Newer batches took its place, and then shared the link with it while its time ran out.
+
+**Fix.** A batch is set aside only if the node's reason is that it can take no more vehicles or is closing a slice. For every other reason it keeps its place, as in 0.4.0. That holds for a 503 and for single fixes alike,
+since an outage of some shards gives the latter.
+
+**Test.** `a_batch_that_waits_for_a_majority_keeps_its_place`, in `client/tests/sending.rs`. The stand-in node of F219's two tests now gives a real node's reason; their checks are unchanged.
+
+**Cost.** While some shards have no majority, their fixes can fill `--in-flight` and hold up those of the others, as in 0.4.0.
+
+**A weak spot.** The statuses are the same in both cases, so `puts_off` in `client/src/send/lane.rs` goes by the words of `node/src/ingest/gateway.rs`, which 0.4.0 has too. No test ties the two together: if the words change, F219 is back.
+A code for the cause in the answer would be better.
+
+**What was ruled out.** Undoing only the move after a 503. A run of newcomers would again stop a sender for the known vehicles, and an outage of some shards would still move batches.
