@@ -9,7 +9,7 @@ State: partly fixed
 **Cause.** Two fixes of [F75](F75-json-row-changes-its-key.md). The first takes the rows with only an `id` for rows that have left out their `vehicle_id`, if they are the fewer. The second refused the other side too.
 
 **Fix.** The second is undone. The first now counts an `id` that is a number apart from one that is text, since a writer that leaves out an empty key does not change the type of another.
-The type is that of the first row with each set of keys, so the fast path is as it was.
+At first the type was that of the first row with each set of keys, which was [F250](F250-first-id-decides-its-type.md).
 
 **Test.** `a_source_that_numbers_its_rows_costs_no_other_its_ids`, in `formats/tests/formats/meaning.rs`.
 

@@ -9,7 +9,7 @@ use std::fmt;
 use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::keys::Keys;
+use super::keys::{IdType, Keys};
 use super::plain_json::PlainObjects;
 use super::{ROW_BYTES_MAX, split_line};
 use crate::ReadOptions;
@@ -95,8 +95,8 @@ pub(crate) fn check_id(raw: &RawValue) -> Result<(), Fault> {
 /// A set of keys, in order, and what they mean.
 struct Shape<'a> {
     keys: Vec<Cow<'a, str>>,
-    /// By key, in the first row that had these keys.
-    are_numbers: Vec<bool>,
+    /// By key. A row whose `id` has another type has another shape.
+    id_types: Vec<Option<IdType>>,
     mapping: Mapping,
     plain: Option<PlainObjects>,
     /// Why no row with these keys can be read.
@@ -104,6 +104,14 @@ struct Shape<'a> {
     /// The late keys whose values matter, with their places.
     watched: Vec<(usize, String)>,
     good_rows: usize,
+}
+
+impl Shape<'_> {
+    fn fits(&self, object: &Object) -> bool {
+        let mut types = self.id_types.iter().zip(&object.values);
+        self.keys == object.keys
+            && types.all(|(id, value)| id.is_none_or(|id| id == IdType::of(value.get().as_bytes())))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -187,8 +195,8 @@ impl<'a> Parser<'a> {
     /// Forgets all but the latest shapes, and tells `keys` of their rows.
     fn keep_shapes(&mut self, count: usize) {
         for shape in self.shapes.drain(count.min(self.shapes.len())..).rev() {
-            let Shape { keys, are_numbers, mapping, good_rows, .. } = shape;
-            self.keys.count(good_rows, &keys, &are_numbers, &mapping, self.options);
+            let Shape { keys, id_types, mapping, good_rows, .. } = shape;
+            self.keys.count(good_rows, &keys, &id_types, &mapping, self.options);
         }
     }
 
@@ -260,22 +268,25 @@ impl<'a> Parser<'a> {
             return Err(Cause::TooLong.at(text));
         }
         self.object.reparse(text)?;
-        let known = self.shapes.iter().position(|shape| shape.keys == self.object.keys);
+        let known = self.shapes.iter().position(|shape| shape.fits(&self.object));
         let shape = known.unwrap_or_else(|| {
             self.keep_shapes(Self::SHAPES_MAX - 1);
             let keys = self.object.keys.clone();
             let mapping = Mapping::new(&keys, self.options, self.with_received);
-            let is_number = |it: &&RawValue| it.get().starts_with(|c: char| c.is_ascii_digit());
-            let are_numbers = Vec::from_iter(self.object.values.iter().map(is_number));
+            let id_types: Vec<_> = self
+                .object
+                .members()
+                .map(|(key, value)| IdType::of_member(key, value.get().as_bytes()))
+                .collect();
             let fault =
-                mapping.ambiguity(&keys).or_else(|| self.keys.judge(&keys, &are_numbers, &mapping));
+                mapping.ambiguity(&keys).or_else(|| self.keys.judge(&keys, &id_types, &mapping));
             let watched = match fault {
-                None => self.keys.watch(&keys, &are_numbers, &mapping, self.options),
+                None => self.keys.watch(&keys, &id_types, &mapping, self.options),
                 Some(_) => Vec::new(),
             };
-            let plain = PlainObjects::new(&keys, &mapping, self.options)
+            let plain = PlainObjects::new(&keys, &id_types, &mapping, self.options)
                 .filter(|_| fault.is_none() && watched.is_empty());
-            let shape = Shape { keys, are_numbers, mapping, plain, fault, watched, good_rows: 0 };
+            let shape = Shape { keys, id_types, mapping, plain, fault, watched, good_rows: 0 };
             self.shapes.insert(0, shape);
             0
         });

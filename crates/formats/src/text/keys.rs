@@ -6,6 +6,7 @@
 //!
 //! One source may number its rows with `id`, and another name its vehicles with it. A writer keeps
 //! to one type, so an `id` that is a number counts as another key than one that is text.
+//! One that is null says nothing about either.
 
 use std::collections::BTreeMap;
 
@@ -16,13 +17,36 @@ use crate::row::{Chosen, Field, Mapping, VAGUE, simplify};
 
 const FIELDS: [Field; 2] = [Field::Vehicle, Field::Time];
 
-/// A key's plain name, and whether it is an `id` that holds a number.
-type Name = (String, bool);
+/// What an `id` holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum IdType {
+    Number,
+    Null,
+    Text,
+}
 
-fn name(key: &str, is_number: bool) -> Name {
-    let plain = simplify(key);
-    let may_number_rows = is_number && plain == "id";
-    (plain, may_number_rows)
+impl IdType {
+    /// `None` unless the key is an `id`.
+    pub fn of_member(key: &str, value: &[u8]) -> Option<Self> {
+        (simplify(key) == "id").then(|| Self::of(value))
+    }
+
+    /// Of the value with which this JSON begins.
+    #[inline]
+    pub fn of(json: &[u8]) -> Self {
+        match json.first() {
+            Some(b'0'..=b'9') => Self::Number,
+            Some(b'n') => Self::Null,
+            _ => Self::Text,
+        }
+    }
+}
+
+/// A key's plain name, and its type if it is an `id`.
+type Name = (String, Option<IdType>);
+
+fn name(key: &str, id_type: Option<IdType>) -> Name {
+    (simplify(key), id_type)
 }
 
 /// How many good rows were read from a key, and how many had a better one beside it.
@@ -54,14 +78,14 @@ impl Keys {
     pub fn judge(
         &mut self,
         keys: &[impl AsRef<str>],
-        are_numbers: &[bool],
+        id_types: &[Option<IdType>],
         mapping: &Mapping,
     ) -> Option<Fault> {
         self.chosen.get_or_insert_with(|| mapping.chosen(keys));
         FIELDS.into_iter().zip(&self.uses).filter(|_| self.is_settled).find_map(|(field, uses)| {
             let at = mapping.column(field)?;
             let key = keys[at].as_ref();
-            uses.get(&name(key, are_numbers[at]))?
+            uses.get(&name(key, id_types[at]))?
                 .is_barred()
                 .then(|| Cause::OtherKey(field).at(key.as_bytes()))
         })
@@ -71,7 +95,7 @@ impl Keys {
     pub fn watch(
         &mut self,
         keys: &[impl AsRef<str>],
-        are_numbers: &[bool],
+        id_types: &[Option<IdType>],
         mapping: &Mapping,
         options: &ReadOptions,
     ) -> Vec<(usize, String)> {
@@ -81,11 +105,11 @@ impl Keys {
         }
         for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
             let (name, is_taken) =
-                (name(key, are_numbers[at]), mapping.column(Field::Vehicle) == Some(at));
+                (name(key, id_types[at]), mapping.column(Field::Vehicle) == Some(at));
             let is_late =
                 Field::Vehicle.fit(key, options).is_some() && !self.uses[0].contains_key(&name);
             // A row's number may equal another source's ID by chance.
-            if let (plain, false) = name
+            if let (plain, None | Some(IdType::Text)) = name
                 && is_late
                 && self.late.meet(&plain, is_taken)
             {
@@ -100,7 +124,7 @@ impl Keys {
         &mut self,
         rows: usize,
         keys: &[impl AsRef<str>],
-        are_numbers: &[bool],
+        id_types: &[Option<IdType>],
         mapping: &Mapping,
         options: &ReadOptions,
     ) {
@@ -119,7 +143,7 @@ impl Keys {
             for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
                 if field.fit(key, options).is_some_and(is_in_doubt) {
                     let Uses { taken, passed_over } =
-                        uses.entry(name(key, are_numbers[at])).or_default();
+                        uses.entry(name(key, id_types[at])).or_default();
                     *(if mapping.column(field) == Some(at) { taken } else { passed_over }) += rows;
                 }
             }

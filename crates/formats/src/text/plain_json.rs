@@ -6,24 +6,32 @@
 use convoy_core::{Fix, Millis};
 
 use super::ROW_BYTES_MAX;
+use super::keys::IdType;
 use super::plain::{columns, take_until};
 use crate::ReadOptions;
 use crate::row::{Field, Mapping, decimal, heading_cdeg, time};
 
 pub(super) struct PlainObjects {
-    /// Each key with its quotes, and what its value is.
-    members: Vec<(Vec<u8>, Option<Field>)>,
+    /// Each key with its quotes, what its value is, and the type that it must have if it is an `id`.
+    members: Vec<(Vec<u8>, Option<Field>, Option<IdType>)>,
 }
 
 impl PlainObjects {
     /// `None` if no object with these keys can take the fast path.
-    pub fn new(keys: &[impl AsRef<str>], mapping: &Mapping, options: &ReadOptions) -> Option<Self> {
+    pub fn new(
+        keys: &[impl AsRef<str>],
+        id_types: &[Option<IdType>],
+        mapping: &Mapping,
+        options: &ReadOptions,
+    ) -> Option<Self> {
         let suits = options.vehicle.is_none()
             && mapping.required_found() == Field::REQUIRED.len()
             && mapping.column(Field::Date).is_none();
         let quoted = |key: &str| serde_json::to_vec(key).expect("text is JSON");
         let fields = columns(mapping, keys.len()).filter(|_| suits)?;
-        Some(Self { members: keys.iter().map(|key| quoted(key.as_ref())).zip(fields).collect() })
+        let members = keys.iter().zip(fields).zip(id_types);
+        let members = members.map(|((key, field), &id)| (quoted(key.as_ref()), field, id));
+        Some(Self { members: members.collect() })
     }
 
     /// Reads the first object: its vehicle, its unchecked fix, its received time, and the text after it.
@@ -36,9 +44,12 @@ impl PlainObjects {
     ) -> Option<(&'a [u8], Fix, Millis, &'a [u8])> {
         let (mut vehicle, mut fix, mut received_ms) = (&[][..], Fix::default(), None);
         let (mut text, mut before) = (whole, b'{');
-        for (key, field) in &self.members {
+        for (key, field, id_type) in &self.members {
             text = after_mark(text, std::mem::replace(&mut before, b','), is_space)?;
             text = after_mark(text.strip_prefix(&key[..])?, b':', is_space)?;
+            if id_type.is_some_and(|it| it != IdType::of(text)) {
+                return None;
+            }
             let text = &mut text;
             match field {
                 Some(Field::Vehicle) => {

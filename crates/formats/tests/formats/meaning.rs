@@ -139,6 +139,31 @@ fn a_source_that_numbers_its_rows_costs_no_other_its_ids() {
     assert_eq!(objects(&[&numbered, &numbered, &short]).0, ["b", "b"]);
 }
 
+#[test]
+fn each_row_has_its_own_type_of_id() {
+    let [named, numbered, short, null] =
+        [r#""id":"a""#, r#""id":7,"vehicle_id":"b""#, r#""id":8"#, r#""id":null,"vehicle_id":"b""#]
+            .map(|ids| format!(r#"{ids},"time":1780315200"#));
+    assert_eq!(objects(&[&null, &numbered, &numbered, &named]).0, ["b", "b", "b", "a"]);
+    assert_eq!(objects(&[&null, &numbered, &numbered, &short]).0, ["b", "b", "b"]);
+    assert_eq!(objects(&[&short, &named, &numbered, &numbered]).0, ["a", "b", "b"]);
+    assert_eq!(objects(&[&named, &short, &numbered, &numbered]).0, ["a", "b", "b"]);
+}
+
+/// A known issue: the first block bars a key that it has seen only beside a better one.
+#[test]
+#[should_panic(expected = "a source is refused")]
+fn an_odd_row_costs_no_later_source() {
+    let rows = |ids: &str, count| {
+        format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n").repeat(count)
+    };
+    let text = rows(r#""vehicle":"a","imei":"x""#, 1)
+        + &rows(r#""vehicle":"a""#, 12_000)
+        + &rows(r#""imei":"j""#, 30_000);
+    let (_, tally) = read(text, &ReadOptions::default()).unwrap();
+    assert_eq!(tally.refused(), 0, "a source is refused");
+}
+
 /// A known issue: the second source's rows look just like the first's with a key left out.
 #[test]
 #[should_panic(expected = "a source is refused")]
