@@ -24,6 +24,9 @@ pub async fn post(
     headers: HeaderMap,
     JsonBody(order): JsonBody<Order>,
 ) -> Result<Json<Order>, ApiError> {
+    if matches!(order, Order::Set { .. } | Order::Erase { .. }) {
+        api.service.learn_time().await?;
+    }
     if let Order::Erase { vehicle } = &order {
         vehicle_id(vehicle)?;
         // First, so that nothing is ever erased without a record.

@@ -99,7 +99,7 @@ impl Node {
                 sleep(HEARING_PAUSE).await;
             }
         };
-        let cause = "this node has not learnt the cluster's time yet";
+        let cause = "this node has not learnt the cluster's time yet; `convoy status` says why";
         timeout(HEARING_TIME_MAX, heard).await.map_err(|_| unavailable(cause))
     }
 }

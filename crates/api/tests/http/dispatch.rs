@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
 use convoy_core::{Ending, Event, GroupChange, GroupEvent, Kind};
+use convoy_service::ServiceError;
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -53,9 +54,24 @@ async fn a_node_that_has_only_its_own_clock_stores_no_time() {
         let mute = json!({"vehicles": ["a"], "duration_s": 60});
         json(node.request(Method::POST, "/v1/mutes").json(&mute), code).await;
         json(node.get("/v1/osmand?id=a&lat=1&lon=2"), code).await;
+        let set = json!({"set": {"values": {"group_size": 4}}});
+        json(node.request(Method::POST, "/v1/admin").json(&set), code).await;
+        add_webhook(&node, &receiver().await.0).await;
     }
+    node.fake.script.lock().lacks_the_time = true;
+    node.fake.script.lock().elapsed_ms = 86_400_000;
     assert_eq!(json(node.get("/v1/mutes"), 200).await["mutes"].as_array().unwrap().len(), 1);
     assert_eq!(node.fake.script.lock().saved.fixes.len(), 1);
+}
+
+#[tokio::test]
+async fn a_webhook_names_the_refusal_of_the_feed_as_its_problem() {
+    let node = Node::open().await;
+    add_webhook(&node, &receiver().await.0).await;
+    node.fake.script.lock().failure = Some(ServiceError::Rejected("a file is lost".into()));
+    node.fake.publish(vec![started(FIRST, "a", Kind::Convoy)]);
+    let is_named = |value: &[u8]| String::from_utf8_lossy(value).contains("a file is lost");
+    until(|| node.fake.script.lock().records.values().any(|it| is_named(&it.value))).await;
 }
 
 /// It sets only a least wait, which a slow machine cannot break. Unasked, the wait is 0.1 s.

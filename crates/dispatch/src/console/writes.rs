@@ -82,7 +82,10 @@ pub async fn heed(
         return Ok(next.run(request).await);
     }
     let service = &*dispatch.service;
-    service.learn_time().await?;
+    // A webhook stores no time, and a restored one must be stopped before its cluster runs.
+    if !request.uri().path().starts_with("/v1/webhooks/") {
+        service.learn_time().await?;
+    }
     let terms = terms(service, &request)?;
     let is_done = async || match &terms.receipt {
         Some(receipt) => store::get::<Millis>(service, &receipt.key).await.map(|it| it.is_some()),

@@ -104,8 +104,15 @@ pub struct Mutes {
 #[utoipa::path(get, path = "/v1/mutes", operation_id = "mutes", tag = "zones",
     responses((status = 200, description = "The first to end comes first", body = Mutes)))]
 pub async fn list(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Json<Mutes>, ApiError> {
-    let rules = dispatch.rules.current(&*dispatch.service).await?;
-    let now = stamp(dispatch.service.now_ms());
+    let service = &*dispatch.service;
+    let rules = dispatch.rules.current(service).await?;
+    let now = stamp(match service.learn_time().await {
+        Ok(()) => service.now_ms(),
+        // A cluster that follows no clock stands at its last close.
+        Err(error) => {
+            service.charter()?.settings.close_of(service.health().published.ok_or(error)?)
+        }
+    });
     let mut mutes: Vec<Mute> = rules.mutes.iter().filter(|it| it.until > now).cloned().collect();
     mutes.sort_by_key(|mute| mute.until);
     Ok(Json(Mutes { mutes }))

@@ -9,7 +9,7 @@ use super::facts::Course;
 
 /// A vehicle that was slower than this may have parked and switched its tracker off.
 const DRIVING_KMH_MIN: f64 = 15.0;
-const LEG_MS: Millis = 10_000;
+pub const LEG_MS: Millis = 10_000;
 const LEG_M_MIN: f64 = DRIVING_KMH_MIN * LEG_MS as f64 / 3_600.0;
 /// No truck brakes harder, in metres a second each second.
 const BRAKING_MAX: f64 = 5.0;
@@ -23,10 +23,6 @@ fn distance_m(from: &Fix, to: &Fix) -> f64 {
 
 pub fn are_apart(from: &Fix, to: &Fix) -> bool {
     distance_m(from, to) >= LEG_M_MIN
-}
-
-pub fn spans_a_leg(track: &[Fix]) -> bool {
-    matches!(track, [first, .., last] if last.time_ms - first.time_ms >= LEG_MS)
 }
 
 /// A tracker that has lost the satellites repeats its last place. That shows as a halt which no
@@ -61,8 +57,12 @@ fn drives(track: &[Fix]) -> bool {
     let was_under_way =
         Course::of(track, Millis::MAX).is_some_and(|it| it.speed_kmh() >= DRIVING_KMH_MIN);
     let has_set_off = are_apart(from, last_but_one) && are_apart(&track[0], last_but_one);
+    // One that has turned round is back where it was, but has been far from both ends of the leg.
+    let has_roamed = [from, last]
+        .iter()
+        .all(|end| track.iter().filter(|fix| distance_m(end, fix) >= 2.0 * LEG_M_MIN).count() >= 2);
     distance_m(from, last) * 3_600.0 / leg_ms as f64 >= DRIVING_KMH_MIN
-        && (was_under_way || has_set_off)
+        && (was_under_way || has_set_off || has_roamed)
 }
 
 #[cfg(test)]
@@ -99,6 +99,20 @@ mod tests {
             let east_m = |at| if at == f64::from(bad_s) { 80.0 } else { 0.0 };
             assert!(!drove(every_s, 100, east_m), "{every_s} {bad_s}");
         }
+    }
+
+    #[test]
+    fn a_vehicle_that_has_turned_round_drives() {
+        for every_s in [1, 2, 5, 10] {
+            assert!(drove(every_s, 100, |at| 14.0 * (at - 85.0).abs()), "{every_s}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "missed")]
+    fn a_slow_tracker_that_has_turned_round_drives() {
+        let east_m = |at: f64| [100.0, 12.0, 80.0, 215.0][(at as usize - 70) / 10];
+        assert!(drove(10, 100, east_m), "missed");
     }
 
     #[test]

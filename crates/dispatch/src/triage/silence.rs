@@ -9,7 +9,7 @@ use convoy_core::{Fix, Millis, Settings, Slice, Vehicle};
 
 use super::assessment::{Assessment, Silence, SilenceEnd};
 use super::facts::{self, Tracks};
-use super::last_leg::{self, spans_a_leg, was_driving};
+use super::last_leg::{self, LEG_MS, was_driving};
 use crate::board::incident::{IncidentId, Subject};
 
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
@@ -40,7 +40,7 @@ impl Watch {
     /// Whether it has reported enough since an instant to tell if it drives. A lone fix that gets
     /// past a jammer would otherwise end one silence, and begin no other.
     fn is_back_since(&self, time_ms: Millis) -> bool {
-        self.last_ms() > Some(time_ms) && (spans_a_leg(&self.fixes) || was_driving(&self.fixes))
+        self.last_ms() > Some(time_ms) && (spans(&self.fixes, LEG_MS) || was_driving(&self.fixes))
     }
 
     /// Takes all its fixes of a span that begins at `from_ms` and is complete up to `read_ms`.
@@ -48,7 +48,7 @@ impl Watch {
         let before_ms = self.last_ms();
         if from_ms <= self.read_ms {
             self.read_ms = self.read_ms.max(read_ms);
-        } else if spans_a_leg(fixes) {
+        } else if spans(fixes, KEPT_MS) {
             // They give the speed by themselves, so what was missed before them does not matter.
             (self.fixes, self.read_ms) = (Vec::new(), read_ms);
         }
@@ -88,6 +88,10 @@ pub struct Lookout {
     unjudged_ms: Millis,
     /// Until when vehicles get to report again, after a break in which no slice was looked at.
     grace_ms: Option<Millis>,
+}
+
+fn spans(fixes: &[Fix], span_ms: Millis) -> bool {
+    matches!(fixes, [first, .., last] if last.time_ms - first.time_ms >= span_ms)
 }
 
 /// Fixes that are further apart than this had a silence between them, and give no speed.
@@ -332,6 +336,17 @@ mod tests {
         let mut watch = Watch { fixes: Vec::new(), read_ms: 0, is_judged: false, is_held: false };
         watch.take(&Settings::default(), &fixes, 0, Millis::MAX);
         watch
+    }
+
+    #[test]
+    fn a_successor_reads_back_until_it_has_all_that_a_verdict_needs() {
+        for (span_s, is_behind) in [(10, true), (30, false)] {
+            let mut watch = watch([], |_| 0.0);
+            watch.read_ms = 0;
+            let fixes = [100, 100 + span_s].map(|it| Fix::new(it * 1_000, Point::default()));
+            watch.take(&Settings::default(), &fixes, 100_000, 200_000);
+            assert_eq!(watch.read_ms < 200_000, is_behind);
+        }
     }
 
     #[test]

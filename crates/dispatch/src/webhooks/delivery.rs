@@ -92,7 +92,11 @@ fn note_taken(state: &mut State, receipt: Receipt) {
     }
 }
 
-async fn note_failure(state: &mut State<'_>, cause: String, releasing: Vec<Cursor>) -> Result<()> {
+pub(super) async fn note_failure(
+    state: &mut State<'_>,
+    cause: String,
+    releasing: Vec<Cursor>,
+) -> Result<()> {
     if state.progress.problem.as_ref() == Some(&cause) && state.progress.releasing == releasing {
         return Ok(());
     }

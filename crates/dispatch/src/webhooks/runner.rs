@@ -107,7 +107,12 @@ impl<'a> Runner<'a> {
             (&*self.dispatch.service, [endpoints::PREFIX, self.state.name].concat());
         loop {
             let after = self.state.progress.after.through();
-            let page = service.feed(Some(after), FEED_WAIT).await?;
+            let page = service.feed(Some(after), FEED_WAIT).await;
+            // The feed stops at a lost file, and its refusal names the cursor that gets past it.
+            if let Err(ServiceError::Rejected(cause)) = &page {
+                super::delivery::note_failure(&mut self.state, cause.clone(), Vec::new()).await?;
+            }
+            let page = page?;
             if page.through <= after {
                 continue;
             }
