@@ -54,16 +54,20 @@ pub async fn places<'a>(
     let latest = |vehicle| Some(tracks.get(vehicle)?.last()?.point);
     let points = |set: &'a [Vehicle]| set.iter().filter_map(latest).collect();
     let place = |set: &'a Vec<Vehicle>| {
-        if set.len() > WITNESSES { middle_of_most(points(set)) } else { medoid(points(set)) }
+        if set.len() > WITNESSES {
+            middle_of_most(points(set), set.len())
+        } else {
+            medoid(points(set))
+        }
     };
     sets.iter().map(place).collect()
 }
 
-/// The medoid, if most of the points are near it.
-pub fn middle_of_most(points: Vec<Point>) -> Option<Point> {
+/// The medoid, if most of so many members are near it. One that has no point is near nothing.
+pub fn middle_of_most(points: Vec<Point>, members: usize) -> Option<Point> {
     let middle = medoid(points.clone())?;
     let near = points.iter().filter(|it| it.distance_m(middle) <= AWAY_M).count();
-    (2 * near > points.len()).then_some(middle)
+    (2 * near > members).then_some(middle)
 }
 
 fn medoid(points: Vec<Point>) -> Option<Point> {

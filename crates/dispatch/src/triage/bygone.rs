@@ -22,7 +22,7 @@ use super::assessment::Bygone;
 use super::case::Case;
 use super::concerns::{self, Concerns};
 use super::round::{EVIDENCE_TIME_MAX, latest_window};
-use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX, Stock};
+use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX, Stock, Waits};
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::{Board, Dossier};
 use crate::incidents::history;
@@ -33,7 +33,7 @@ pub const HANDOVER_KEY: &str = "standing-unjudged";
 const VERDICTS_WAIT: Duration = Duration::from_millis(500);
 /// A group whose members' approach cannot be read for this long is raised without it.
 const APPROACH_WAIT_MS: Millis = 3_600_000;
-/// So many pending groups are handed over one by one, and so many undecided ones.
+/// So many pending groups are handed over one by one, so many undecided ones, and so many waits.
 const HANDED_OVER_MAX: usize = 2_000;
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +43,7 @@ struct Handover {
     unread: Frontier,
     pending: Vec<Pending>,
     undecided: BTreeSet<IncidentId>,
+    waits: Waits,
 }
 
 /// Every standing group that was born or has ended earlier is pending or undecided, or has had its verdict.
@@ -80,6 +81,8 @@ struct Inquest {
     pending: VecDeque<Pending>,
     /// The groups born before `unread` that still stood then, and had never been excused.
     undecided: BTreeSet<IncidentId>,
+    /// Those that had been excused, and whose company had left.
+    waits: Waits,
 }
 
 pub struct Bygones {
@@ -93,8 +96,12 @@ impl Bygones {
         let service = &*dispatch.service;
         let handover = match store::get::<Handover>(service, HANDOVER_KEY).await? {
             Some(left) => {
-                let Handover { unread, undecided, .. } = &left.value;
-                concerns.lock().await.standings.inherit(unread.born, undecided.clone());
+                let Handover { unread, undecided, waits, .. } = &left.value;
+                concerns.lock().await.standings.inherit(
+                    unread.born,
+                    undecided.clone(),
+                    waits.clone(),
+                );
                 left.value
             }
             None => {
@@ -103,26 +110,27 @@ impl Bygones {
                     unread: Frontier { born, ended: born + 1 },
                     pending: Vec::new(),
                     undecided: BTreeSet::new(),
+                    waits: Waits::new(),
                 }
             }
         };
         let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover.unread);
         let (departed, pending) = (BTreeMap::new(), handover.pending.clone().into());
-        let undecided = handover.undecided.clone();
+        let (undecided, waits) = (handover.undecided.clone(), handover.waits.clone());
         let inquest =
-            Inquest { dispatch, concerns, approaches, unread, departed, pending, undecided };
+            Inquest { dispatch, concerns, approaches, unread, departed, pending, undecided, waits };
         Ok(Self { idle: Some(inquest), busy: JoinSet::new(), handover })
     }
 
     /// The groups that have been found to be gatherings, as of a slice.
     pub async fn look(&mut self, slice: Slice) -> Vec<Case> {
         if let Some(mut inquest) = self.idle.take() {
-            let Stock { departed, undecided } =
+            let Stock { departed, undecided, waits } =
                 inquest.concerns.lock().await.standings.take_stock();
             inquest.departed.extend(departed);
             self.busy.spawn(async move {
                 let judged = async {
-                    inquest.read_ends(slice, undecided).await?;
+                    inquest.read_ends(slice, undecided, waits).await?;
                     inquest.judge(slice).await
                 };
                 let failed = |error: &_| tracing::debug!(%error, "ended groups must wait");
@@ -144,7 +152,9 @@ impl Bygones {
         if let Some(unlisted) = inquest.undecided.iter().nth(HANDED_OVER_MAX) {
             unread.born = unread.born.min(unlisted.born);
         }
-        self.handover = Handover { unread, pending, undecided };
+        let waits = inquest.waits.iter().take(HANDED_OVER_MAX);
+        let waits = waits.map(|(id, clear_from)| (id.clone(), *clear_from)).collect();
+        self.handover = Handover { unread, pending, undecided, waits };
         self.idle = Some(inquest);
         cases.iter_mut().flat_map(|it| &mut it.assessment.bygone).for_each(|it| it.found = slice);
         cases
@@ -157,9 +167,19 @@ impl Bygones {
     }
 }
 
+/// The last slice in which the members of a group that has ended were together.
+fn last_together(settings: &Settings, ended: Slice) -> Slice {
+    ended - 1 - Slice::from(settings.linger_slices)
+}
+
 impl Inquest {
     /// Takes in the groups that have ended up to a slice. `undecided` has some that still stood then.
-    async fn read_ends(&mut self, slice: Slice, undecided: Vec<(IncidentId, Debt)>) -> Result<()> {
+    async fn read_ends(
+        &mut self,
+        slice: Slice,
+        undecided: Vec<(IncidentId, Debt)>,
+        mut waits: Waits,
+    ) -> Result<()> {
         let (service, charter) = (&*self.dispatch.service, self.dispatch.service.charter()?);
         let handed_over = BTreeSet::from_iter(self.pending.iter().map(|it| it.id.clone()));
         while self.unread.ended <= slice {
@@ -187,8 +207,11 @@ impl Inquest {
                     let known = self.departed.remove(&(&event.id).into());
                     let Departed { debt, is_visit } =
                         known.unwrap_or(Departed { debt: Debt::Unjudged, is_visit: true });
+                    let last = last_together(&charter.at(events.slice).settings, events.slice);
+                    let has_served =
+                        self.waits.get(&(&event.id).into()).is_some_and(|it| *it <= last);
                     let (due, has_come, bystanders) = match debt {
-                        Debt::Unjudged if self.is_unjudged(&(&event.id).into()) => {
+                        Debt::Unjudged if has_served || self.is_unjudged(&(&event.id).into()) => {
                             (slice, false, None)
                         }
                         Debt::Alone { held_until, bystanders } => {
@@ -220,6 +243,8 @@ impl Inquest {
             matches!(debt, Debt::Alone { .. }) || self.is_unjudged(id)
         };
         self.undecided = undecided.into_iter().filter(is_owed).map(|(id, _)| id).collect();
+        waits.retain(|id, _| !self.undecided.contains(id));
+        self.waits = waits;
         self.unread.born = self.unread.born.max(slice + 1);
         Ok(())
     }
@@ -343,7 +368,7 @@ impl Inquest {
         {
             return Ok(Some(group));
         }
-        let last = ended - 1 - Slice::from(settings.linger_slices);
+        let last = last_together(settings, ended);
         let first = last - standing::slices(settings, settings.duration_ms);
         if first < id.born || alone_in(first).await?.is_none() {
             return Ok(None);

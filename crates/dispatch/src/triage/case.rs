@@ -208,7 +208,8 @@ impl Case {
         latest.first()?;
         let stood = self.assessment.motion.is_none_or(|it| it.heading_deg.is_none());
         // One that has just broken up is judged where it stood.
-        locate::middle_of_most(latest).or(stood.then_some(self.assessment.place))
+        locate::middle_of_most(latest, self.sample().len())
+            .or(stood.then_some(self.assessment.place))
     }
 
     /// Whether it has left a place. The middle of a long row is far from its ends, so a group is

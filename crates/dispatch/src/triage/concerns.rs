@@ -17,6 +17,7 @@ use super::places::Places;
 use super::standing::{self, AWAY_M, Debt, Patrol, Standings};
 use crate::board::Board;
 use crate::board::incident::IncidentKind;
+use crate::locate;
 use crate::tags::Tags;
 
 /// A crowd that is slower than this is a jam.
@@ -238,9 +239,10 @@ pub fn follow(case: &mut Case, tracks: &Tracks) {
     let has_left = || assessment.raised_at.is_some_and(|place| case.has_left(place, tracks));
     // Its speed is that of the slice, and its members may have driven off or parted since.
     let crawls_together = || {
-        let near = case.latest_place(tracks).map_or(0, |place| count_near(case, place, tracks));
-        let slow = case.members.iter().filter(|it| is_slow(it, tracks)).count();
-        2 * near.min(slow) > case.members.len()
+        let sample = case.sample();
+        let slow = sample.iter().filter(|it| is_slow(it, tracks));
+        let heard = slow.filter_map(|it| Some(tracks.get(it)?.last()?.point));
+        locate::middle_of_most(heard.collect(), sample.len()).is_some()
     };
     match (case.kind, assessment.concern) {
         _ if case.has_closed => {}

@@ -49,11 +49,16 @@ pub struct Departed {
     pub is_visit: bool,
 }
 
+/// Some groups that stand alone, each with the slice from which it may be raised.
+pub type Waits = BTreeMap<IncidentId, Slice>;
+
 pub struct Stock {
     /// The groups that have ended since stock was last taken.
     pub departed: Vec<(IncidentId, Departed)>,
     /// Those that stand, and may yet be raised with no change around them.
     pub undecided: Vec<(IncidentId, Debt)>,
+    /// Those of them that have been seen alone.
+    pub waits: Waits,
 }
 
 /// What is known of one group.
@@ -102,6 +107,8 @@ pub struct Standings {
     departed: Vec<(IncidentId, Departed)>,
     /// Until the first look: a predecessor has excused the groups born before a slice, but for some.
     inherited: Option<(Slice, BTreeSet<IncidentId>)>,
+    /// Until the first look: the excused groups that it has since found alone.
+    inherited_waits: Waits,
 }
 
 pub fn slices(settings: &Settings, span_ms: Millis) -> Slice {
@@ -216,8 +223,8 @@ impl Standings {
         self.groups.get_mut(id)
     }
 
-    pub fn inherit(&mut self, judged_before: Slice, undecided: BTreeSet<IncidentId>) {
-        self.inherited = Some((judged_before, undecided));
+    pub fn inherit(&mut self, judged_before: Slice, undecided: BTreeSet<IncidentId>, waits: Waits) {
+        (self.inherited, self.inherited_waits) = (Some((judged_before, undecided)), waits);
     }
 
     /// Follows the board, and teaches `places`. Returns the groups to judge, and those to patrol.
@@ -228,7 +235,7 @@ impl Standings {
     ) -> (Vec<(&'a IncidentId, &'a Incident)>, Patrol) {
         let (slice, settings) = (board.published, &board.settings_at(board.published));
         let (now_ms, began) = (settings.close_of(slice), *self.began.get_or_insert(slice));
-        let inherited = self.inherited.take();
+        let (inherited, waits) = (self.inherited.take(), std::mem::take(&mut self.inherited_waits));
         let has_missed = self.reviewed.replace(slice).is_some_and(|last| last + 1 < slice);
         let (mut earlier, mut due, mut patrol) = (std::mem::take(&mut self.groups), vec![], vec![]);
         for (id, incident) in board.iter().filter(|(_, it)| is_at_rest(board, it)) {
@@ -237,7 +244,10 @@ impl Standings {
                 let visit = is_visit.then_some(incident.place);
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
-            if inherited
+            if let Some(&clear_from) = waits.get(id) {
+                (group.clear_from, group.has_waited) = (clear_from, true);
+                group.judged = Some(slice);
+            } else if inherited
                 .as_ref()
                 .is_some_and(|(before, but)| id.born < *before && !but.contains(id))
             {
@@ -303,8 +313,10 @@ impl Standings {
 
     pub fn take_stock(&mut self) -> Stock {
         let undecided = self.groups.iter().filter(|(_, group)| group.is_undecided());
+        let alone = undecided.clone().filter(|(_, group)| group.judged.is_some());
+        let waits = alone.map(|(id, group)| (id.clone(), group.clear_from)).collect();
         let undecided = undecided.map(|(id, group)| (id.clone(), group.debt)).collect();
-        Stock { departed: std::mem::take(&mut self.departed), undecided }
+        Stock { departed: std::mem::take(&mut self.departed), undecided, waits }
     }
 
     pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {

@@ -230,13 +230,22 @@ async fn a_convoy_that_stops_and_goes_is_raised_whatever_it_did_at_its_birth() {
     }
     story.run(18, events).await;
     story.run(18 + 12, Vec::new()).await;
-    for name in &groups {
-        story.alert((name, 18)).await.expect(name);
-    }
+    let alerts = async || {
+        let mut alerts = Vec::new();
+        for name in &groups {
+            alerts.push(story.alert((name, 18)).await.expect(name));
+        }
+        alerts
+    };
+    let first = alerts().await;
     story.run(45, Vec::new()).await;
-    for name in &groups {
-        assert_eq!(story.concern((name, 18)).await, Some(Creeping), "{name}");
+    let later = alerts().await;
+    for (first, later) in first.iter().zip(&later) {
+        assert_eq!(later.0, Creeping);
+        assert!(first.0 == Gathering || first == later, "{first:?} became {later:?}");
     }
+    story.run(90, Vec::new()).await;
+    assert_eq!(alerts().await, later);
 }
 
 #[tokio::test(start_paused = true)]
@@ -441,11 +450,40 @@ async fn a_gathering_that_moves_on_is_raised_anew_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gathering_does_not_creep_when_one_van_leaves_trucks_that_are_switched_off() {
+    for (leaves_s, way_m) in [(450, 9_000), (460, 9_000), (470, 9_000), (450, 500)] {
+        let (story, yard) = (Story::new(), ("yard", 18));
+        story.drive(names("yard", 0..5), 0, arrives(0));
+        story.drive(names("yard", 0..1), 0, move |s| {
+            arrives(0)(s) + (14 * (s - leaves_s)).clamp(0, way_m)
+        });
+        story.run(18, vec![starts(yard, 5, spot(0, 0), None)]).await;
+        story.run(40, Vec::new()).await;
+        for truck in names("yard", 1..5) {
+            story.cluster.stored.lock().ways.remove(&truck);
+        }
+        story.run(56, Vec::new()).await;
+        assert_eq!(story.alert(yard).await, Some((Gathering, 18)), "{leaves_s} s, {way_m} m");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gathering_that_breaks_up_in_a_muted_zone_stays_muted() {
+    assert!(stays_muted(&[[-9, 0], [9, 0], [0, 9], [0, -9], [9, 9]]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gathering_stays_muted_when_one_van_leaves_trucks_that_are_switched_off() {
+    assert!(stays_muted(&[[9, 0]]).await);
+    assert!(!stays_muted(&[[9, 0]; 3]).await);
+}
+
+/// Five met in a muted zone. Those that are still heard have gone so many tenths of a degree.
+async fn stays_muted(ways: &[[i32; 2]]) -> bool {
     use crate::testing::{DEPOT, at, mute, rules};
     let story = Story::new();
     let (now, yard) = (FIRST + 50, at(DEPOT));
-    for (member, way) in [[-9, 0], [9, 0], [0, 9], [0, -9], [9, 9]].into_iter().enumerate() {
+    for (member, way) in ways.iter().enumerate() {
         let [lat, lon] = way.map(|it| f64::from(it) * 0.1);
         let place = Point::from_degrees(yard.lat() + lat, yard.lon() + lon);
         story
@@ -470,7 +508,44 @@ async fn a_gathering_that_breaks_up_in_a_muted_zone_stays_muted() {
     let (ids, sets) = board.moving();
     board.relocate(&ids, &crate::locate::places(&*story.cluster, &settings, now, &sets).await);
     board.settle(settings.close_of(now));
-    assert!(board.get(&ids[0]).unwrap().muted);
+    board.get(&ids[0]).unwrap().muted
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_goes_on_with_the_wait_of_a_group_whose_company_has_left() {
+    // It is back before the wait is over, after the members have parted, and after the groups have ended.
+    for back_in in [50, 64, 75] {
+        let (mut story, stays, follows) = (Story::new(), ("stays", 18), ("follows", 18));
+        for (road, (name, parts_s)) in [("stays", 620), ("follows", 490)].into_iter().enumerate() {
+            for (member, mps) in [-28, -14, 9, 14, 28].into_iter().enumerate() {
+                let way = move |s| arrives(0)(s) + mps * (s - parts_s).max(0);
+                story.drive(names(name, member..member + 1), road, way);
+            }
+            let way = |s| arrives(0)(s) + 150 + 15 * (s - 400).max(0);
+            story.drive(names(&format!("jam{road}"), 0..4), road, way);
+        }
+        let born = vec![starts(stays, 5, spot(0, 0), None), starts(follows, 5, spot(1, 0), None)];
+        story.run(18, born).await;
+        story.run(48, Vec::new()).await;
+        assert_eq!(story.unhandled().await, [""; 0]);
+        story.node = story.cluster.node(false);
+        for slice in 49..=85 {
+            let events = match slice {
+                58 => vec![ends(follows, 5, spot(1, 0))],
+                71 => vec![ends(stays, 5, spot(0, 0))],
+                _ => Vec::new(),
+            };
+            if slice == back_in {
+                story.fail_over();
+            }
+            if slice < back_in {
+                story.cluster.publish(FIRST + slice, events);
+            } else {
+                story.run(slice, events).await;
+            }
+        }
+        assert_eq!(story.unhandled().await, ["stays-00"], "back in {back_in}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
