@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use convoy_client::{Clock, ConnectArgs, SendOptions, Sender};
+use convoy_client::{Clock, ConnectArgs, SendOptions, SendTally, Sender};
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, FixBatch, Millis, Settings};
 use convoy_detect::track::is_possible;
@@ -53,9 +53,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let whole = with_progress(&sender, work).await?;
     let tally = sender.tally();
     ensure!(whole, "interrupted before the end of the file");
-    ensure!(tally.unsent == 0, "{} fixes are not known to be saved", tally.unsent);
     let hint =
         if tally.late > 0 && !args.now { "; --now moves old times to the present" } else { "" };
+    check_delivered(&tally, hint)
+}
+
+/// Fails if a fix was given up on, or if every fix was refused, which `hint` may explain.
+pub fn check_delivered(tally: &SendTally, hint: &str) -> anyhow::Result<()> {
+    ensure!(tally.unsent == 0, "{} fixes are not known to be saved", tally.unsent);
     ensure!(tally.saved > 0 || tally.refused() == 0, "every fix was refused{hint}");
     Ok(())
 }

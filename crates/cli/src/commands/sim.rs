@@ -8,12 +8,12 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use convoy_client::{Clock, ConnectArgs, SendOptions, Sender};
+use convoy_client::{Clock, ConnectArgs, SendOptions, SendTally, Sender};
 use convoy_core::{Millis, ReceivedBatch};
 use convoy_formats::write::{Columns, Format, Writer};
 use convoy_traffic::{Live, Report, TrafficOptions, World};
 
-use super::send::with_progress;
+use super::send::{check_delivered, with_progress};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,8 +51,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         File::create(path).with_context(|| format!("cannot create {}", path.display()))
     };
     let planted_file = args.planted.as_deref().map(create).transpose()?;
-    let span_ms = if args.connect.urls.is_empty() {
-        to_file(&world, &args)?
+    let (span_ms, tally) = if args.connect.urls.is_empty() {
+        (to_file(&world, &args)?, SendTally::default())
     } else {
         tokio::runtime::Runtime::new()?.block_on(to_cluster(&world, &args))?
     };
@@ -65,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         out.flush()?;
     }
-    Ok(())
+    check_delivered(&tally, "")
 }
 
 fn to_file(world: &World, args: &Args) -> anyhow::Result<Range<Millis>> {
@@ -92,11 +92,11 @@ fn to_file(world: &World, args: &Args) -> anyhow::Result<Range<Millis>> {
     Ok(span_ms)
 }
 
-async fn to_cluster(world: &World, args: &Args) -> anyhow::Result<Range<Millis>> {
+async fn to_cluster(world: &World, args: &Args) -> anyhow::Result<(Range<Millis>, SendTally)> {
     let client = args.connect.connect()?;
     let clock = Clock::of(&client.status().await?.charter);
     let live = Live::new(world, clock, args.duration_s);
     let (span_ms, sender) = (live.span_ms(), Sender::new(client, args.send));
     with_progress(&sender, async { Ok(live.drive(&sender).await?) }).await?;
-    Ok(span_ms.start..span_ms.end.min(clock.now_ms()))
+    Ok((span_ms.start..span_ms.end.min(clock.now_ms()), sender.tally()))
 }

@@ -1,12 +1,13 @@
 //! `convoy sim`, `convoy send` and `convoy bench`.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use convoy_client::ConnectArgs;
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Running, Site, eventually, saved};
+use crate::support::{Listed, Running, Site, eventually, saved, signal};
 
 /// Each row's vehicle and place, which no shift of time changes.
 fn places(csv: &str) -> Vec<String> {
@@ -29,6 +30,23 @@ fn an_old_file_is_late_as_it_is_and_saved_whole_when_moved_to_now() {
     let sent = places(&site.read("old.csv"));
     assert!(sent.len() > 100);
     assert_eq!(places(&site.run(&format!("export --url {url}"))), sent);
+}
+
+#[test]
+fn the_generator_fails_if_it_gave_up_on_fixes_and_still_lists_what_it_planted() {
+    let site = Site::new();
+    let Listed { url, pid, .. } = &site.up("--nodes 1")[0];
+    let flags = "--vehicles 200 --duration-s 3600 --give-up-s 1 --planted planted.jsonl";
+    let mut command = site.command(&format!("sim --url {url} {flags}"));
+    let mut sim = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    eventually("fixes are saved", || saved(&ConnectArgs::of_urls([url])) > 0);
+    signal(*pid, Signal::KILL);
+    let mut said = BufReader::new(sim.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("unsent")));
+    signal(sim.0.id(), Signal::INT);
+    let last = said.last().unwrap();
+    assert!(!sim.0.wait().unwrap().success() && last.contains("not known to be saved"), "{last}");
+    assert!(!site.read("planted.jsonl").is_empty());
 }
 
 #[test]
