@@ -15,7 +15,7 @@ since an outage of some shards gives the latter.
 
 **Cost.** While some shards have no majority, their fixes can fill `--in-flight` and hold up those of the others, as in 0.4.0.
 
-**A weak spot.** The statuses are the same in both cases, so `puts_off` in `client/src/send/lane.rs` goes by the words of `node/src/ingest/gateway.rs`, which 0.4.0 has too. No test ties the two together: if the words change, F219 is back.
-A code for the cause in the answer would be better.
+**Telling the two apart.** The statuses are the same in both cases, so the sender goes by the node's words. `service/src/ingest.rs` has them once, for both sides. Its test holds them to those of 0.4.0,
+and `a_full_cluster_serves_its_vehicles_and_takes_others_once_those_have_gone` holds a full cluster to them. A new field in the answer would not have spared that, since 0.4.0's nodes do not send it.
 
 **What was ruled out.** Undoing only the move after a 503. A run of newcomers would again stop a sender for the known vehicles, and an outage of some shards would still move batches.

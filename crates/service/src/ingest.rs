@@ -2,6 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ServiceError;
+
+/// An outage has the same statuses, so senders go by these words. Released nodes say them too.
+const PUT_OFF: &str = "a slice is being closed, or the cluster can take no more vehicles";
+
+impl ServiceError {
+    /// Why fixes must be sent again although their shards take others.
+    pub fn put_off() -> Self {
+        Self::Unavailable(PUT_OFF.into())
+    }
+
+    /// Whether a row's reason or a request's error tells of [`Self::put_off`].
+    pub fn is_put_off(message: &str) -> bool {
+        message.contains(PUT_OFF)
+    }
+}
+
 /// Every index that is not listed in `refused` is saved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct IngestAnswer {
@@ -46,4 +63,17 @@ pub enum RefusalStatus {
     Conflict,
     /// Not known to be saved: send it again.
     Retry,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn putting_off_is_known_from_this_release_and_from_0_4_0() {
+        let old = "unavailable: a slice is being closed, or the cluster can take no more vehicles";
+        assert!(ServiceError::is_put_off(&ServiceError::put_off().to_string()));
+        assert!(ServiceError::is_put_off(old));
+        assert!(!ServiceError::is_put_off("unavailable: the shard has no leader"));
+    }
 }

@@ -19,12 +19,6 @@ pub const WAITING_BYTES_MAX: u32 = 512 << 20;
 /// About what a batch's task takes beside its fixes.
 const TASK_BYTES: usize = 4_096;
 
-/// Whether a node's reason for a retry lies in the fixes themselves. An outage has the same
-/// statuses, so only the words of the node's gateway tell the two apart.
-pub fn puts_off(reason: &str) -> bool {
-    reason.contains("the cluster can take no more vehicles")
-}
-
 pub struct Lane {
     pub bytes: Arc<Semaphore>,
     pub window: Window,

@@ -18,14 +18,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis};
 use convoy_formats::body::{self, BodyFormat};
-use convoy_service::{IngestAnswer, RefusalStatus};
+use convoy_service::{IngestAnswer, RefusalStatus, ServiceError};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::lane::{Lane, WAITING_BYTES_MAX, puts_off, weight};
+use self::lane::{Lane, WAITING_BYTES_MAX, weight};
 use self::link::{Link, Room};
 use self::nodes::Nodes;
 pub use self::tally::SendTally;
@@ -268,7 +268,8 @@ impl Shared {
                     if fixes.is_empty() {
                         break;
                     }
-                    (wait, rest.is_empty() && answer.refused.iter().any(|it| puts_off(&it.reason)))
+                    let mut reasons = answer.refused.iter().map(|it| it.reason.as_str());
+                    (wait, rest.is_empty() && reasons.any(ServiceError::is_put_off))
                 }
                 Err(error) if error.is_retryable() => {
                     self.tally.lock().retry(sent.len(), error.to_string());
@@ -278,7 +279,7 @@ impl Shared {
                     let wait =
                         (failures % self.nodes.count().min(3) == 0).then_some(pause.max(asked));
                     // That is the answer if every fix of a request is put off.
-                    (wait, wait.is_some() && puts_off(&error.to_string()))
+                    (wait, wait.is_some() && ServiceError::is_put_off(&error.to_string()))
                 }
                 Err(error) => return Err(error),
             };

@@ -246,14 +246,8 @@ async fn deal(
         }
     }
     let verdicts = withheld.merge(gather(&homes, by_shard));
-    let put_off = || {
-        let cause = "a slice is being closed, or the cluster can take no more vehicles";
-        ServiceError::Unavailable(cause.into())
-    };
-    Ok(Ingested {
-        retry_cause: cause.or_else(|| verdicts.contains(&Verdict::Retry).then(put_off)),
-        verdicts,
-    })
+    let put_off = || verdicts.contains(&Verdict::Retry).then(ServiceError::put_off);
+    Ok(Ingested { retry_cause: cause.or_else(put_off), verdicts })
 }
 
 /// A part for each shard that has fixes, and the shard of each fix.

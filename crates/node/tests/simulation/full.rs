@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::{Fix, FixBatch, Point, Verdict};
-use convoy_service::Service;
+use convoy_service::{Ingested, Service, ServiceError};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, VEHICLES_MAX};
@@ -17,13 +17,17 @@ async fn report(cluster: &Cluster, vehicles: Range<usize>) -> Vec<Verdict> {
 }
 
 async fn report_with(cluster: &Cluster, token: &str, vehicles: Range<usize>) -> Vec<Verdict> {
+    ingest(cluster, token, vehicles).await.verdicts
+}
+
+async fn ingest(cluster: &Cluster, token: &str, vehicles: Range<usize>) -> Ingested {
     let mut batch = FixBatch::default();
     for number in vehicles {
         let [lat_e7, lon_e7] = [number / 300, number % 300].map(|step| 100_000 * (1 + step as i32));
         let fix = Fix::new(cluster.now_ms(), Point { lat_e7, lon_e7 });
         batch.push(format!("v{number}").as_bytes(), &fix).unwrap();
     }
-    cluster.node(0).unwrap().ingest(token, batch).await.verdicts
+    cluster.node(0).unwrap().ingest(token, batch).await
 }
 
 #[test]
@@ -40,7 +44,9 @@ fn a_full_cluster_serves_its_vehicles_and_takes_others_once_those_have_gone() {
         assert!(is_full());
         let mixed = report(&cluster, fleet - 50..fleet + 50).await;
         assert_eq!(mixed, [[Verdict::Saved; 50], [Verdict::Retry; 50]].concat());
-        assert_eq!(report(&cluster, fleet..fleet + 1).await, [Verdict::Retry]);
+        let Ingested { verdicts, retry_cause } = ingest(&cluster, "", fleet..fleet + 1).await;
+        assert_eq!(verdicts, [Verdict::Retry]);
+        assert!(ServiceError::is_put_off(&retry_cause.unwrap().to_string()));
         let mut untimely = FixBatch::default();
         for off_ms in [-600_000, 600_000] {
             let fix = Fix::new(cluster.now_ms() + off_ms, Point::from_degrees(50.0, 10.0));
