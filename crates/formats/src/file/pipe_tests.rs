@@ -47,6 +47,14 @@ fn a_first_row_does_not_choose_the_keys_for_good() {
 }
 
 #[test]
+fn the_values_of_odd_rows_are_remembered_across_pauses() {
+    let row = |ids| format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n");
+    let (odd, usual) = (row(r#""vehicle":"v","imei":"i""#), row(r#""vehicle":"v""#).repeat(6_000));
+    let later = row(r#""imei":"i""#) + &row(r#""imei":"j""#);
+    assert_eq!(vehicles(&[&odd, &odd, &usual, &usual, &later]).unwrap()[12_002..], ["j"]);
+}
+
+#[test]
 fn keys_are_learned_after_any_number_of_heartbeats() {
     let heartbeat = "{\"status\":\"connected\"}\n";
     for more in [1, 30_000] {

@@ -68,7 +68,7 @@ impl TextFile {
         let text = blocks.pending.trim_ascii_start();
         let (mut above, mut keys) = (None, Keys::default());
         let mut survey = |framing, text| {
-            parse_json(framing, text, options, &mut keys);
+            keys = learn_keys(framing, text, options);
             keys.chosen.clone()
         };
         let (syntax, chosen, skipped) = match text {
@@ -116,6 +116,7 @@ impl TextFile {
 
     /// Chooses the keys anew, as for a file that ends with the waiting blocks.
     fn extend_opening(&mut self) {
+        let given_out = self.sample.as_ref().map_or(0, Vec::len);
         for text in &self.waiting {
             self.opening_left = self.opening_left.saturating_sub(text.len());
             let framing = match self.syntax {
@@ -130,9 +131,10 @@ impl TextFile {
                 continue;
             }
             sample.extend_from_slice(text);
-            self.keys = Keys::default();
-            parse_json(framing, sample, &self.options, &mut self.keys);
+            self.keys = learn_keys(framing, sample, &self.options);
             self.chosen = self.keys.chosen.clone();
+            // For the values that are watched.
+            parse_json(framing, &sample[..given_out], &self.options, &mut self.keys);
             self.sample.take_if(|sample| sample.len() >= BLOCK_BYTES);
         }
     }
@@ -176,6 +178,14 @@ fn closed_lines(text: &[u8]) -> usize {
 
 fn parse_json(framing: Framing, text: &[u8], options: &ReadOptions, keys: &mut Keys) -> Rows {
     json::parse(framing, &json::standard(text), (options, true), keys, usize::MAX)
+}
+
+/// The keys for a file that begins so, before any of its rows has been read under them.
+fn learn_keys(framing: Framing, text: &[u8], options: &ReadOptions) -> Keys {
+    let mut keys = Keys::default();
+    parse_json(framing, text, options, &mut keys);
+    keys.late = Default::default();
+    keys
 }
 
 /// Side by side, until a block has a late key to be watched. From that one on, in order.

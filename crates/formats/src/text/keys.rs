@@ -4,6 +4,9 @@
 //! not stand in for it. But sources may be mixed, and an odd row may have a key too many. So a key
 //! is barred only if at least half of the good rows that have it have a better one beside it.
 //!
+//! A key that only a few odd rows have, and that none relies on, says too little for that. It is
+//! treated like one that first appears [later](super::late) in the file.
+//!
 //! One source may number its rows with `id`, and another name its vehicles with it. A writer keeps
 //! to one type, so an `id` that is a number counts as another key than one that is text.
 //! One that is null says nothing about either.
@@ -13,9 +16,11 @@ use std::collections::BTreeMap;
 use super::late::LateKeys;
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Chosen, Field, Mapping, VAGUE, simplify};
+use crate::row::{Chosen, Field, Mapping, VAGUE, names_a_trip, simplify};
 
 const FIELDS: [Field; 2] = [Field::Vehicle, Field::Time];
+/// Rows are odd if they are no more than one in so many.
+const ODD_ONE_IN: usize = 100;
 
 /// What an `id` holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,12 +65,22 @@ impl Uses {
     fn is_barred(self) -> bool {
         self.passed_over >= self.taken
     }
+
+    /// Whether only odd ones among so many rows had this key. Unless its values will tell a later
+    /// source from a stand-in, a second such row is evidence enough.
+    fn is_odd(self, rows: usize, values_tell: bool) -> bool {
+        self.taken == 0
+            && self.passed_over <= rows / ODD_ONE_IN
+            && (values_tell || self.passed_over == 1)
+    }
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Keys {
     /// For the vehicle and for the time.
     uses: [BTreeMap<Name, Uses>; 2],
+    /// The good rows that those were learned from.
+    rows: usize,
     /// The keys of the most good rows, or else of the first row.
     pub chosen: Option<Chosen>,
     chosen_rows: usize,
@@ -134,6 +149,7 @@ impl Keys {
         if rows == 0 || self.is_settled {
             return;
         }
+        self.rows += rows;
         for (field, uses) in FIELDS.into_iter().zip(&mut self.uses) {
             // Every clear name for a time means the same time. Two IDs never do.
             let is_in_doubt = |rank| match field {
@@ -157,6 +173,12 @@ impl Keys {
             return true;
         }
         self.is_settled = std::mem::take(&mut self.chosen_rows) > 0;
+        for (field, uses) in FIELDS.into_iter().zip(&mut self.uses) {
+            uses.retain(|(plain, id_type), uses| {
+                let is_lasting = *id_type != Some(IdType::Number) && !names_a_trip(plain);
+                !uses.is_odd(self.rows, field == Field::Vehicle && is_lasting)
+            });
+        }
         !self.uses.iter().flat_map(BTreeMap::values).any(|uses| uses.taken > 0 && uses.is_barred())
     }
 }

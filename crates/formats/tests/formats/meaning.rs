@@ -150,9 +150,7 @@ fn each_row_has_its_own_type_of_id() {
     assert_eq!(objects(&[&named, &short, &numbered, &numbered]).0, ["a", "b", "b"]);
 }
 
-/// A known issue: the first block bars a key that it has seen only beside a better one.
 #[test]
-#[should_panic(expected = "a source is refused")]
 fn an_odd_row_costs_no_later_source() {
     let rows = |ids: &str, count| {
         format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n").repeat(count)
@@ -162,6 +160,29 @@ fn an_odd_row_costs_no_later_source() {
         + &rows(r#""imei":"j""#, 30_000);
     let (_, tally) = read(text, &ReadOptions::default()).unwrap();
     assert_eq!(tally.refused(), 0, "a source is refused");
+}
+
+/// How many of 500 rows with the members `later` are refused, after so many `odd` ones among 12,000.
+fn refused_after(odd: &str, count: usize, later: &str) -> u64 {
+    let rows = |members: &str, count| format!("{{{members},\"lat\":1,\"lon\":2}}\n").repeat(count);
+    let usual = r#""vehicle":"a","time":1780315200"#;
+    let text = rows(&format!("{usual},{odd}"), count) + &rows(usual, 12_000) + &rows(later, 500);
+    read(text, &ReadOptions::default()).unwrap().1.refused()
+}
+
+#[test]
+fn odd_rows_bar_only_what_may_be_their_own() {
+    let refused =
+        |odd, count, later| refused_after(odd, count, &format!(r#"{later},"time":1780315200"#));
+    assert_eq!(refused(r#""imei":"x""#, 40, r#""imei":"j""#), 0);
+    assert_eq!(refused(r#""imei":"x""#, 2, r#""imei":"x""#), 500);
+    // A source of its own may have vehicles that the first block does not show.
+    assert_eq!(refused(r#""imei":"x""#, 400, r#""imei":"j""#), 500);
+    for [odd, later] in [[r#""trip_id":"t""#, r#""trip_id":"u""#], [r#""id":1"#, r#""id":2"#]] {
+        assert_eq!([1, 2].map(|count| refused(odd, count, later)), [0, 500], "{odd}");
+    }
+    let (odd, later) = (r#""ts":1780315209"#, r#""vehicle":"b","ts":1780315209"#);
+    assert_eq!([1, 2].map(|count| refused_after(odd, count, later)), [0, 500]);
 }
 
 /// A known issue: the second source's rows look just like the first's with a key left out.
