@@ -4,30 +4,35 @@
 //! harmless, which allows both retries on another node and a second try while the first still
 //! hangs. What waits for an answer is bounded in bytes.
 
+mod backlog;
 mod lane;
 mod link;
 mod nodes;
+mod parcel;
 mod tally;
 mod window;
 
-use std::borrow::Cow;
-use std::cell::LazyCell;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Millis};
+use convoy_core::FixBatch;
 use convoy_formats::body::{self, BodyFormat};
-use convoy_service::{IngestAnswer, RefusalStatus, ServiceError};
-use futures::FutureExt;
+use convoy_service::{IngestAnswer, ServiceError};
+use futures::{FutureExt, poll};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::backlog::Backlog;
 use self::lane::{Lane, WAITING_BYTES_MAX, weight};
 use self::link::{Link, Room};
 use self::nodes::Nodes;
+pub use self::parcel::Receipt;
+use self::parcel::{Parcel, cut};
 pub use self::tally::SendTally;
 use crate::connect::parse;
 use crate::{Client, ClientError};
@@ -64,22 +69,21 @@ impl Default for SendOptions {
     }
 }
 
-/// One answer from the cluster.
-#[derive(Clone, Debug)]
-pub struct Receipt {
-    /// When the batch was meant to be sent first.
-    pub due: Instant,
-    pub saved: usize,
-    /// The times of the fixes that were refused as `late`.
-    pub late_ms: Vec<Millis>,
-    /// Whether nothing of the batch is left to retry.
-    pub settled: bool,
+/// Leave to send a batch's first request.
+struct Start<'a> {
+    /// Its place among the batches on their way, unless it was counted by its bytes.
+    turn: Option<SemaphorePermit<'a>>,
+    room: Room,
+    place: SemaphorePermit<'a>,
 }
 
 struct Shared {
     nodes: Arc<Nodes>,
     options: SendOptions,
     in_flight: Semaphore,
+    /// Held by the first of the offered batches that wait.
+    line: tokio::sync::Mutex<()>,
+    backlog: Mutex<Backlog>,
     fresh: Lane,
     put_off: Lane,
     link: Arc<Link>,
@@ -110,6 +114,8 @@ impl Sender {
             nodes: Arc::new(Nodes::new(client)),
             options,
             in_flight: Semaphore::new(options.in_flight as usize),
+            line: Default::default(),
+            backlog: Mutex::default(),
             fresh: Lane::new(options.in_flight as usize),
             put_off: Lane::new(options.in_flight as usize),
             link: Arc::default(),
@@ -137,12 +143,12 @@ impl Sender {
         // The time for retries does not run while the batch waits for the link.
         let on_link = self.shared.link.room(fixes.len()).await;
         self.check()?;
-        self.spawn(
-            fixes,
-            Instant::now(),
-            room.expect("the semaphore is never closed"),
-            Some(on_link),
-        );
+        let (shared, parcel) = (self.shared.clone(), Parcel::new(fixes, Instant::now()));
+        let bytes = room.expect("the semaphore is never closed");
+        tokio::spawn(async move {
+            let place = shared.fresh.window.place().await;
+            shared.see_through(parcel, bytes, Start { turn: None, room: on_link, place }).await;
+        });
         Ok(())
     }
 
@@ -156,17 +162,23 @@ impl Sender {
     pub async fn attempt(&self, fixes: &FixBatch) -> Result<IngestAnswer, ClientError> {
         let _room = self.shared.link.whole_room(fixes.len()).await;
         let node = self.shared.nodes.next();
-        self.shared.attempt(node, fixes, None).await
+        let place = self.shared.fresh.window.place().await;
+        self.shared.attempt(node, fixes, place, false).await
     }
 
     /// Starts a batch without waiting, whatever has become of earlier ones. If too much is
     /// waiting already, the batch is counted as unsent. Fails if a batch met a final error.
     pub fn offer(&self, fixes: FixBatch, due: Instant) -> Result<(), ClientError> {
         self.check()?;
-        match self.shared.fresh.try_hold(&fixes) {
-            Some(room) => self.spawn(fixes, due, room, None),
-            None => self.shared.tally.lock().unsent += fixes.len() as u64,
-        }
+        let (shared, Some(bytes)) = (self.shared.clone(), self.shared.fresh.try_hold(&fixes))
+        else {
+            self.shared.tally.lock().unsent += fixes.len() as u64;
+            return Ok(());
+        };
+        tokio::spawn(async move {
+            let (parcel, start) = shared.line_up(fixes, due).await;
+            shared.see_through(parcel, bytes, start).await;
+        });
         Ok(())
     }
 
@@ -180,99 +192,91 @@ impl Sender {
     fn check(&self) -> Result<(), ClientError> {
         self.shared.failure.lock().clone().map_or(Ok(()), Err)
     }
-
-    /// A batch that has waited for its room on the link must not be given up on in silence.
-    fn spawn(
-        &self,
-        mut fixes: FixBatch,
-        due: Instant,
-        mut room: OwnedSemaphorePermit,
-        on_link: Option<Room>,
-    ) {
-        let (shared, strict) = (self.shared.clone(), on_link.is_some());
-        tokio::spawn(async move {
-            let give_up_s = shared.options.give_up_s;
-            let deadline = due + Duration::from_secs(give_up_s.into());
-            let delivery = shared.deliver(&mut fixes, due, &mut room, on_link);
-            let failure = match timeout_at(deadline, delivery).await {
-                Ok(delivered) => delivered.err(),
-                Err(_) if !strict => None,
-                Err(_) => {
-                    let cause = shared.tally.lock().retry_cause.clone();
-                    Some(ClientError::GaveUp { after_s: give_up_s, cause })
-                }
-            };
-            shared.tally.lock().unsent += fixes.len() as u64;
-            if let Some(failure) = failure {
-                shared.failure.lock().get_or_insert(failure);
-            }
-            drop(room);
-        });
-    }
-}
-
-fn late_times_ms(fixes: &FixBatch, answer: &IngestAnswer) -> Vec<Millis> {
-    let late = answer.refused.iter().filter(|refusal| refusal.status == RefusalStatus::Late);
-    let times_ms = LazyCell::new(|| fixes.iter().map(|(_, fix)| fix.time_ms).collect::<Vec<_>>());
-    late.map(|refusal| times_ms[refusal.index]).collect()
-}
-
-/// The first so many fixes, and the rest.
-fn cut(fixes: &FixBatch, count: usize) -> (Cow<'_, FixBatch>, FixBatch) {
-    if count >= fixes.len() {
-        return (Cow::Borrowed(fixes), FixBatch::default());
-    }
-    let mut rows = 0..;
-    let mut parts = fixes.split(2, |_| usize::from(rows.next() >= Some(count)));
-    (Cow::Owned(parts.swap_remove(0)), parts.swap_remove(0))
 }
 
 impl Shared {
-    /// Sends until `fixes` is empty, leaving in it what is not yet settled. `bytes` is its room
+    /// Waits until an offered batch may start, and gives the fixes that it is to carry.
+    async fn line_up(&self, fixes: FixBatch, due: Instant) -> (Parcel, Start<'_>) {
+        let count = fixes.len();
+        let mut start = pin!(async {
+            // The others wait here, so that no repeat queues behind them.
+            let _first = self.line.lock().await;
+            let turn = self.in_flight.acquire().await.expect("the semaphore is never closed");
+            let room = self.link.room(count).await;
+            Start { turn: Some(turn), room, place: self.fresh.window.place().await }
+        });
+        if let Poll::Ready(start) = poll!(&mut start) {
+            return (Parcel::new(fixes, due), start);
+        }
+        self.backlog.lock().add(&fixes, due);
+        drop(fixes);
+        let start = start.await;
+        (self.backlog.lock().take(count), start)
+    }
+
+    /// Delivers a batch or gives up on it, which only a live load does in silence.
+    async fn see_through(
+        &self,
+        mut parcel: Parcel,
+        mut bytes: OwnedSemaphorePermit,
+        start: Start<'_>,
+    ) {
+        let (give_up_s, is_offered) = (self.options.give_up_s, start.turn.is_some());
+        let Some(due) = parcel.last_due() else { return };
+        let deadline = due + Duration::from_secs(give_up_s.into());
+        let failure = match timeout_at(deadline, self.deliver(&mut parcel, &mut bytes, start)).await
+        {
+            Ok(delivered) => delivered.err(),
+            Err(_) if is_offered => None,
+            Err(_) => {
+                let cause = self.tally.lock().retry_cause.clone();
+                Some(ClientError::GaveUp { after_s: give_up_s, cause })
+            }
+        };
+        self.tally.lock().unsent += parcel.fixes.len() as u64;
+        if let Some(failure) = failure {
+            self.failure.lock().get_or_insert(failure);
+        }
+    }
+
+    /// Sends until the parcel is empty, leaving in it what is not yet settled. `bytes` is its room
     /// in the lane that it is in.
     async fn deliver(
         &self,
-        fixes: &mut FixBatch,
-        due: Instant,
+        parcel: &mut Parcel,
         bytes: &mut OwnedSemaphorePermit,
-        mut room: Option<Room>,
+        Start { mut turn, room, place }: Start<'_>,
     ) -> Result<(), ClientError> {
-        // One that has its room was counted when it was sent.
-        let is_offered = room.is_none();
-        let mut turn = if is_offered { Some(self.in_flight.acquire().await) } else { None };
-        let mut is_put_off = false;
+        let (is_offered, mut is_put_off, mut first) = (turn.is_some(), false, Some((room, place)));
         let (mut node, mut failures, mut pause) = (None, 0, PAUSE_MIN);
-        while !fixes.is_empty() {
-            // Before the link's queue, which is shared with new batches.
-            let place = if is_put_off { Some(self.put_off.window.place().await) } else { None };
-            let room = match room.take() {
-                Some(room) => room,
-                None => self.link.room(fixes.len()).await,
+        while !parcel.fixes.is_empty() {
+            let count = parcel.fixes.len();
+            let (room, place) = match first.take() {
+                Some(first) => first,
+                // Before the link's queue, which is shared with new batches.
+                None if is_put_off => {
+                    let place = self.put_off.window.place().await;
+                    (self.link.room(count).await, place)
+                }
+                None => (self.link.room(count).await, self.fresh.window.place().await),
             };
-            let (sent, rest) = cut(fixes, room.fixes);
+            let (sent, _) = cut(&parcel.fixes, room.fixes);
             let asked = node.unwrap_or_else(|| self.nodes.next());
-            let answer = self.attempt(asked, &sent, place).await;
+            let (answer, sent) = (self.attempt(asked, &sent, place, is_put_off).await, sent.len());
             drop(room);
             let (wait, is_passed_over) = match answer {
                 Ok(answer) => {
-                    let late_ms = late_times_ms(&sent, &answer);
-                    *fixes = self.settle(&sent, &answer);
-                    let wait = (!fixes.is_empty()).then_some(pause);
-                    fixes.append(&rest);
-                    (self.observe)(Receipt {
-                        due,
-                        saved: answer.saved,
-                        late_ms,
-                        settled: fixes.is_empty(),
-                    });
-                    if fixes.is_empty() {
+                    self.tally.lock().count(&answer);
+                    parcel.settle(&answer).into_iter().for_each(&self.observe);
+                    if parcel.fixes.is_empty() {
                         break;
                     }
+                    let wait = (parcel.fixes.len() > count - sent).then_some(pause);
                     let mut reasons = answer.refused.iter().map(|it| it.reason.as_str());
-                    (wait, rest.is_empty() && reasons.any(ServiceError::is_put_off))
+                    (wait, sent == count && reasons.any(ServiceError::is_put_off))
                 }
                 Err(error) if error.is_retryable() => {
-                    self.tally.lock().retry(sent.len(), error.to_string());
+                    self.tally.lock().retry(sent, error.to_string());
                     failures += 1;
                     // Another node may take it at once. Wait only when several have not.
                     let asked = error.retry_after().unwrap_or_default();
@@ -284,7 +288,7 @@ impl Shared {
                 Err(error) => return Err(error),
             };
             if is_passed_over && !is_put_off {
-                match self.put_off.try_hold(fixes) {
+                match self.put_off.try_hold(&parcel.fixes) {
                     Some(held) => {
                         (*bytes, is_put_off) = (held, true);
                         drop(turn.take());
@@ -302,18 +306,15 @@ impl Shared {
         Ok(())
     }
 
-    /// Fixes that were put off bring their place in that lane's window.
+    /// `place` is in the window of the fixes' lane.
     async fn attempt(
         &self,
         node: usize,
         fixes: &FixBatch,
-        place: Option<SemaphorePermit<'_>>,
+        place: SemaphorePermit<'_>,
+        is_put_off: bool,
     ) -> Result<IngestAnswer, ClientError> {
-        let is_put_off = place.is_some();
-        let (window, place) = match place {
-            Some(place) => (&self.put_off.window, place),
-            None => (&self.fresh.window, self.fresh.window.place().await),
-        };
+        let window = if is_put_off { &self.put_off.window } else { &self.fresh.window };
         let asked = Instant::now();
         let answer = self.hedged(node, fixes, is_put_off).await;
         // Such batches can be thousands, and would be refused as fast as a node can read them.
@@ -401,19 +402,5 @@ impl Shared {
                 None => return parse(url, &json),
             }
         }
-    }
-
-    /// Counts an answer, and returns the fixes to send again.
-    fn settle(&self, fixes: &FixBatch, answer: &IngestAnswer) -> FixBatch {
-        self.tally.lock().count(answer);
-        let mut again = vec![0; fixes.len()];
-        for refusal in &answer.refused {
-            again[refusal.index] = usize::from(refusal.status == RefusalStatus::Retry);
-        }
-        if !again.contains(&1) {
-            return FixBatch::default();
-        }
-        let mut again = again.into_iter();
-        fixes.split(2, |_| again.next().unwrap_or_default()).swap_remove(1)
     }
 }

@@ -1,0 +1,84 @@
+//! Fixes that are sent together until each is settled.
+
+use std::borrow::Cow;
+use std::cell::LazyCell;
+
+use convoy_core::{FixBatch, Millis};
+use convoy_service::{IngestAnswer, RefusalStatus};
+use tokio::time::Instant;
+
+/// One answer from the cluster, for those of its fixes that were due together.
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    /// When they were meant to be sent first.
+    pub due: Instant,
+    pub saved: usize,
+    /// The times of the fixes that were refused as `late`.
+    pub late_ms: Vec<Millis>,
+    /// Whether nothing that was sent with them is left to retry.
+    pub settled: bool,
+}
+
+#[derive(Default)]
+pub struct Parcel {
+    pub fixes: FixBatch,
+    /// Runs of those: how many, and when they were due.
+    runs: Vec<(usize, Instant)>,
+}
+
+/// The first so many fixes, and the rest.
+pub fn cut(fixes: &FixBatch, count: usize) -> (Cow<'_, FixBatch>, FixBatch) {
+    if count >= fixes.len() {
+        return (Cow::Borrowed(fixes), FixBatch::default());
+    }
+    let mut rows = 0..;
+    let mut parts = fixes.split(2, |_| usize::from(rows.next() >= Some(count)));
+    (Cow::Owned(parts.swap_remove(0)), parts.swap_remove(0))
+}
+
+impl Parcel {
+    pub fn new(fixes: FixBatch, due: Instant) -> Self {
+        Self { runs: vec![(fixes.len(), due)], fixes }
+    }
+
+    pub fn append(&mut self, fixes: &FixBatch, due: Instant) {
+        self.fixes.append(fixes);
+        self.runs.push((fixes.len(), due));
+    }
+
+    pub fn last_due(&self) -> Option<Instant> {
+        self.runs.iter().map(|(_, due)| *due).max()
+    }
+
+    /// Takes the answer for the first fixes, and keeps those to send again and those not yet sent.
+    pub fn settle(&mut self, answer: &IngestAnswer) -> Vec<Receipt> {
+        let (fixes, sent) = (std::mem::take(&mut self.fixes), answer.saved + answer.refused.len());
+        let mut stays = vec![false; sent];
+        for refusal in &answer.refused {
+            stays[refusal.index] = refusal.status == RefusalStatus::Retry;
+        }
+        stays.resize(fixes.len(), true);
+        let settled = !stays.contains(&true);
+        if !settled {
+            let mut rows = stays.iter();
+            self.fixes = fixes.split(2, |_| usize::from(rows.next() == Some(&true))).swap_remove(1);
+        }
+        let times_ms = LazyCell::new(|| Vec::from_iter(fixes.iter().map(|(_, fix)| fix.time_ms)));
+        let refused_before = |row| answer.refused.partition_point(|it| it.index < row);
+        let (mut receipts, mut end) = (Vec::new(), 0);
+        for (count, due) in &mut self.runs {
+            let start = end;
+            end += *count;
+            *count = stays[start..end].iter().filter(|stays| **stays).count();
+            if start < sent {
+                let refused = &answer.refused[refused_before(start)..refused_before(end)];
+                let late = refused.iter().filter(|it| it.status == RefusalStatus::Late);
+                let late_ms = late.map(|it| times_ms[it.index]).collect();
+                let saved = end.min(sent) - start - refused.len();
+                receipts.push(Receipt { due: *due, saved, late_ms, settled });
+            }
+        }
+        self.runs.retain(|(count, _)| *count > 0);
+        receipts
+    }
+}
