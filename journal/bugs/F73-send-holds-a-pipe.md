@@ -15,4 +15,4 @@ Treating each short read as a pause would have needed no thread. But a read that
 
 **Test.** `the_rows_of_a_pipe_are_sent_as_they_come`, in `cli/tests/processes/traffic.rs`, for CSV with a title and a quoted line end, JSON Lines and a JSON array.
 
-**Cost.** A fast pipe is no longer read and parsed at the same time. Judging a stream by its first lot brought F136, F138 and F139. An array's element waits for the comma after it, and rows after a stray quote for up to 16 more.
+**Cost.** A fast pipe is no longer read and parsed at the same time. Judging a stream by its first lot brought F136, F138 and F139. An array's element waits for the comma after it. That rows after a stray quote waited too was [F289](F289-inch-mark-holds-a-pipe.md).

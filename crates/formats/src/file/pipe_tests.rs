@@ -63,6 +63,23 @@ fn keys_are_learned_after_any_number_of_heartbeats() {
     }
 }
 
+/// How many rows each pause gives out, leaving out those that give none.
+fn rows_by_pause(end: &str, notes: &[&str]) -> Vec<usize> {
+    let header = format!("vehicle,time,lat,lon,note{end}v,1780315200,1,2,{end}\n");
+    let lots = notes.iter().map(|note| note.replace("ROW", "v,1780315200,1,2").replace('$', end));
+    let lots = Vec::from_iter([header].into_iter().chain(lots));
+    let batches = pipe(&Vec::from_iter(lots.iter().map(String::as_str))).unwrap();
+    batches.map(|batch| batch.unwrap().fixes.len()).filter(|&rows| rows > 0).skip(1).collect()
+}
+
+#[test]
+fn a_quote_holds_back_no_row_but_its_own() {
+    assert_eq!(rows_by_pause("\n", &["ROW,6\" pipes$", "ROW,$", "ROW,$"]), [1, 1, 1]);
+    assert_eq!(rows_by_pause("\n", &["ROW,\"stray$", "ROW,$", "ROW,$"]), [1, 1]);
+    assert_eq!(rows_by_pause("\n", &["ROW,6\"$ROW,\"a \"\"$", "b$", "c\"$"]), [1, 1]);
+    assert_eq!(rows_by_pause("\r", &["ROW,$ROW,\"a\n", "b\"$"]), [1, 1]);
+}
+
 #[test]
 fn an_odd_first_row_does_not_end_the_stream() {
     let good = "v,1780315200,1,2\n";

@@ -15,9 +15,6 @@ use crate::{Error, ReadOptions, Result};
 /// Small enough to be parsed from the cache that reading has just filled.
 const BLOCK_BYTES: usize = 512 << 10;
 
-/// At a pause, a quote that has been open for more lines than this is taken for a stray one.
-const QUOTED_LINES_MAX: usize = 16;
-
 const FORMS: &str = "the forms that are read are CSV, JSON Lines, a JSON array of flat objects, \
     and Parquet, each with one row for each fix";
 
@@ -159,23 +156,6 @@ fn has_a_row(text: &[u8], options: &ReadOptions) -> bool {
     }
 }
 
-/// The length of the whole lines of CSV, less those of a record that is cut inside its quotes.
-fn closed_lines(text: &[u8]) -> usize {
-    let text = &text[..whole_lines(text)];
-    let is_odd = |text| memchr::memchr_iter(b'"', text).count() % 2 == 1;
-    if !is_odd(text) {
-        return text.len();
-    }
-    let mut start = text.len();
-    for line in text.split_inclusive(|&byte| byte == b'\n').rev().take(QUOTED_LINES_MAX) {
-        start -= line.len();
-        if is_odd(line) && !is_odd(&text[..start]) {
-            return start;
-        }
-    }
-    text.len()
-}
-
 fn parse_json(framing: Framing, text: &[u8], options: &ReadOptions, keys: &mut Keys) -> Rows {
     json::parse(framing, &json::standard(text), (options, true), keys, usize::MAX)
 }
@@ -232,7 +212,7 @@ impl Table for TextFile {
         }
         let count = (rayon::current_num_threads() * 4 - 3).min(64);
         if self.waiting.is_empty() {
-            self.waiting = self.blocks.take(count, &self.syntax)?;
+            self.waiting = self.blocks.take(count, &self.syntax, &self.options)?;
             self.extend_opening();
         }
         let Self { syntax, options, keys, blocks, waiting, .. } = self;
@@ -251,7 +231,7 @@ impl Table for TextFile {
             blocks.spare.truncate(count);
             return Ok(rows);
         }
-        let (next, rows) = rayon::join(|| blocks.take(count, syntax), parse);
+        let (next, rows) = rayon::join(|| blocks.take(count, syntax, options), parse);
         blocks.spare.extend(std::mem::replace(waiting, next?));
         Ok(rows)
     }
@@ -294,14 +274,19 @@ impl Blocks {
         Ok(())
     }
 
-    fn take(&mut self, count: usize, syntax: &Syntax) -> Result<Vec<Vec<u8>>> {
+    fn take(
+        &mut self,
+        count: usize,
+        syntax: &Syntax,
+        options: &ReadOptions,
+    ) -> Result<Vec<Vec<u8>>> {
         let mut blocks = Vec::new();
         while blocks.len() < count && !(self.ended && self.pending.is_empty()) {
             if !self.ended && !self.is_paused {
                 self.fill()?;
             }
             if std::mem::take(&mut self.is_paused) {
-                blocks.extend(self.cut_at_pause(syntax));
+                blocks.extend(self.cut_at_pause(syntax, options));
                 if blocks.is_empty() {
                     continue;
                 }
@@ -312,9 +297,9 @@ impl Blocks {
         Ok(blocks)
     }
 
-    fn cut_at_pause(&mut self, syntax: &Syntax) -> Option<Vec<u8>> {
+    fn cut_at_pause(&mut self, syntax: &Syntax, options: &ReadOptions) -> Option<Vec<u8>> {
         let length = match syntax {
-            Syntax::Csv(_) => closed_lines(&self.pending),
+            Syntax::Csv(layout) => layout.closed_rows(&self.pending, options),
             Syntax::JsonLines => whole_lines(&self.pending),
             Syntax::JsonArray => json::whole_elements(&self.pending),
         };

@@ -184,6 +184,28 @@ impl Layout {
         length - rest.len()
     }
 
+    /// The length of the whole lines before a pause, less those of a record that is cut inside its
+    /// quotes. A quote is a stray one if a good row or many lines have followed it.
+    pub fn closed_rows(&self, text: &[u8], options: &ReadOptions) -> usize {
+        const QUOTED_LINES_MAX: usize = 16;
+        let text = &text[..whole_lines(text)];
+        if memchr::memchr(b'"', text).is_none() {
+            return text.len();
+        }
+        let (mut rest, mut record) = (text, Record::new());
+        while !rest.is_empty() {
+            let start = rest;
+            if !record::take(&mut rest, self.delimiter, Some(self.names.len()), &mut record)
+                && lines(start).nth(QUOTED_LINES_MAX).is_none()
+                && record::is_open(start, self.delimiter)
+                && self.parse(Rows::default(), rest, options, usize::MAX).batch.fixes.is_empty()
+            {
+                return text.len() - start.len();
+            }
+        }
+        text.len()
+    }
+
     /// Adds the rows of `text` to `rows`.
     pub fn parse(
         &self,

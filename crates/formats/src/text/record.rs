@@ -33,6 +33,12 @@ pub(super) fn take<'a>(
     length.is_some()
 }
 
+/// Whether `text` ends inside a quoted field of its first record.
+pub(super) fn is_open(text: &[u8], delimiter: u8) -> bool {
+    let closed = [text, b"\""].concat();
+    split(&closed, delimiter, COLUMNS_MAX, &mut Record::new()) == Some(closed.len())
+}
+
 /// Splits up to the first line end outside quotes, and gives the length used.
 fn split<'a>(
     text: &'a [u8],
