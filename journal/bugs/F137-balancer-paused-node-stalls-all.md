@@ -19,7 +19,7 @@ It still runs to its time limit. On a slow link all requests are slow alike, so 
 **The first batches.** If all that was under way hung, nothing was answered beside it, and the sender still waited the 10 s. A file's first batch fills the allowance alone, so one choice of the
 balancer was enough. Now, after 1 s with no answer at all, a scout with a sixteenth of the allowance goes beyond it, up to twice. Its answer is the evidence that the rule above needs.
 The test is `first_requests_that_all_hang_leave_room_for_the_others`. A slow link can carry an eighth more for a moment, and the test of slow links passes unchanged.
-A batch that has reached the hung node is still sent again only after its 10 s, as in 0.4.0: behind one URL, a repeat of every slow request would double the load of a busy cluster.
+That a batch on the hung node was sent again only after its 10 s is [F293](F293-sender-behind-a-balancer.md).
 
 The scouts were larger at first, which was [F238](F238-scouts-time-out-a-slow-link.md).
 

@@ -14,3 +14,4 @@ State: partly fixed
 
 **What is left.** A first batch that needs between about 9 and 10 s is still sent again, as one that needs over 10 s always was. Any scout costs something, and a much smaller one would time mostly the round trip, which
 says little about a large request. Without scouts, one hung node behind a balancer stops all sending for 10 s, which is worse.
+`scouts_do_not_time_out_a_first_batch_that_the_link_can_only_just_carry` shows it, and is expected to fail.

@@ -2,23 +2,26 @@
 //!
 //! A reader that waits on one node cannot tell a quiet feed from a node that is paused or cut off.
 //! A cursor means the same everywhere, so the client waits on several nodes at once and reads the
-//! first answer.
+//! first answer. At a lone URL it waits briefly, and asks again when the answer is overdue.
 
 use std::io::{self, Write};
 use std::time::Duration;
 
 use convoy_service::wire::{Cursor, Progress};
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{RequestBuilder, Response};
 use tokio::time::timeout;
 
 use crate::choice::{Manner, RACERS_MAX, SILENCE};
+use crate::connect::READ_SILENCE;
 use crate::{Client, ClientError};
 
 const PATH: &str = "/v1/alerts";
 const PAGE_EVENTS: &str = "100000";
 /// For a page to be made, beyond any wait, and for each piece of it. It may have any length.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
+/// So long a paused node behind a balancer can hold a poll before that shows.
+const LONE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Where a reader starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -140,7 +143,7 @@ impl AlertQuery {
 
 impl Client {
     /// Reads the next page and moves `query` past it. If there is no new slice yet, it waits up to
-    /// `wait` (at most 60 s) for one. Calling it in a loop gives every event once, in order.
+    /// `wait` for one: at most 60 s, or 2 s at a lone URL. Calling it in a loop gives every event once, in order.
     pub async fn alerts(
         &self,
         query: &mut AlertQuery,
@@ -158,6 +161,7 @@ impl Client {
     }
 
     async fn page(&self, query: &AlertQuery, wait: Duration) -> Result<AlertPage, ClientError> {
+        let wait = if self.node_count() == 1 { wait.min(LONE_WAIT_MAX) } else { wait };
         // `now` moves on while a node is waited for.
         let is_urgent = !wait.is_zero() || query.start == Start::Now;
         let at_once = if is_urgent { RACERS_MAX } else { 1 };
@@ -188,7 +192,8 @@ impl Client {
         query: &AlertQuery,
         wait: Duration,
     ) -> Result<Response, ClientError> {
-        let request = self.request_once(node, Method::GET, PATH, |it| query.apply(it, wait));
+        let build = |request, wait| query.apply(request, wait);
+        let request = self.begin_read(node, PATH, (wait, READ_SILENCE), build);
         let answer = timeout(wait + PAGE_TIME_MAX, request).await;
         answer.unwrap_or_else(|_| Err(ClientError::unanswered(self.url(node), "no answer in time")))
     }

@@ -4,6 +4,9 @@
 //! would tell. So a request that is harmless to repeat is also made of another node as soon as the
 //! first falls silent, and the first answer wins. Silent nodes come a machine at a time, so that
 //! other node is whichever first answers a health check.
+//!
+//! A lone URL may be a balancer's, which has given the request to a paused node. There the other
+//! node is reached by asking the same URL again.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, ClientError};
@@ -25,6 +28,8 @@ const PROBES_AT_ONCE: usize = 64;
 /// How often a request that has all its racers checks that one of them still lives.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(200);
+/// After so many silences, a read that is overdue is made again at a lone URL.
+const REPEAT_AFTER: [u32; 4] = [1, 3, 7, 15];
 
 #[derive(Clone, Copy)]
 pub(crate) enum Manner {
@@ -182,6 +187,40 @@ impl Client {
         // A node that has asked for patience may yet serve.
         let failure = failure.filter(|it| refusal.is_none() || it.status().is_some());
         Err(failure.or(refusal).expect("a race has a node"))
+    }
+
+    /// Waits for `first`. At a lone URL, any of the `repeats` may succeed before it. Each of those
+    /// waits for its own time to start.
+    pub(crate) async fn insist<T>(
+        &self,
+        first: impl Future<Output = Result<T, ClientError>>,
+        repeats: impl Iterator<Item = impl Future<Output = Result<T, ClientError>>>,
+    ) -> Result<T, ClientError> {
+        if self.node_count() > 1 {
+            return first.await;
+        }
+        let repeats = FuturesUnordered::from_iter(repeats);
+        let mut successes = repeats.filter_map(|answer| std::future::ready(answer.ok()));
+        tokio::select! {
+            biased;
+            answer = first => answer,
+            Some(answer) = successes.next() => Ok(answer),
+        }
+    }
+
+    /// Begins a read whose node may keep it for `wait`, and should then answer within `silence`.
+    /// `build` is told how long each request may be kept. Only one answer's body is read.
+    pub(crate) async fn begin_read(
+        &self,
+        node: usize,
+        path: &str,
+        (wait, silence): (Duration, Duration),
+        build: impl Fn(RequestBuilder, Duration) -> RequestBuilder,
+    ) -> Result<Response, ClientError> {
+        let build = &build;
+        let ask = |wait| self.request_once(node, Method::GET, path, move |it| build(it, wait));
+        let repeat = |silences| sleep(wait + silence * silences).then(|()| ask(Duration::ZERO));
+        self.insist(ask(wait), REPEAT_AFTER.into_iter().map(repeat)).await
     }
 
     /// One of the others that lives, unless the request has all its racers and one of those does.

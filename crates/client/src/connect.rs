@@ -20,7 +20,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(90);
 const JSON_TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A read may take some work, which is not worth repeating at the first sign of silence.
-const READ_SILENCE: Duration = Duration::from_secs(1);
+pub(crate) const READ_SILENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER_S_MAX: u64 = 30;
 const MESSAGE_BYTES_MAX: usize = 4096;
 

@@ -7,13 +7,14 @@ use convoy_core::{Millis, ReceivedBatch};
 use convoy_service::wire::export::{Decoded, Decoder};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, try_unfold};
-use reqwest::{Method, Response};
+use reqwest::{RequestBuilder, Response};
 
 use crate::choice::Manner;
 use crate::{Client, ClientError};
 
 /// An export is heavy, and each is entered in the cluster's log.
-const MANNER: Manner = Manner::Raced { at_once: 1, silence: Duration::from_secs(3) };
+const SILENCE: Duration = Duration::from_secs(3);
+const MANNER: Manner = Manner::Raced { at_once: 1, silence: SILENCE };
 
 impl Client {
     /// Every saved fix received in `from_ms..until_ms`, once, in no particular order.
@@ -42,7 +43,8 @@ impl Client {
         let query = &query;
         // A node answers before it has read anything, so only a batch shows that it can export.
         let begin = |node| async move {
-            let request = self.request_once(node, Method::GET, "/v1/export", |it| it.query(query));
+            let build = |request: RequestBuilder, _| request.query(query);
+            let request = self.begin_read(node, "/v1/export", (Duration::ZERO, SILENCE), build);
             next_batch((request.await?, Decoder::default())).await
         };
         Ok(match self.fail_over(MANNER, begin).await? {

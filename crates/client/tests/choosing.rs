@@ -12,7 +12,10 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::routing::{any, get};
 use axum::serve::ListenerExt;
-use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs, Method, Start};
+use convoy_client::{
+    AlertQuery, Client, ClientError, ConnectArgs, Method, SendOptions, Sender, Start,
+};
+use convoy_core::{Fix, FixBatch, Point};
 use convoy_service::Order;
 use convoy_service::wire::export;
 use futures::{FutureExt, StreamExt, stream};
@@ -150,4 +153,43 @@ async fn the_tries_of_one_order_have_one_key() {
     }
     let keys = keys.lock().unwrap();
     assert!(keys[0] == keys[1] && keys[1] != keys[2], "{keys:?}");
+}
+
+/// A balancer that gives the first two requests for a path to a paused node.
+fn balancing(path: &str, body: Vec<u8>) -> Router {
+    let count = Arc::<AtomicUsize>::default();
+    let answer = async move || match count.fetch_add(1, SeqCst) {
+        0 | 1 => pending().await,
+        _ => body,
+    };
+    living().route(path, any(answer))
+}
+
+#[tokio::test]
+async fn a_paused_node_behind_a_balancer_holds_up_no_page() {
+    let read = async |wait_s| {
+        let client = cluster([balancing("/v1/alerts", PAGE.into())]).await;
+        let (mut query, wait) = (AlertQuery::default(), Duration::from_secs(wait_s));
+        timeout(PATIENCE, client.alerts(&mut query, wait)).await.unwrap().unwrap().published
+    };
+    assert_eq!(tokio::join!(read(0), read(60)), (5, 5));
+}
+
+#[tokio::test]
+async fn a_paused_node_behind_a_balancer_holds_up_no_export() {
+    let mut whole = export::MAGIC.to_vec();
+    export::write_end(0, &mut whole);
+    let client = cluster([balancing("/v1/export", whole)]).await;
+    let export = async { client.export(0, 1).await.unwrap().count().await };
+    assert_eq!(timeout(PATIENCE, export).await, Ok(0));
+}
+
+#[tokio::test]
+async fn a_paused_node_behind_a_balancer_times_out_no_fix() {
+    let client = cluster([balancing("/v1/positions", r#"{"saved":1,"refused":[]}"#.into())]).await;
+    let (sender, mut fixes) = (Sender::new(client, SendOptions::default()), FixBatch::default());
+    fixes.push(b"a", &Fix::new(1_780_300_800_000, Point::from_degrees(50.0, 10.0))).unwrap();
+    sender.send(fixes).await.unwrap();
+    sender.finish().await.unwrap();
+    assert_eq!((sender.tally().saved, sender.tally().retries), (1, 0));
 }
