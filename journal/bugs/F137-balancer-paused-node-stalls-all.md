@@ -12,7 +12,7 @@ With nothing sent, nothing was answered, so it could not grow.
 **Fix.** The first answer that comes while a request is under way shows what the link can do. The request stops counting once it has taken four times as long for its size, and at least 1 s.
 It still runs to its time limit. On a slow link all requests are slow alike, so they go on counting.
 
-**Test.** `requests_that_hang_on_one_node_leave_room_for_the_others`, in `client/src/send/link.rs`, beside the unchanged test of slow links.
+**Test.** `requests_that_hang_on_one_node_leave_room_for_the_others`, in `client/src/send/link.rs`, beside the unchanged test of slow links. It fails if no request is ever taken for stuck.
 
 **Cost.** When a link suddenly slows, the requests of that moment stop counting, so twice the allowance may be under way once.
 

@@ -17,3 +17,4 @@ A deadline lost: it leaves a gap whenever the client gives up before it, and ref
 **Test.** `a_destination_that_comes_late_does_not_undo_a_later_one`, in `simulation/orders.rs`, and a unit test in `routes/overtaken.rs`.
 
 **Cost.** One more round trip for a request with destinations, and more if requests for one vehicle race.
+A request that is overtaken for 3 s on end gets a 503. With 64 clients that declared for one vehicle without pause, 1 of 10,297 did, and none of 11,447 with a vehicle each. That is retryable, and breaks no promise.

@@ -13,7 +13,7 @@ and there is none while 429s have narrowed the window. So neither a full link no
 
 **Tests.** `a_paused_node_behind_a_balancer_times_out_no_fix`, in `client/tests/choosing.rs`, and `a_request_is_repeated_only_if_it_is_far_slower_than_others_and_there_is_room`, in `client/src/send/link.rs`.
 
-**Cost.** When all answers suddenly take over 1 s, as while a shard has no leader, the requests of that moment are repeated, within the allowance.
+**Cost.** When all answers suddenly take over 1 s, as while a shard has no leader, the requests of that moment are repeated, within the allowance. If the link itself has suddenly slowed, the repeats can make them time out once.
 
 **What is left.** A large request with no answer before or beside it looks the same on a paused node as on a slow link, where a repeat would time both out. So a first batch of over 625 fixes waits its 10 s, unless another is sent meanwhile.
 Likewise one of over 5,000 after a quiet time, for want of room. `a_large_first_batch_is_repeated_too`, in `link.rs`, is expected to fail.

@@ -15,3 +15,6 @@ State: fixed
 **Cost.** Declarations must be retried for the seconds of the catch-up. One can still lose up to 15 minutes of its day.
 
 **Not taken.** Storing each declaration's own time. That changes three formats, and the declaration would still apply to the old slices, where a trip from before the stop could use it up.
+
+**A lead that was no bug.** Positions too are refused just after a long stop, with a 429, since over 30 closed slices wait. The slices in which trips fall silent, about 5 minutes' worth, must be run before the rest can be skipped.
+With 10,000 vehicles and a stop of 100 minutes, ingest was back 3.7 s after the start.

@@ -1,6 +1,6 @@
 # K22: a carrier's backlog makes timely fixes late
 
-State: open
+State: partly fixed
 
 **Found by** [the final check of 0.4.0](../final-check.md), and repeated by an independent tester (a model), on overload.
 
@@ -15,8 +15,27 @@ fresh fixes waited 9.3 s at most. So old batches starve, and the cluster does no
 - **The order among parsed requests says little.** It goes by a request's first close. But a tenth of the trackers deliver up to 45 s late, so nearly every large request has a fix of the next slice to close.
 - **Repeats take more of the cluster than the backlog.** The recorder sends a further copy of whatever has waited 0.5 s. In 80 s at 800,000 vehicles it was answered `saved` 12.1 million times, for about 7.5 million fixes.
   The backlog was 3.2 million.
-- **Our own sender keeps most of a backlog to itself.** After 429s it has as few as 8 requests under way, and the rest wait first in, first out. A carrier sends its oldest fixes last, so no order on the nodes can reach them.
-  This is read from the code.
+- **Our own sender kept most of a backlog to itself.** After 429s it has as few as 8 requests under way, and the rest waited first in, first out. A carrier sends its oldest fixes last, so no order on the nodes could reach them.
+
+**Fix, for `send --now`, `sim` and `bench`** (`client/src/send/backlog.rs`). Batches that must wait pool their fixes, by the second of their time. Each takes as many back when it can be sent at once, the oldest first.
+So only the first requests have fixes near their close, and the nodes' own order means something again. Only one waiting batch at a time queues for the link, so repeats go ahead of the backlog.
+A batch that need not wait is sent as it is. Each fix keeps the time when it was due, so `bench` measures the same waits.
+
+The script below ran four times with both builds side by side, on two cores that they swapped each time. The nodes' code was the same. Other work shared those cores, which explains the spread.
+
+| run | timely fixes late: before | after | p99 of acknowledgements: before | after |
+|---|---|---|---|---|
+| 1 | 4,099 | 401 | 11.5 s | 17.4 s |
+| 2 | 447,539 | 1,150 | 19.3 s | 15.3 s |
+| 3 | 59,226 | 5,863 | 16.8 s | 20.8 s |
+| 4 | 595,232 | 876 | 23.3 s | 14.8 s |
+
+**Tests.** `a_backlog_is_sent_oldest_first_and_each_fix_counts_for_its_own_batch`, in `client/tests/sending.rs`, and `each_fix_is_counted_once_under_the_time_when_it_was_due`, in `parcel.rs`.
+
+**Cost.** Fresh fixes wait behind the whole backlog, since they have the most time left. A pooled batch is given up on 60 s after the last of its fixes was due, so the others may be retried for longer.
+Figures of `bench` for a backlog are now those of a sender that orders it, and not comparable with earlier ones.
+
+**What is left.** Nothing has changed for other senders: a carrier's own, a plain `send` and the bridge. And a fix with a second or two left can still lose the lottery.
 
 **Tried, and failed: a last look.** [The patch](../experiments/last-look.patch) sends the fixes within 10 s of their close ahead of the rest of their request. And it reads a request that is about to be refused,
 to save those fixes, at up to four times the shards' pace. In the model, 215 requests were late in place of 645. On real nodes it was worse in all three pairs of runs.

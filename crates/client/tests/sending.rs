@@ -26,6 +26,8 @@ enum Temper {
     Full,
     /// As `Full`, but for want of a majority in the shard of the odd times.
     Leaderless,
+    /// Answers 503 to everything, at once.
+    Starting,
     Overloaded,
     Hung,
     Locked,
@@ -44,6 +46,9 @@ async fn answer(
     match temper {
         Temper::Overloaded => {
             return (StatusCode::TOO_MANY_REQUESTS, [(header::RETRY_AFTER, "1")]).into_response();
+        }
+        Temper::Starting => {
+            return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")]).into_response();
         }
         Temper::Locked => return (StatusCode::UNAUTHORIZED, r#"{"error":"who?"}"#).into_response(),
         Temper::Hung => return std::future::pending().await,
@@ -98,8 +103,12 @@ async fn cluster(tempers: &[Temper]) -> (Client, Saved) {
 const FIRST_MS: Millis = 1_780_300_800_000;
 
 fn fixes(count: Millis) -> FixBatch {
+    fixes_at(0..count)
+}
+
+fn fixes_at(times: impl Iterator<Item = Millis>) -> FixBatch {
     let mut batch = FixBatch::default();
-    for time in 0..count {
+    for time in times {
         batch.push(b"a", &Fix::new(FIRST_MS + time, Point::from_degrees(50.0, 10.0))).unwrap();
     }
     batch
@@ -184,6 +193,37 @@ async fn a_batch_that_waits_for_a_majority_keeps_its_place() {
     };
     timeout(PATIENCE, retried).await.expect("the first is sent again");
     assert_eq!(saved.lock().len(), 1, "a newer batch went first");
+}
+
+#[tokio::test]
+async fn a_node_that_refuses_at_once_is_sent_little_and_says_nothing_of_the_link() {
+    let (client, _) = cluster(&[Temper::Starting]).await;
+    let sender = Sender::new(client, SendOptions { give_up_s: 3, ..SendOptions::default() });
+    let allowance = sender.allowance();
+    (0..20).for_each(|_| sender.offer(fixes(5_000), Instant::now()).unwrap());
+    sender.finish().await.unwrap();
+    let tally = sender.tally();
+    assert!(tally.unsent == 100_000 && tally.retries < 50_000, "{tally}");
+    assert!(sender.allowance() <= 2 * allowance);
+}
+
+#[tokio::test]
+async fn a_backlog_is_sent_oldest_first_and_each_fix_counts_for_its_own_batch() {
+    let (client, saved) = cluster(&[Temper::Sound]).await;
+    let (receipts, options) = (Arc::new(Mutex::new(Vec::new())), SendOptions::default());
+    let seen = receipts.clone();
+    let options = SendOptions { in_flight: 1, ..options };
+    let sender = Sender::observed(client, options, move |it| seen.lock().push(it));
+    let batches = [vec![50_000], vec![40_000, 9_000], vec![30_000, 0, 41_001], vec![42_000, 8_001]];
+    let dues = [4, 3, 2, 1].map(|ms| Instant::now() + Duration::from_millis(ms));
+    for (times, due) in batches.iter().zip(dues) {
+        sender.offer(fixes_at(times.iter().copied()), due).unwrap();
+    }
+    sender.finish().await.unwrap();
+    // The first had no need to wait.
+    assert_eq!(*saved.lock(), [50_000, 0, 8_001, 9_000, 30_000, 40_000, 41_001, 42_000]);
+    let saved_of = |due| receipts.lock().iter().filter(|it| it.due == due).map(|it| it.saved).sum();
+    assert_eq!(dues.map::<_, usize>(saved_of), [1, 2, 3, 2]);
 }
 
 #[tokio::test]

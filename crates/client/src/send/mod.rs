@@ -39,6 +39,8 @@ use crate::{Client, ClientError};
 
 /// For an answer to begin, and for each piece of it.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that has read a request waits longer than this for its shards' leaders.
+const UNREAD_TIME_MAX: Duration = Duration::from_millis(1_500);
 const HEDGE_CHECK: Duration = Duration::from_millis(50);
 /// Of one request, at a lone URL.
 const REPEATS_MAX: u32 = 4;
@@ -196,6 +198,15 @@ impl Sender {
     }
 }
 
+/// Whether this is a 503 such as a node that is starting or leaving gives before it reads the body.
+fn may_be_unread(answer: &Result<IngestAnswer, ClientError>, took: Duration) -> bool {
+    answer.as_ref().is_err_and(|error| {
+        error.status() == Some(StatusCode::SERVICE_UNAVAILABLE)
+            && took < UNREAD_TIME_MAX
+            && !ServiceError::is_put_off(&error.to_string())
+    })
+}
+
 impl Shared {
     /// Waits until an offered batch may start, and gives the fixes that it is to carry.
     async fn line_up(&self, fixes: FixBatch, due: Instant) -> (Parcel, Start<'_>) {
@@ -262,8 +273,8 @@ impl Shared {
                 }
                 None => (self.link.room(count).await, self.fresh.window.place().await),
             };
-            let (sent, _) = cut(&parcel.fixes, room.fixes);
             let asked = node.unwrap_or_else(|| self.nodes.next());
+            let (sent, _) = cut(&parcel.fixes, room.fixes.min(self.nodes.fixes_max(asked)));
             let (answer, sent) = (self.attempt(asked, &sent, place, is_put_off).await, sent.len());
             drop(room);
             let (wait, is_passed_over) = match answer {
@@ -327,7 +338,9 @@ impl Shared {
                 self.link.carried(fixes.len(), asked.elapsed());
             }
             Err(Some(StatusCode::SERVICE_UNAVAILABLE)) => {
-                self.link.carried(fixes.len(), asked.elapsed());
+                if !may_be_unread(&answer, asked.elapsed()) {
+                    self.link.carried(fixes.len(), asked.elapsed());
+                }
                 // A slow refusal has waited for a leader, and needs no brake.
                 if rest.is_some_and(|rest| asked.elapsed() < rest) {
                     window.refused(place, rest);
@@ -401,7 +414,8 @@ impl Shared {
         // To refuse such fixes again says nothing about the node.
         let fault = answer.as_ref().err().filter(|it| !is_put_off || it.status().is_none());
         self.nodes.answered(node, asked.elapsed(), fault);
-        let answer: IngestAnswer = answer?;
+        self.nodes.note_shut(node, may_be_unread(&answer, asked.elapsed()));
+        let answer = answer?;
         if !answer.accounts_for(rows) {
             let cause = format!("it does not account for each of the {rows} fixes");
             return Err(ClientError::Unexpected { url: client.url(node).into(), cause });

@@ -20,6 +20,8 @@ use crate::{Client, ClientError};
 /// How long a slow node is not worth a repeat, unless it answers promptly meanwhile.
 const SLOW_FOR: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_millis(250);
+/// A body goes on crossing the link after it has been refused unread. So few cross it with the headers.
+const SHUT_FIXES_MAX: usize = 50;
 
 #[derive(Default)]
 struct Standing {
@@ -29,6 +31,8 @@ struct Standing {
     broken: bool,
     /// The end of its `Retry-After`.
     resting_until: Option<Instant>,
+    /// It refused its last request without reading it.
+    is_shut: bool,
     probed_at: Option<Instant>,
     /// When it was last found silent, or answered slowly, if no prompt answer has come since.
     slow_at: Option<Instant>,
@@ -87,6 +91,15 @@ impl Nodes {
 
     fn fit_after(self: &Arc<Self>, node: usize) -> impl Iterator<Item = usize> {
         self.client.nodes_from(node).skip(1).filter(|&other| self.is_fit(other))
+    }
+
+    /// The most fixes that are worth sending to a node.
+    pub fn fixes_max(&self, node: usize) -> usize {
+        if self.standings[node].lock().is_shut { SHUT_FIXES_MAX } else { usize::MAX }
+    }
+
+    pub fn note_shut(&self, node: usize, is_shut: bool) {
+        self.standings[node].lock().is_shut = is_shut;
     }
 
     pub fn asked(&self, node: usize) {

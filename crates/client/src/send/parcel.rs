@@ -82,3 +82,47 @@ impl Parcel {
         receipts
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use convoy_core::{Fix, Point};
+    use convoy_service::Refusal;
+
+    use super::*;
+
+    #[test]
+    fn each_fix_is_counted_once_under_the_time_when_it_was_due() {
+        const FIRST_MS: Millis = 1_780_300_800_000;
+        let dues = [0, 1, 2].map(|s| Instant::now() + Duration::from_secs(s));
+        let mut parcel = Parcel::default();
+        for (rows, due) in [0..2, 2..5, 5..6].into_iter().zip(dues) {
+            let mut fixes = FixBatch::default();
+            for row in rows {
+                fixes
+                    .push(b"a", &Fix::new(FIRST_MS + row, Point::from_degrees(50.0, 10.0)))
+                    .unwrap();
+            }
+            parcel.append(&fixes, due);
+        }
+        let mut settle = |saved, refused: &[_]| {
+            let refusal = |&(index, status)| Refusal { index, status, reason: String::new() };
+            let answer = IngestAnswer { saved, refused: refused.iter().map(refusal).collect() };
+            let brief = |it: Receipt| (it.due, it.saved, it.late_ms, it.settled);
+            Vec::from_iter(parcel.settle(&answer).into_iter().map(brief))
+        };
+        assert_eq!(
+            settle(2, &[(1, RefusalStatus::Retry), (2, RefusalStatus::Late)]),
+            [(dues[0], 1, vec![], false), (dues[1], 1, vec![FIRST_MS + 2], false)]
+        );
+        assert_eq!(
+            settle(2, &[(0, RefusalStatus::Late)]),
+            [
+                (dues[0], 0, vec![FIRST_MS + 1], true),
+                (dues[1], 1, vec![], true),
+                (dues[2], 1, vec![], true)
+            ]
+        );
+    }
+}

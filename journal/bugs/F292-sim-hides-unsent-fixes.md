@@ -1,10 +1,10 @@
-# F330: `sim` exits 0 with fixes that were never sent
+# F292: `sim` exits 0 with fixes that were never sent
 
 State: fixed
 
-**Found by** an independent tester (a model), as a lead, and shown by a developer (a model). 0.4.0 has it too.
+**Found by** an independent tester (a model), on clients: the script `F292-sim-exits-0-with-unsent.py`. 0.4.0 has it too.
 
-**How it showed.** A node was killed under `sim --url`. The summary counted the later fixes as `unsent`, and the exit status was 0. So the runbook's trial load could pass in a script with no cluster behind it.
+**How it showed.** Two nodes of three were killed under `sim --url`. The summary counted the later fixes as `unsent`, and the exit status was 0. So the runbook's trial load could pass in a script with no cluster behind it.
 
 **Cause.** A live load goes on after it has given up on a batch, and leaves the verdict to its caller. `send --now` looked at the tally, and `sim` did not.
 
