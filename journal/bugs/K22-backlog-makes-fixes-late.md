@@ -30,6 +30,8 @@ The script below ran four times with both builds side by side, on two cores that
 | 3 | 59,226 | 5,863 | 16.8 s | 20.8 s |
 | 4 | 595,232 | 876 | 23.3 s | 14.8 s |
 
+It also helps where the link is the limit. `sim` at 90 kB/s had 53 late fixes in place of 1,500 after an outage of 35 s, and 124 in place of 3,530 on a link that was too slow for it. Those are one pair of runs each.
+
 **Tests.** `a_backlog_is_sent_oldest_first_and_each_fix_counts_for_its_own_batch`, in `client/tests/sending.rs`, and `each_fix_is_counted_once_under_the_time_when_it_was_due`, in `parcel.rs`.
 
 **Cost.** Fresh fixes wait behind the whole backlog, since they have the most time left. A pooled batch is given up on 60 s after the last of its fixes was due, so the others may be retried for longer.
