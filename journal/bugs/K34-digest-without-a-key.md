@@ -15,7 +15,7 @@ panicked, which stops its node, and would stop the next that tried the slice. Bo
 **Fix,** from cluster version 2 on. Each attempt has a key, from a secret of the process that runs it. Sources work out their digests under it, from the history's changes (`detect/src/shard/history/keyed.rs`), for blocks and
 for early warnings. Nothing keyed is stored, so there is no secret to keep or restore, and a collision by chance does not come again in the next attempt. A tag is now the number of the group's bearer, which no other vehicle has.
 
-**Tests.** The last two in `detect/tests/reducers.rs` hold the two collisions.
+**Tests.** Two tests in `detect/tests/reducers.rs` hold the two collisions.
 
 **Cost.** A pass over the history's changes for each slice, between its close and its alerts, and 20 bytes a vehicle while the attempt lasts. In `scan --threads 1` on 420 s of
 `--preset peak --vehicles 200000`, with the change of K24, nominating and reducing took 0.86 and 1.01 s in two runs, against 0.61 s. The machine was busy.
@@ -23,4 +23,8 @@ for early warnings. Nothing keyed is stored, so there is no secret to keep or re
 **Not taken.** One secret of the cluster, in the rolling sum. Every shard would have to change over at the same slice, and its snapshot would have to hold the key.
 
 **What remains.** At the one slice from which other settings hold, the groups of the slice before are still tagged by the sum without a key. Each copy works that out by itself, where no key is at hand. A sender would have
-to know of the operator's change a whole duration ahead, or keep trying. No test shows it.
+to know of the operator's change a whole duration ahead, or keep trying.
+The expected failure is the last test in `detect/tests/reducers.rs`: with labels that a second of Wagner's algorithm found, the reducer panics.
+
+We found no small way to close it. A stronger hash of 64 bits still collides after 2³² tries. The attempt's key cannot be used, since the change cuts the history to the new duration and drops the first
+judgement that the old groups went by. A shard would have to keep both histories for that slice, in its snapshot too.

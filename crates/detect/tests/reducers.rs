@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::{Event, Fix, GroupChange, Point, ReceivedBatch, Settings, Slice};
+use convoy_core::{Event, Fix, GroupChange, Point, ReceivedBatch, Settings, SettingsChange, Slice};
 use convoy_detect::Segments;
 use convoy_detect::cells::{Label, NO_LABEL};
 use convoy_detect::chain::{Method, Reducer, Scope, Wanted};
@@ -13,7 +13,6 @@ const SHARDS: usize = 3;
 const REDUCERS: usize = 6;
 const METHOD: Method = Method::Keyed(7);
 
-/// The events of each slice from [`FIRST`] on, by reducer. `label` takes a vehicle's index and the slice's.
 fn events(
     settings: Settings,
     scope: Scope,
@@ -21,8 +20,26 @@ fn events(
     slices: usize,
     label: impl Fn(usize, usize) -> Label,
 ) -> Vec<Vec<Vec<Event>>> {
+    events_with_a_change(settings, None, scope, vehicles, slices, label)
+}
+
+/// The events of each slice from [`FIRST`] on, by reducer. `label` takes a vehicle's index and the slice's.
+/// The radius may change from some slice on, which the labels ignore.
+fn events_with_a_change(
+    settings: Settings,
+    changed_from: Option<Slice>,
+    scope: Scope,
+    vehicles: &[String],
+    slices: usize,
+    label: impl Fn(usize, usize) -> Label,
+) -> Vec<Vec<Vec<Event>>> {
     let settings = Settings { lateness_ms: 1_000, reckon_ms_max: 0, look_back_ms: 0, ..settings };
     let mut local = Local::new(settings, SHARDS, FIRST - 1);
+    if let Some(from_slice) = changed_from {
+        let change =
+            SettingsChange { from_slice, settings: Settings { radius_m: 70.0, ..settings } };
+        local.shards_mut().for_each(|shard| shard.schedule(&[change]));
+    }
     for slice in FIRST..=FIRST + slices as Slice + 1 {
         let (time_ms, mut batch) = (settings.start_of(slice), ReceivedBatch::default());
         for (lon_e7, vehicle) in (1..).zip(vehicles) {
@@ -126,4 +143,21 @@ fn two_groups_linger_apart_whatever_their_names() {
     let hashes =
         BTreeSet::from_iter(ended.iter().map(|id| xxhash_rust::xxh3::xxh3_64(id.as_bytes())));
     assert_eq!((ended.len(), hashes.len()), (2, 1), "{ended:?}");
+}
+
+/// Two groups share their first and their latest cluster. The labels between were found by Wagner's algorithm.
+#[test]
+#[should_panic(expected = "a group has members")]
+fn two_groups_stay_apart_when_the_settings_change_though_their_labels_have_the_same_sum() {
+    let labels: [[Label; 16]; 2] = [
+        [3, 24, 42, 27, 27, 56, 5, 66, 23, 15, 15, 62, 73, 49, 57, 79],
+        [185, 187, 146, 176, 168, 111, 186, 152, 149, 191, 182, 167, 184, 182, 172, 171],
+    ];
+    let settings = Settings { group_size: 3, ..Settings::default().with_first_rule() };
+    let label = |vehicle: usize, slice: usize| match slice {
+        1..=16 => labels[vehicle / 3][slice - 1],
+        _ => 0,
+    };
+    let events = |from| events_with_a_change(settings, from, Scope::All, &numbered(6), 19, label);
+    assert_eq!(events(Some(FIRST + 18)).concat().concat(), events(None).concat().concat());
 }
