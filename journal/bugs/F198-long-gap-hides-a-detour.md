@@ -1,14 +1,37 @@
 # F198: a detour raises nothing if the tracker is silent for over 5 minutes from the turn
 
-State: open
+State: partly fixed
 
 **Found by** a developer (a model), who followed up a lead about the console, with the script `silent-detour.py`.
 
 **How it showed.** A truck turns off its route, and its tracker is jammed for 6 minutes. It then reports 5 km off the route, and drives on. On five seeds of five there is no route alert. With 4 minutes there is one on each.
 
-**Cause.** Five minutes of silence end a trip, and the vehicle is forgotten (`Look::run` in `routes/src/look/mod.rs`). Where it is next seen, it starts a trip that has no company. [F19](F19-gap-at-the-turn.md) mended only shorter gaps.
+**Cause.** Five minutes of silence end a trip, and the vehicle was forgotten. Where it was next seen, it started a trip that had no company. [F19](F19-gap-at-the-turn.md) mended only shorter gaps.
 
-**Not tried, for lack of time.** A vehicle that falls silent on the move could keep its origin and guide for a while after its trip has ended, and be judged by them if it comes back far away. The risk is trackers that are
-switched off at a customer's: their next leg must stay a new trip, and must still be learned. The manual now says that such a gap excuses a detour, which is no fix.
+**Fix** (`routes/src/look/silence.rs`), from cluster version 2. The episodes and the trail end as before, but the vehicle's state is kept for an hour if its origin has habits. When it is next seen, it is a newcomer as before,
+unless no usual call can explain its being there. Then it is a suspect of its old fork. Its trail starts where it is seen in both cases, so the model learns what it did before.
+A lost trip holds the time at which it was last seen, and is in no census. So it writes nothing to the log, and empty slices are still skipped.
 
-**Expected failure.** `a_gap_of_over_five_minutes_at_the_turn_hides_no_detour` in `routes/tests/routes/dirty.rs`.
+**Tests.** `routes/tests/routes/silence.rs`. The first two fail without the fix, and the others guard calls at customers, switched-off trackers and outages. On three nodes whose coordinator was killed four times, once during the
+silence, the truck was reported and `verify` passed. The program before the fix reported nothing.
+
+**Cost.** Every row of the manual's accuracy tables is as before. These are with `evaluate generated --preset routes --seed 9000 --seeds 8`, on which nothing was tuned:
+
+| with | detours found, before and after | normal trips flagged, before and after |
+|---|---|---|
+| `--gap-s 420` | 106 and 227 of 389 | 0.22 and 0.22% |
+| `--gap-s 1200` | 72 and 77 of 389 | 0.16 and 0.16% |
+| `--gap-s 420 --roads andorra.osm.pbf` | 80 and 158 of 344 | 3.03 and 3.12% |
+| `--wake-s 150` | 343 and 343 of 389 | 0.48 and 0.54% |
+
+On other seeds, 42 of the 54 detours that 420 s still hid were over within 400 s. The new false alerts of the last row are on trips to two customers, presumably since trackers that wake late scatter a place's starts, so that its calls are no habit.
+A truck that was reported before its silence is reported again after it. A lost trip takes 64 bytes for the hour.
+
+**What failed.**
+
+- Searching after an outage. When all 40,000 vehicles of a fleet came back at once, a round of looks took twelve times as long as usual. So trips that fall silent in an outage are not kept.
+- Going on with the trip whenever the vehicle comes back on its own road in the right direction. On Andorra's roads that cut the trips flagged with `--gap-s 420` from 3.9 to 1.2%, but raised those with `--wake-s 150` from 2.1 to 8.6%.
+  Searching in that case too gave 2.7 and 3.1%.
+
+**What remains.** The gap still hides a detour if the origin has no habits, if it lasts over an hour, or if it leaves time for a call at a customer's from which the vehicle may have come.
+The expected failure is `a_gap_with_time_for_a_call_hides_no_detour`. The 3% on Andorra's roads are older than this fix: a vehicle that starts a new trip in mid-road is judged by the wrong company.

@@ -1,6 +1,6 @@
 # F220: hijacked trucks excuse each other once the first is moved, or has stood for an hour
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), who tried to break the fix of [F140](F140-hijacked-a-minute-apart.md): the script `hijacked-trucks-still-excused.py`. 0.4.0 misses as many.
 
@@ -14,5 +14,17 @@ State: partly fixed
 
 **Cost.** We reran the manual's generated trucks, its buses and its shuttles. One row moved: on Andorra's roads 0.06% are flagged where 0.05% were, and precision fell from 98.0 to 97.6%.
 
-**What remains.** The hour, and a tracker that is switched off: both end the trip, which is what lets a new customer's yard become usual. No fix was tried. The expected failure is `a_truck_that_has_stood_for_over_an_hour_excuses_nobody`.
-A halt on the company's own road still ends with the first move, and a trip from an unfamiliar origin is still learned in pieces.
+## The hour, and a tracker that is switched off
+
+Both end the trip, and the stop is learned, which is what lets a new customer's yard become usual.
+
+**Fix** (`routes/src/look/stranded.rs`), from cluster version 2. It is still learned, but the vehicle is also counted as stranded there, in the table of jams and closures, which has a bound. While one to three are, and
+they are all the precedent but for one trip, a stop there is judged as if nobody had made it. Trips that set out from the place count as precedent, so real customers become usual as soon as before.
+
+**Not taken.** Holding the trail back until the vehicle leaves. Every truck that came to a new yard for the night would be reported, and so would all trucks for hours where none is seen to leave.
+
+**Tests.** The last three in `routes/tests/routes/crowds.rs` fail without it. On three nodes with four kills, four trucks that were switched off in one field were each reported, and `verify` passed.
+
+**Cost.** A new place that no vehicle has been seen to leave raises four halts where it raised two. No row of the manual's accuracy tables moved.
+
+**What remains.** The fifth truck is excused, as in a queue, and so is one that comes over 12 hours after the last. A halt on the company's own road still ends with the first move, and a trip from an unfamiliar origin is still learned in pieces.

@@ -1,13 +1,15 @@
 //! Accuracy on the generator's traffic. Trips count if they leave after the calm and end in the run.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::Result;
 use convoy_core::{Millis, Point, RouteInput, Settings};
 
 use convoy_routes::local::Scorer;
-use convoy_traffic::{Planted, TrafficOptions, Trip, World};
+use convoy_traffic::{AnomalyKind, Planted, TrafficOptions, Trip, World};
 use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::run;
 use crate::tally::{self, Alert, Tally};
@@ -27,6 +29,12 @@ pub struct Args {
     /// Declare every trip's destination
     #[arg(long)]
     declare: bool,
+    /// Silence trackers for so long after the calm: from about the turn of each detour, and anywhere on every eighth other trip
+    #[arg(long)]
+    gap_s: Option<i64>,
+    /// Switch every tracker off as its trip ends, and on again so long after the next starts
+    #[arg(long)]
+    wake_s: Option<i64>,
     /// List the trips whose alerts were not just right
     #[arg(long)]
     mistakes: bool,
@@ -73,6 +81,31 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
+/// When each vehicle's tracker is silent.
+fn gaps_ms(args: &Args, trips: &[Trip]) -> BTreeMap<Vec<u8>, Vec<Range<Millis>>> {
+    let mut trips = Vec::from_iter(trips);
+    trips.sort_by_key(|trip| (&trip.vehicle, trip.from_ms));
+    let mut gaps_ms = BTreeMap::<_, Vec<_>>::new();
+    for (number, trip) in trips.iter().enumerate() {
+        let mut add = |gap| gaps_ms.entry(trip.vehicle.clone().into_bytes()).or_default().push(gap);
+        let next = trips.get(number + 1).filter(|next| next.vehicle == trip.vehicle);
+        if let Some((wake_s, next)) = args.wake_s.zip(next) {
+            add(trip.until_ms..next.from_ms + wake_s * 1_000);
+        }
+        let share = xxh3_64(&trip.from_ms.to_le_bytes()) % 800;
+        let from_ms = match trip.anomaly {
+            Some(it) => (it.kind == AnomalyKind::Detour).then_some(it.from_ms - 60_000),
+            None => (share < 100)
+                .then_some(trip.from_ms + (trip.until_ms - trip.from_ms) * share as i64 / 100),
+        };
+        let from_ms = from_ms.filter(|_| trip.from_ms >= START_MS + args.after_s * 1_000);
+        if let Some((gap_s, from_ms)) = args.gap_s.zip(from_ms) {
+            add(from_ms..from_ms + gap_s * 1_000);
+        }
+    }
+    gaps_ms
+}
+
 /// Each trip that counts, how many had ended on its path when it set out, and its alerts.
 fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, usize, Vec<Alert>)>> {
     let (settings, span_ms) = (Settings::default(), START_MS..START_MS + args.duration_s * 1_000);
@@ -88,7 +121,14 @@ fn run_seed(args: &Args, seed: u64) -> Result<Vec<(Trip, usize, Vec<Alert>)>> {
         scorer
             .add_input(from, RouteInput::Destination { vehicle: trip.vehicle.as_str().into(), to });
     }
-    let batches = run::batches(world.stream(span_ms.clone()));
+    let gaps_ms = gaps_ms(args, &trips);
+    let batches = run::batches(world.stream(span_ms.clone()).map(|mut reports| {
+        reports.retain(|report| {
+            let its = gaps_ms.get(report.vehicle.as_bytes());
+            !its.is_some_and(|gaps| gaps.iter().any(|gap| gap.contains(&report.time_ms)))
+        });
+        reports
+    }));
     let events =
         run::replay(batches, &mut scorer, |scorer, slice, fleets| scorer.score(slice, fleets));
     let mut alerts = tally::alerts(events);

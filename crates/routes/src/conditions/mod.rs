@@ -13,13 +13,15 @@ use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Rules;
+use crate::{Rules, plane};
 
 /// The sides of a stretch's square, and of one that marks a way round.
 const MARK_E7: i32 = CELL_E7 / 2;
 const CELL_E7: i32 = (700.0 / METRES_PER_E7) as i32;
 /// Marks a square as part of a way round, in any direction.
 const BYPASS: u64 = 1 << 49;
+/// Marks a square in which vehicles are stranded. Their number is its lead for slowness.
+const STRANDING: u64 = 1 << 51;
 /// The lead that makes a trouble everyone's: a vehicle's own vote, and two more.
 const SHARED_LEAD: i32 = 3;
 /// But until one of them has been reported, it takes so many: a few may be in it together.
@@ -28,10 +30,15 @@ const UNREPORTED_LEAD: i32 = 5;
 const LEAD_MAX: i32 = 8;
 /// So many vehicles standing on one stretch are a queue.
 const QUEUE_VEHICLES: u32 = 5;
+/// An outage silences so many trips in one round, and one in so many more.
+const OUTAGE_TRIPS: u64 = 1_000;
+const OUTAGE_ONE_IN: u64 = 8;
 /// A stretch is forgotten this long after the last vote for it.
 const MEMORY_MS: Millis = 25 * 60_000;
 /// A closure lasts longer than a jam, and it may be long until the next vehicle comes.
 const AVOIDED_MEMORY_MS: Millis = 40 * 60_000;
+/// A stranded vehicle may stand all night.
+const STRANDED_MEMORY_MS: Millis = 12 * 3_600_000;
 /// A fleet of 2M lists over 100,000, and a full table would turn new jams away.
 const STRETCHES_MAX: usize = 1 << 20;
 
@@ -57,6 +64,11 @@ impl Stretch {
         Self { square: 1 << 50 | u64::from(is_habitual), origin: 0 }
     }
 
+    /// No road: its heads count the trips that silence will end at their next look.
+    pub fn silences() -> Self {
+        Self { square: 1 << 50 | 2, origin: 0 }
+    }
+
     pub fn new(point: Point, heading: u8) -> Self {
         Self { square: square(point, CELL_E7) | u64::from(heading), origin: 0 }
     }
@@ -64,6 +76,11 @@ impl Stretch {
     /// The square of a point, as part of a way round that a vehicle was reported for.
     pub fn bypass(point: Point) -> Self {
         Self { square: BYPASS | square(point, MARK_E7), origin: 0 }
+    }
+
+    /// The square of a point, as a place where vehicles are stranded.
+    pub fn stranding(point: Point) -> Self {
+        Self { square: STRANDING | square(point, MARK_E7), origin: 0 }
     }
 }
 
@@ -137,9 +154,15 @@ impl Condition {
         self.lead[trouble as usize] > 0
     }
 
-    fn is_remembered(&self, now_ms: Millis) -> bool {
-        let is_avoided = self.is_suspected(Trouble::Avoided);
-        now_ms - self.heard_ms <= if is_avoided { AVOIDED_MEMORY_MS } else { MEMORY_MS }
+    fn is_remembered(&self, stretch: Stretch, now_ms: Millis) -> bool {
+        let memory_ms = if stretch.square & STRANDING != 0 {
+            STRANDED_MEMORY_MS
+        } else if self.is_suspected(Trouble::Avoided) {
+            AVOIDED_MEMORY_MS
+        } else {
+            MEMORY_MS
+        };
+        now_ms - self.heard_ms <= memory_ms
     }
 
     fn count(&mut self, more: u32, round: i64) {
@@ -164,7 +187,7 @@ pub(crate) struct Conditions {
 
 impl Conditions {
     pub fn get(&self, stretch: Stretch, now_ms: Millis) -> Option<&Condition> {
-        self.stretches.get(&stretch).filter(|condition| condition.is_remembered(now_ms))
+        self.stretches.get(&stretch).filter(|condition| condition.is_remembered(stretch, now_ms))
     }
 
     /// Whether several vehicles have had the trouble there.
@@ -186,14 +209,32 @@ impl Conditions {
         self.get(stretch, now_ms).map_or(0, |condition| condition.lead[Trouble::Avoided as usize])
     }
 
+    /// How many vehicles have lately been stranded in the four squares nearest a point.
+    pub fn stranded(&self, point: Point, now_ms: Millis) -> u32 {
+        const BY_M: f32 = (MARK_E7 as f64 * METRES_PER_E7 / 2.0) as f32;
+        let spots = [[-BY_M, -BY_M], [BY_M, -BY_M], [-BY_M, BY_M], [BY_M, BY_M]];
+        let squares = spots.map(|spot| Stretch::stranding(plane::point(point, spot)));
+        let distinct = (0..4).filter(|&at| !squares[..at].contains(&squares[at]));
+        let listed = distinct.filter_map(|at| self.get(squares[at], now_ms));
+        listed.map(|it| u32::from(it.lead[Trouble::Slow as usize])).sum()
+    }
+
+    /// Whether so many of the trips under way end in silence in this round that the network must be at fault.
+    pub fn has_outage(&self, travelling: u64, round: i64) -> bool {
+        let least = (OUTAGE_TRIPS + travelling / OUTAGE_ONE_IN).min(u16::MAX.into());
+        let counted = self.stretches.get(&Stretch::silences());
+        let before = |it: &Condition| it.heads.get((it.round + 1 - round) as usize).copied();
+        counted.and_then(before).is_some_and(|trips| u64::from(trips) >= least)
+    }
+
     pub fn has_queue(&self, stretch: Stretch, now_ms: Millis, round: i64) -> bool {
         self.get(stretch, now_ms).is_some_and(|condition| condition.has_queue(round))
     }
 
     /// Takes a slice's tallied votes. In one round, every vehicle is looked at once.
     pub fn learn(&mut self, votes: &[(Stretch, Votes)], now_ms: Millis, round: i64, rules: Rules) {
-        self.stretches.retain(|_, condition| {
-            condition.is_remembered(now_ms)
+        self.stretches.retain(|&stretch, condition| {
+            condition.is_remembered(stretch, now_ms)
                 && (condition.lead != [0; 3] || round - condition.round <= 1)
         });
         self.turn_tides(now_ms, round);
@@ -206,8 +247,12 @@ impl Conditions {
 
     fn add(&mut self, stretch: Stretch, votes: &Votes, now_ms: Millis, round: i64, rules: Rules) {
         let is_for = votes.heads > 0 || votes.lead.iter().any(|&lead| lead > 0);
-        // Marked ways leave room for the rest.
-        let room = if stretch.square & BYPASS != 0 { STRETCHES_MAX / 2 } else { STRETCHES_MAX };
+        // Marked ways and places leave room for the rest.
+        let room = if stretch.square & (BYPASS | STRANDING) != 0 {
+            STRETCHES_MAX / 2
+        } else {
+            STRETCHES_MAX
+        };
         if !self.stretches.contains_key(&stretch) && (!is_for || self.stretches.len() >= room) {
             return;
         }

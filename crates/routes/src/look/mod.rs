@@ -3,13 +3,15 @@
 //! The usual look needs only the segment's end, and the one flow that the vehicle follows. That
 //! position may be reckoned past a corner, so before anything is recorded or raised, the look
 //! fetches the vehicle's real fixes. `tracker` judges those, `route` the way and `pace`
-//! the time, and `alert` speaks.
+//! the time, `silence` a long gap and `stranded` a halt with no end, and `alert` speaks.
 
 mod alert;
 mod closure;
 mod company;
 mod pace;
 mod route;
+mod silence;
+mod stranded;
 mod tracker;
 
 use std::cell::{Cell, OnceCell};
@@ -71,6 +73,7 @@ pub(crate) struct Scene<'a> {
     /// Among the vehicles from an origin without habits, and among the others.
     novelty_bits: [f32; 2],
     waits_for_ends: bool,
+    has_outage: bool,
     batch: &'a Batch,
     /// The length of the view that the latest look asked for, if it did.
     viewed: Cell<Option<u32>>,
@@ -85,12 +88,13 @@ impl<'a> Scene<'a> {
         knowledge: &'a Knowledge,
         batch: &'a Batch,
     ) -> Self {
+        let round = slice.div_euclid(round_slices(settings));
         Self {
             settings,
             slice,
             rules,
             now_ms: settings.end_of(slice),
-            round: slice.div_euclid(round_slices(settings)),
+            round,
             look_s: (round_slices(settings) * settings.slice_ms / 1_000) as u16,
             fleet,
             model: knowledge.model(),
@@ -99,6 +103,7 @@ impl<'a> Scene<'a> {
             quota: Quota::new(knowledge.census(), slice, rules, settings.end_of(slice)),
             novelty_bits: knowledge.novelty_bits(),
             waits_for_ends: knowledge.waits_for_ends,
+            has_outage: knowledge.conditions.has_outage(knowledge.census().travelling, round),
             batch,
             viewed: Cell::new(None),
         }
@@ -190,13 +195,18 @@ impl<'a> Look<'a> {
             report,
             notes,
         };
-        look.seen = sighted.and_then(|(at, sighting)| look.believe(at, sighting));
+        if state.lost_since_ms().is_none() {
+            look.seen = sighted.and_then(|(at, sighting)| look.believe(at, sighting));
+        }
         look.is_doubted = sighted.is_some() && look.seen.is_none();
         look
     }
 
     /// Returns the vehicle's new state, or `None` to forget it.
     pub fn run(mut self) -> Option<State> {
+        if let Some(seen_ms) = self.state.lost_since_ms() {
+            return self.seek(seen_ms);
+        }
         let unseen_s = self.state.still_s.saturating_add(self.state.missed_s) as f32;
         let reach_m = 1_000.0
             + self.scene.settings.speed_mps_max as f32 * (unseen_s + f32::from(self.scene.look_s));
@@ -214,17 +224,21 @@ impl<'a> Look<'a> {
             (self.state.flags, self.state.missed_s) = (flag::TRAVELLING, 0);
         }
         let is_silent = self.state.missed_s >= SILENCE_S;
+        let mut lost = None;
         if self.state.has(flag::TRAVELLING) {
             if is_silent {
+                lost = self.lost_trip();
+                self.note_stranding();
                 self.end_trip(Ending::Silent);
             } else {
+                self.foretell_silence();
                 let is_scorable = self.has_company() && self.state.is(note::SCORABLE);
                 self.report.lesson.census.travelling += 1;
                 self.report.lesson.census.scorable += u64::from(is_scorable);
             }
         }
         self.notes.extend(self.episodes.map(Note::Episodes));
-        (!is_silent).then_some(self.state)
+        if is_silent { lost } else { Some(self.state) }
     }
 
     fn observe(&mut self, to: Point, offset: plane::Spot, length_m: f32) {
@@ -291,7 +305,6 @@ impl<'a> Look<'a> {
 
     fn depart(&mut self, moved_m: f32) {
         let (scene, anchor) = (self.scene, self.state.anchor());
-        let left_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
         let has_rested = self.state.has(flag::RESTED);
         self.state.flags = flag::TRAVELLING | self.state.flags & (flag::JITTERS | flag::PINS);
         self.state.streak = 0;
@@ -302,6 +315,13 @@ impl<'a> Look<'a> {
         self.state.set(flag::SCORED, scene.quota.scores);
         let has_habits = !scene.rules.are_first() && scene.model.has_habits(anchor, scene.rules);
         self.state.note(note::HABITUAL, has_habits);
+        self.start_trail(anchor, has_rested);
+    }
+
+    /// Records its way from a point on, if the quota allows.
+    fn start_trail(&mut self, anchor: Point, has_rested: bool) {
+        let scene = self.scene;
+        let left_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
         if !scene.quota.records(self.hash, anchor, scene.model, has_rested) {
             return;
         }
@@ -350,6 +370,7 @@ impl<'a> Look<'a> {
             return;
         }
         if stopped_s >= HALT_S_MAX {
+            self.note_stranding();
             return self.end_trip(Ending::Parked);
         }
         if self.state.has(flag::HALT_ALERT) {
@@ -358,7 +379,7 @@ impl<'a> Look<'a> {
         let (model, anchor) = (self.scene.model, self.state.anchor());
         let ends_here =
             |(flow, _)| model.find(flow, HABIT_TRIPS, anchor, 1 << kind::STAY).is_some();
-        if self.state.guide().is_some_and(ends_here) {
+        if self.state.guide().is_some_and(ends_here) && !self.is_among_stranded() {
             return self.end_trip(Ending::Arrived);
         }
         if self.is_near_declared() || anchor.distance_m(self.state.origin) <= DELIVERY_M {

@@ -364,7 +364,8 @@ impl<'a> Look<'a> {
         if self.state.streak == 0 {
             self.state.set_fork(self.state.anchor(), self.state.headings());
         }
-        let (anchor, stops) = (self.state.anchor(), 1 << kind::STAY | 1 << kind::START);
+        let (anchor, is_among_stranded) = (self.state.anchor(), self.is_among_stranded());
+        let stops = if is_among_stranded { 0 } else { 1 << kind::STAY | 1 << kind::START };
         let judge = |way| {
             let mut company = Company::of(self.scene.model, self.scene.rules, way);
             if !self.scene.rules.are_first() {
@@ -378,8 +379,9 @@ impl<'a> Look<'a> {
         let way = Way { fork: (self.state.origin, 0), destination: None, ..self.way() };
         let alike = judge(way);
         // Falling in with other trips does not make it less odd to stop where nobody does.
-        let is_astray =
-            self.state.is(note::ASTRAY) && !verdict.is_known && alike.bits > verdict.bits;
+        let is_astray = (self.state.is(note::ASTRAY) || is_among_stranded)
+            && !verdict.is_known
+            && alike.bits > verdict.bits;
         if is_astray || alike.guide.is_some() && alike.bits < verdict.bits {
             alike
         } else {

@@ -36,15 +36,16 @@ impl Iterator for Walk<'_> {
         let cells = probes.map(|by| Cell::beside(self.at, by).0);
         let roads = cells
             .filter(|cell| !self.taken.contains(cell))
-            .flat_map(|cell| kinds_in(kind::DRIVING).map(move |it| (cell, it)));
-        let onward = roads.filter_map(|(cell, heading)| {
-            let (tile, slot) = (self.model.tiles.get(&cell.tile)?, slot(cell.index, heading));
-            let (trips, to) =
-                (tile.trips(slot, self.flow), cell.point(middle(tile.road(slot)?.patches)));
+            .filter_map(|cell| Some((cell, self.model.tiles.get(&cell.tile)?)))
+            .flat_map(|(cell, tile)| kinds_in(kind::DRIVING).map(move |it| (cell, tile, it)));
+        let onward = roads.filter_map(|(cell, tile, heading)| {
+            let slot = slot(cell.index, heading);
+            let road = tile.road(slot)?;
+            let trips = Some(tile.trips(slot, self.flow)).filter(|&it| it >= self.trips_min)?;
+            let to = cell.point(middle(road.patches));
             let offset = plane::spot(self.at, to).map(|metres| metres * self.sense);
             let rank = (Reverse(trips.min(HABIT_TRIPS)), plane::length_m(offset) as u32);
-            (trips >= self.trips_min && headings(offset) >> heading & 1 == 1)
-                .then_some((rank, cell, to))
+            (headings(offset) >> heading & 1 == 1).then_some((rank, cell, to))
         });
         let (_, cell, to) = onward.min()?;
         self.taken.insert(cell);

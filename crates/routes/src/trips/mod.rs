@@ -160,7 +160,8 @@ impl Trips {
 
     /// Whether slices without segments change nothing, and so may be skipped.
     pub fn idle(&self) -> bool {
-        self.batches.iter().all(|batch| batch.states.is_empty())
+        let mut states = self.batches.iter().flat_map(|batch| &batch.states);
+        states.all(|&Entry(_, state)| state.lost_since_ms().is_some())
     }
 
     /// Applies the outcome of the slice that follows the last one applied.

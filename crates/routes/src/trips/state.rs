@@ -1,7 +1,7 @@
 //! What is kept of each vehicle, and the few bytes that tell a copy how it changed.
 
 use bytemuck::{Pod, Zeroable};
-use convoy_core::Point;
+use convoy_core::{Millis, Point};
 
 use crate::model::{FLOW_BITS, Flow, HABIT_TRIPS, Model};
 
@@ -65,6 +65,7 @@ pub(crate) struct State {
     version: u16,
     /// Where its trip started. Earlier releases kept the ID of a place in the latitude's lanes.
     pub origin: Point,
+    /// While its trip is lost: when it was last seen.
     pub run: Run,
     /// Two points of its way so far, the later first.
     passed: [Nearby; 2],
@@ -107,6 +108,8 @@ pub(crate) mod note {
     pub const ASTRAY: u16 = 1 << 10;
     /// It has been reported for its route since its trail began.
     pub const REPORTED: u16 = 1 << 11;
+    /// It has ended in silence, but may turn out to go on.
+    pub const LOST: u16 = 1 << 12;
 }
 
 fn nearby(point: Point) -> Nearby {
@@ -136,6 +139,25 @@ impl State {
             state.headings = 1 << self.heading();
         }
         state
+    }
+
+    /// Keeps the trip of a vehicle that has had no position for a while.
+    pub fn lose(&mut self, now_ms: Millis) {
+        self.run = bytemuck::cast(now_ms - i64::from(self.missed_s) * 1_000);
+        self.note(note::LOST, true);
+    }
+
+    /// When it was last seen, if its trip is lost.
+    #[inline]
+    pub fn lost_since_ms(&self) -> Option<Millis> {
+        (self.is(note::LOST) && self.version == CURRENT).then(|| bytemuck::cast(self.run))
+    }
+
+    /// Goes on with a lost trip.
+    pub fn find_at(&mut self, anchor: Point) {
+        self.set_anchor(anchor);
+        (self.run, self.missed_s) = (Run::default(), 0);
+        self.note(note::LOST, false);
     }
 
     pub fn anchor(&self) -> Point {

@@ -1,6 +1,6 @@
 //! Trouble that hits everyone. The first trucks into it cannot be told from odd ones.
 
-use crate::world::{DETOUR, Drive, HEADWAY_S, ROAD, SPEED_MPS, World};
+use crate::world::{DETOUR, Drive, HEADWAY_S, ROAD, SPEED_MPS, World, alerts_of_x};
 
 const TRUCKS: usize = 40;
 
@@ -209,8 +209,41 @@ fn a_halted_truck_that_is_moved_a_little_excuses_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "a truck raises nothing")]
 fn a_truck_that_has_stood_for_over_an_hour_excuses_nobody() {
     let to_a_field = Drive::new().via(&[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]);
     assert_each_is_reported(&to_a_field.wait(9_000.0), 2_400.0);
+}
+
+#[test]
+fn a_truck_whose_tracker_is_switched_off_excuses_no_halt_beside_it() {
+    for way in [&[[4e3, 0.0]][..], &[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]] {
+        // Each of the others is switched off after its halt has been reported, or before.
+        for (others, stood_s) in [(2, 360), (3, 360), (2, 150), (3, 150)] {
+            let mut world = World::with_history();
+            for truck in 0..others {
+                world.now_s += 1_200.0;
+                let fixes = world.send(&format!("off{truck}"), Drive::new().via(way));
+                fixes.truncate(fixes.len() - (360 - stood_s) / 5);
+            }
+            world.now_s += 6.0 * 3_600.0;
+            let alerts = alerts_of_x(world, Drive::new().via(way));
+            assert!(
+                alerts.contains(&"x pace.started halt".into()),
+                "{others}, {stood_s} s: {way:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_new_yard_becomes_usual_once_two_trucks_have_left_it_or_four_have_stayed() {
+    let way = [[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]];
+    let stays = Drive::new().via(&way).wait(4_000.0);
+    let leaves = stays.clone().via(&[way[1], way[0], [0.0; 2]]);
+    for (drive, halts) in [(stays, 4), (leaves, 2)] {
+        let mut alerts = alerts_of_a_file(8, &drive, 7_200.0);
+        alerts.retain(|line| line.ends_with("halt"));
+        let expected = (0..halts).map(|truck| format!("x{truck} pace.started halt"));
+        assert_eq!(alerts, Vec::from_iter(expected));
+    }
 }

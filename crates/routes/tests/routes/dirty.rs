@@ -148,17 +148,6 @@ fn a_gap_at_the_turn_hides_neither_a_detour_nor_its_halt() {
 }
 
 #[test]
-#[should_panic(expected = "the gap hid the detour")]
-fn a_gap_of_over_five_minutes_at_the_turn_hides_no_detour() {
-    let away = Drive::new().via(&[[3e3, 0.0], [3e3, -12e3]]);
-    let is_reported = |gap_s| {
-        alerts_with_a_gap(away.clone(), gap_s).contains(&"x route.started detour".to_owned())
-    };
-    assert!(is_reported(340..580));
-    assert!(is_reported(340..760), "the gap hid the detour");
-}
-
-#[test]
 fn a_gap_that_hides_the_call_at_a_customer_does_not_make_the_next_trip_a_detour() {
     let onward = Drive::new().via(ROAD).wait(130.0).via(&[[8e3, 9e3]]);
     let mut alerts = alerts_with_a_gap(onward, 960..1_190);

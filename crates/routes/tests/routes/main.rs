@@ -1,12 +1,14 @@
 //! Route and pace alerts, from fixes to events.
 
 mod bounds;
+mod conversion;
 mod crowds;
 mod dirty;
 mod learning;
 mod replication;
 mod returns;
 mod run;
+mod silence;
 mod stories;
 mod upgrade;
 mod wild;

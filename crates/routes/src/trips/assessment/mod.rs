@@ -307,7 +307,8 @@ impl Assessment {
         let before = std::mem::replace(&mut self.looked[index], now);
         let recount =
             |count: &mut u64, was: bool, is: bool| *count = *count + u64::from(is) - u64::from(was);
-        recount(&mut self.census.vehicles, before.state.is_some(), now.state.is_some());
+        let is_present = |it: Looked| it.state.is_some_and(|it| it.lost_since_ms().is_none());
+        recount(&mut self.census.vehicles, is_present(before), is_present(now));
         recount(&mut self.census.travelling, before.travelling, now.travelling);
         recount(&mut self.census.scorable, before.scorable, now.scorable);
         recount(&mut self.habitual_looks, before.habitual, now.habitual);

@@ -1,0 +1,122 @@
+//! Did a vehicle that fell silent on its way end its trip there, or was it taken elsewhere?
+//!
+//! Silence ends its episodes and its trail. But if its origin has habits, the trip is only *lost*: its
+//! origin and its fork are kept. Where it is next seen, it starts a new trip as any newcomer does, unless
+//! no usual call explains its being there. Then it is a suspect, and is judged as after a short gap.
+//!
+//! A lost trip is in no census and does not change, and one that has lapsed is as good as none. So
+//! slices may be skipped while some are kept.
+
+use convoy_core::{Millis, Point};
+
+use super::pace::DRIVER_FACTOR;
+use super::{Look, MOVE_M, PAUSE_S, SILENCE_S};
+use crate::conditions::{Stretch, Votes};
+use crate::model::{HABIT_TRIPS, STRETCH_M, flows_max, kind};
+use crate::trips::state::{State, flag, note};
+
+/// A lost trip is kept for so long.
+const LOST_S_MAX: i64 = 3_600;
+/// A tracker that is switched off and on in one place may seem to have moved so far: its position is
+/// reckoned on at first, and it is slow to find it again.
+const NEAR_M: f64 = 1_000.0;
+/// A look follows a vehicle's usual routes through at most so many cells.
+const WALKED_CELLS_MAX: usize = 512;
+
+impl Look<'_> {
+    /// Has the trip counted if silence is to end it at the next look.
+    pub(super) fn foretell_silence(&mut self) {
+        if self.state.missed_s + self.scene.look_s >= SILENCE_S && !self.scene.rules.are_first() {
+            self.vote(Stretch::silences(), Votes { heads: 1, ..Votes::default() });
+        }
+    }
+
+    /// What is kept of a trip that silence is about to end. After an outage the whole fleet comes back at
+    /// once, which would be too many to search for.
+    pub(super) fn lost_trip(&self) -> Option<State> {
+        let mut state = self.state;
+        let is_kept = state.has(flag::SCORED) && state.is(note::HABITUAL) && self.has_company();
+        if !is_kept || self.scene.has_outage || self.is_near_declared() {
+            return None;
+        }
+        if state.streak == 0 {
+            state.set_fork(state.anchor(), state.headings());
+        }
+        state.set(flag::ROUTE_ALERT | flag::PACE_ALERT | flag::RECORDING | flag::PIECEWISE, false);
+        state.note(note::REPORTED, false);
+        (state.streak, state.return_looks, state.still_s) = (1, 0, 0);
+        state.lose(self.scene.now_ms);
+        Some(state)
+    }
+
+    /// The look at a vehicle whose trip is lost. It raises nothing.
+    pub(super) fn seek(&mut self, seen_ms: Millis) -> Option<State> {
+        let gap_s = (self.scene.now_ms - seen_ms) / 1_000;
+        let Some((at, to)) = self.seen else { return (gap_s <= LOST_S_MAX).then_some(self.state) };
+        let newcomer = self.scene.first_state(at, to);
+        if gap_s > LOST_S_MAX || !self.is_taken_to(newcomer.anchor(), gap_s as f64) {
+            return Some(newcomer);
+        }
+        self.state.find_at(to);
+        self.start_trail(newcomer.anchor(), false);
+        Some(self.state)
+    }
+
+    /// Whether the lost trip itself must have brought it to a point.
+    fn is_taken_to(&self, to: Point, gap_s: f64) -> bool {
+        let (scene, from) = (self.scene, self.state.anchor());
+        let mps_max = scene.settings.speed_mps_max;
+        let [first, .., last] = self.fixes() else { return false };
+        if !scene.quota.scores || !(NEAR_M..mps_max * gap_s).contains(&from.distance_m(to)) {
+            return false;
+        }
+        // On its own road it may as well be on its next trip, and finds its company there.
+        let is_on_road = |(flow, trips)| scene.model.find(flow, trips, to, kind::DRIVING).is_some();
+        let is_moving = first.point.distance_m(last.point) >= f64::from(MOVE_M / 2.0);
+        if is_moving && self.state.guide().is_some_and(is_on_road) {
+            return false;
+        }
+        let usual = [self.state.fork().0, to].map(|at| scene.model.usual(at, kind::DRIVING));
+        let stretch_s = usual.into_iter().flatten().map(|it| it.mean_s.max(1.0)).reduce(f32::min);
+        let mps = stretch_s.map_or(mps_max, |it| (DRIVER_FACTOR * STRETCH_M / it).into());
+        !self.may_have_called(to, mps * (gap_s - f64::from(PAUSE_S)))
+    }
+
+    /// Whether it may have ended its trip where trips from its origin do, and be at a point on the next.
+    fn may_have_called(&self, to: Point, reach_m: f64) -> bool {
+        let (model, rules) = (self.scene.model, self.scene.rules);
+        let (from, fork, behind) =
+            (self.state.anchor(), self.state.fork().0, self.state.passed()[1]);
+        let mut flows = Vec::new();
+        model.postings(self.state.origin, 1 << kind::START, flows_max(rules), |it| {
+            if it.trips() >= HABIT_TRIPS {
+                flows.push(it.flow());
+            }
+        });
+        flows.sort_unstable();
+        flows.dedup();
+        let is_on_street = model.is_street(to, kind::DRIVING);
+        let mut cells = 0;
+        // The walks start behind it, since it may have been reckoned on past its stop.
+        flows.into_iter().any(|flow| {
+            let mut stop = None;
+            for point in model.walk(flow, behind, 1.0) {
+                cells += 1;
+                if cells > WALKED_CELLS_MAX {
+                    return true;
+                } else if from.distance_m(point) > reach_m.max(from.distance_m(behind)) + NEAR_M {
+                    return false;
+                }
+                stop = Some(point);
+            }
+            stop.is_some_and(|stop| {
+                let was_passed = behind.distance_m(stop) + NEAR_M < behind.distance_m(fork);
+                // A street that nobody drives is as odd for the next trip, if those from there have habits.
+                from.distance_m(stop) < NEAR_M
+                    || !was_passed
+                        && from.distance_m(stop) + stop.distance_m(to) <= reach_m
+                        && (is_on_street || !model.has_habits(stop, rules))
+            })
+        })
+    }
+}

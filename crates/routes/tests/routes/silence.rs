@@ -1,0 +1,154 @@
+//! Trackers that are silent for longer than a trip lasts: jammed, or switched off at a customer's.
+
+use std::ops::Range;
+
+use convoy_routes::Trips;
+
+use crate::run;
+use crate::world::{Drive, ROAD, World};
+
+const DETOUR_ALERT: &str = "x route.started detour";
+const HALT_ALERT: &str = "x pace.started halt";
+const HOME: &[[f64; 2]] = &[[8e3, 0.0], [0.0; 2]];
+
+/// Sends a truck whose tracker is out for some seconds of its drive.
+fn send_with_a_gap(world: &mut World, name: &str, drive: Drive, gap_s: &Range<i64>) {
+    let fixes = world.send(name, drive);
+    let start_ms = fixes[0].time_ms;
+    fixes.retain(|fix| !gap_s.contains(&((fix.time_ms - start_ms) / 1_000)));
+}
+
+fn alerts_with_a_gap(mut world: World, drive: Drive, gap_s: &Range<i64>) -> Vec<String> {
+    send_with_a_gap(&mut world, "x", drive, gap_s);
+    world.alerts()
+}
+
+/// Thirty trucks have called at the road's end and come home.
+fn world_with_returns() -> World {
+    let mut world = World::new();
+    world.send_many(30, &Drive::new().via(ROAD).wait(400.0).via(HOME));
+    world.now_s += 3_000.0;
+    world
+}
+
+#[test]
+fn a_gap_of_over_five_minutes_at_the_turn_hides_no_detour() {
+    let away = Drive::new().via(&[[3e3, 0.0], [3e3, -24e3]]);
+    for gap_s in [340..580, 340..760, 200..800, 340..2_000] {
+        for interval_s in [5.0, 30.0] {
+            let mut world = World::with_history();
+            world.interval_s = interval_s;
+            let alerts = alerts_with_a_gap(world, away.clone(), &gap_s);
+            assert_eq!(alerts, [DETOUR_ALERT, HALT_ALERT], "{gap_s:?}, every {interval_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_truck_that_is_next_seen_standing_in_a_field_is_a_halt() {
+    let to_a_field = Drive::new().via(&[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]).wait(3_000.0);
+    // The longer gap leaves time to call at the customer's, but no trip from there goes that way either.
+    for gap_s in [320..1_000, 320..3_300] {
+        let alerts = alerts_with_a_gap(world_with_returns(), to_a_field.clone(), &gap_s);
+        assert_eq!(alerts, [HALT_ALERT], "{gap_s:?}");
+    }
+}
+
+#[test]
+fn a_long_gap_that_hides_a_call_at_any_customer_raises_nothing() {
+    const BRANCH: &[[f64; 2]] = &[[5e3, 0.0], [5e3, -3e3]];
+    let mut world = World::new();
+    for _ in 0..20 {
+        world.traffic(1, ROAD);
+        world.traffic(1, BRANCH);
+    }
+    world.now_s += 1_500.0;
+    let calls = |way| Drive::new().via(way).wait(300.0);
+    for (name, drive) in [
+        ("onward", calls(ROAD).via(&[[8e3, 15e3]])),
+        ("branch", calls(BRANCH).via(&[[5e3, -20e3]])),
+        ("home", calls(ROAD).via(HOME)),
+    ] {
+        send_with_a_gap(&mut world, name, drive, &(300..1_400));
+    }
+    assert_eq!(world.alerts(), [""; 0]);
+}
+
+#[test]
+fn a_tracker_that_is_switched_off_at_a_customers_starts_a_trip_that_is_learned() {
+    const ONWARD: &[[f64; 2]] = &[[8e3, 9e3], [14e3, 9e3]];
+    // It goes off at speed, and wakes in the yard or some way down the road.
+    for wake_s in [1_800, 2_050] {
+        let mut world = World::new();
+        let calls = Drive::new().via(ROAD).wait(900.0);
+        for truck in 0..30 {
+            let name = format!("t{truck}");
+            send_with_a_gap(&mut world, &name, calls.clone().via(ONWARD), &(1_005..wake_s));
+        }
+        world.now_s += 3_000.0;
+        let strays = calls.via(&[[8e3, 7e3], [4e3, 7e3]]);
+        send_with_a_gap(&mut world, "x", strays, &(1_005..wake_s));
+        let [(_, started), ..] = &world.events()[..] else { panic!("nothing was learned") };
+        assert_eq!([&started.vehicle[..], &started.reason], ["x", "detour"]);
+        assert!(started.origin.unwrap().distance_m(world.point(ROAD[1])) < 2e3);
+    }
+}
+
+/// A cluster skips the slices in which no vehicle is seen, and the reference may skip others.
+#[test]
+fn a_lost_trip_lapses_alike_whether_or_not_slices_are_skipped_and_trips_reloaded() {
+    for (gap_s, is_reported) in [(3_000, true), (3_700, false)] {
+        let results = [false, true].map(|is_busy| {
+            let mut world = world_with_returns();
+            let away = Drive::new().via(&[[3e3, 0.0], [3e3, -60e3]]);
+            let parked = world.send("parked", Drive::from([0.0, 50e3]).wait(6_000.0));
+            parked.retain(|_| is_busy);
+            send_with_a_gap(&mut world, "x", away, &(340..340 + gap_s));
+            let (tracks, mut slices) = (world.tracks.iter().map(|it| (&it.0[..], &it.1[..])), 0);
+            let events =
+                run::replay(run::in_order(tracks), &mut world.scorer, |scorer, slice, fleets| {
+                    slices += 1;
+                    scorer.shards[0] = Trips::load(&scorer.shards[0].save()).unwrap();
+                    scorer.score(slice, fleets)
+                });
+            (events, slices)
+        });
+        let [(skipping, fewer), (busy, more)] = results;
+        assert!(fewer + 200 < more, "{fewer} and {more} slices");
+        assert!(skipping == busy && busy.is_empty() != is_reported, "{gap_s} s: {busy:?}");
+    }
+}
+
+#[test]
+fn an_outage_leaves_no_trips_to_search_for() {
+    for (trucks, is_kept) in [(500, true), (4_000, false)] {
+        let mut world = World::with_history();
+        let (start_s, mut kept) = (world.now_s + 3_000.0, 0);
+        world.interval_s = 15.0;
+        for truck in 0..trucks {
+            world.now_s = start_s;
+            send_with_a_gap(
+                &mut world,
+                &format!("x{truck}"),
+                Drive::new().via(ROAD),
+                &(340..9_999),
+            );
+        }
+        let tracks = world.tracks.iter().map(|it| (&it.0[..], &it.1[..]));
+        run::replay(run::in_order(tracks), &mut world.scorer, |scorer, slice, fleets| {
+            let events = scorer.score(slice, fleets);
+            kept = scorer.shards[0].save().len();
+            events
+        });
+        assert_eq!(kept > 10 * trucks, is_kept, "{kept} bytes for {trucks} trucks");
+    }
+}
+
+/// No truck has been seen to leave the customer's, so any road may be the way on from there.
+#[test]
+#[should_panic(expected = "the gap hid the detour")]
+fn a_gap_with_time_for_a_call_hides_no_detour() {
+    let to_a_field = Drive::new().via(&[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]).wait(3_000.0);
+    let alerts = alerts_with_a_gap(World::with_history(), to_a_field, &(320..3_300));
+    assert!(!alerts.is_empty(), "the gap hid the detour");
+}
