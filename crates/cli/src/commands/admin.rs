@@ -118,6 +118,27 @@ async fn set(
     Ok(())
 }
 
+/// Gives the order, and names the objects that a restored cluster leaves to the operator.
+async fn erase(client: &Client, vehicle: String) -> anyhow::Result<()> {
+    client.order(&Order::Erase { vehicle: vehicle.clone() }).await?;
+    let progress = "`convoy status` says while they are still in files";
+    eprintln!("the fixes of {vehicle} can no longer be read; {progress}");
+    let Ok((status, Some(own))) = tokio::try_join!(client.status(), client.timeline()) else {
+        return Ok(());
+    };
+    let shards = Vec::from_iter(status.replicas.iter().filter(|it| it.name.starts_with("shard-")));
+    if own != status.charter.cluster && shards.iter().any(|it| it.history.remote_bytes > 0) {
+        let folder = convoy_detect::shard_of(vehicle.as_bytes(), shards.len()) + 1;
+        eprintln!(
+            "this cluster, {own}, was restored, and deletes no object of its original. Once the \
+             erasure is over it needs nothing in {}/{folder}/ of the store, nor in the folder \
+             {folder}/ of an earlier restore. Delete those if their clusters are gone",
+            status.charter.cluster
+        );
+    }
+    Ok(())
+}
+
 /// Gives 0 for `forever`, and for nothing else.
 pub fn parse_period_s(text: &str) -> Result<u64, &'static str> {
     if text == "forever" {
@@ -146,13 +167,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::TrustDisk { .. } => ("the node now votes".into(), Order::TrustDisk),
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
         Action::Retain { period, only } => retain(period, only),
-        Action::Erase { vehicle } => {
-            let progress = "`convoy status` says while they are still in files";
-            (
-                format!("the fixes of {vehicle} can no longer be read; {progress}"),
-                Order::Erase { vehicle },
-            )
-        }
+        Action::Erase { vehicle } => return erase(&args.connect.connect()?, vehicle).await,
         Action::Backup { name } => {
             (format!("each node has saved backups/{name} in its folder"), Order::Backup { name })
         }

@@ -369,7 +369,8 @@ impl Compactor<'_> {
         !catalog.is_erasing(segment.span_ms.0) || self.clean.1.contains(&segment.checksum)
     }
 
-    /// The place of a segment that still has erased fixes, and is not lost.
+    /// The place of a segment that still has erased fixes, and is not lost. Every inherited object
+    /// counts as one. Only the operator may delete those, and cannot tell them apart.
     async fn find_erased(&mut self, catalog: &Catalog) -> Result<Option<usize>> {
         if self.clean.0 != catalog.erasures {
             self.clean = (catalog.erasures.clone(), BTreeSet::new());
@@ -379,14 +380,15 @@ impl Compactor<'_> {
         }
         let vehicles: Vec<_> = catalog.erasures.iter().map(|it| it.vehicle.clone()).collect();
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: catalog.erasures.clone() };
-        let mut unreadable = Ok(None);
+        let (own, mut unreadable) = (self.node.view()?.cluster, Ok(None));
         for (place, segment) in catalog.segments.iter().enumerate() {
             if self.is_clean(catalog, segment) || self.history.state.lock().is_lost(segment) {
                 continue;
             }
+            let is_inherited = segment.remote.is_some_and(|uploader| uploader != own);
             match self.has_erased(segment, &vehicles, &filter).await {
-                Ok(true) => return Ok(Some(place)),
-                Ok(false) => drop(self.clean.1.insert(segment.checksum)),
+                Ok(has_any) if has_any || is_inherited => return Ok(Some(place)),
+                Ok(_) => drop(self.clean.1.insert(segment.checksum)),
                 Err(fault) => unreadable = Err(fault),
             }
         }

@@ -2,6 +2,7 @@
 
 mod lost;
 mod old_disk;
+mod restored;
 mod room;
 mod waits;
 
