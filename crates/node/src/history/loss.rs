@@ -1,16 +1,18 @@
 //! Segments that no copy has. They stay listed, and are sought again, since one may be put back.
 //!
-//! Each has an empty file as its mark, so that a node which restarts checks it at once.
+//! Each has an empty file as its mark, so that a node which restarts checks it at once. A mark also
+//! speaks for a holder that is down, which could otherwise never be replaced.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use convoy_history::{Catalog, Segment};
+use convoy_net::Address;
 use convoy_replica::{GroupId, Replica};
 use tokio::time::{Instant, sleep};
 
-use super::read::holders;
+use super::read::{first_to_have, holders, read_from};
 use super::{History, State};
 use crate::Node;
 
@@ -28,6 +30,13 @@ pub(super) fn marked(name: &str) -> Option<&str> {
 pub(super) fn knows_the_holders(node: &Node, group: GroupId, replica: &Replica) -> bool {
     let (now, asked) = (replica.state(), holders(node, group).unwrap_or_default());
     now.current && now.voters.values().all(|voter| asked.contains(voter))
+}
+
+/// Whether some holder has the segment's mark. Every holder has then said that it has no good copy.
+pub(super) async fn was_lost(node: &Node, group: GroupId, segment: &Segment) -> bool {
+    let mark = &format!("{MARK_PREFIX}{}", segment.file_name());
+    let ask = |at: Address| async move { read_from(node, &at, group, mark.clone(), 0..0).await };
+    matches!(first_to_have(node, group, ask).await, Ok(Some(_)))
 }
 
 impl State {

@@ -152,10 +152,10 @@ pub(super) async fn read_from(
     node: &Node,
     holder: &str,
     group: GroupId,
-    segment: &Segment,
+    file_name: String,
     bytes: Range<u64>,
 ) -> Result<Option<Bytes>> {
-    let call = ReadPiece { group, file_name: segment.file_name(), bytes };
+    let call = ReadPiece { group, file_name, bytes };
     if holder == node.config.address {
         call.serve(&node.shared(), Bytes::new()).await
     } else {
@@ -236,9 +236,9 @@ impl Reader {
         };
         let suspect = &Suspect { group, file_name: self.segment.file_name() };
         let from_holder = |holder: Address| {
-            let bytes = bytes.clone();
+            let (name, bytes) = (self.segment.file_name(), bytes.clone());
             async move {
-                let good = good(read_from(node, &holder, group, &self.segment, bytes).await?).await;
+                let good = good(read_from(node, &holder, group, name, bytes).await?).await;
                 if good.is_none() {
                     node.call(&holder, suspect, Bytes::new()).await.ok();
                 }

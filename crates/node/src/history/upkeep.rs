@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{draft_name, pieces};
-use super::loss::knows_the_holders;
-use super::loss::marked;
+use super::loss::{knows_the_holders, marked, was_lost};
 use super::read::{holders, read_from};
 use super::room::Claim;
 use super::{History, Job, pace, remote};
@@ -285,15 +284,19 @@ impl History {
     }
 
     async fn download(&self, node: &Node, segment: &Segment) -> io::Result<Outcome> {
-        let mut outcome = Outcome::Lost;
+        let (mut outcome, mut is_any_down) = (Outcome::Lost, false);
         let holders = holders(node, self.group).map_err(io::Error::other)?;
         'holders: for holder in holders.iter().filter(|at| **at != node.config.address) {
             let (mut draft, mut room) = (None, Some(Claim::new(node, segment.length)?));
             for bytes in pieces(segment.length) {
-                let read = read_from(node, holder, self.group, segment, bytes);
+                let read = read_from(node, holder, self.group, segment.file_name(), bytes);
                 let piece = match timeout(PIECE_TIME_MAX, read).await {
                     Ok(Ok(Some(piece))) => piece,
                     Ok(Ok(None)) => continue 'holders,
+                    Ok(Err(Fault::Unreachable(_))) if draft.is_none() => {
+                        is_any_down = true;
+                        continue 'holders;
+                    }
                     Ok(Err(_)) | Err(_) => {
                         outcome = Outcome::Unanswered;
                         continue 'holders;
@@ -310,6 +313,9 @@ impl History {
             {
                 return Ok(Outcome::Here);
             }
+        }
+        if outcome == Outcome::Lost && is_any_down && !was_lost(node, self.group, segment).await {
+            return Ok(Outcome::Unanswered);
         }
         Ok(outcome)
     }

@@ -421,3 +421,52 @@ fn a_lost_object_does_not_hold_up_an_upgrade_and_is_named_after_it() {
         cluster.until("it is named", |status| status.lost_files().len() == 1).await;
     });
 }
+
+/// With the second seed, the other holders restart after the death, and have only their marks.
+#[test]
+fn a_lost_file_does_not_keep_a_dead_holder_in_the_cluster() {
+    run_all(0..2, async |seed| {
+        let (cluster, path, holders) = with_history_and_a_spare(2 * seed).await;
+        holders.iter().for_each(|&server| cluster.servers[server].disk.flip_bit(&path, 20));
+        assert!(export(&cluster).await.is_err());
+        cluster.until("it is named", |status| status.lost_files().len() == 1).await;
+        sleep(seconds(5.0)).await;
+        cluster.crash(holders[0]);
+        sleep(seconds(70.0)).await;
+        for &server in holders[1..].iter().filter(|_| seed == 1) {
+            cluster.stop(server).await;
+            cluster.start(server).await;
+            sleep(seconds(20.0)).await;
+        }
+        sleep(seconds(30.0)).await;
+        let remove = Order::Remove { node: cluster.servers[holders[0]].address.clone() };
+        cluster.node(holders[1]).unwrap().order(remove).await.unwrap();
+        assert_eq!(cluster.heal().await.lost_files().len(), 1);
+    });
+}
+
+#[test]
+fn a_file_that_a_dead_holder_may_have_is_not_lost() {
+    run_all(0..1, async |seed| {
+        let (cluster, path, holders) = with_history_and_a_spare(seed).await;
+        let all = export(&cluster).await.unwrap();
+        cluster.crash(holders[0]);
+        holders[1..].iter().for_each(|&server| cluster.servers[server].disk.flip_bit(&path, 20));
+        sleep(seconds(200.0)).await;
+        assert!(cluster.until("it answers", |_| true).await.lost_files().is_empty());
+        cluster.start(holders[0]).await;
+        cluster.heal().await;
+        assert_eq!(export(&cluster).await.unwrap(), all);
+    });
+}
+
+/// Four machines at rest, a merged file of the first shard, and the servers that hold it.
+async fn with_history_and_a_spare(seed: u64) -> (Arc<Cluster>, String, Vec<usize>) {
+    let (cluster, clients, _) = found(seed, 4).await;
+    sleep(seconds(100.0)).await;
+    clients.stop().await;
+    sleep(seconds(150.0)).await;
+    let holders = Vec::from_iter((0..4).filter(|&server| !merged(&cluster, server).is_empty()));
+    let path = merged(&cluster, holders[0]).remove(0);
+    (cluster, path, holders)
+}
