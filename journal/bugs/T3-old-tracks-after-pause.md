@@ -1,15 +1,15 @@
 # T3: a copy that is back from a pause may show vehicles as silent
 
-State: partly fixed
+State: fixed
 
 **Found by** a review of the code (by a model), as a lead.
 
-**How it showed.** It has not been shown.
+**How it showed.** In the simulation only: a track lacked a fix that had been saved.
 
 **Cause.** A shard's copy answered for tracks whenever it took itself for current, which one that has just been resumed still does.
 
 **Fix.** A copy that has not sealed the latest closed slice of the window must first confirm with a majority that it leads. Otherwise the call goes to another.
 
-**Test.** None. The change is reasoned, and no test fails without it, which is why it does not count as fixed.
+**Test.** `a_copy_that_is_behind_shows_no_vehicle_as_silent`, in `simulation/stale.rs`, fails without it. The simulation has no pause, so the copy hears its leader 6 s late.
 
 **Cost.** A round among the copies, for reads that come between a close and its seal.

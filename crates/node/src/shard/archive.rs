@@ -4,13 +4,21 @@
 //! one can be fetched from a peer.
 
 use std::collections::VecDeque;
+use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis};
 use convoy_formats::archive::Buffer;
 use convoy_history::{Span, overlaps};
 use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode_stored, encode};
+
+/// The version of a shard's checkpoint, which begins with its archive. It also stands for the form of
+/// the log's entries.
+const VERSION: u8 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Archive {
@@ -24,9 +32,17 @@ pub struct Archive {
     /// What the last checkpoint since the start was told to keep.
     #[serde(skip)]
     keep_from_ms: Option<Millis>,
-    /// The latest that any of them was told. Fixes from before it may be gone.
     #[serde(skip)]
+    pub bounds: Bounds,
+}
+
+/// What readers rely on. A checkpoint has it after the [`Archive`], where 0.4.0 does not look.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The latest that any checkpoint was told to keep. Fixes from before it may be gone.
     expired_ms: Option<Millis>,
+    /// The latest stamp in the log. No later fix is dated before it.
+    pub stamp_ms: Millis,
 }
 
 pub fn file_name(number: u64) -> String {
@@ -34,6 +50,17 @@ pub fn file_name(number: u64) -> String {
 }
 
 impl Archive {
+    pub fn save(&self) -> Bytes {
+        encode(&(VERSION, self, self.bounds)).into()
+    }
+
+    pub fn load(saved: &[u8]) -> io::Result<Self> {
+        match decode_stored(VERSION, saved) {
+            Ok((archive, bounds)) => Ok(Self { bounds, ..archive }),
+            Err(_) => decode_stored(VERSION, saved),
+        }
+    }
+
     /// `memo` is the vehicle's own, and starts as 0. It keeps the vehicle's number in the open file.
     #[inline]
     pub fn push(&mut self, vehicle: &[u8], memo: &mut u64, fix: &Fix, received_ms: Millis) {
@@ -78,7 +105,7 @@ impl Archive {
     }
 
     pub fn expired_ms(&self) -> Millis {
-        self.expired_ms.unwrap_or(Millis::MIN)
+        self.bounds.expired_ms.unwrap_or(Millis::MIN)
     }
 
     pub fn span_of(&self, name: &str) -> Option<Span> {
@@ -110,7 +137,7 @@ impl Archive {
     /// Strikes off the files whose fixes were all received before an instant, and names them.
     pub fn expire(&mut self, before_ms: Millis) -> Vec<String> {
         self.keep_from_ms = Some(before_ms);
-        self.expired_ms = self.expired_ms.max(Some(before_ms));
+        self.bounds.expired_ms = self.bounds.expired_ms.max(Some(before_ms));
         let count = self.files.iter().take_while(|(_, last_ms)| *last_ms < before_ms).count();
         self.files.drain(..count);
         let expired = self.first..self.first + count as u64;

@@ -29,12 +29,10 @@ use tokio::task::JoinHandle;
 
 use super::Command;
 use super::archive::{Archive, file_name};
-use crate::codec::{decode_stored, encode, split_entry};
+use crate::codec::{encode, split_entry};
 use crate::routes::TripsOutcome;
 use crate::{Compute, Node};
 
-/// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 2;
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
 /// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
 const INLINE_FIXES_MAX: usize = 2_048;
@@ -150,7 +148,7 @@ impl State {
     fn capture(&mut self, keep_from_ms: Millis) -> impl FnOnce() -> Checkpoint + Send + use<> {
         let file = self.archive.cut();
         let remove_files = self.archive.expire(keep_from_ms.min(self.shard.reload_from_ms()));
-        let archive = Bytes::from(encode(&(STATE_VERSION, &self.archive)));
+        let archive = self.archive.save();
         let (trips, shard) = (self.trips.clone(), self.shard.capture());
         move || {
             let saved_trips = trips.save();
@@ -221,8 +219,10 @@ impl ShardMachine {
 
     /// Once a copy has begun on the slice's segments it stores fixes as they come, so that none is
     /// left for after the seal.
-    async fn ingest(&self, fixes: PackedFixes) -> Bytes {
+    async fn ingest(&self, fixes: PackedFixes, stamp_ms: Millis) -> Bytes {
+        self.note_stamp(stamp_ms);
         let mut state = self.state.write().await;
+        state.archive.bounds.stamp_ms = state.archive.bounds.stamp_ms.max(stamp_ms);
         if Arc::strong_count(&self.proposers) > 1 || state.segments.get_mut().is_some() {
             drop(state);
             return self.change(fixes.len_max(), move |state| state.ingest(&fixes)).await;
@@ -315,15 +315,14 @@ impl Machine for ShardMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
         let mut applied = Applied::default();
-        if let Command::Fixes { received_ms } | Command::PackedFixes { received_ms } = command {
-            self.note_stamp(received_ms);
-        }
         match command {
             Command::Fixes { received_ms } => {
-                applied.reply = self.ingest(PackedFixes::named(payload, received_ms)).await;
+                applied.reply =
+                    self.ingest(PackedFixes::named(payload, received_ms), received_ms).await;
             }
             Command::PackedFixes { received_ms } => {
-                applied.reply = self.ingest(PackedFixes::open(&payload, received_ms)).await;
+                applied.reply =
+                    self.ingest(PackedFixes::open(&payload, received_ms), received_ms).await;
             }
             Command::Seal(through) => {
                 self.change(0, move |state| state.shard.seal(through.max(state.shard.sealed())))
@@ -347,7 +346,8 @@ impl Machine for ShardMachine {
 
     async fn restore(&self, saved: Bytes, files: Files) -> io::Result<()> {
         let (archive, shard): (Bytes, Bytes) = split_entry(&saved);
-        let archive: Archive = decode_stored(STATE_VERSION, &archive)?;
+        let archive = Archive::load(&archive)?;
+        self.note_stamp(archive.bounds.stamp_ms);
         let (trips, shard): (Bytes, Bytes) = split_entry(&shard);
         let trips =
             self.compute.run(move || Trips::load(&trips)).await.map_err(io::Error::other)?;

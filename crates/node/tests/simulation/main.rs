@@ -26,6 +26,7 @@ mod returns;
 mod roamers;
 mod runner;
 mod slowness;
+mod stale;
 mod stories;
 mod timelines;
 mod traffic;
