@@ -1,6 +1,6 @@
 # F1: a replaced seed founds a second cluster beside its running peers
 
-State: fixed
+State: partly fixed
 
 **Found by** two independent testers (models), on storage and on the operator's tools: the scripts
 `storage/replaced_seed_founds_second_cluster.py` and `operator/seed-founds-again.py`.
@@ -24,3 +24,5 @@ history](../one-timeline.md) has the case in which a seed cannot know.
 
 **Cost.** Four small calls a second for each silent member. To found a new cluster at the addresses of an old one, all of the old
 one's nodes must be stopped first.
+
+**Expected failure.** `an_emptied_seed_saves_nothing_while_its_cluster_is_out_of_reach`, in `simulation/timelines.rs`, shows the case in which a seed cannot know.

@@ -23,3 +23,5 @@ such fix.
 **What else was tried, and what is left.** If C had never been out of touch with the leader, it still could not know that: the
 last entry may have reached A alone. Writing to all three copies before an answer would close the gap, and let one slow machine
 stall ingest.
+
+**Expected failure.** `a_restarted_node_and_a_running_one_do_without_a_dead_third`, in `simulation/timelines.rs`.

@@ -127,6 +127,7 @@ calls! {
     6 => cluster::backup::TakeCut,
     7 => cluster::backup::SaveCut,
     8 => cluster::restore::AskOrigin,
+    140 => cluster::restore::Consent,
     9 => cluster::hosting::AskEpoch,
     10 => ingest::Append<false>,
     130 => ingest::Append<true>,
@@ -218,6 +219,7 @@ impl Handler for Node {
             cluster::invitations::Invite::TAG,
             cluster::invitations::Claim::TAG,
             cluster::restore::AskOrigin::TAG,
+            cluster::restore::Consent::TAG,
         ];
         if !for_strangers.contains(&tag) && Some(cluster) != self.cluster_id() {
             return encode(&Result::<()>::Err(Fault::Elsewhere(None))).into();

@@ -11,9 +11,10 @@
 //! Every restore is a history of its own, with a cluster ID of its own. So it is deaf to the nodes of
 //! any other, such as one that joined later, and deletes none of their objects. The first of the
 //! restored holders draws the ID, and the others take it from a node that vouches for them. Two must
-//! never draw, so none does without most of the control log's holders, or without one that it has heard.
+//! never draw, so none does without one that it has heard, or without the [`Consent`] of most of the
+//! control log's holders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use convoy_net::Address;
 use convoy_replica::Cut;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
@@ -114,6 +116,47 @@ impl Call for AskOrigin {
     }
 }
 
+/// For each backup, the one node that this one has let begin its restore. A restart forgets them, which
+/// is the way out if that node is lost before anybody has its ID.
+pub type Consents = Mutex<BTreeMap<u64, Address>>;
+
+/// Asks for leave to draw a restore's ID. It is answered across clusters, with the node that has it.
+#[derive(Serialize, Deserialize)]
+pub struct Consent {
+    backup: u64,
+    to: Address,
+}
+
+impl Call for Consent {
+    type Reply = Address;
+
+    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Address> {
+        Ok(node.consents.lock().entry(self.backup).or_insert(self.to).clone())
+    }
+}
+
+/// Asks in turn, so that of two rivals the one that is ahead gets them all.
+async fn win_consent(
+    node: &Node,
+    backup: &Backup,
+    voters: &[Address],
+) -> std::result::Result<(), String> {
+    let call = Consent { backup: backup.id, to: node.config.address.clone() };
+    let (mut won, mut obstacle) = (0, String::new());
+    for at in voters {
+        match node.call(at, &call, Bytes::new()).await {
+            Ok(to) if to == call.to => won += 1,
+            Ok(to) => {
+                let advice = format!("if it is lost for good, restart {at}");
+                obstacle = format!("waiting to hear from {to}, which may have begun it ({advice})");
+            }
+            Err(fault) if obstacle.is_empty() => obstacle = format!("waiting for {at}: {fault}"),
+            Err(_) => {}
+        }
+    }
+    if 2 * won > voters.len() { Ok(()) } else { Err(obstacle) }
+}
+
 /// Vouches for a holder that was absent, unless the backup is being restored anew without this node.
 async fn admit_latecomer(node: &Node, mark: &Mark, asker: u64) -> Result<bool> {
     let store = node.host.store();
@@ -163,9 +206,9 @@ pub async fn check(node: &Node) -> io::Result<()> {
     };
     let (store, ticket) = (node.host.store(), *mark.ticket.get_or_insert(node.env.fresh_id));
     store.set_note(NOTE, encode(&mark)).await?;
-    let (backup, mut heard) = (&mark.backup, BTreeSet::new());
+    let (backup, mut so_far) = (&mark.backup, Default::default());
     let Passed { cluster, companions, absent } = loop {
-        let obstacle = match ask_holders(node, backup, ticket, &mut heard).await {
+        let obstacle = match ask_holders(node, backup, ticket, &mut so_far).await {
             Ok(outcome) => break outcome,
             Err(obstacle) => format!("restored from the backup {}, but {obstacle}", backup.name),
         };
@@ -202,7 +245,7 @@ async fn ask_holders(
     node: &Node,
     backup: &Backup,
     ticket: u64,
-    heard: &mut BTreeSet<Address>,
+    (heard, has_asked): &mut (BTreeSet<Address>, bool),
 ) -> std::result::Result<Passed, String> {
     let (mut tickets, mut strays) = (Vec::new(), Vec::new());
     let [mut waiting, mut companions, mut running, mut silent]: [Vec<Address>; 4] = <_>::default();
@@ -250,15 +293,19 @@ async fn ask_holders(
         return Err(format!("waiting to hear from {at}, which may have begun it ({advice})"));
     }
     let voters = node.view().map_err(|fault| fault.to_string())?.topology.holders(CONTROL);
-    if 2 * voters.iter().filter(|(_, at)| !silent.contains(at)).count() <= voters.len() {
+    let voters = Vec::from_iter(voters.into_iter().map(|(_, at)| at));
+    if 2 * voters.iter().filter(|at| !silent.contains(at)).count() <= voters.len() {
         return Err(format!(
             "waiting to hear from more of {}, to make a majority",
             silent.join(", ")
         ));
     }
-    if let Some(first) = waiting.first().filter(|first| **first != node.config.address) {
+    // One that has asked may hold the consents that the first would need.
+    if let Some(first) = waiting.first().filter(|it| **it != node.config.address && !*has_asked) {
         return Err(format!("waiting for {first} to begin the restore"));
     }
+    *has_asked = true;
+    win_consent(node, backup, &voters).await?;
     let cluster = xxh3_64(&encode(&(backup.id, node.env.fresh_id)));
     Ok(Passed { cluster, companions: tickets, absent: silent })
 }

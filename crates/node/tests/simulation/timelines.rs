@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use convoy_core::time::TIME_END_MS;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_replica::sim::DiskImage;
 use convoy_service::{Order, Service};
+use futures::TryStreamExt;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -331,4 +333,85 @@ fn two_survivors_that_lose_touch_do_not_restore_two_clusters() {
         assert_eq!(node(0).timeline(), node(1).timeline());
         assert_eq!(export(&cluster, 0).await, saved);
     });
+}
+
+/// The fourth machine is gone. The first two cannot reach each other, and each makes a majority with
+/// the third, whose folder is empty if the seed is even.
+#[test]
+fn a_node_in_two_majorities_lets_only_one_begin_a_restore() {
+    run_all(0..4, async |seed| {
+        let (cluster, clients) = under_traffic(seed, 4).await;
+        clients.stop().await;
+        let (images, saved) = (back_up(&cluster, "only").await, export(&cluster, 0).await);
+        let control = cluster.heal().await.replicas.remove(0).wanted;
+        let mut servers =
+            Vec::from_iter((0..4).filter(|&it| control.contains(&cluster.servers[it].address)));
+        servers.rotate_left(seed as usize / 2);
+        let [a, b] = [0, 1].map(|place| &cluster.servers[servers[place]].address);
+        (0..4).for_each(|server| cluster.crash(server));
+        cluster.net.cut(a, b);
+        cluster.net.cut(b, a);
+        for &server in &servers {
+            cluster.servers[server].disk.roll_back(&images[server]);
+        }
+        if seed % 2 == 0 {
+            cluster.servers[servers[2]].disk.wipe();
+        }
+        for &server in &servers {
+            cluster.start(server).await;
+        }
+        sleep(seconds(5.0)).await;
+        for node in cluster.nodes() {
+            node.order(Order::TrustDisk).await.unwrap();
+        }
+        sleep(seconds(5.0)).await;
+        cluster.net.heal();
+        sleep(seconds(20.0)).await;
+        let timelines = Vec::from_iter(cluster.nodes().iter().map(|node| node.timeline()));
+        assert!(timelines.iter().all(|it| *it == timelines[0]), "{timelines:?}");
+        assert!(cluster.coordinator().is_some());
+        if seed % 2 == 1 {
+            cluster.until("it publishes", |status| status.lag_slices == 0).await;
+            let all = cluster.nodes()[0].export(0, TIME_END_MS).await.unwrap();
+            assert_eq!(all.try_fold(0, async |sum, it| Ok(sum + it.fixes.len())).await, saved);
+        }
+    });
+}
+
+/// A known issue. To the seed it looks like a first start, in which it must found a cluster.
+#[test]
+#[should_panic(expected = "a saved position is not in the cluster")]
+fn an_emptied_seed_saves_nothing_while_its_cluster_is_out_of_reach() {
+    let counts = run_all(0..1, async |seed| {
+        let (cluster, _) = grown(seed, 3).await;
+        cluster.crash(0);
+        cluster.servers[0].disk.wipe();
+        cluster.net.isolate(&cluster.servers[1].address);
+        cluster.net.isolate(&cluster.servers[2].address);
+        cluster.start(0).await;
+        sleep(seconds(30.0)).await;
+        let saved = usize::from(saves(&cluster, 0).await);
+        cluster.net.heal();
+        sleep(seconds(30.0)).await;
+        let all = cluster.node(1).unwrap().export(0, TIME_END_MS).await.unwrap();
+        (saved, all.try_fold(0, async |sum, it| Ok(sum + it.fixes.len())).await.unwrap())
+    });
+    assert_eq!(counts[0].0, counts[0].1, "a saved position is not in the cluster");
+}
+
+/// A known issue. To the two it looks as if the restarted one's disk had been rolled back.
+#[test]
+#[should_panic(expected = "two of three machines take no position")]
+fn a_restarted_node_and_a_running_one_do_without_a_dead_third() {
+    let outcomes = run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.crash(0);
+        sleep(seconds(5.0)).await;
+        assert!(saves(&cluster, 2).await);
+        cluster.crash(1);
+        cluster.start(1).await;
+        sleep(seconds(60.0)).await;
+        saves(&cluster, 2).await
+    });
+    assert_eq!(outcomes, [true], "two of three machines take no position");
 }
