@@ -14,10 +14,13 @@ pub struct StartingPoints {
     prefix: String,
     /// In order, the slices from which a run can go on with what the cluster still has.
     usable: Vec<Slice>,
+    /// Whether the node has named its history. One of 0.4.0 does not.
+    tells_restores: bool,
 }
 
 impl StartingPoints {
     pub fn open(folder: &Path, status: &ClusterStatus, timeline: Option<String>) -> Result<Self> {
+        let tells_restores = timeline.is_some();
         let timeline = timeline.as_ref().unwrap_or(&status.charter.cluster);
         let prefix = format!("{timeline}-{}-", env!("CARGO_PKG_VERSION"));
         let entries = match folder.read_dir() {
@@ -35,7 +38,16 @@ impl StartingPoints {
             status.retains(from_ms) && status.erased_before_ms() <= Some(from_ms)
         });
         usable.sort_unstable();
-        Ok(Self { folder: folder.into(), prefix, usable })
+        Ok(Self { folder: folder.into(), prefix, usable, tells_restores })
+    }
+
+    pub fn may_predate_a_restore(&self) -> bool {
+        !self.tells_restores && !self.usable.is_empty()
+    }
+
+    /// It then only saves.
+    pub fn without_earlier(self) -> Self {
+        Self { usable: Vec::new(), ..self }
     }
 
     /// The latest that is not after a slice.

@@ -65,15 +65,31 @@ struct Difference(String);
 
 pub fn run(args: Args) -> Result<()> {
     let cluster = Cluster { client: args.connect.connect()?, runtime: Runtime::new()? };
-    let mut attempts = 1;
+    let (mut attempts, mut ignores_points) = (1, false);
     loop {
-        let status = cluster.runtime.block_on(cluster.client.status())?;
-        let Err(error) = verify(&cluster, &args, status.clone()) else { return Ok(()) };
+        let mut status = cluster.runtime.block_on(cluster.client.status())?;
+        // A window needs both.
+        status.fixes_retained_from = status.fixes_retained_from.max(status.retained_from);
+        let open = |folder: &std::path::Path| {
+            let timeline = cluster.runtime.block_on(cluster.client.timeline())?;
+            let points = StartingPoints::open(folder, &status, timeline)?;
+            anyhow::Ok(if ignores_points { points.without_earlier() } else { points })
+        };
+        let points = args.starting_points.as_deref().map(open).transpose()?;
+        let is_in_doubt = points.as_ref().is_some_and(StartingPoints::may_predate_a_restore);
+        let Err(error) = verify(&cluster, &args, status.clone(), points) else { return Ok(()) };
         if error.is::<Difference>() && cluster.has_erased_since(&status)? {
             let cause = "a vehicle's fixes were erased during the check";
             ensure!(attempts < ATTEMPTS_MAX, cause);
             eprintln!("convoy: {cause}; starting again");
-        } else if !error.is::<Overtaken>() || attempts == ATTEMPTS_MAX {
+        } else if error.is::<Difference>() && is_in_doubt {
+            let doubt = "the starting point may predate a restore, which 0.4.0 does not tell";
+            if reason_to_skip_trips(&args, &status).is_some() {
+                return Err(error.context(doubt));
+            }
+            eprintln!("convoy: {doubt}; starting again without it");
+            ignores_points = true;
+        } else if !error.is::<Overtaken>() || attempts >= ATTEMPTS_MAX {
             return Err(error);
         }
         attempts += 1;
@@ -152,13 +168,12 @@ fn reference(
     Ok(reference.with_trips_from(start.unwrap_or(first)))
 }
 
-fn verify(cluster: &Cluster, args: &Args, mut status: ClusterStatus) -> Result<()> {
-    // A window needs both.
-    status.fixes_retained_from = status.fixes_retained_from.max(status.retained_from);
-    let open = |folder: &std::path::Path| {
-        StartingPoints::open(folder, &status, cluster.runtime.block_on(cluster.client.timeline())?)
-    };
-    let points = args.starting_points.as_deref().map(open).transpose()?;
+fn verify(
+    cluster: &Cluster,
+    args: &Args,
+    status: ClusterStatus,
+    points: Option<StartingPoints>,
+) -> Result<()> {
     let latest_point = |slice| points.as_ref().and_then(|points| points.latest(slice));
     let (settings, (first, last)) =
         (status.charter.settings, window(args, &status, latest_point(Slice::MAX))?);

@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use convoy_client::ConnectArgs;
 
+use crate::routes::{HEADER, SOUTH, history, trip};
 use crate::support::{Running, Site, eventually, saved, status};
 
 #[test]
@@ -47,4 +48,37 @@ fn a_backup_of_a_running_cluster_restores_to_one_that_carries_on() {
     assert!((fixes_before..fixes_later).contains(&saved(&connect)));
     assert!(site.run(&format!("alerts {urls}")).starts_with(&alerts_before));
     assert_eq!(first_end(check()), first_checked, "it went on from a discarded history");
+}
+
+/// The proxy passes on no header, so it names no restore, like a node of 0.4.0.
+#[test]
+fn a_starting_point_from_before_an_untold_restore_is_no_difference() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    let node = site.up("--nodes 1 --clock-speed 25").remove(0);
+    let (connect, url) = (ConnectArgs::of_urls([&node.url]), format!("--url {}", node.url));
+    let publish_the_present = || {
+        let now = status(&connect);
+        let slice = now.charter.settings.slice_of(now.now_ms);
+        eventually("it is published", || status(&connect).published >= slice);
+    };
+    let old = crate::verify::proxy(&runtime, &node.url, "", "", "");
+    let verify = format!("verify --url {old} --starting-points points");
+    site.run(&format!("status {url} --wait 100"));
+    site.run(&format!("admin {url} backup unseeded"));
+    fs::write(site.path("history.csv"), history()).unwrap();
+    site.run(&format!("seed history.csv {url}"));
+    eventually("the model is seeded", || status(&connect).routes.places > 0);
+    publish_the_present();
+    site.run(&verify);
+
+    site.run("up --stop --data cluster");
+    fs::remove_dir_all(node.folder.join("data")).unwrap();
+    fs::rename(node.folder.join("backups/unseeded/data"), node.folder.join("data")).unwrap();
+    site.up("");
+    let mut live = HEADER.to_owned();
+    trip(&mut live, "detour", 1_700_000_000_000, SOUTH, 0);
+    fs::write(site.path("live.csv"), live).unwrap();
+    site.run(&format!("send live.csv --now {url}"));
+    publish_the_present();
+    assert!(site.run(&verify).contains("\n0 of them are route"));
 }
