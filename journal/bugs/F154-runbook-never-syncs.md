@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** Both steps run `sync -f` before they go on.
 
-**Test.** None. It is a change to the documentation, and showing it takes a power cut.
+**Test.** `cli/tests/syncs.rs` runs both blocks from the runbook's text, and checks the order of `tar`, the sync, and the removal or start. It fails without the sync. No power is cut.
 
 **Cost.** None.

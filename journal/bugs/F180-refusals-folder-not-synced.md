@@ -8,6 +8,6 @@ State: fixed
 
 **Cause and fix.** `bridge/src/record.rs` now syncs the folder when it opens the file, after following links. A pipe has none, and a folder that may not be read or cannot be synced is passed over.
 
-**Test.** None fails without it, since that takes a loss of power or a tracer. We checked the calls with `strace`.
+**Test.** `the_bridge_syncs_the_folder_of_its_refusals_before_it_calls_anybody`, in `cli/tests/syncs.rs`, notes the real program's syncs. It fails with 0.4.0.
 
 **Cost.** One sync at the start.
