@@ -7,6 +7,8 @@ use convoy_core::Millis;
 use convoy_core::time::rfc3339;
 use convoy_service::{Append, HOUR_MS, Ledger, LedgerEntry, LedgerQuery, Service};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 /// Positions must be readable while the control log is down, so a reader does not wait long for that.
 const LOG_TIME_MAX: Duration = Duration::from_secs(1);
@@ -53,27 +55,72 @@ impl Change {
     }
 }
 
-/// Enters in the cluster's log that somebody reads positions. If that takes long, it is noted in the
-/// node's own log, and entered when it can be.
+/// Enters in the cluster's log that somebody reads positions. If that takes long, it is kept on this
+/// node's disk, and entered when it can be.
 pub async fn log_read(service: &Arc<dyn Service>, change: Change) {
-    let entering = tokio::spawn(enter(service.clone(), change.clone()));
-    if tokio::time::timeout(LOG_TIME_MAX, entering).await.is_err() {
-        let Change { by, what, subject, detail, .. } = change;
-        tracing::warn!(by, what, subject, detail, "a read is not yet in the cluster's log");
-    }
+    let (kept, is_kept) = oneshot::channel();
+    tokio::spawn(enter_or_keep(service.clone(), change, kept));
+    // A disk that hangs must not stop a reader either.
+    timeout(2 * LOG_TIME_MAX, is_kept).await.ok();
 }
 
-async fn enter(service: Arc<dyn Service>, mut change: Change) {
-    let late = format!("entered late, and made at {}; {}", rfc3339(change.at_ms), change.detail);
-    while service.append(Vec::new(), change.append()).await.is_err() {
-        // An append that fails may still take effect, so none is tried until the log answers.
-        loop {
-            tokio::time::sleep(RETRY_GAP).await;
-            if service.ledger(LedgerQuery::after(Ledger::Actions, u64::MAX)).await.is_ok() {
-                break;
+/// Drops `kept` once the change is in the log or on the disk.
+async fn enter_or_keep(service: Arc<dyn Service>, change: Change, kept: oneshot::Sender<()>) {
+    let mut entering = tokio::spawn({
+        let (service, change) = (service.clone(), change.clone());
+        async move {
+            if enter(&*service, change.clone()).await.is_err() {
+                enter_late(&*service, change).await;
             }
         }
-        // The log is searched as if its times were in order.
-        (change.at_ms, change.detail) = (service.now_ms(), late.trim_end_matches("; ").into());
+    });
+    if timeout(LOG_TIME_MAX, &mut entering).await.is_ok() {
+        return;
+    }
+    let Change { by, what, subject, detail, .. } = &change;
+    tracing::warn!(by, what, subject, detail, "a read is not yet in the cluster's log");
+    let Some(drawer) = service.drawer() else { return };
+    let keep = async {
+        let name = drawer.put(change.append().entries.remove(0).value).await?;
+        drop(kept);
+        entering.await?;
+        drawer.remove(name).await
+    };
+    keep.await.unwrap_or_else(|error| tracing::warn!(%error, "cannot keep a read on the disk"));
+}
+
+/// Enters the reads that the node had not entered when it last stopped.
+pub(crate) async fn enter_left_over(service: Arc<dyn Service>) {
+    let Some(drawer) = service.drawer() else { return };
+    let enter_all = async {
+        for (name, value) in drawer.left_over().await? {
+            if let Some(change) =
+                Change::read(&LedgerEntry { hour: None, key: name.clone(), value })
+            {
+                enter_late(&*service, change).await;
+            }
+            drawer.remove(name).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    enter_all.await.unwrap_or_else(|error| tracing::warn!(%error, "cannot enter earlier reads"));
+}
+
+/// Dates a change anew, since the log is searched as if its times were in order.
+async fn enter(service: &dyn Service, change: Change) -> convoy_service::Result<()> {
+    service.learn_time().await?;
+    service.append(Vec::new(), Change { at_ms: service.now_ms(), ..change }.append()).await
+}
+
+async fn enter_late(service: &dyn Service, mut change: Change) {
+    let late = format!("entered late, and made at {}; {}", rfc3339(change.at_ms), change.detail);
+    change.detail = late.trim_end_matches("; ").into();
+    loop {
+        // An append that fails may still take effect, so none is tried until the log answers.
+        let is_up = service.ledger(LedgerQuery::after(Ledger::Actions, u64::MAX)).await.is_ok();
+        if is_up && enter(service, change.clone()).await.is_ok() {
+            return;
+        }
+        sleep(RETRY_GAP).await;
     }
 }

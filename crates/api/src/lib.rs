@@ -76,6 +76,7 @@ type ApiState = axum::extract::State<Arc<Api>>;
 pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Router {
     let ApiConfig { node, access, limits, extra_openapi } = config;
     let openapi = openapi::route(&access, extra_openapi);
+    tokio::spawn(change::enter_left_over(service.clone()));
     let api = Arc::new(Api {
         node,
         access,

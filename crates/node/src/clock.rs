@@ -92,6 +92,12 @@ impl Node {
             .map_or_else(|| self.wall_ms(), |reading| *reading.now_ms().start())
     }
 
+    /// The same on the cluster's clock. Unlike the time that readers get, it never stands still.
+    pub(crate) fn guessed_ms(&self) -> Millis {
+        let wall_ms = self.guessed_wall_ms();
+        self.known_charter().map_or(wall_ms, |charter| charter.clock_ms(wall_ms))
+    }
+
     /// Waits until the coordinator has told this node the time.
     pub(crate) async fn hear_the_time(&self) -> Result<()> {
         let heard = async {

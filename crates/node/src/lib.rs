@@ -18,6 +18,7 @@ mod codec;
 mod compute;
 mod config;
 mod control;
+mod drawer;
 mod health;
 mod history;
 mod ingest;

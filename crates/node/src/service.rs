@@ -30,8 +30,7 @@ impl Service for Node {
     }
 
     fn now_ms(&self) -> Millis {
-        let wall_ms = self.guessed_wall_ms();
-        self.known_charter().map_or(wall_ms, |charter| charter.clock_ms(wall_ms))
+        self.last_believed_ms().unwrap_or_else(|| self.guessed_ms())
     }
 
     async fn learn_time(&self) -> Result<()> {
@@ -115,6 +114,10 @@ impl Service for Node {
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
         let call = AppendEntries::new(ChangeRecords::new(self, changes)?, append)?;
         Ok(self.ask(CONTROL, &call).await?)
+    }
+
+    fn drawer(&self) -> Option<&dyn convoy_service::Drawer> {
+        Some(self)
     }
 
     async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {

@@ -4,6 +4,7 @@
 
 mod admission;
 mod charter;
+mod drawer;
 mod ingest;
 mod ledger;
 mod phrase;
@@ -26,6 +27,7 @@ pub use admission::{Admission, Bounds, Source, Ticket};
 pub use charter::{
     CLUSTER_VERSIONS, Charter, ClusterVersion, FIRST_VERSION, SECOND_VERSION, VersionChange,
 };
+pub use drawer::Drawer;
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
 pub use phrase::Phrase;
@@ -235,6 +237,11 @@ pub trait Service: Send + Sync + 'static {
     /// Makes the changes and appends the entries, durably, or does neither. A version or a number
     /// that does not match is `Rejected`.
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()>;
+
+    /// Where this node keeps entries that a ledger could not take yet, if it has a disk.
+    fn drawer(&self) -> Option<&dyn Drawer> {
+        None
+    }
 
     /// A page of a ledger. It sees every entry that was acknowledged before the call.
     async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage>;

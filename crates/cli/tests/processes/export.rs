@@ -1,14 +1,15 @@
 //! Exports that break off, or that nobody reads.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use convoy_client::ConnectArgs;
 use convoy_service::wire::export;
+use rustix::process::Signal;
 
-use crate::support::{Running, Site, eventually, saved, status};
+use crate::support::{Running, Site, eventually, saved, signal, status};
 
 #[test]
 fn an_export_that_nobody_reads_holds_up_no_other() {
@@ -101,4 +102,33 @@ fn a_file_is_begun_again_on_another_node_when_its_export_breaks_off() {
     let urls = [false, true].map(|is_whole| exporting(&runtime, is_whole)).join(",");
     site.run(&format!("export --url {urls} -o all.jsonl"));
     assert_eq!(site.read("all.jsonl").lines().count(), 1);
+}
+
+#[test]
+fn an_export_without_a_coordinator_is_entered_although_its_node_is_killed() {
+    let site = Site::new();
+    let mut nodes = site.up("--nodes 3");
+    site.run(&format!("status --url {} --wait 100", nodes[0].url));
+    // A coordinator would have the entry in its own copy of the log.
+    let cluster = status(&ConnectArgs::of_urls([&nodes[0].url]));
+    let other = cluster.nodes.iter().find(|it| it.address != cluster.coordinator).unwrap();
+    nodes.sort_by_key(|node| node.url != other.url);
+    let address = other.url.trim_start_matches("http://");
+    let ask = |path: &str| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        let request =
+            format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        BufReader::new(stream).lines().map(Result::unwrap)
+    };
+    nodes[1..].iter().for_each(|node| signal(node.pid, Signal::KILL));
+    assert!(ask("/v1/export").next().unwrap().contains("200"));
+    let kept = || nodes[0].folder.join("data/drawer").read_dir().into_iter().flatten().flatten();
+    eventually("it is kept", || kept().any(|file| file.metadata().unwrap().len() > 0));
+    signal(nodes[0].pid, Signal::KILL);
+    eventually("it has ended", || TcpStream::connect(address).is_err());
+
+    site.up("");
+    let is_entered = || ask("/v1/log").collect::<String>().contains("entered late");
+    eventually("it is entered, and no longer kept", || is_entered() && kept().count() == 0);
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use convoy_core::{Millis, Slice};
 use convoy_net::Address;
 use convoy_replica::{GroupId, NodeId};
-use convoy_service::{ClusterVersion, Health, Service};
+use convoy_service::{ClusterVersion, Health};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -99,8 +99,9 @@ impl Call for Heartbeat {
             echo.term == postmark.term && postmark.uptime < echo.uptime + age_max(&view)
         });
         let published = *control.machine.published.borrow();
-        let overdue = (topology.charter.as_ref())
-            .map_or(Duration::ZERO, |charter| since_close(charter, published + 1, node.now_ms()));
+        let overdue = (topology.charter.as_ref()).map_or(Duration::ZERO, |charter| {
+            since_close(charter, published + 1, node.guessed_ms())
+        });
         let newest_of = |id: &NodeId| {
             let reports = node.reports.lock();
             let (at, beat) = reports.get(id)?;

@@ -10,6 +10,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,6 +43,11 @@ const POLL_GAP: Duration = Duration::from_millis(50);
 /// Whether a note need not be written again. One from the future would put the next start in doubt.
 fn is_recent(noted_ms: Millis, now_ms: Millis) -> bool {
     (-STEP_MS_MAX..=NOTE_EVERY_MS).contains(&(now_ms - noted_ms))
+}
+
+/// Whether a start at `now_ms` can follow a stop of ordinary length.
+fn is_credible(noted_ms: Millis, now_ms: Millis) -> bool {
+    (-STEP_MS_MAX..=STOP_MS_MAX).contains(&(now_ms - noted_ms))
 }
 
 /// The real time, less the steady clock of the node that holds it.
@@ -121,6 +127,18 @@ impl Node {
     fn set_anchor(&self, now: Anchor) {
         let holdover = &mut *self.holdover.lock();
         holdover.anchor = Some(now.shifted(-self.steady_ms(holdover)));
+    }
+
+    /// The cluster's time when this node last knew it, if it now has only a clock that is not credible.
+    pub(crate) fn last_believed_ms(&self) -> Option<Millis> {
+        if self.coordinator_clock.lock().is_some() {
+            return None;
+        }
+        let noted_ms = self.noted_ms().filter(|it| !is_credible(*it, self.wall_ms()))?;
+        let (charter, published) =
+            (self.known_charter().ok()?, self.meters.published.load(Relaxed));
+        // It ran until some instant before the next close, and what it did then must not lie ahead.
+        Some(charter.clock_ms(noted_ms).max(charter.settings.close_of(published + 1) - 1))
     }
 
     fn noted_ms(&self) -> Option<Millis> {
@@ -221,7 +239,7 @@ async fn consult(node: &Node, view: &View) -> Option<String> {
     };
     let now_ms = *teams.iter().filter(is_heard).find_map(|voters| node.clocks_ms(voters))?.start();
     match answers.iter().filter_map(|(_, noted_ms)| *noted_ms).max() {
-        Some(noted_ms) if !(-STEP_MS_MAX..=STOP_MS_MAX).contains(&(now_ms - noted_ms)) => {
+        Some(noted_ms) if !is_credible(noted_ms, now_ms) => {
             let [now, noted] = [now_ms, noted_ms].map(rfc3339);
             Some(format!("the clocks say {now}, but the cluster last ran at about {noted}"))
         }

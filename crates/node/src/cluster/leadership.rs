@@ -42,7 +42,7 @@ impl Node {
     /// delays none.
     fn is_between_closes(&self) -> bool {
         let Ok(charter) = self.known_charter() else { return false };
-        let (settings, now_ms) = (&charter.settings, self.now_ms());
+        let (settings, now_ms) = (&charter.settings, self.guessed_ms());
         let since_ms = now_ms - settings.close_of(settings.closed_at(now_ms));
         let brief = real_span(settings.slice_ms, charter.clock_speed) < 12 * INTERVAL;
         let is_out = self.meters.published.load(Relaxed) >= settings.closed_at(now_ms);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_replica::{GroupId, NodeId};
 use convoy_service::{
-    CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus, Service, TRIAGE_STOPPED,
+    CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus, TRIAGE_STOPPED,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ impl Call for ReadStatus {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<ClusterStatus> {
         let (control, charter, view) =
             (node.leading_control()?, node.known_charter()?, node.view()?);
-        let (topology, now_ms) = (&view.topology, node.now_ms());
+        let (topology, now_ms) = (&view.topology, node.guessed_ms());
         let reports = node.fresh_reports();
         let (published, retained_from) = {
             let alerts = &control.machine.state.lock().alerts;

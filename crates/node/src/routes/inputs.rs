@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{Millis, RouteInput, Slice};
-use convoy_service::{RouteInputsPage, SECOND_VERSION, Service, ServiceError};
+use convoy_service::{RouteInputsPage, SECOND_VERSION, ServiceError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -176,7 +176,7 @@ impl Call for AddInputs {
             let why = "route alerts are off: this cluster was founded with --no-routes";
             return Err(ServiceError::Rejected(why.into()).into());
         }
-        let behind_ms = node.now_ms() - settings.close_of(*control.machine.published.borrow());
+        let behind_ms = node.guessed_ms() - settings.close_of(*control.machine.published.borrow());
         if behind_ms > BEHIND_MS_MAX && decode::<Vec<RouteInput>>(&body).iter().any(is_declaration)
         {
             return Err(unavailable(

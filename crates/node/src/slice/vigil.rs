@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_service::Service;
 use tokio::time::sleep;
 
 use super::patience::STRICT_FOR;
@@ -24,7 +23,7 @@ pub async fn run(node: Arc<Node>) {
             sleep(IDLE_POLL).await;
             continue;
         };
-        let now_ms = node.now_ms();
+        let now_ms = node.guessed_ms();
         let closed = charter.settings.closed_at(now_ms);
         let mut waiting = node.shard_copies();
         waiting.retain(|copy| copy.machine.progress.borrow().sealed < closed);

@@ -246,3 +246,22 @@ fn a_node_that_starts_with_a_wrong_clock_does_not_vouch_for_its_time() {
         assert!((node.now_ms() - cluster.now_ms()).abs() < 10_000);
     });
 }
+
+#[test]
+fn readers_and_the_log_get_the_time_of_the_stop_while_the_clocks_are_doubted() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 4).await;
+        sleep(seconds(50.0)).await;
+        crate::stories::until_close(&cluster, 1_000).await;
+        let (stopped_ms, slice_ms) = (cluster.now_ms(), cluster.charter().settings.slice_ms);
+        restart(&cluster, 0..4, [-DAY_MS, 40 * DAY_MS][seed as usize]).await;
+        cluster.until("it doubts them", doubts_the_clocks).await;
+        sleep(seconds(5.0)).await;
+        for node in cluster.nodes() {
+            assert!((0..=slice_ms).contains(&(node.now_ms() - stopped_ms)));
+        }
+        set_clocks(&cluster, 0..4, 0);
+        cluster.heal().await;
+        assert!(cluster.nodes().iter().all(|it| (cluster.now_ms() - it.now_ms()).abs() < 1_000));
+    });
+}
