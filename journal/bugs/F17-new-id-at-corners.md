@@ -57,3 +57,22 @@ on a busy machine, against 1.9 s.
 `rejudge_slices` 3 with `linger_slices` 10 brings the 223 down to 213, but ends every group 20 s later. Either alone gains little or loses: 232, and 221 with a linger of 12.
 
 **Tests.** `a_position_is_bent_towards_a_sharp_corner_and_towards_no_other` in `detect/tests/tracks.rs`. The expected failure is the test after `a_convoy_keeps_its_id_round_corners`, with 35 IDs for 30 convoys.
+
+## Winding roads: open
+
+On a road that bends twice between two fixes, the line between them can be over 120 m from the road, which is as far as a tracker at 30 s reaches to a frequent one. The fixes do not show such a bend, and lateness plays no part.
+A convoy of exactly five then loses its ID, **or is never reported**.
+
+We drove 100 convoys of five for 15 minutes, on straights of 50 to 400 m between bends of 30 to 120°, with one tracker at 30 s and four at 3 s. Two changes to the second judgement were
+[tried](../experiments/cubic-between-fixes.patch). Each cell has the convoys reported, and their IDs.
+
+| second judgement | radii of 100 to 400 m, 15 m/s | the same at 22 m/s | 40 to 150 m, 15 m/s | the same, all at 30 s | SUMO, harsh trackers |
+|---|---|---|---|---|---|
+| as it is | 100, 133 | 73, 97 | 98, 175 | 100, 124 | precision in the city 0.976, rural IDs 1.07 |
+| a cubic through four fixes, where there is no corner | 100, 123 | 96, 156 | 100, 177 | 100, 137 | 0.977, 1.12 |
+| twice the slack for bends | 100, 120 | 80, 114 | 100, 173 | 100, 107 | 0.857, 1.03 |
+
+Neither was taken. More slack makes false convoys. The cubic reports most of the missed convoys but gives others more IDs, and is worth another try with the corner's threshold and slack.
+`rejudge_slices` 3 changes nothing here. One ID would need a rule by which a group outlives a member's bad slice, which is another definition of a group.
+
+The expected failure is the last test in `detect/tests/stories.rs`.

@@ -8,7 +8,11 @@ State: open
 
 **Cause.** Nodes of 0.3.0 cannot work with later ones, so all stop together, and each converts its model at its first start.
 
-**Fix.** None has been tried, for lack of time. Converting after the start, or beforehand from a backup, would shorten the stop.
+**Fix.** None has been built. We read the code for two.
 
-**No test shows it.** It needs the program of 0.3.0 and a model of hundreds of megabytes that this program has learnt. That is too large for a fixture,
-and we know no way to learn it in the two minutes that a script has. With a small model the stop is about 5 s.
+- Converting after the start. The control log already holds its knowledge as a future, but each `Settle` entry waits for it, and up to three minutes of those follow a checkpoint. So the log would still stop there, unless
+  it queued lessons, which it avoids for the sake of memory.
+- Converting tiles side by side. On the manual's machines of two cores that would at best halve the stop.
+
+**Expected failure.** `routes/tests/routes/conversion.rs` writes 4,000 routes in the format of 0.3.0. Loading them took 95 ms of CPU, and loading the converted model 7 ms. It shows the cost, and not the positions that get `late`,
+which takes a model of hundreds of megabytes.

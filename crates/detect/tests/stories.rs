@@ -1,5 +1,6 @@
-//! The stories in `tests/cases`, under several counts of shards, parts and reducers.
+//! The stories in `tests/cases`, under several counts of shards, parts and reducers, and a winding road.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -7,8 +8,7 @@ use convoy_core::{Fix, Point, ReceivedBatch, Roster, Settings};
 use convoy_detect::local::Local;
 use serde_json::Value;
 
-fn groups(csv: &str, shards: usize, parts: usize) -> Vec<u8> {
-    let settings = Settings::default().with_first_rule();
+fn groups(settings: Settings, csv: &str, shards: usize, parts: usize) -> Vec<u8> {
     let row = |line| {
         let fields: Vec<&str> = str::split(line, ',').collect();
         let number = |at: usize| fields.get(at).unwrap_or(&fields[1]).parse::<f64>().unwrap();
@@ -45,12 +45,40 @@ fn every_story_gives_its_groups() {
     let stories: Vec<_> = paths.filter(|path| path.extension() == Some("csv".as_ref())).collect();
     assert!(stories.len() >= 17);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let settings = Settings::default().with_first_rule();
     for story in stories {
         let expected = values(&fs::read(story.with_extension("groups.jsonl")).unwrap());
         let csv = fs::read_to_string(&story).unwrap();
         for (shards, parts) in [(1, 1), (3, 2), (12, 7), (70, 2)] {
-            let found = values(&pool.install(|| groups(&csv, shards, parts)));
+            let found = values(&pool.install(|| groups(settings, &csv, shards, parts)));
             assert_eq!(found, expected, "{} on {shards} shards", story.display());
         }
     }
+}
+
+/// The IDs of a convoy that drives for 15 minutes at 22 m/s, on a road that swings 70° to either side and
+/// back every 1.1 km. Four of its trackers report every 3 s.
+fn ids_on_a_winding_road(fifth_interval_s: usize) -> usize {
+    let step = |at: &mut [f64; 2], metre: u32| {
+        let heading = 70_f64.to_radians() * (f64::from(metre) / 175.0).sin();
+        *at = [at[0] + heading.sin() / 111_000.0, at[1] + heading.cos() / 111_000.0];
+        Some(*at)
+    };
+    let road = Vec::from_iter((0..20_000).scan([1.0; 2], step));
+    let mut csv = String::from("vehicle,time,lat,lon\n");
+    for (member, interval_s) in [3, 3, 3, 3, fifth_interval_s].into_iter().enumerate() {
+        for time_s in (member..900).step_by(interval_s) {
+            let [lat, lon] = road[22 * time_s + 15 * member];
+            csv += &format!("m{member},{},{lat},{lon}\n", 1_780_000_000 + time_s);
+        }
+    }
+    let found = values(&groups(Settings::default(), &csv, 1, 1));
+    BTreeSet::from_iter(found.iter().map(|group| group["id"].to_string())).len()
+}
+
+#[test]
+#[should_panic(expected = "one slow tracker")]
+fn a_convoy_has_one_id_on_a_winding_road_though_one_tracker_is_slow() {
+    assert_eq!(ids_on_a_winding_road(10), 1);
+    assert_eq!(ids_on_a_winding_road(30), 1, "one slow tracker splits or hides it");
 }
