@@ -115,6 +115,7 @@ found it, its cause, the fix and what that cost.
 | [traffic-generator](traffic-generator.md) | Computing positions instead of simulating them. |
 | [measuring](measuring.md) | How the benchmark measures, and how its sender retries. |
 | [ci-time](ci-time.md) | Where the time of `.ci/run` goes. |
+| [contradictions](contradictions.md) | Twenty places where the manual disagreed with itself, and how each was settled. |
 
 ## Measurements
 
