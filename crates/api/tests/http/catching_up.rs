@@ -587,3 +587,51 @@ async fn a_mute_does_not_take_back_an_alert_when_its_stranger_leaves_unless_it_i
     let ids = Vec::from_iter(new.as_array().unwrap().iter().map(|it| it["id"].clone()));
     assert_eq!(ids, [format!("{FIRST}-before0")]);
 }
+
+#[tokio::test]
+async fn a_successors_second_look_at_a_slice_does_not_part_a_late_endpoint_from_a_live_one() {
+    for filter in [json!({ "tags": ["watched"] }), json!({ "min_priority": 50 })] {
+        let node = open().await;
+        let live = Endpoint::new(&node, "live", &filter, usize::MAX).await;
+        let late = Endpoint::new(&node, "late", &filter, 0).await;
+        node.step(["dropped", "first", "going", "staying"].map(|it| start(0, it)).into()).await;
+        live.catch_up().await;
+        node.watch("dropped0", true).await;
+        node.step(Vec::new()).await;
+        live.catch_up().await;
+        for (vehicle, watched) in [("dropped0", false), ("going0", true), ("staying0", true)] {
+            node.watch(vehicle, watched).await;
+        }
+        node.fail_over().await;
+        node.step(vec![end(0, "dropped"), end(0, "going")]).await;
+        node.step(Vec::new()).await;
+        late.inbox.lock().room = usize::MAX;
+        tokio::join!(live.catch_up(), late.catch_up());
+        let expected = [
+            "group.started first0",
+            "group.started dropped0",
+            "group.ended dropped0",
+            "group.started staying0",
+        ];
+        assert_eq!([live.heard(), late.heard()], [expected; 2], "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn an_assessment_that_a_live_endpoint_did_not_wait_for_comes_as_late_to_one_that_is_behind() {
+    let (node, filter) = (open().await, json!({ "min_priority": 50 }));
+    let live = Endpoint::new(&node, "live", &filter, usize::MAX).await;
+    let late = Endpoint::new(&node, "late", &filter, 0).await;
+    node.step(vec![start(0, "first"), start(0, "going")]).await;
+    live.catch_up().await;
+    node.watch("going0", true).await;
+    node.fake.script.lock().refuses_appends = true;
+    node.close(Vec::new()).await;
+    live.catch_up().await;
+    node.fake.script.lock().refuses_appends = false;
+    node.step(vec![end(0, "going")]).await;
+    node.step(Vec::new()).await;
+    late.inbox.lock().room = usize::MAX;
+    tokio::join!(live.catch_up(), late.catch_up());
+    assert_eq!(late.heard(), live.heard());
+}

@@ -79,6 +79,7 @@ pub struct Node {
     pub url: String,
     pub router: axum::Router,
     pub stop: CancellationToken,
+    pub duties: tokio::task::AbortHandle,
 }
 
 impl Node {
@@ -106,7 +107,7 @@ impl Node {
         let config = ApiConfig { extra_openapi: Some(Dispatch::openapi()), ..config };
         let connections_max = config.limits.connections_max;
         let router = convoy_api::router(fake.clone(), config, dispatch.routes());
-        tokio::spawn(dispatch.run());
+        let duties = tokio::spawn(dispatch.run()).abort_handle();
         let stop = CancellationToken::new();
         tokio::spawn(convoy_api::serve(
             listener,
@@ -115,7 +116,7 @@ impl Node {
             connections_max,
             stop.clone().cancelled_owned(),
         ));
-        Self { fake, url, router, stop }
+        Self { fake, url, router, stop, duties }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use convoy_api::{Access, ApiConfig};
 use convoy_core::{Event, Fix, Kind, Point, Settings, Slice};
 use convoy_service::{Ledger, Service};
 use serde_json::json;
@@ -62,6 +63,15 @@ impl Node {
 
     pub fn elect(&self) {
         self.fake.script.lock().is_follower = false;
+    }
+
+    /// Leaves the duties to a new node, and waits until that has looked at the latest slice.
+    pub async fn fail_over(&self) {
+        self.duties.abort();
+        until(|| self.duties.is_finished()).await;
+        let (before, config) = (self.rounds(), ApiConfig::new("node-1".into(), Access::Loopback));
+        Self::over(self.fake.clone(), config, None).await;
+        until(|| self.rounds() > before).await;
     }
 
     /// The IDs of the silences, once there is one.

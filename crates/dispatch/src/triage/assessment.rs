@@ -88,7 +88,7 @@ pub struct Assessment {
 }
 
 impl Assessment {
-    /// The slice after which webhooks take it.
+    /// The first slice after which webhooks may take it.
     pub fn due(&self) -> Slice {
         self.bygone.as_ref().map_or(self.slice, |it| it.found)
     }

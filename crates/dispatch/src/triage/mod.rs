@@ -25,6 +25,7 @@ mod silence;
 mod standing;
 #[cfg(test)]
 mod tests;
+pub mod turns;
 pub mod weights;
 
 use std::sync::Arc;
@@ -66,6 +67,7 @@ pub struct Done {
 pub struct Shared {
     done: watch::Sender<Done>,
     used: Notify,
+    pub turns: turns::Turns,
 }
 
 impl Shared {

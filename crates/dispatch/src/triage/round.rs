@@ -24,6 +24,7 @@ use super::standing::Patrol;
 use crate::board::incident::{IncidentId, IncidentKind};
 use crate::board::{self, Board};
 use crate::rules::Rules;
+use crate::webhooks::endpoints;
 use crate::{Dispatch, ledger, locate, store};
 
 /// The most alerts that are assessed after one slice. Those that have waited longest come first.
@@ -87,6 +88,9 @@ impl<'a> Triage<'a> {
     pub async fn load(dispatch: &'a Arc<Dispatch>) -> Result<Self> {
         let service = &*dispatch.service;
         let (places, sentry) = tokio::try_join!(Places::load(service), Sentry::load(dispatch))?;
+        if let Some(slice) = endpoints::foremost(service).await? {
+            dispatch.triage.turns.pass(slice).await;
+        }
         let (meetings, mut recalling) = (Arc::<Mutex<Meetings>>::default(), JoinSet::new());
         let count = Meetings::count(service).await?;
         recalling.spawn(Meetings::recall(meetings.clone(), dispatch.clone(), count));
@@ -125,7 +129,11 @@ impl<'a> Triage<'a> {
         let (looked, more_met) = self.assess_the_rest(rules.clone()).await?;
         let bygone_met = self.raise_bygones(rules, looked).await?;
         dispatch.triage.done.send_modify(|done| done.all = slice);
-        self.append(Ledger::Meetings, [met, more_met, bygone_met].concat()).await?;
+        let append = |part: &[_]| {
+            let append = Append { ledger: Ledger::Meetings, if_last: None, entries: part.to_vec() };
+            dispatch.service.append(Vec::new(), append)
+        };
+        append_all(&[met, more_met, bygone_met].concat(), append).await?;
         let mut handover = self.sentry.hand_over(looked).await;
         handover.extend(self.bygones.hand_over(&*dispatch.service)?);
         dispatch.service.change_records(handover).await?;
@@ -256,33 +264,32 @@ impl<'a> Triage<'a> {
                 }
                 case.rank(&settings, &rules, &tracks);
                 if case.is_news() {
-                    // A webhook reads the hours from where it is.
-                    let hours =
-                        BTreeSet::from([hour, ledger::hour_of(&settings, case.assessment.due())]);
-                    let entry = |hour| ledger::entry(hour, incident.to_string(), &case.assessment);
-                    assessed.extend(hours.into_iter().map(entry));
+                    assessed.push(case.assessment);
                 }
             }
             (assessed, met)
         };
         let (assessed, met) = self.dispatch.ranking.run(rank).await;
-        self.append(Ledger::Assessments, assessed).await.map(|()| met)
+        let (service, turns) = (&*self.dispatch.service, &self.dispatch.triage.turns);
+        append_all(&assessed, |part| turns.enter(service, &settings, part)).await.map(|()| met)
     }
+}
 
-    /// Tries until it is done, since what a round has found may not be found again. An entry that
-    /// is made twice does no harm.
-    async fn append(&self, ledger: Ledger, entries: Vec<LedgerEntry>) -> Result<()> {
-        for entries in entries.chunks(ENTRIES_AN_APPEND) {
-            let append = Append { ledger, if_last: None, entries: entries.to_vec() };
-            loop {
-                match self.dispatch.service.append(Vec::new(), append.clone()).await {
-                    Err(ServiceError::Overloaded(_) | ServiceError::Unavailable(_)) => {
-                        sleep(RETRY_GAP).await
-                    }
-                    outcome => break outcome?,
+/// Tries each part until it is done, since what a round has found may not be found again. An entry
+/// that is made twice does no harm.
+async fn append_all<'a, T, F: Future<Output = Result<()>>>(
+    all: &'a [T],
+    append: impl Fn(&'a [T]) -> F,
+) -> Result<()> {
+    for part in all.chunks(ENTRIES_AN_APPEND) {
+        loop {
+            match append(part).await {
+                Err(ServiceError::Overloaded(_) | ServiceError::Unavailable(_)) => {
+                    sleep(RETRY_GAP).await
                 }
+                outcome => break outcome?,
             }
         }
-        Ok(())
     }
+    Ok(())
 }

@@ -9,6 +9,7 @@ use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service};
 use crate::board::incident::IncidentId;
 use crate::ledger::{self, hour_of};
 use crate::triage::assessment::{self, Assessment};
+use crate::triage::turns::Entered;
 
 /// An open alert is assessed anew well within this many slices.
 const KEPT_SLICES: Slice = 18;
@@ -29,7 +30,7 @@ pub struct Assessed {
     /// What to read next.
     query: LedgerQuery,
     /// Those that have been read, but are of later slices.
-    ahead: VecDeque<Assessment>,
+    ahead: VecDeque<Entered>,
     pub latest: Arc<Latest>,
     /// The open silences that `latest` had, and now has as ended.
     pub overtaken: Vec<Arc<Assessment>>,
@@ -67,7 +68,7 @@ impl Assessed {
         if self.ahead.is_empty() {
             self.read(service).await?;
         }
-        Ok(self.ahead.front().map(Assessment::due))
+        Ok(self.ahead.front().map(Entered::turn))
     }
 
     /// Takes in what has been entered of the slices up to this one, and drops the alerts that have
@@ -78,13 +79,14 @@ impl Assessed {
         self.dropped.extend(old.filter(|(_, it)| it.bygone.is_some()).map(|(id, _)| id));
         let (mut deferred, mut is_read) = (Vec::new(), false);
         loop {
-            while let Some(assessment) = self.ahead.pop_front_if(|it| it.due() <= slice) {
+            while let Some(entered) = self.ahead.pop_front_if(|it| it.turn() <= slice) {
+                let assessment = &entered.assessment;
                 let known = self.latest.get(&assessment.incident).map(|it| it.slice);
                 if depth == Depth::First && known == Some(slice) {
-                    deferred.push(assessment);
+                    deferred.push(entered);
                 } else if assessment.due() > slice - KEPT_SLICES && known <= Some(assessment.slice)
                 {
-                    self.put(assessment);
+                    self.put(entered.assessment);
                 }
             }
             if is_read || !self.ahead.is_empty() {
@@ -92,7 +94,7 @@ impl Assessed {
             }
             is_read = self.read(service).await?;
         }
-        deferred.into_iter().rev().for_each(|assessment| self.ahead.push_front(assessment));
+        deferred.into_iter().rev().for_each(|entered| self.ahead.push_front(entered));
         Ok(())
     }
 
@@ -119,7 +121,8 @@ impl Assessed {
     /// so a later assessment tells where retention has deleted the earlier ones.
     pub fn open_at(&self, slice: Slice) -> BTreeSet<&IncidentId> {
         let is_open = |it: &&Assessment| it.ruling.as_ref().is_some_and(|it| !it.closed);
-        let later = self.ahead.iter().filter(|it| it.incident.born <= slice && it.slice > slice);
+        let ahead = self.ahead.iter().map(|it| &it.assessment);
+        let later = ahead.filter(|it| it.incident.born <= slice && it.slice > slice);
         self.latest
             .values()
             .map(|it| &**it)

@@ -127,6 +127,7 @@ impl<'a> Runner<'a> {
             if self.past.0 != rules.tags.version || self.past.1.is_over(passed_ms) {
                 self.past = (rules.tags.version, Arc::new(Past::load(service, passed_ms).await?));
             }
+            self.dispatch.triage.turns.pass(page.through - 1).await;
             self.follow_move(&rules).await?;
             let mut slices = page.slices.into_iter().peekable();
             while self.state.progress.after.through() < page.through {
@@ -263,7 +264,7 @@ impl<'a> Runner<'a> {
         }
         let unassessed = self.ending_unassessed(&events);
         self.assessed.reach(service, slice, Depth::First).await?;
-        if !unassessed.is_empty() {
+        if !unassessed.is_empty() && self.endpoint.filter.min_priority > 0 {
             self.release_at_end(rules, slice, &unassessed).await?;
         }
         let (mut notices, mut memory) = self.judge(rules, &events).await?;
@@ -287,6 +288,7 @@ impl<'a> Runner<'a> {
         if is_latest {
             triage.wait(TRIAGE_WAIT, |done| done.all >= slice).await;
         }
+        triage.turns.pass(slice).await;
         self.assessed.reach(service, slice, Depth::All).await?;
         if !memory.held.is_empty() {
             let (held, roster) =
@@ -310,17 +312,16 @@ impl<'a> Runner<'a> {
         ends.map(IncidentId::of).filter(is_unassessed).collect()
     }
 
-    /// Judges such alerts by the one assessment that they get, before their ends drop them.
+    /// Judges such alerts by the one assessment that they get, before their ends drop them. Only a
+    /// priority needs that: the tags and mutes of the past are known.
     async fn release_at_end(
         &mut self,
         rules: &Rules,
         slice: Slice,
         ids: &[IncidentId],
     ) -> Result<()> {
-        if self.endpoint.filter.min_priority > 0 {
-            // It can be sent no new alert without triage, so waiting holds up none.
-            self.dispatch.triage.wait(Duration::MAX, |done| done.new >= slice).await;
-        }
+        // It can be sent no new alert without triage, so waiting holds up none.
+        self.dispatch.triage.wait(Duration::MAX, |done| done.new >= slice).await;
         let (service, settings) = (&*self.dispatch.service, self.charter.settings);
         let ids = self.assessed.fetch_closing(service, &settings, slice, ids).await?;
         let (mut memory, before) = (self.state.memory().clone(), self.roster(slice - 1).await?);
