@@ -11,6 +11,8 @@ use super::facts::Course;
 const DRIVING_KMH_MIN: f64 = 15.0;
 pub const LEG_MS: Millis = 10_000;
 const LEG_M_MIN: f64 = DRIVING_KMH_MIN * LEG_MS as f64 / 3_600.0;
+/// Noise of 10 m seldom makes a path this long of three fixes.
+const PATH_M_MIN: f64 = 100.0;
 /// No truck brakes harder, in metres a second each second.
 const BRAKING_MAX: f64 = 5.0;
 /// What noise can add to the distance between two fixes.
@@ -51,6 +53,22 @@ pub fn was_driving(track: &[Fix]) -> bool {
     drives(thawed(track))
 }
 
+/// How far it has come at the least, if any one fix is bad. It goes by legs, so that the noise of a
+/// fast tracker does not add up.
+fn path_m(mut track: &[Fix]) -> f64 {
+    let mut ends = Vec::from_iter(track.last());
+    while let steps @ [from, _, ..] = leg(track) {
+        ends.push(from);
+        track = &track[..=track.len() - steps.len()];
+    }
+    let without = |bad| {
+        let mut rest = ends.clone();
+        rest.remove(bad);
+        rest.windows(2).map(|it| distance_m(it[0], it[1])).sum()
+    };
+    (0..ends.len()).map(without).reduce(f64::min).unwrap_or(0.0)
+}
+
 fn drives(track: &[Fix]) -> bool {
     let ([from, .., last], [.., last_but_one, _]) = (leg(track), track) else { return false };
     let leg_ms = (last.time_ms - from.time_ms).max(LEG_MS);
@@ -62,7 +80,7 @@ fn drives(track: &[Fix]) -> bool {
         .iter()
         .all(|end| track.iter().filter(|fix| distance_m(end, fix) >= 2.0 * LEG_M_MIN).count() >= 2);
     distance_m(from, last) * 3_600.0 / leg_ms as f64 >= DRIVING_KMH_MIN
-        && (was_under_way || has_set_off || has_roamed)
+        && (was_under_way || has_set_off || has_roamed || path_m(track) >= PATH_M_MIN)
 }
 
 #[cfg(test)]
@@ -109,10 +127,29 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "missed")]
     fn a_slow_tracker_that_has_turned_round_drives() {
         let east_m = |at: f64| [100.0, 12.0, 80.0, 215.0][(at as usize - 70) / 10];
-        assert!(drove(10, 100, east_m), "missed");
+        assert!(drove(10, 100, east_m));
+        // It brakes from 50 km/h, turns, and speeds up again.
+        let from_turn_m = |s: f64| if s < 7.0 { s * s } else { 14.0 * s - 49.0 };
+        for (every_s, turn_s) in
+            [1, 2, 5, 10].into_iter().flat_map(|it| (70..=88).map(move |s| (it, s)))
+        {
+            let east_m = |at: f64| from_turn_m((at - f64::from(turn_s)).abs());
+            assert!(drove(every_s, 100, east_m), "{every_s} {turn_s}");
+        }
+    }
+
+    #[test]
+    fn noise_does_not_add_up_to_a_path() {
+        for every_s in [1, 2, 5, 10] {
+            let noise_m =
+                |at: f64| if (at as usize / every_s).is_multiple_of(2) { 20.0 } else { -20.0 };
+            for bad_m in [0.0, 80.0] {
+                let east_m = |at| if at == 100.0 { bad_m } else { noise_m(at) };
+                assert!(!drove(every_s, 100, east_m), "{every_s} {bad_m}");
+            }
+        }
     }
 
     #[test]
