@@ -22,53 +22,87 @@ const OUTAGE_WAIT_MS: Millis = 300_000;
 const OUTAGE_RAISED_MAX: usize = 100;
 
 /// What is known of one watched vehicle.
+#[derive(Default)]
 struct Watch {
+    /// Its latest.
     fixes: Vec<Fix>,
+    /// Those before a gap, while the later ones cannot tell if it drives.
+    before_gap: Vec<Fix>,
     /// No fix before this has been missed that could matter.
     read_ms: Millis,
-    /// Whether the silence after its last fix has been judged.
+    /// Whether the silence after its track has been judged.
     is_judged: bool,
     /// Whether that silence waits, since it may be the feed's.
     is_held: bool,
 }
 
 impl Watch {
+    /// The fixes that its silence follows. A lone fix that gets past a jammer begins no new silence,
+    /// so it must neither end this one nor keep it from being raised.
+    fn track(&self) -> &[Fix] {
+        if self.before_gap.is_empty() { &self.fixes } else { &self.before_gap }
+    }
+
     fn last_ms(&self) -> Option<Millis> {
+        self.track().last().map(|fix| fix.time_ms)
+    }
+
+    fn heard_ms(&self) -> Option<Millis> {
         self.fixes.last().map(|fix| fix.time_ms)
     }
 
-    /// Whether it has reported enough since an instant to tell if it drives. A lone fix that gets
-    /// past a jammer would otherwise end one silence, and begin no other.
+    /// Whether its silence is overdue, and may yet be raised.
+    fn waits(&self) -> bool {
+        self.is_held || (!self.is_judged && was_driving(&self.before_gap))
+    }
+
     fn is_back_since(&self, time_ms: Millis) -> bool {
-        self.last_ms() > Some(time_ms) && (spans(&self.fixes, LEG_MS) || was_driving(&self.fixes))
+        self.last_ms() > Some(time_ms) && tells(self.track())
     }
 
     /// Takes all its fixes of a span that begins at `from_ms` and is complete up to `read_ms`.
     fn take(&mut self, settings: &Settings, fixes: &[Fix], from_ms: Millis, read_ms: Millis) {
         let before_ms = self.last_ms();
+        let mut all = [&self.before_gap, &self.fixes, fixes].concat();
         if from_ms <= self.read_ms {
             self.read_ms = self.read_ms.max(read_ms);
         } else if spans(fixes, KEPT_MS) {
             // They give the speed by themselves, so what was missed before them does not matter.
-            (self.fixes, self.read_ms) = (Vec::new(), read_ms);
+            (all, self.read_ms) = (fixes.to_vec(), read_ms);
         }
-        self.fixes.extend(fixes);
-        self.fixes.sort_by_key(|fix| fix.time_ms);
-        self.fixes.dedup_by_key(|fix| fix.time_ms);
-        let Some(last_ms) = self.last_ms() else { return };
-        let stale = self.fixes.partition_point(|fix| fix.time_ms <= last_ms - KEPT_MS);
-        self.fixes.drain(..stale.saturating_sub(1));
-        // Fixes on both sides of a gap give no speed, unless they show that it has stayed put.
-        if let [first, second, ..] = self.fixes[..]
-            && second.time_ms - first.time_ms > step_ms_max(settings)
-            && (self.fixes.len() > 2 || last_leg::are_apart(&first, &second))
-        {
-            self.fixes.remove(0);
-        }
-        self.fixes.shrink_to_fit();
-        self.is_judged &= before_ms == Some(last_ms);
-        self.is_held &= before_ms == Some(last_ms);
+        all.sort_by_key(|fix| fix.time_ms);
+        all.dedup_by_key(|fix| fix.time_ms);
+        let mut until_gaps = (1..all.len())
+            .rev()
+            .filter(|next| all[*next].time_ms - all[next - 1].time_ms > step_ms_max(settings))
+            .map(|next| latest(settings, &all[..next]));
+        self.fixes = latest(settings, &all).to_vec();
+        let before_gap = if tells(&self.fixes) { None } else { until_gaps.find(|it| tells(it)) };
+        self.before_gap = before_gap.unwrap_or_default().to_vec();
+        self.is_judged &= before_ms == self.last_ms();
+        self.is_held &= before_ms == self.last_ms();
     }
+}
+
+/// The end of a track, which gives its speed.
+fn latest<'a>(settings: &Settings, track: &'a [Fix]) -> &'a [Fix] {
+    let last_ms = track.last().map(|fix| fix.time_ms);
+    let stale = track.partition_point(|fix| Some(fix.time_ms + KEPT_MS) <= last_ms);
+    match &track[stale.saturating_sub(1)..] {
+        // Fixes on both sides of a gap give no speed, unless they show that it has stayed put.
+        kept @ [first, second, ..]
+            if second.time_ms - first.time_ms > step_ms_max(settings)
+                && (kept.len() > 2 || last_leg::are_apart(first, second)) =>
+        {
+            &kept[1..]
+        }
+        kept => kept,
+    }
+}
+
+/// Whether these fixes are enough to tell if a vehicle drives.
+fn tells(fixes: &[Fix]) -> bool {
+    spans(fixes, LEG_MS) || was_driving(fixes)
 }
 
 /// What a successor carries on from.
@@ -113,7 +147,7 @@ impl Lookout {
     /// It holds once all silences up to a slice are on record.
     pub fn handover(&self, settings: &Settings, slice: Slice) -> Handover {
         let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
-        let held = self.watches.values().filter(|it| it.is_held).map(|it| it.fixes[0].time_ms);
+        let held = self.watches.values().filter(|it| it.waits()).map(|it| it.track()[0].time_ms);
         let needed_ms = behind.chain(held).fold(self.unjudged_ms, Millis::min);
         Handover { needed_ms, unjudged_ms: self.unjudged_ms }
     }
@@ -122,7 +156,7 @@ impl Lookout {
     pub fn watch<'a>(&mut self, vehicles: impl Iterator<Item = &'a Vehicle>, from_ms: Millis) {
         let read_ms = self.needed_ms.take().unwrap_or(from_ms);
         let mut known = std::mem::take(&mut self.watches);
-        let new = || Watch { fixes: Vec::new(), read_ms, is_judged: false, is_held: false };
+        let new = || Watch { read_ms, ..Watch::default() };
         self.watches =
             vehicles.map(|it| (it.clone(), known.remove(it).unwrap_or_else(new))).collect();
     }
@@ -160,12 +194,12 @@ impl Lookout {
             return Vec::new();
         }
         (self.unjudged_ms, self.grace_ms) = (end_ms - reach_ms(settings), None);
-        let heard = self.watches.values().filter(|it| it.last_ms() >= Some(end_ms)).count();
+        let heard = self.watches.values().filter(|it| it.heard_ms() >= Some(end_ms)).count();
         let mut silent = Vec::new();
         for (vehicle, watch) in &mut self.watches {
-            let is_silent = watch.last_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
+            let is_silent = watch.heard_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
             if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
-                watch.is_judged = !was_driving(&watch.fixes);
+                watch.is_judged = !was_driving(watch.track());
                 silent.extend((!watch.is_judged).then_some((vehicle, watch)));
             }
         }
@@ -183,7 +217,7 @@ impl Lookout {
                     && (watch.last_ms() >= Some(overdue_ms) || found.len() >= OUTAGE_RAISED_MAX);
                 watch.is_judged = !watch.is_held;
                 if watch.is_judged {
-                    found.push(first_assessment(settings, slice, vehicle, &watch.fixes));
+                    found.push(first_assessment(settings, slice, vehicle, watch.track()));
                 }
             }
         }
@@ -333,7 +367,7 @@ mod tests {
     fn watch(seconds: impl IntoIterator<Item = i64>, east_m: impl Fn(f64) -> f64) -> Watch {
         let point = |second| Point::from_degrees(0.0, east_m(second as f64) / 111_195.0);
         let fixes = Vec::from_iter(seconds.into_iter().map(|it| Fix::new(it * 1_000, point(it))));
-        let mut watch = Watch { fixes: Vec::new(), read_ms: 0, is_judged: false, is_held: false };
+        let mut watch = Watch::default();
         watch.take(&Settings::default(), &fixes, 0, Millis::MAX);
         watch
     }
@@ -357,6 +391,49 @@ mod tests {
         assert!(!is_back(&[400], 20.0) && !is_back(&[400, 401], 20.0));
         assert!(is_back(&[400, 405], 20.0) && is_back(&[400, 410], 0.0) && is_back(&[90], 20.0));
         assert!(is_back(&[400, 520], 0.0) && !is_back(&[400, 520], 20.0));
+    }
+
+    /// So many vehicles drive until 100 s, and are later heard at these tens of seconds. Nobody looks
+    /// during some slices, and then a successor does. Returns the slices in which the silences are born.
+    fn born_despite(count: usize, later: &[Slice], unseen: Range<Slice>) -> Vec<Slice> {
+        let (settings, mut handover) = (Settings::default(), Handover::default());
+        let (mut lookout, mut found) = (Lookout::new(handover), BTreeSet::new());
+        for slice in (0..90).filter(|slice| !unseen.contains(slice)) {
+            let saved = |from_ms: Millis| -> Tracks {
+                let times = (0..=10).chain(later.iter().copied());
+                let times = times.filter(|it| *it <= slice + 4 && it * 10_000 >= from_ms);
+                let fix = |it| Fix::new(it * 10_000, Point::from_degrees(0.0, 0.002 * it as f64));
+                let track = Vec::from_iter(times.map(fix));
+                (0..count).map(|it| (format!("v{it}").into(), track.clone())).collect()
+            };
+            if slice == unseen.end {
+                lookout = Lookout::new(handover);
+            }
+            let (from_ms, end_ms) = (settings.start_of(slice - 5), settings.end_of(slice));
+            lookout.watch(saved(0).keys(), from_ms);
+            lookout.take(&settings, &saved(from_ms), from_ms, end_ms);
+            if let Some(from_ms) = lookout.behind(&settings, slice).map(|it| it.1).min() {
+                lookout.take(&settings, &saved(from_ms), from_ms, end_ms);
+            }
+            found.extend(lookout.look(&settings, slice, end_ms).into_iter().map(|it| it.incident));
+            handover = lookout.handover(&settings, slice);
+        }
+        found.into_iter().map(|it| it.born).collect()
+    }
+
+    #[test]
+    fn a_lone_fix_does_not_cancel_a_silence_that_has_yet_to_be_raised() {
+        for unseen in [0..0, 12..32, 12..50, 35..35] {
+            for count in [1, 30] {
+                for later in [&[30][..], &[25, 40]] {
+                    let born = born_despite(count, later, unseen.clone());
+                    assert_eq!(born, vec![16; count], "{unseen:?} {later:?}");
+                }
+            }
+        }
+        assert_eq!(born_despite(1, &[30, 31], 12..32), [37]);
+        // The first fix of a slow tracker that is back.
+        assert_eq!(born_despite(1, &Vec::from_iter((38..99).step_by(6)), 12..28), [0; 0]);
     }
 
     #[test]
