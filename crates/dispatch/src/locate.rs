@@ -13,14 +13,34 @@ use crate::triage::AWAY_M;
 use crate::triage::facts::Tracks;
 
 /// With three members, one wild fix cannot move a group out of its zone.
-pub const WITNESSES: usize = 3;
+const WITNESSES: usize = 3;
 /// A vehicle that drives off stays a member for a while, so a standing group is where most of these are.
-pub const STANDING_WITNESSES: usize = 9;
+const STANDING_WITNESSES: usize = 9;
 /// Longer than the gap between two reports, and short enough that shards answer from memory.
 const LOOK_BACK_MS: Millis = 40_000;
 /// The most that the service takes in one call.
 pub const VEHICLES_A_CALL: usize = 1_000;
 const TIME_MAX: Duration = Duration::from_secs(3);
+
+/// The members that are asked where a group is.
+#[derive(Default)]
+pub struct Witnesses {
+    pub vehicles: Vec<Vehicle>,
+    /// Whether it is only where most of them are.
+    needs_most: bool,
+}
+
+impl Witnesses {
+    /// Enough for a place that decides a mute.
+    pub fn sure(members: &[Vehicle], stands: bool) -> Self {
+        let count = if stands { STANDING_WITNESSES } else { WITNESSES };
+        Self { vehicles: members.iter().take(count).cloned().collect(), needs_most: stands }
+    }
+
+    pub fn one(members: &[Vehicle]) -> Self {
+        Self { vehicles: Vec::from_iter(members.first().cloned()), needs_most: false }
+    }
+}
 
 /// The fixes of any number of vehicles. Those whose shards do not answer in time are left out.
 pub async fn tracks(
@@ -43,22 +63,18 @@ pub async fn tracks(
 /// The place of each set of vehicles at a slice's close. It is `None` if they were all silent, or if
 /// their shards cannot answer in time: the caller keeps the last place, and asks again next slice.
 /// So it is for a standing group that has broken up, which is listed for a while yet.
-pub async fn places<'a>(
+pub async fn places(
     service: &dyn Service,
     settings: &Settings,
     slice: Slice,
-    sets: &'a [Vec<Vehicle>],
+    sets: &[Witnesses],
 ) -> Vec<Option<Point>> {
     let window = settings.end_of(slice) - LOOK_BACK_MS..settings.close_of(slice);
-    let tracks = tracks(service, sets.concat(), window, TIME_MAX).await;
-    let latest = |vehicle| Some(tracks.get(vehicle)?.last()?.point);
-    let points = |set: &'a [Vehicle]| set.iter().filter_map(latest).collect();
-    let place = |set: &'a Vec<Vehicle>| {
-        if set.len() > WITNESSES {
-            middle_of_most(points(set), set.len())
-        } else {
-            medoid(points(set))
-        }
+    let all = sets.iter().flat_map(|it| &it.vehicles).cloned().collect();
+    let tracks = tracks(service, all, window, TIME_MAX).await;
+    let place = |Witnesses { vehicles, needs_most }: &Witnesses| {
+        let points = vehicles.iter().filter_map(|it| Some(tracks.get(it)?.last()?.point)).collect();
+        if *needs_most { middle_of_most(points, vehicles.len()) } else { medoid(points) }
     };
     sets.iter().map(place).collect()
 }

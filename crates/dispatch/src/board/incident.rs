@@ -237,7 +237,7 @@ pub struct Incident {
     pub shown_since: Option<Slice>,
     /// Whether nobody had handled that one, so that no zone covers this one either.
     pub owed: bool,
-    /// When it was raised, or later came out from under a mute.
+    /// When it was raised, or later was found to be an alert or came out from under a mute.
     pub surfaced: Slice,
     pub ended: Option<Slice>,
     pub muted: bool,
@@ -460,6 +460,9 @@ impl Incident {
             // Only the ruling may tell that it was outside between two assessments.
             self.escaped |= assessment.ruling.as_ref().is_some_and(|it| it.out_of_zones)
                 && raised_at.is_some_and(|at| rules.mutes_places(at, place, time_ms));
+        }
+        if let Some(bygone) = &assessment.bygone {
+            self.surfaced = self.surfaced.max(bygone.found);
         }
         self.alarm.hear(called, assessment.concern.is_some());
         if let Some((ended, why)) = assessment.silence.and_then(|it| it.ended)

@@ -22,7 +22,6 @@ use std::sync::Arc;
 
 use convoy_core::{
     Event, GroupChange, Kind, Millis, Point, Roster, Settings, SettingsChange, Slice, SliceEvents,
-    Vehicle,
 };
 use convoy_service::{Charter, SECOND_VERSION};
 
@@ -35,7 +34,7 @@ use self::verdict::Judge;
 use crate::actions::Action;
 use crate::incidents::trace::Wanted;
 use crate::ledger::{Found, hour_of};
-use crate::locate::{STANDING_WITNESSES, WITNESSES};
+use crate::locate::Witnesses;
 use crate::rules::Rules;
 use crate::triage::assessment::Assessment;
 
@@ -424,20 +423,19 @@ impl Board {
 
     /// The incidents to look up, each with the vehicles to ask about. Muted ones come first, since
     /// their place decides whether anybody is told; then the newest. Lapsed alerts that stand come last.
-    pub fn moving(&self) -> (Vec<IncidentId>, Vec<Vec<Vehicle>>) {
+    pub fn moving(&self) -> (Vec<IncidentId>, Vec<Witnesses>) {
         let moving = self.incidents.iter().rev().filter(|(_, incident)| incident.may_move());
         let mut moving: Vec<_> = moving.collect();
         let stands = |incident: &Incident| incident.kind == IncidentKind::Stationary;
         moving.sort_by_key(|(_, it)| (stands(it) && self.closed(it).is_some(), !it.muted));
         let mut left = LOCATED_MAX;
         let witnessed = moving.into_iter().map_while(|(id, incident)| {
-            let count = match incident.muted {
-                true if stands(incident) => STANDING_WITNESSES.min(incident.vehicles.len()),
-                true => WITNESSES,
-                false => 1,
+            let witnesses = match incident.muted {
+                true => Witnesses::sure(&incident.vehicles, stands(incident)),
+                false => Witnesses::one(&incident.vehicles),
             };
-            left = left.checked_sub(count)?;
-            Some((id.clone(), incident.vehicles.iter().take(count).cloned().collect()))
+            left = left.checked_sub(witnesses.vehicles.len())?;
+            Some((id.clone(), witnesses))
         });
         witnessed.unzip()
     }

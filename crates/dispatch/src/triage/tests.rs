@@ -366,6 +366,9 @@ async fn a_meeting_that_comes_and_goes_without_a_coordinator_is_raised_but_no_de
         story.fail_over();
         story.run(back_in + 5, Vec::new()).await;
         assert_eq!(story.unhandled().await, ["field-00"], "back in {back_in}");
+        // A console chimes when this grows.
+        let (_, surfaced) = story.node.dispatch.board.read(Board::attention).await.unwrap();
+        assert!(surfaced >= FIRST + back_in, "it is no news");
     }
 }
 
@@ -469,17 +472,24 @@ async fn a_gathering_does_not_creep_when_one_van_leaves_trucks_that_are_switched
 
 #[tokio::test(start_paused = true)]
 async fn a_gathering_that_breaks_up_in_a_muted_zone_stays_muted() {
-    assert!(stays_muted(&[[-9, 0], [9, 0], [0, 9], [0, -9], [9, 9]]).await);
+    assert!(stays_muted(5, &[[-9, 0], [9, 0], [0, 9], [0, -9], [9, 9]]).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_gathering_stays_muted_when_one_van_leaves_trucks_that_are_switched_off() {
-    assert!(stays_muted(&[[9, 0]]).await);
-    assert!(!stays_muted(&[[9, 0]; 3]).await);
+    assert!(stays_muted(5, &[[9, 0]]).await);
+    assert!(!stays_muted(5, &[[9, 0]; 3]).await);
 }
 
-/// Five met in a muted zone. Those that are still heard have gone so many tenths of a degree.
-async fn stays_muted(ways: &[[i32; 2]]) -> bool {
+#[tokio::test(start_paused = true)]
+async fn a_muted_gathering_of_three_goes_by_most_of_its_members_too() {
+    assert!(stays_muted(3, &[[9, 0]]).await);
+    assert!(stays_muted(3, &[[9, 0], [0, 9], [9, 9]]).await);
+    assert!(!stays_muted(3, &[[9, 0]; 2]).await);
+}
+
+/// Some vans met in a muted zone. Those that are still heard have gone so many tenths of a degree.
+async fn stays_muted(size: usize, ways: &[[i32; 2]]) -> bool {
     use crate::testing::{DEPOT, at, mute, rules};
     let story = Story::new();
     let (now, yard) = (FIRST + 50, at(DEPOT));
@@ -497,11 +507,11 @@ async fn stays_muted(ways: &[[i32; 2]]) -> bool {
     let rules = Arc::new(rules(vec![mute(FIRST..now + 9, Vec::new())]));
     let (settings, vans) = (Settings::default(), ("vans", 18));
     let mut board = Board::new(settings, FIRST, &Roster::default(), rules);
-    let Event::Group(start) = starts(vans, 5, yard, None) else { unreachable!() };
+    let Event::Group(start) = starts(vans, size, yard, None) else { unreachable!() };
     let (joined, left, was) = (Vec::new(), Vec::new(), Kind::Convoy);
     let events = vec![
         Event::Group(GroupEvent { kind: Kind::Convoy, ..start }),
-        event(vans, 5, yard, GroupChange::Changed { joined, left, was }),
+        event(vans, size, yard, GroupChange::Changed { joined, left, was }),
     ];
     board.advance(&[Arc::new(SliceEvents { slice: FIRST + 18, events })], now);
     board.settle(settings.close_of(now));

@@ -7,9 +7,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{
-    Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents, Vehicle,
-};
+use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
 use convoy_service::wire::Cursor;
 use convoy_service::{Charter, Result, ServiceError};
 use tokio::time::sleep;
@@ -25,7 +23,7 @@ use super::state::{State, order};
 use crate::Dispatch;
 use crate::board::Board;
 use crate::board::incident::{IncidentId, IncidentKind, is_end};
-use crate::locate::{self, WITNESSES};
+use crate::locate::{self, Witnesses};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
 use crate::tags::former::Past;
@@ -425,11 +423,15 @@ impl<'a> Runner<'a> {
         let judge =
             Judge::new(&self.charter, (filter, rules, &self.past.1), slice, assessed, roster);
         let witnesses = held.iter().map(|(id, members)| {
-            let count =
-                if judge.must_locate(id, &memory.held[id], members) { WITNESSES } else { 0 };
-            members.iter().take(count).cloned().collect()
+            let group = id.group().and_then(|id| roster.groups.get(&id));
+            match judge.must_locate(id, &memory.held[id], members) {
+                true => {
+                    Witnesses::sure(members, group.is_some_and(|it| it.kind == Kind::Stationary))
+                }
+                false => Witnesses::default(),
+            }
         });
-        let witnesses: Vec<Vec<Vehicle>> = witnesses.collect();
+        let witnesses = Vec::from_iter(witnesses);
         let places = locate::places(service, &settings, slice, &witnesses).await;
         let released = held.iter().zip(places);
         let mut released: Vec<_> = released

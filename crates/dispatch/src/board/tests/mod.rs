@@ -117,6 +117,7 @@ fn a_convoy_alerts_on_leaving_a_muted_depot_and_stays_an_alert_on_entering_one()
     assert_eq!(board.waiting(), ["1-b0"]);
     board.publish(2, Vec::new());
     let (ids, witnesses) = board.moving();
+    let witnesses = Vec::from_iter(witnesses.into_iter().map(|it| it.vehicles));
     assert_eq!(witnesses, [&five("a")[..3], &five("b")[..1]]);
     board.relocate(&ids, &[Some(at(ROAD)), Some(at(DEPOT))]);
     board.settle(board.now_ms());
@@ -160,7 +161,7 @@ fn a_convoy_that_has_parked_in_a_muted_depot_alerts_when_it_creeps_out() {
     board.publish(2, vec![turns("a", Convoy, Stationary, DEPOT)]);
     assert!(board.waiting().is_empty());
     let (ids, witnesses) = board.moving();
-    assert_eq!(witnesses, [five("a")]);
+    assert_eq!(Vec::from_iter(witnesses.into_iter().map(|it| it.vehicles)), [five("a")]);
     board.relocate(&ids, &[Some(at(ROAD))]);
     board.settle(board.now_ms());
     assert_eq!(board.waiting(), ["1-a0"]);
@@ -172,7 +173,7 @@ fn a_resolved_convoy_is_new_again_once_others_have_taken_it_over() {
     board.publish(1, vec![starts("a", Convoy, ROAD), starts("b", Convoy, ROAD)]);
     board.act("1-a0", State::Resolved);
     board.act("1-b0", State::Resolved);
-    let swap = |name, kind, joined: &[Vehicle], left: &[Vehicle]| {
+    let swap = |name, kind, joined: &[convoy_core::Vehicle], left: &[_]| {
         let (joined, left) = (joined.to_vec(), left.to_vec());
         event(name, kind, ROAD, GroupChange::Changed { joined, left, was: Convoy })
     };
