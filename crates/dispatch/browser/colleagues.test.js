@@ -370,6 +370,20 @@ test("the log's oldest page repeats nothing", async () => {
   assert.equal(await page.locator("tbody tr").count(), older);
 });
 
+test("the log drops an answer that was asked for before Older was clicked", async () => {
+  await open("log");
+  const older = page.getByRole("button", { name: "Older" });
+  await older.waitFor();
+  /** @type {import("playwright-core").Route[]} */
+  const held = [];
+  await page.route(/v1\/log.*limit/, (route) => void held.push(route));
+  const stale = await eventually("the page refreshes", () => held[0]);
+  await older.dispatchEvent("click");
+  await stale.continue();
+  await eventually("the older page is asked for", () => held[1]);
+  assert.equal(await page.locator("tbody tr").count(), 100);
+});
+
 test("a coordinator that has heard from nobody yet is not shown as no node being up", async () => {
   await open("cluster");
   await page.getByText("3 of 3", { exact: true }).first().waitFor();

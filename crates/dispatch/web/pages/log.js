@@ -30,11 +30,14 @@ export function logPage(main, signal) {
   };
   const load = async () => {
     const latest = async () => (await get("/v1/log", { after: 2 ** 52 })).last - PAGE_ROWS;
+    const view = () => String([after, until, from.value]);
+    const asked = view();
     const start = from.value
       ? { from: new Date(from.value).toISOString() }
       : { after: Math.max(0, after ?? (await latest())) };
     /** @type {{entries: LogEntry[], last: number}} */
     const { entries: read, last } = await get("/v1/log", { ...start, limit: PAGE_ROWS });
+    if (view() !== asked) return;
     const entries = read.filter(({ number }) => from.value || number < until);
     // Entries expire, so a page that starts later than was asked is the oldest.
     const first = entries.at(0)?.number ?? Math.min(until, last + 1);
