@@ -19,9 +19,10 @@ Filters go by zones' former outlines, and not by the names in a ruling, since th
 Triage assesses a slice twice: the new and closed alerts at once, and the rest later. An endpoint judges the slice's
 events by the first assessment even when it has both, so that a late one does as a live one did.
 
+An assessment can also be entered after a live endpoint has passed its slice. So each entry names the last slice that any endpoint had passed,
+and all take it in the next ([F254](bugs/F254-late-endpoint-differs-after-a-failover.md)).
+
 ## What still depends on time
 
 No alert waits for triage. A live endpoint whose assessment is over 250 ms late goes by today's tags and a priority of 0.
-What it holds for that reason it releases when the assessment comes, with the same ID and with `released` added. But an
-endpoint with `min_priority` is not sent an alert that ends before triage has assessed it once, which takes a break in
-triage as long as the alert. And while triage is stopped, an endpoint goes by an alert's last ruling for up to 18 slices.
+What it holds for that reason it releases when the assessment comes, with the same ID and with `released` added. While triage is stopped, an endpoint goes by an alert's last ruling for up to 18 slices.

@@ -13,6 +13,7 @@ mod bygone;
 mod case;
 mod concerns;
 pub mod facts;
+mod grace;
 mod last_leg;
 mod meetings;
 mod places;

@@ -15,16 +15,17 @@ use tokio::time::{Instant, sleep, timeout};
 use super::RETRY_GAP;
 use super::assessment::Assessment;
 use super::case::Case;
+use super::grace::{Graces, Intake};
 use super::round::{EVIDENCE_TIME_MAX, latest_window};
 use super::silence::{Handover, Lookout, OPEN_MS_MAX};
 use crate::board::Board;
 use crate::tags::Tags;
 use crate::{Dispatch, locate, store};
 
-/// The two times of a [`Handover`].
+/// The two times of a [`Handover`]. The graces follow the second.
 const NEEDED_KEY: &str = "lookout-from";
 const UNJUDGED_KEY: &str = "lookout-unjudged";
-/// How far back from now they lie, after a coordinator that left none.
+/// How far back from now its times lie, after a coordinator that left none.
 const UNKNOWN_MS: Millis = 240_000;
 /// How long a round waits for the archive. What comes later counts in the next.
 const ARCHIVE_WAIT: Duration = Duration::from_millis(500);
@@ -35,6 +36,7 @@ pub struct Sentry<'a> {
     settings: Settings,
     lookout: Arc<Mutex<Lookout>>,
     reading: JoinSet<()>,
+    intake: Intake,
 }
 
 impl<'a> Sentry<'a> {
@@ -43,10 +45,16 @@ impl<'a> Sentry<'a> {
         let (needed, unjudged) =
             tokio::try_join!(store::get(service, NEEDED_KEY), store::get(service, UNJUDGED_KEY))?;
         let needed_ms = needed.map_or(service.now_ms() - UNKNOWN_MS, |it| it.value);
-        let unjudged_ms = unjudged.map_or(needed_ms, |it| it.value);
-        let lookout = Lookout::new(Handover { needed_ms, unjudged_ms });
+        let (unjudged_ms, graces) = unjudged.map_or((needed_ms, Graces::default()), |it| it.value);
+        let lookout = Lookout::new(Handover { needed_ms, unjudged_ms, graces });
         let settings = service.charter()?.settings;
-        Ok(Self { dispatch, settings, lookout: Arc::new(lookout.into()), reading: JoinSet::new() })
+        Ok(Self {
+            dispatch,
+            settings,
+            lookout: Arc::new(lookout.into()),
+            reading: JoinSet::new(),
+            intake: Intake::default(),
+        })
     }
 
     async fn work<T: Send + 'static>(
@@ -62,7 +70,9 @@ impl<'a> Sentry<'a> {
         let (service, watched) = (&*self.dispatch.service, tags.watched().cloned().collect());
         let (window, read_ms) = latest_window(service, &self.settings, slice);
         let latest = locate::tracks(service, watched, window.clone(), EVIDENCE_TIME_MAX).await;
+        let is_refusing = tags.watched().next().is_some() && self.is_refusing().await;
         self.work(move |lookout, settings| {
+            lookout.is_refusing = is_refusing;
             lookout.watch(tags.watched(), window.start);
             lookout.take(settings, &latest, window.start, read_ms);
         })
@@ -96,6 +106,16 @@ impl<'a> Sentry<'a> {
         cases
     }
 
+    async fn is_refusing(&mut self) -> bool {
+        let service = &*self.dispatch.service;
+        let status = timeout(EVIDENCE_TIME_MAX, service.status()).await.ok().and_then(Result::ok);
+        let counts = status.into_iter().flat_map(|it| it.nodes).filter_map(|node| {
+            let count = |status| node.health.fixes.get(status).copied();
+            Some((node.id, [count("saved")?, count("retry")?]))
+        });
+        self.intake.is_refusing(&self.settings, service.now_ms(), counts.collect())
+    }
+
     /// Has the fixes read that the lookout has missed, unless that is under way.
     async fn read_archive(&mut self, slice: Slice, until_ms: Millis) {
         while self.reading.try_join_next().is_some() {}
@@ -126,8 +146,8 @@ impl<'a> Sentry<'a> {
 
     /// Make these changes once the silences of a slice are on record.
     pub async fn hand_over(&self, slice: Slice) -> Vec<RecordChange> {
-        let Handover { needed_ms, unjudged_ms } =
+        let Handover { needed_ms, unjudged_ms, graces } =
             self.work(move |lookout, settings| lookout.handover(settings, slice)).await;
-        vec![store::put(NEEDED_KEY, &needed_ms), store::put(UNJUDGED_KEY, &unjudged_ms)]
+        vec![store::put(NEEDED_KEY, &needed_ms), store::put(UNJUDGED_KEY, &(unjudged_ms, graces))]
     }
 }

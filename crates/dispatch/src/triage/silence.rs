@@ -9,6 +9,7 @@ use convoy_core::{Fix, Millis, Settings, Slice, Vehicle};
 
 use super::assessment::{Assessment, Silence, SilenceEnd};
 use super::facts::{self, Tracks};
+use super::grace::Graces;
 use super::last_leg::{self, LEG_MS, was_driving};
 use crate::board::incident::{IncidentId, Subject};
 
@@ -51,9 +52,9 @@ impl Watch {
         self.fixes.last().map(|fix| fix.time_ms)
     }
 
-    /// Whether its silence is overdue, and may yet be raised.
+    /// Whether a silence after its track may yet be raised.
     fn waits(&self) -> bool {
-        self.is_held || (!self.is_judged && was_driving(&self.before_gap))
+        !self.is_judged && was_driving(self.track())
     }
 
     fn is_back_since(&self, time_ms: Millis) -> bool {
@@ -106,12 +107,13 @@ fn tells(fixes: &[Fix]) -> bool {
 }
 
 /// What a successor carries on from.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Handover {
     /// From when it needs the fixes.
     pub needed_ms: Millis,
-    /// The same, but for the vehicles that are held or behind. It tells when the last look was.
+    /// The same, but for the vehicles that wait or are behind. It tells when the last look was.
     pub unjudged_ms: Millis,
+    pub graces: Graces,
 }
 
 pub struct Lookout {
@@ -120,8 +122,11 @@ pub struct Lookout {
     needed_ms: Option<Millis>,
     /// From when the fixes are needed of the silences that have not been judged.
     unjudged_ms: Millis,
-    /// Until when vehicles get to report again, after a break in which no slice was looked at.
-    grace_ms: Option<Millis>,
+    /// The end of the latest slice that had closed at its last look.
+    looked_ms: Option<Millis>,
+    graces: Graces,
+    /// Whether the cluster refuses all fixes.
+    pub is_refusing: bool,
 }
 
 fn spans(fixes: &[Fix], span_ms: Millis) -> bool {
@@ -140,16 +145,23 @@ fn reach_ms(settings: &Settings) -> Millis {
 
 impl Lookout {
     /// One that carries on from another's [`Self::handover`].
-    pub fn new(Handover { needed_ms, unjudged_ms }: Handover) -> Self {
-        Self { watches: HashMap::new(), needed_ms: Some(needed_ms), unjudged_ms, grace_ms: None }
+    pub fn new(Handover { needed_ms, unjudged_ms, graces }: Handover) -> Self {
+        Self {
+            watches: HashMap::new(),
+            needed_ms: Some(needed_ms),
+            unjudged_ms,
+            looked_ms: None,
+            graces,
+            is_refusing: false,
+        }
     }
 
     /// It holds once all silences up to a slice are on record.
     pub fn handover(&self, settings: &Settings, slice: Slice) -> Handover {
         let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
-        let held = self.watches.values().filter(|it| it.waits()).map(|it| it.track()[0].time_ms);
-        let needed_ms = behind.chain(held).fold(self.unjudged_ms, Millis::min);
-        Handover { needed_ms, unjudged_ms: self.unjudged_ms }
+        let waiting = self.watches.values().filter(|it| it.waits()).map(|it| it.track()[0].time_ms);
+        let needed_ms = behind.chain(waiting).fold(self.unjudged_ms, Millis::min);
+        Handover { needed_ms, unjudged_ms: self.unjudged_ms, graces: self.graces.clone() }
     }
 
     /// Follows these vehicles and no others. New ones are followed from `from_ms` on.
@@ -186,18 +198,17 @@ impl Lookout {
     /// latest slice that has closed.
     pub fn look(&mut self, settings: &Settings, slice: Slice, read_ms: Millis) -> Vec<Assessment> {
         let end_ms = settings.end_of(slice);
-        // In a long break the cluster may have taken no fixes, which is no vehicle's silence.
-        let break_ms = read_ms - (self.unjudged_ms + reach_ms(settings));
-        if break_ms > settings.gap_ms_max + settings.slice_ms
-            && read_ms < *self.grace_ms.get_or_insert(read_ms + settings.gap_ms_max)
-        {
-            return Vec::new();
-        }
-        (self.unjudged_ms, self.grace_ms) = (end_ms - reach_ms(settings), None);
+        let before_ms =
+            self.looked_ms.replace(read_ms).unwrap_or(self.unjudged_ms + reach_ms(settings));
+        let now_ms = read_ms + settings.lateness_ms;
+        self.graces.pass(settings, now_ms, read_ms - before_ms, self.is_refusing);
+        self.unjudged_ms = end_ms - reach_ms(settings);
         let heard = self.watches.values().filter(|it| it.heard_ms() >= Some(end_ms)).count();
         let mut silent = Vec::new();
         for (vehicle, watch) in &mut self.watches {
-            let is_silent = watch.heard_ms().is_some_and(|it| it < end_ms - settings.gap_ms_max);
+            let is_silent = watch
+                .heard_ms()
+                .is_some_and(|it| it < end_ms - settings.gap_ms_max && !self.graces.cover(it));
             if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
                 watch.is_judged = !was_driving(watch.track());
                 silent.extend((!watch.is_judged).then_some((vehicle, watch)));
@@ -293,10 +304,10 @@ mod tests {
             vehicles.iter().cloned().zip(speeds_mps.iter().map(track)).collect()
         };
         let (mut handover, mut found) = (Handover::default(), Vec::new());
-        let mut lookout = Lookout::new(handover);
+        let mut lookout = Lookout::new(handover.clone());
         for slice in (0..70).filter(|slice| !unseen.contains(slice)) {
             if slice == unseen.end {
-                lookout = Lookout::new(handover);
+                lookout = Lookout::new(handover.clone());
             }
             let (from_ms, end_ms) = (settings.start_of(slice - 5), settings.end_of(slice));
             lookout.watch(vehicles.iter(), from_ms);
@@ -328,7 +339,7 @@ mod tests {
                 (format!("v{number}").into(), needed.collect())
             };
             let tracks: Tracks = vehicles.iter().enumerate().map(track).collect();
-            let (mut lookout, end_ms) = (Lookout::new(handover), settings.end_of(slice));
+            let (mut lookout, end_ms) = (Lookout::new(handover.clone()), settings.end_of(slice));
             lookout.watch(tracks.keys(), end_ms);
             lookout.take(&settings, &tracks, handover.needed_ms, end_ms);
             for silence in lookout.look(&settings, slice, end_ms) {
@@ -397,7 +408,7 @@ mod tests {
     /// during some slices, and then a successor does. Returns the slices in which the silences are born.
     fn born_despite(count: usize, later: &[Slice], unseen: Range<Slice>) -> Vec<Slice> {
         let (settings, mut handover) = (Settings::default(), Handover::default());
-        let (mut lookout, mut found) = (Lookout::new(handover), BTreeSet::new());
+        let (mut lookout, mut found) = (Lookout::new(handover.clone()), BTreeSet::new());
         for slice in (0..90).filter(|slice| !unseen.contains(slice)) {
             let saved = |from_ms: Millis| -> Tracks {
                 let times = (0..=10).chain(later.iter().copied());
@@ -407,7 +418,7 @@ mod tests {
                 (0..count).map(|it| (format!("v{it}").into(), track.clone())).collect()
             };
             if slice == unseen.end {
-                lookout = Lookout::new(handover);
+                lookout = Lookout::new(handover.clone());
             }
             let (from_ms, end_ms) = (settings.start_of(slice - 5), settings.end_of(slice));
             lookout.watch(saved(0).keys(), from_ms);
@@ -489,6 +500,58 @@ mod tests {
             found.extend(lookout.look(&settings, slice, settings.end_of(slice)));
         }
         assert_eq!(Vec::from_iter(found.iter().map(|it| &it.incident.vehicle)), ["gone"]);
+    }
+
+    /// Two vehicles drive. One is cut off at 100 s, and the other is heard in all slices but the deaf
+    /// ones. In those the cluster refuses fixes, or else nobody looks. Returns the silences, each with
+    /// the slice in which it is first found.
+    fn found_round(
+        deaf: &[Range<Slice>],
+        refuses: bool,
+        has_successors: bool,
+    ) -> Vec<(Vehicle, Slice)> {
+        let (settings, vehicles) = (Settings::default(), ["back".into(), "gone".into()]);
+        let is_deaf = |slice: &Slice| deaf.iter().any(|it| it.contains(slice));
+        // Its fixes are 40 s late, so it is heard again only a while after each deaf time.
+        let is_saved = |tens: &Slice| (0..4).all(|back| !is_deaf(&(tens - back)));
+        let fix = |it: i64| Fix::new(it * 10_000, Point::from_degrees(0.0, 0.002 * it as f64));
+        let (mut lookout, mut found) = (Lookout::new(Handover::default()), Vec::new());
+        for slice in (0..99).filter(|it| refuses || !is_deaf(it)) {
+            let track = |last: Slice| (0..=last.min(slice)).filter(is_saved).map(fix).collect();
+            let tracks = vehicles.iter().cloned().zip([999, 10].map(track)).collect();
+            lookout.watch(vehicles.iter(), 0);
+            lookout.take(&settings, &tracks, 0, settings.end_of(slice));
+            lookout.is_refusing = is_deaf(&slice);
+            let silences = lookout.look(&settings, slice, settings.end_of(slice));
+            found.extend(silences.into_iter().map(|it| (it.incident.vehicle, slice)));
+            if has_successors {
+                lookout = Lookout::new(lookout.handover(&settings, slice));
+            }
+        }
+        found.dedup_by(|a, b| a.0 == b.0);
+        found
+    }
+
+    #[test]
+    fn a_time_in_which_the_cluster_took_no_fixes_is_nobodys_silence() {
+        // A short outage, two in a row, and full disks.
+        let stories = [
+            ([12..17, 0..0], false, 24),
+            ([12..21, 22..36], false, 42),
+            ([12..60, 0..0], true, 66),
+        ];
+        for (deaf, refuses, slice) in stories {
+            for has_successors in [false, true] {
+                let found = found_round(&deaf, refuses, has_successors);
+                assert_eq!(found, [("gone".into(), slice)], "{deaf:?} {has_successors}");
+            }
+        }
+    }
+
+    #[test]
+    fn rounds_that_are_always_slow_still_raise_a_silence() {
+        let slow = Vec::from_iter((4..33).map(|it| 3 * it..3 * it + 2));
+        assert!(found_round(&slow, false, false).contains(&("gone".into(), 35)));
     }
 
     #[test]
