@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 use convoy_service::Service;
-use tokio::time::{Instant, timeout_at};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
 
 use crate::triage::AWAY_M;
 use crate::triage::facts::Tracks;
@@ -20,6 +21,8 @@ const STANDING_WITNESSES: usize = 9;
 const LOOK_BACK_MS: Millis = 40_000;
 /// The most that the service takes in one call.
 pub const VEHICLES_A_CALL: usize = 1_000;
+/// So that the most vehicles that can be watched take a few round trips.
+const CALLS_AT_ONCE: usize = 16;
 const TIME_MAX: Duration = Duration::from_secs(3);
 
 /// The members that are asked where a group is.
@@ -51,10 +54,13 @@ pub async fn tracks(
 ) -> Tracks {
     vehicles.sort_unstable();
     vehicles.dedup();
-    let (mut tracks, deadline) = (Tracks::with_capacity(vehicles.len()), Instant::now() + time_max);
-    for chunk in vehicles.chunks(VEHICLES_A_CALL) {
-        let call = timeout_at(deadline, service.tracks(chunk.to_vec(), window.start, window.end));
-        let Ok(Ok(found)) = call.await else { break };
+    let calls = vehicles
+        .chunks(VEHICLES_A_CALL)
+        .map(|it| service.tracks(it.to_vec(), window.start, window.end));
+    let answers = stream::iter(Vec::from_iter(calls)).buffer_unordered(CALLS_AT_ONCE);
+    let mut answers = std::pin::pin!(answers.take_until(sleep(time_max)));
+    let mut tracks = Tracks::with_capacity(vehicles.len());
+    while let Some(Ok(found)) = answers.next().await {
         tracks.extend(found);
     }
     tracks
@@ -94,6 +100,15 @@ fn medoid(points: Vec<Point>) -> Option<Point> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_of_the_most_vehicles_that_can_be_watched_is_read_from_a_far_site() {
+        let cluster = crate::board::tests::memory::Memory::new();
+        let vehicles = Vec::from_iter((100_000..200_000).map(|it| Vehicle::from(it.to_string())));
+        cluster.stored.lock().round_trip = Duration::from_millis(200);
+        cluster.stored.lock().fixes.insert("199999".into(), Vec::new());
+        assert_eq!(tracks(&*cluster, vehicles, 0..1, TIME_MAX).await.len(), 1);
+    }
 
     #[test]
     fn one_wild_fix_does_not_move_a_group() {

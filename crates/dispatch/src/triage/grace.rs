@@ -16,7 +16,7 @@ pub struct Graces {
     /// When each deaf time ended, and for how long the cluster has listened since. The oldest is first.
     running: VecDeque<(Millis, Millis)>,
     /// Vehicles that were last heard before this have had theirs.
-    served_ms: Millis,
+    pub served_ms: Millis,
 }
 
 impl Graces {

@@ -183,7 +183,7 @@ impl Lookout {
         }
     }
 
-    /// The vehicles that cannot be judged after a slice, each with from when its fixes are missing.
+    /// The vehicles that have not been read up to a slice's end, each with from when its fixes are missing.
     pub fn behind(
         &self,
         settings: &Settings,
@@ -206,10 +206,12 @@ impl Lookout {
         let heard = self.watches.values().filter(|it| it.heard_ms() >= Some(end_ms)).count();
         let mut silent = Vec::new();
         for (vehicle, watch) in &mut self.watches {
-            let is_silent = watch
-                .heard_ms()
-                .is_some_and(|it| it < end_ms - settings.gap_ms_max && !self.graces.cover(it));
-            if is_silent && watch.read_ms >= end_ms && !watch.is_judged {
+            // One whose fixes are always read late is judged as far as they have been.
+            let heard_from_ms = end_ms.min(watch.read_ms) - settings.gap_ms_max;
+            let is_silent =
+                watch.heard_ms().is_some_and(|it| it < heard_from_ms && !self.graces.cover(it))
+                    && (watch.read_ms >= end_ms || self.graces.served_ms < heard_from_ms);
+            if is_silent && !watch.is_judged {
                 watch.is_judged = !was_driving(watch.track());
                 silent.extend((!watch.is_judged).then_some((vehicle, watch)));
             }
@@ -546,6 +548,22 @@ mod tests {
                 assert_eq!(found, [("gone".into(), slice)], "{deaf:?} {has_successors}");
             }
         }
+    }
+
+    #[test]
+    fn a_vehicle_whose_fixes_are_always_read_late_is_judged_as_far_as_they_go() {
+        let (settings, vehicles) = (Settings::default(), ["gone".into(), "going".into()]);
+        let fix = |it: i64| Fix::new(it * 10_000, Point::from_degrees(0.0, 0.002 * it as f64));
+        let (mut lookout, mut found) = (Lookout::new(Handover::default()), Vec::new());
+        for slice in 9..60 {
+            let track = |last: Slice| (0..=last.min(slice - 9)).map(fix).collect();
+            let tracks = vehicles.iter().cloned().zip([10, 999].map(track)).collect();
+            lookout.watch(vehicles.iter(), 0);
+            lookout.take(&settings, &tracks, 0, settings.end_of(slice - 9));
+            let silences = lookout.look(&settings, slice, settings.end_of(slice));
+            found.extend(silences.iter().map(|it| (slice, it.incident.to_string())));
+        }
+        assert_eq!(found, [(25, "silent-16-gone".into())]);
     }
 
     #[test]

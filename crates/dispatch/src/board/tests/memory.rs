@@ -24,6 +24,8 @@ pub struct Stored {
     pub ways: BTreeMap<Vehicle, Way>,
     /// Whether only the fixes of the last minutes can be read.
     pub lacks_archive: bool,
+    /// How long a call for tracks takes.
+    pub round_trip: Duration,
     pub settings_changes: Vec<SettingsChange>,
     slices: BTreeMap<Slice, Arc<SliceEvents>>,
     rosters: BTreeMap<Slice, Arc<Roster>>,
@@ -256,6 +258,10 @@ impl Service for Memory {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
+        let round_trip = self.stored.lock().round_trip;
+        if !round_trip.is_zero() {
+            tokio::time::sleep(round_trip).await;
+        }
         let (now_ms, stored) = (self.now_ms(), self.stored.lock());
         if stored.lacks_archive && from_ms < now_ms - 180_000 {
             return lacking();
