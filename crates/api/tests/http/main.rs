@@ -51,7 +51,9 @@ async fn json(request: RequestBuilder, status: u16) -> Value {
 }
 
 async fn until(condition: impl Fn() -> bool) {
+    let began = std::time::Instant::now();
     while !condition() {
+        assert!(began.elapsed().as_secs() < 120, "what the test waits for has not happened");
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;
     }
 }
