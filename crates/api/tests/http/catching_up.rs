@@ -7,7 +7,8 @@ use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use convoy_api::{Access, ApiConfig};
 use convoy_core::{
-    Ending, Event, GroupChange, GroupEvent, Kind, Point, Slice, TripEvent, TripEventType, Warning,
+    Ending, Event, Fix, GroupChange, GroupEvent, Kind, Point, Settings, Slice, TripEvent,
+    TripEventType, Warning,
 };
 use convoy_service::{SECOND_VERSION, Service, VersionChange};
 use parking_lot::Mutex;
@@ -611,7 +612,9 @@ async fn a_successors_second_look_at_a_slice_does_not_part_a_late_endpoint_from_
             "group.started first0",
             "group.started dropped0",
             "group.ended dropped0",
+            "group.started going0",
             "group.started staying0",
+            "group.ended going0",
         ];
         assert_eq!([live.heard(), late.heard()], [expected; 2], "{filter}");
     }
@@ -629,9 +632,59 @@ async fn an_assessment_that_a_live_endpoint_did_not_wait_for_comes_as_late_to_on
     node.close(Vec::new()).await;
     live.catch_up().await;
     node.fake.script.lock().refuses_appends = false;
+    node.watch("going0", false).await;
     node.step(vec![end(0, "going")]).await;
     node.step(Vec::new()).await;
     late.inbox.lock().room = usize::MAX;
     tokio::join!(live.catch_up(), late.catch_up());
     assert_eq!(late.heard(), live.heard());
+}
+
+#[tokio::test]
+async fn an_alert_that_only_its_last_ruling_unmutes_is_sent_with_its_end_however_late_that_is() {
+    for is_slow in [false, true] {
+        let node = open().await;
+        node.draw("port", square(true)).await;
+        let mute = json!({ "zone": "port", "duration_s": 3_600 });
+        json(node.request(Method::POST, "/v1/mutes").json(&mute), 200).await;
+        (0..5).for_each(|member| node.drive(&format!("met{member}"), -50..0));
+        let live = Endpoint::new(&node, "live", &json!({}), usize::MAX).await;
+        let late = Endpoint::new(&node, "late", &json!({}), 0).await;
+        node.step(Vec::new()).await;
+        let mut tracks = std::mem::take(&mut node.fake.script.lock().tracks);
+        let Event::Group(met) = started(FIRST + 1, "met", Kind::Stationary) else { unreachable!() };
+        for track in tracks.values_mut() {
+            let stands = |slice| Fix::new(Settings::default().start_of(FIRST + slice), met.place);
+            track.truncate(25);
+            track.extend((-18..20).map(stands));
+        }
+        node.fake.script.lock().tracks = tracks;
+        node.step(vec![start(1, "in"), Event::Group(met), start(1, "out")]).await;
+        node.step_to(4).await;
+        let outside = |name| {
+            let Event::Group(end) = end(1, name) else { unreachable!() };
+            Event::Group(GroupEvent { place: Point::from_degrees(52.5, 14.1), ..end })
+        };
+        live.catch_up().await;
+        assert_eq!(live.heard(), [""; 0]);
+        node.fake.script.lock().refuses_appends = is_slow;
+        node.close(vec![end(1, "in"), outside("met"), outside("out")]).await;
+        live.catch_up().await;
+        node.fake.script.lock().refuses_appends = false;
+        node.step_to(8).await;
+        live.catch_up().await;
+        let expected =
+            ["group.started out0", "group.changed met0", "group.ended met0", "group.ended out0"];
+        assert_eq!(live.heard(), expected, "{is_slow}");
+        assert_eq!(live.listed().await["delivered"], 4);
+        for room in 1..=4 {
+            node.depose().await;
+            late.inbox.lock().room = room;
+            node.elect();
+            crate::until(|| late.heard().len() == room).await;
+        }
+        late.catch_up().await;
+        assert_eq!(late.facts(), live.facts());
+        assert!(node.fake.script.lock().records.keys().all(|key| !key.starts_with("held/")));
+    }
 }

@@ -12,7 +12,7 @@ use crate::triage::assessment::{self, Assessment};
 use crate::triage::turns::Entered;
 
 /// An open alert is assessed anew well within this many slices.
-const KEPT_SLICES: Slice = 18;
+pub const KEPT_SLICES: Slice = 18;
 const PAGE_ENTRIES: usize = 5_000;
 
 /// Each alert's latest assessment.

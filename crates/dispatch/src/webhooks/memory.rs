@@ -45,11 +45,30 @@ pub struct Held {
     pub start: Option<Box<TripEvent>>,
     /// If triage has yet to say whether a convoy's changes have raised it anew, the first one's slice.
     pub doubted_from: Option<Slice>,
+    /// If the incident has ended, its end and what is to be sent next. Triage's last ruling decides.
+    pub ended: Option<(HeldEvent, Next)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Next {
+    Event,
+    /// No event has raised it.
+    Concern,
+    End,
 }
 
 impl Held {
     pub fn new(event: HeldEvent, alarm: Alarm) -> Self {
-        Self { event, alarm, start: None, doubted_from: None }
+        Self { event, alarm, start: None, doubted_from: None, ended: None }
+    }
+
+    /// An end whose alert the endpoint has just been told of.
+    pub fn of_end(end: HeldEvent) -> Self {
+        Self { ended: Some((end.clone(), Next::End)), ..Self::new(end, Alarm::Quiet) }
+    }
+
+    pub fn next(&self) -> Option<Next> {
+        self.ended.as_ref().map(|it| it.1)
     }
 }
 

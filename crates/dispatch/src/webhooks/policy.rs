@@ -2,8 +2,8 @@
 //!
 //! An event *raises* an incident if it starts it, or if the [`Alarm`] says so. Such an event passes
 //! by kind and zone, unless it is withheld: by a mute, or for want of a tag or of priority. If the
-//! incident can move, its event is then held, and is sent late if the cause goes. Whoever was told of
-//! an alert is also told of its end, wherever that is and whatever its kind has become.
+//! incident can move, its event is then held, and is sent late if the cause goes, even if only
+//! its last ruling shows that. Whoever was told of an alert is also told of its end, wherever that is and whatever its kind has become.
 //!
 //! An alert is judged by triage's [`Ruling`] on it, where there is one. So an endpoint that is behind
 //! decides as it would have at the time.
@@ -18,15 +18,15 @@ use convoy_service::{Charter, SECOND_VERSION};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::assessed::Latest;
-use super::memory::{Entry, Held, HeldEvent, Memory, Told};
+use super::assessed::{KEPT_SLICES, Latest};
+use super::memory::{Entry, Held, HeldEvent, Memory, Next, Told};
 use crate::board::alarm::{self, Alarm};
 use crate::board::incident::{IncidentId, IncidentKind, change_members, is_end};
 use crate::rules::Rules;
 use crate::tags::Tag;
 use crate::tags::former::Past;
 use crate::triage::RENEW_SLICES;
-use crate::triage::assessment::Assessment;
+use crate::triage::assessment::{Assessment, Concern};
 use crate::triage::ruling::Ruling;
 
 /// An empty list of types or zones allows all.
@@ -149,9 +149,17 @@ impl<'a> Judge<'a> {
         Some((assessment.ruling.as_ref()?, assessment.place))
     }
 
+    /// The assessment with which an alert closed at its end, and whether that lets it be sent.
+    fn last_word(&self, id: &IncidentId, end: &HeldEvent) -> Option<(&Assessment, bool)> {
+        let last = self.assessed.get(id).filter(|it| it.slice == end.slice)?;
+        let ruling = last.ruling.as_ref().filter(|it| it.closed)?;
+        Some((last, !ruling.muted && !self.falls_short(Some(last), &[])))
+    }
+
     /// Whether only a held incident's present place can tell if it is to be released.
     pub fn must_locate(&self, id: &IncidentId, held: &Held, members: &[Vehicle]) -> bool {
         held.doubted_from.is_none()
+            && held.ended.is_none()
             && self.ruling_since(id, held.event.slice).is_none()
             && !self.falls_short(self.assessment(id), members)
             && !self.rules.muted_vehicles(members, self.time_ms(), self.past)
@@ -241,6 +249,11 @@ impl Memory {
         }
     }
 
+    fn hold_concern(&mut self, id: &IncidentId, end: HeldEvent) {
+        let ended = Some((end.clone(), Next::Concern));
+        self.held.insert(id.clone(), Held { ended, ..Held::new(end, Alarm::Quiet) });
+    }
+
     /// Returns the incident's members if the event is to be sent.
     fn judge(
         &mut self,
@@ -263,9 +276,21 @@ impl Memory {
             return passes.then(|| vehicles.clone());
         }
         let (was_told, is_end) = (self.told.contains_key(id), is_end(event));
+        let here = HeldEvent { slice, index, is_alert: kind.is_alert(), raised_at: place, place };
+        let is_untold_concern = is_end
+            && !was_told
+            && judge.heeds_members
+            && judge.assessment(id).is_some_and(|it| it.concern.is_some() && it.bygone.is_none());
         if is_end {
             self.told.remove(id);
-            if self.held.remove(id).is_some_and(|it| it.doubted_from.is_none()) && !was_told {
+            if let Some(held) =
+                self.held.remove(id).filter(|it| it.doubted_from.is_none() && !was_told)
+            {
+                if judge.heeds_members && held.alarm != Alarm::Quiet {
+                    self.held.insert(id.clone(), Held { ended: Some((here, Next::Event)), ..held });
+                } else if is_untold_concern {
+                    self.hold_concern(id, here);
+                }
                 return None;
             }
         }
@@ -278,13 +303,12 @@ impl Memory {
         let is_news =
             raises || is_end || (judge.filter.every_change && !self.held.contains_key(id));
         if !is_news && kind == IncidentKind::Convoy {
-            self.doubt(
-                judge,
-                id,
-                HeldEvent { slice, index, is_alert: true, raised_at: place, place },
-            );
+            self.doubt(judge, id, here.clone());
         }
         if !is_news || !(was_told || judge.selects(kind, kind.is_alert(), place)) {
+            if is_untold_concern {
+                self.hold_concern(id, here);
+            }
             return None;
         }
         let members = judge.members(id, event);
@@ -292,13 +316,13 @@ impl Memory {
         let ruling = judge.ruling_since(id, slice).filter(|_| raises).map(|it| it.0);
         if !(was_told && is_end) && withholds(ruling, &members) {
             if raises && kind != IncidentKind::Stationary {
-                let is_alert = kind.is_alert();
                 let start = match event {
                     Event::Trip(start) if judge.heeds_members => Some(Box::new(start.clone())),
                     _ => None,
                 };
-                let event = HeldEvent { slice, index, is_alert, raised_at: place, place };
-                self.held.insert(id.clone(), Held { start, ..Held::new(event, alarm) });
+                self.held.insert(id.clone(), Held { start, ..Held::new(here, alarm) });
+            } else if is_untold_concern {
+                self.hold_concern(id, here);
             }
             return None;
         }
@@ -343,6 +367,37 @@ impl Memory {
         is_due
     }
 
+    /// Returns whether to send a concern that was withheld until its group ended. The end is then next.
+    pub fn hear_last(&mut self, judge: &Judge, id: &IncidentId) -> bool {
+        let ended = self.held.get(id).and_then(|it| it.ended.clone());
+        let Some((end, Next::Concern)) = ended else { return false };
+        let Some((last, passes)) = judge.last_word(id, &end) else { return false };
+        let raised_at = last.raised_at.unwrap_or(last.place);
+        let is_crowd = last.concern == Some(Concern::MovingCrowd);
+        let kind = if is_crowd { IncidentKind::Crowd } else { IncidentKind::Stationary };
+        let is_due = passes && judge.selects(kind, true, raised_at);
+        self.held.remove(id);
+        self.held.extend(is_due.then(|| (id.clone(), Held::of_end(end))));
+        is_due
+    }
+
+    /// [`Self::release`] for an incident that has ended.
+    fn release_ended(&mut self, judge: &Judge, id: &IncidentId) -> Option<HeldEvent> {
+        let held = self.held.remove(id)?;
+        let (end, next) = held.ended.clone()?;
+        match (next, judge.last_word(id, &end)) {
+            (Next::End, _) => return Some(end),
+            (_, Some((_, false))) => {}
+            (Next::Event, Some((last, true))) => {
+                self.held.insert(id.clone(), Held::of_end(end));
+                return Some(HeldEvent { place: last.place, ..held.event });
+            }
+            _ if judge.slice < end.slice + KEPT_SLICES => _ = self.held.insert(id.clone(), held),
+            _ => {}
+        }
+        None
+    }
+
     /// Lets a held event go if its incident, which has these members, is no longer withheld.
     /// `seen_at` is its place, if [`Judge::must_locate`] it.
     pub fn release(
@@ -352,6 +407,9 @@ impl Memory {
         members: &[Vehicle],
         seen_at: Option<Point>,
     ) -> Option<HeldEvent> {
+        if self.held.get(id)?.ended.is_some() {
+            return self.release_ended(judge, id);
+        }
         let Held { event, alarm, doubted_from, .. } = self.held.get_mut(id)?;
         let assessment = judge.assessment(id);
         doubted_from.take_if(|first| assessment.is_some_and(|it| it.raised >= *first));

@@ -2,6 +2,7 @@ use convoy_core::Kind::{Convoy, Crowd, Stationary};
 use convoy_core::TripEventType::{RouteEnded, RouteStarted};
 use convoy_core::{Event, GroupChange, Roster, Settings, Slice, SliceEvents};
 
+use super::assessed::KEPT_SLICES;
 use super::memory::Memory;
 use super::policy::{Filter, Judge, members_in};
 use crate::board::incident::IncidentKind;
@@ -13,6 +14,8 @@ use crate::testing::*;
 fn play(filter: Filter, mutes: Vec<Mute>, story: Vec<(Option<Event>, f64)>) -> Vec<(Slice, Slice)> {
     let (rules, mut roster, mut memory, mut sent) =
         (rules(mutes), Roster::default(), Memory::default(), Vec::new());
+    // An ended alert is held for a while, in case triage has a last word on it.
+    let story = story.into_iter().chain((0..KEPT_SLICES).map(|_| (None, ROAD)));
     for (slice, (event, lon)) in (1..).zip(story) {
         let (settings, before, assessed) =
             (&Settings::default(), &roster.clone(), &Default::default());

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::assessed::{Assessed, Depth};
 use super::delivery::Delivery;
 use super::endpoints::{self, Endpoint};
-use super::memory::{HeldEvent, Memory};
+use super::memory::{HeldEvent, Memory, Next};
 use super::message::{Message, Writer};
 use super::policy::{Judge, Notice, members_in};
 use super::rosters::Rosters;
@@ -295,6 +295,11 @@ impl<'a> Runner<'a> {
         }
         let messages = self.triaged(rules, slice, &mut memory).await?;
         self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await?;
+        let ends = memory.held.iter().filter(|(_, held)| held.next() == Some(Next::End));
+        let ends = Vec::from_iter(ends.map(|(id, _)| id.clone()));
+        if !ends.is_empty() {
+            self.release(rules, slice, &Roster::default(), &ends, &mut memory).await?;
+        }
         self.state.advance(&memory, Cursor::after_slice(slice));
         Ok(())
     }
@@ -387,9 +392,13 @@ impl<'a> Runner<'a> {
                 continue;
             }
             let Some(id) = assessment.concern.and(id.group()) else { continue };
-            let Some(group) = roster.groups.get(&id) else { continue };
-            let kind = IncidentKind::from(group.kind);
-            let is_due = !kind.is_alert() && memory.hear(&judge, assessment, kind, &group.vehicles);
+            let group = roster.groups.get(&id);
+            let is_due = match group.map(|it| (IncidentKind::from(it.kind), &it.vehicles)) {
+                Some((kind, members)) => {
+                    !kind.is_alert() && memory.hear(&judge, assessment, kind, members)
+                }
+                None => memory.hear_last(&judge, &assessment.incident),
+            };
             if is_due && wants(Some(EventType::GroupChanged)) {
                 // The message is dated when the alert was raised, which may be some slices back.
                 if let Entry::Vacant(unknown) = rosters.entry(assessment.raised) {
@@ -400,8 +409,9 @@ impl<'a> Runner<'a> {
                         },
                     );
                 }
-                let then = rosters[&assessment.raised].groups.get(&id).unwrap_or(group);
-                writer.of_concern(assessment, then).into_iter().for_each(|it| add(it, memory));
+                let then = rosters[&assessment.raised].groups.get(&id).or(group);
+                let message = then.and_then(|then| writer.of_concern(assessment, then));
+                message.into_iter().for_each(|it| add(it, memory));
             }
         }
         messages.extend(late);

@@ -231,7 +231,9 @@ impl<'a> State<'a> {
             return self.commit(Vec::new(), self.progress.clone()).await;
         }
         let (mut kept, mut apart) = (Kept::default(), self.memory.clone());
-        let is_plain = |_: &_, it: &mut Held| it.start.is_none() && it.doubted_from.is_none();
+        let is_plain = |_: &_, it: &mut Held| {
+            it.start.is_none() && it.doubted_from.is_none() && it.ended.is_none()
+        };
         for (id, Held { event, alarm, .. }) in apart.held.extract_if(.., is_plain).take(KEPT_MAX) {
             kept.held.insert(id, event);
             kept.alarms.push(alarm);
