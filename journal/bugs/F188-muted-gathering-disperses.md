@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `a_gathering_that_breaks_up_in_a_muted_zone_stays_muted`, in `triage/tests.rs`.
 
-**Cost.** Members that leave by one road, close behind each other, still count as a group that has driven out. A group of three is still placed by its middle member.
+**Cost.** Members that leave by one road, close behind each other, still count as a group that has driven out. A group of three was left out: [F310](F310-muted-group-of-three.md).

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `a_gathering_stays_muted_when_one_van_leaves_trucks_that_are_switched_off`, in `triage/tests.rs`. It also checks that three of five who leave together do lift the mute.
 
-**Cost.** A muted standing group that leaves its zone stays muted until most of those members are heard outside within the same 40 s. A group of three still goes by those that are heard.
+**Cost.** A muted standing group that leaves its zone stays muted until most of those members are heard outside within the same 40 s. A group of three was left out: [F310](F310-muted-group-of-three.md).

@@ -688,3 +688,24 @@ async fn an_alert_that_only_its_last_ruling_unmutes_is_sent_with_its_end_however
         assert!(node.fake.script.lock().records.keys().all(|key| !key.starts_with("held/")));
     }
 }
+
+#[tokio::test]
+async fn a_silence_that_ends_while_old_slices_are_published_is_not_dated_back_to_them() {
+    let node = open().await;
+    node.drive("truck", (0..=3).chain(50..99));
+    node.watch("truck", true).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step_to(15).await;
+    node.fake.script.lock().elapsed_ms += 400_000;
+    while pager.heard().len() < 2 && node.fake.published().await.unwrap() < FIRST + 55 {
+        let before = node.rounds();
+        node.fake.publish(Vec::new());
+        crate::until(|| node.rounds() > before).await;
+    }
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["silence.started truck", "silence.ended truck"]);
+    assert_eq!(pager.inbox.lock().taken[1].1["data"]["slice"], FIRST + 55);
+    node.step_to(60).await;
+    pager.catch_up().await;
+    assert_eq!(pager.listed().await["delivered"], 2);
+}

@@ -12,7 +12,7 @@ use crate::{json, until};
 
 impl Node {
     /// The version of the record that triage writes last in a round.
-    fn rounds(&self) -> u64 {
+    pub fn rounds(&self) -> u64 {
         self.fake.script.lock().records.get("lookout-from").map_or(0, |it| it.version)
     }
 

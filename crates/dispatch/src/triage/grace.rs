@@ -93,6 +93,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they are raised")]
+    fn trucks_whose_shard_refuses_while_others_save_get_time_to_report_again() {
+        let counts = |it: u64| [6 * (it + it.min(5)), 6 * it.saturating_sub(5)];
+        assert!(refusing(counts).contains(&19), "they are raised");
+    }
+
+    #[test]
     fn a_flood_that_is_refused_holds_back_no_silence() {
         assert_eq!(refusing(|it| [it, 1_000 * it]), [0; 0]);
     }

@@ -141,6 +141,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "missed")]
+    fn a_tracker_that_is_heard_once_after_turning_round_drives() {
+        let east_m = |at: f64| [35.0, 25.0, 140.0][(at as usize - 70) / 15];
+        assert!(drove(15, 100, east_m), "missed");
+    }
+
+    #[test]
     fn noise_does_not_add_up_to_a_path() {
         for every_s in [1, 2, 5, 10] {
             let noise_m =

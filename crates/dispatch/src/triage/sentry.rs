@@ -79,10 +79,12 @@ impl<'a> Sentry<'a> {
         .await;
         self.read_archive(slice, read_ms).await;
         let look = move |lookout: &mut Lookout, settings: &Settings| {
+            // The fixes are those of now, however old the slice is that is being caught up with.
+            let latest = settings.slice_of(read_ms - 1);
             for case in &mut cases {
                 if let Assessment { incident, silence: Some(silence), .. } = &mut case.assessment {
                     let end = lookout.end_of(settings, slice, incident, silence);
-                    silence.ended = silence.ended.or(end.map(|end| (slice, end)));
+                    silence.ended = silence.ended.or(end.map(|end| (latest, end)));
                 }
             }
             (lookout.look(settings, slice, read_ms), cases)
