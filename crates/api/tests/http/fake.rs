@@ -220,6 +220,8 @@ impl Service for Fake {
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
+        // A reader that searches past a refusal must not keep the test's only thread.
+        tokio::task::yield_now().await;
         self.check()?;
         if self.script.lock().feed_hangs {
             std::future::pending::<()>().await;
