@@ -58,21 +58,30 @@ on a busy machine, against 1.9 s.
 
 **Tests.** `a_position_is_bent_towards_a_sharp_corner_and_towards_no_other` in `detect/tests/tracks.rs`. The expected failure is the test after `a_convoy_keeps_its_id_round_corners`, with 35 IDs for 30 convoys.
 
-## Winding roads: open
+## Winding roads
 
-On a road that bends twice between two fixes, the line between them can be over 120 m from the road, which is as far as a tracker at 30 s reaches to a frequent one. The fixes do not show such a bend, and lateness plays no part.
+On a road that bends twice between two fixes, the line between them can be over 120 m from the road, which is as far as a tracker at 30 s reaches to a frequent one. It takes no lateness.
 A convoy of exactly five then loses its ID, **or is never reported**.
 
-We drove 100 convoys of five for 15 minutes, on straights of 50 to 400 m between bends of 30 to 120°, with one tracker at 30 s and four at 3 s. Two changes to the second judgement were
-[tried](../experiments/cubic-between-fixes.patch). Each cell has the convoys reported, and their IDs.
+**Fix** in part, from cluster version 2. Where the second judgement finds no corner, it moves the position towards a cubic through the four fixes, by the corner's own threshold and share (`corner::round`).
+
+We drove 100 convoys of five for 15 minutes, on straights of 50 to 400 m between bends of 30 to 120°, with one tracker at 30 s and four at 3 s. Each cell has the convoys reported, and their IDs.
+The forms that lost are in [a patch](../experiments/cubic-between-fixes.patch).
 
 | second judgement | radii of 100 to 400 m, 15 m/s | the same at 22 m/s | 40 to 150 m, 15 m/s | the same, all at 30 s | SUMO, harsh trackers |
 |---|---|---|---|---|---|
-| as it is | 100, 133 | 73, 97 | 98, 175 | 100, 124 | precision in the city 0.976, rural IDs 1.07 |
-| a cubic through four fixes, where there is no corner | 100, 123 | 96, 156 | 100, 177 | 100, 137 | 0.977, 1.12 |
+| corners alone | 100, 133 | 73, 97 | 98, 175 | 100, 124 | precision in the city 0.976, rural IDs 1.07 |
+| all the way to the cubic | 100, 123 | 96, 156 | 100, 177 | 100, 137 | 0.977, 1.12 |
 | twice the slack for bends | 100, 120 | 80, 114 | 100, 173 | 100, 107 | 0.857, 1.03 |
+| **towards the cubic as towards a corner** | 100, 129 | 93, 137 | 98, 176 | 100, 124 | 0.976, 1.07 |
+| on another seed: corners alone | 100, 128 | 73, 106 | 98, 163 | 100, 118 | |
+| on another seed: the fix | 100, 124 | 89, 137 | 100, 161 | 100, 117 | |
 
-Neither was taken. More slack makes false convoys. The cubic reports most of the missed convoys but gives others more IDs, and is worth another try with the corner's threshold and slack.
-`rejudge_slices` 3 changes nothing here. One ID would need a rule by which a group outlives a member's bad slice, which is another definition of a group.
+All six SUMO sets score as before, to the digits that the scorer prints. `rejudge_slices` 3 changes nothing on these roads.
 
-The expected failure is the last test in `detect/tests/stories.rs`.
+**Test.** `a_position_is_bent_towards_a_long_curve` in `detect/tests/tracks.rs`.
+
+**Cost.** More arithmetic in the second judgement, after the alerts are out. It was not measured.
+
+**What remains.** Fewer convoys are missed, but each still gets up to 1.8 IDs, since the fixes do not show such bends. One ID would need a rule by which a group outlives a member's bad slice, which is another definition of a group.
+The expected failure is the last test in `detect/tests/stories.rs`, whose convoy is never reported.

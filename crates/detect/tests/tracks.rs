@@ -124,3 +124,19 @@ fn a_position_is_bent_towards_a_sharp_corner_and_towards_no_other() {
         assert_eq!(start(Path::Cornered, turn_degrees), start(Path::Straight, turn_degrees));
     }
 }
+
+/// A vehicle turns by 30° between fixes, which is no corner.
+#[test]
+fn a_position_is_bent_towards_a_long_curve() {
+    const RADIUS_M: f64 = 1_450.0;
+    let fix = |time_s: i64| {
+        let (sin, cos) = (25.0 * (time_s - 100) as f64 / RADIUS_M).sin_cos();
+        let [lat_e7, lon_e7] = [sin, 1.0 - cos].map(|it| (RADIUS_M * it / METRES_PER_E7) as i32);
+        Fix::new(time_s * 1_000, Point { lat_e7, lon_e7 })
+    };
+    let [straight_m, bent_m] = [Path::Straight, Path::Cornered].map(|path| {
+        let segment = segment(&Settings::default(), 10, path, &[55, 85, 115, 145].map(fix));
+        segment.unwrap().ends[0].distance_m(Point::default())
+    });
+    assert!(bent_m < straight_m - 10.0, "{bent_m} m off, and {straight_m} m on the line");
+}

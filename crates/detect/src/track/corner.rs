@@ -1,4 +1,4 @@
-//! The corner that a vehicle may have turned between two fixes.
+//! The corner or the bend that a vehicle may have taken between two fixes.
 //!
 //! A straight line between fixes 30 s apart can cut a corner by over 200 m, and the lines of a convoy's
 //! members each cut it differently. But a winding road can look like a corner too. So a position moves
@@ -29,6 +29,12 @@ fn cross(a: Vector, b: Vector) -> f64 {
     a[0] * b[1] - a[1] * b[0]
 }
 
+/// How far a position moves towards one that is so far off the line, if that is above 0.
+#[inline(always)]
+fn moved_m(off_m: f64, radius_m: f64) -> f64 {
+    MOVED_SHARE * (off_m - IGNORED_RADII * radius_m)
+}
+
 /// How a position moves off a leg, after a `share` of its time: by a multiple of the way in and one of the
 /// leg. Also gives that move's length.
 #[inline(always)]
@@ -53,7 +59,7 @@ pub fn aside([way_in, leg, way_out]: [Leg; 3], share: f64, radius_m: f64) -> ([f
     let off = [onward * ahead[0] + across * line[0], onward * ahead[1] + across * line[1]];
     let off_m = dot(off, off).sqrt();
 
-    let moved_m = MOVED_SHARE * (off_m - IGNORED_RADII * radius_m);
+    let moved_m = moved_m(off_m, radius_m);
     let moves = (corner > 0.0)
         & (way_in.span_ms >= WAY_IN_SHARE_MIN * leg.span_ms)
         & (dot(rest, ahead) <= TURN_COS_MAX * rest_m * ahead_m)
@@ -61,4 +67,26 @@ pub fn aside([way_in, leg, way_out]: [Leg; 3], share: f64, radius_m: f64) -> ([f
     let moved = moved_m / off_m;
     let multiples = [moved * onward * leg.span_ms / way_in.span_ms, moved * across];
     if moves { (multiples, moved_m) } else { ([0.0; 2], 0.0) }
+}
+
+/// How a position moves off a leg that has no corner, towards the cubic that leaves and joins it at the mean
+/// velocities there: by a multiple of each of the three legs. Also gives that move's length.
+#[inline(always)]
+pub fn round([way_in, leg, way_out]: &[Leg; 3], share: f64, radius_m: f64) -> ([f64; 3], f64) {
+    let pull_ms = share * (1.0 - share) * leg.span_ms * leg.span_ms;
+    // For how long a neighbour's velocity stands in for the leg's, that as a share of its time, and the offset.
+    let pull = |other: &Leg, share: f64| {
+        let span_ms = share * pull_ms / (leg.span_ms + other.span_ms);
+        let east_m = span_ms * (other.east_m_per_ms - leg.east_m_per_ms);
+        let north_m = span_ms * (other.north_m_per_ms - leg.north_m_per_ms);
+        let counts = other.span_ms >= WAY_IN_SHARE_MIN * leg.span_ms;
+        if counts { [span_ms, span_ms / other.span_ms, east_m, north_m] } else { [0.0; 4] }
+    };
+    let (before, after) = (pull(way_in, 1.0 - share), pull(way_out, -share));
+    let off = [before[2] + after[2], before[3] + after[3]];
+    let off_m = dot(off, off).sqrt();
+    let moved_m = larger(moved_m(off_m, radius_m), 0.0);
+    let moved = larger(moved_m / off_m, 0.0);
+    let multiples = [before[1], -(before[0] + after[0]) / leg.span_ms, after[1]];
+    (multiples.map(|it| moved * it), moved_m)
 }

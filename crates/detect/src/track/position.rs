@@ -49,7 +49,7 @@ impl Position {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Path {
     Straight,
-    /// Bent towards a corner, where the legs on either side point to one.
+    /// Bent towards a corner, where the legs on either side point to one, and else towards a smooth curve.
     Cornered,
 }
 
@@ -72,11 +72,17 @@ pub fn interpolate(settings: &Settings, path: Path, [before, a, b, after]: [Spot
         return Position::new(settings, on_line(a, b), slack_m);
     }
     let share = share_between(a, b);
-    let ([onward, across], aside_m) =
-        corner::aside([way_in, leg, way_out], share, settings.radius_m);
-    let along = |inward_e7: f64, leg_e7: f64| leg_e7 * (share + across) + inward_e7 * onward;
-    let lat_e7 = a.lat_e7 + along(a.lat_e7 - before.lat_e7, b.lat_e7 - a.lat_e7);
-    let lon_e7 = a.lon_e7 + along(wrap(a.lon_e7 - before.lon_e7), wrap(b.lon_e7 - a.lon_e7));
+    let legs = [way_in, leg, way_out];
+    let rounded = corner::round(&legs, share, settings.radius_m);
+    let ([onward, across], aside_m) = corner::aside(legs, share, settings.radius_m);
+    let ([onward, across, out], aside_m) =
+        if aside_m > 0.0 { ([onward, across, 0.0], aside_m) } else { rounded };
+    let along = |[inward_e7, leg_e7, outward_e7]: [f64; 3]| {
+        leg_e7 * (share + across) + inward_e7 * onward + outward_e7 * out
+    };
+    let legs = [(before, a), (a, b), (b, after)];
+    let lat_e7 = a.lat_e7 + along(legs.map(|(from, to)| to.lat_e7 - from.lat_e7));
+    let lon_e7 = a.lon_e7 + along(legs.map(|(from, to)| wrap(to.lon_e7 - from.lon_e7)));
     Position::new(settings, on_map(lat_e7, lon_e7), slack_m + aside_m)
 }
 
