@@ -178,12 +178,22 @@ async fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
 }
 
 /// Returns once every fix that will ever be dated before `until_ms` has been applied. It does nothing
-/// for an instant that is further ahead than clocks may differ, or while the shard has no time.
+/// for an instant that is further ahead than clocks may differ. A shard that has no time is waited for
+/// until the instant is so long past that no clocks which agree can be before it.
 pub async fn settle_until(node: &Node, shard: usize, until_ms: Millis) -> Result<()> {
     let copy = node.shard_copy(shard)?;
     let charter = &copy.machine.charter;
     while until_ms > charter.settings.close_of(copy.machine.progress.borrow().sealed) {
-        let Ok(now_ms) = agreed_ms(node, &copy) else { break };
+        let Ok(now_ms) = agreed_ms(node, &copy) else {
+            require_leading(&copy.replica)?;
+            let past_ms =
+                node.guessed_ms().saturating_sub(until_ms) / Millis::from(charter.clock_speed);
+            if !(-TOLERANCE_MS..2 * TOLERANCE_MS).contains(&past_ms) {
+                break;
+            }
+            sleep(RETRY_PAUSE).await;
+            continue;
+        };
         let left = real_span(until_ms.saturating_sub(*now_ms.start()), charter.clock_speed);
         if left.is_zero() {
             // An empty batch follows all that were stamped earlier, and tells later leaders its stamp.

@@ -45,8 +45,9 @@ impl Call for ReadTracks {
         require_current(&copy.replica)?;
         let (settings, window) = (copy.machine.charter.settings, &self.window);
         // A copy that is back from a pause takes itself for current, and would show vehicles as silent.
-        let closed = settings.closed_at(node.now_ms().min(window.end));
-        if copy.machine.glance(|state| state.shard.next()).await <= closed {
+        // A window that has ended is no safer, since late fixes and erasures change it.
+        let sealed = copy.machine.progress.borrow().sealed;
+        if sealed < settings.closed_at(node.now_ms()) {
             copy.replica.read_barrier().await?;
         }
         let received = window.start.saturating_sub(settings.ahead_ms_max)

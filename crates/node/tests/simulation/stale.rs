@@ -28,29 +28,32 @@ async fn received_times(cluster: &Cluster, until_ms: Millis) -> Vec<Millis> {
 }
 
 /// The copy hears its leader all the time, but seconds late, as one does that reads its sockets after
-/// a pause. Then it cannot call the others, so that it asks itself.
+/// a pause. Then it cannot call the others, so that it asks itself. From the third seed on it is
+/// only a little behind, and the fix comes late for a window that has ended.
 #[test]
 fn a_copy_that_is_behind_shows_no_vehicle_as_silent() {
-    run_all(0..2, async |seed| {
+    run_all(0..4, async |seed| {
+        let (steps, age_ms, turn) = if seed < 2 { (60, 0, seed) } else { (15, 14_000, seed - 2) };
         let cluster = Cluster::found(seed, 3).await;
         sleep(seconds(10.0)).await;
         let set = cluster.heal().await.replicas.remove(1 + convoy_detect::shard_of(b"a", SHARDS));
         let address = |server: usize| &cluster.servers[server].address;
         let leader = (0..3).find(|&it| Some(address(it)) == set.leader.as_ref()).unwrap();
-        let (behind, other) = ((leader + 1 + seed as usize) % 3, (leader + 2 - seed as usize) % 3);
-        for step in 1..=60 {
+        let (behind, other) = ((leader + 1 + turn as usize) % 3, (leader + 2 - turn as usize) % 3);
+        for step in 1..=steps {
             let delay = seconds(0.1 * f64::from(step));
             let slowness = Slowness { delay: delay..=delay, ..Slowness::default() };
             cluster.net.set_link_slowness(address(leader), address(behind), slowness);
             sleep(seconds(0.2)).await;
         }
-        let time_ms = cluster.now_ms();
+        until_close(&cluster, -200).await;
+        let time_ms = cluster.now_ms() - age_ms;
         save(&cluster, leader, "a", time_ms).await;
-        sleep(seconds(1.0)).await;
+        sleep(seconds(0.5)).await;
         cluster.net.cut(address(behind), address(leader));
         cluster.net.cut(address(behind), address(other));
         let node = cluster.node(behind).unwrap();
-        match node.tracks(vec!["a".into()], time_ms - 1_000, cluster.now_ms()).await {
+        match node.tracks(vec!["a".into()], time_ms - 1_000, time_ms + 1).await {
             Ok(tracks) => assert_eq!(tracks[0].1.len(), 1, "the saved fix is left out"),
             Err(error) => assert!(matches!(error, ServiceError::Unavailable(_)), "{error}"),
         }
@@ -101,5 +104,33 @@ fn an_export_whose_leases_have_lapsed_fails_although_the_holders_have_restarted(
         cluster.heal().await;
         let answer = unread.try_fold(0, async |sum, batch| Ok(sum + batch.fixes.len())).await;
         assert!(matches!(answer, Err(ServiceError::Rejected(_))), "{answer:?}");
+    });
+}
+
+/// One machine is dead, and another's clock is too slow to agree for a moment.
+#[test]
+fn an_export_waits_for_a_shard_that_has_lost_the_time_for_a_moment() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.crash(2);
+        sleep(seconds(10.0)).await;
+        until_close(&cluster, 200).await;
+        let slow = &cluster.servers[1].clock_error_ms;
+        slow.store(-1_100, Relaxed);
+        sleep(seconds(0.5)).await;
+        let until_ms = cluster.now_ms();
+        let recover = async {
+            sleep(seconds(0.2)).await;
+            slow.store(-950, Relaxed);
+            sleep(seconds(0.3)).await;
+            save(&cluster, 0, "truck", until_ms).await;
+        };
+        // It is this shard's turn at once.
+        let export = async {
+            let export = cluster.node(0).unwrap().export_vehicle("truck".into(), 0, until_ms).await;
+            export.unwrap().try_fold(0, async |sum, it| Ok(sum + it.fixes.len())).await.unwrap()
+        };
+        let (exported, ()) = tokio::join!(export, recover);
+        assert_eq!(exported, received_times(&cluster, until_ms).await.len());
     });
 }
