@@ -709,3 +709,42 @@ async fn a_silence_that_ends_while_old_slices_are_published_is_not_dated_back_to
     pager.catch_up().await;
     assert_eq!(pager.listed().await["delivered"], 2);
 }
+
+#[tokio::test]
+async fn a_silence_has_its_end_sent_although_the_endpoint_is_far_ahead_of_triage() {
+    let node = open().await;
+    node.drive("truck", 0..=3);
+    node.watch("truck", true).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step_to(15).await;
+    node.drive("truck", 12..99);
+    node.fake.script.lock().refuses_appends = true;
+    node.close(Vec::new()).await;
+    crate::until(|| node.fake.script.lock().appends_refused > 0).await;
+    for _ in 0..25 {
+        node.close(Vec::new()).await;
+    }
+    pager.catch_up().await;
+    node.fake.script.lock().refuses_appends = false;
+    node.step_to(45).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["silence.started truck", "silence.ended truck"]);
+}
+
+#[tokio::test]
+async fn a_held_convoy_is_sent_as_its_takeover_however_late_triage_tells_of_that() {
+    let node = open().await;
+    node.watch("z0", true).await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "min_priority": 40 }), usize::MAX).await;
+    node.step(vec![start(0, "a")]).await;
+    let joined = (0..6).map(|it| format!("z{it}").into()).collect();
+    let grows = GroupChange::Changed { joined, left: Vec::new(), was: Kind::Convoy };
+    node.fake.script.lock().refuses_appends = true;
+    node.close(vec![change(0, "a", Kind::Convoy, grows)]).await;
+    pager.catch_up().await;
+    node.fake.script.lock().refuses_appends = false;
+    node.step_to(5).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.changed a0"]);
+    assert_eq!(pager.inbox.lock().taken[0].1["data"]["vehicles"][5], "z0");
+}

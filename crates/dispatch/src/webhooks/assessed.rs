@@ -32,6 +32,8 @@ pub struct Assessed {
     /// Those that have been read, but are of later slices.
     ahead: VecDeque<Entered>,
     pub latest: Arc<Latest>,
+    /// The turns of those in `latest` that came later than they were due. Their age counts from then.
+    late: BTreeMap<IncidentId, Slice>,
     /// The open silences that `latest` had, and now has as ended.
     pub overtaken: Vec<Arc<Assessment>>,
     /// The bygone gatherings that `latest` has dropped.
@@ -47,8 +49,8 @@ impl Assessed {
             limit: PAGE_ENTRIES,
             ..LedgerQuery::after(Ledger::Assessments, 0)
         };
-        let (ahead, latest, overtaken, dropped) = Default::default();
-        let mut assessed = Self { query, ahead, latest, overtaken, dropped };
+        let (ahead, latest, late, overtaken, dropped) = Default::default();
+        let mut assessed = Self { query, ahead, latest, late, overtaken, dropped };
         assessed.reach(service, slice, Depth::All).await?;
         assessed.overtaken.clear();
         Ok(assessed)
@@ -74,8 +76,10 @@ impl Assessed {
     /// Takes in what has been entered of the slices up to this one, and drops the alerts that have
     /// long closed.
     pub async fn reach(&mut self, service: &dyn Service, slice: Slice, depth: Depth) -> Result<()> {
-        let old =
-            Arc::make_mut(&mut self.latest).extract_if(.., |_, it| it.due() <= slice - KEPT_SLICES);
+        self.late.retain(|_, turn| *turn > slice - KEPT_SLICES);
+        let old = Arc::make_mut(&mut self.latest).extract_if(.., |id, it| {
+            it.due() <= slice - KEPT_SLICES && !self.late.contains_key(id)
+        });
         self.dropped.extend(old.filter(|(_, it)| it.bygone.is_some()).map(|(id, _)| id));
         let (mut deferred, mut is_read) = (Vec::new(), false);
         loop {
@@ -84,8 +88,10 @@ impl Assessed {
                 let known = self.latest.get(&assessment.incident).map(|it| it.slice);
                 if depth == Depth::First && known == Some(slice) {
                     deferred.push(entered);
-                } else if assessment.due() > slice - KEPT_SLICES && known <= Some(assessment.slice)
-                {
+                } else if entered.turn() > slice - KEPT_SLICES && known <= Some(assessment.slice) {
+                    if entered.turn() > assessment.due() {
+                        self.late.insert(assessment.incident.clone(), entered.turn());
+                    }
                     self.put(entered.assessment);
                 }
             }

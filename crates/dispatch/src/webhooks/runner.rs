@@ -3,6 +3,7 @@
 //! An endpoint that is behind visits every slice in which it could have been sent something, so what
 //! it gets does not depend on its lag.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
@@ -289,6 +290,7 @@ impl<'a> Runner<'a> {
         triage.turns.pass(slice).await;
         self.assessed.reach(service, slice, Depth::All).await?;
         if !memory.held.is_empty() {
+            self.follow_raisings(&mut memory).await?;
             let (held, roster) =
                 (Vec::from_iter(memory.held.keys().cloned()), self.roster(slice).await?);
             self.release(rules, slice, &roster, &held, &mut memory).await?;
@@ -301,6 +303,39 @@ impl<'a> Runner<'a> {
             self.release(rules, slice, &Roster::default(), &ends, &mut memory).await?;
         }
         self.state.advance(&memory, Cursor::after_slice(slice));
+        Ok(())
+    }
+
+    /// Holds the change that has raised a held convoy anew, if triage told of that only afterwards.
+    async fn follow_raisings(&mut self, memory: &mut Memory) -> Result<()> {
+        let mut raisings = BTreeMap::<Slice, BTreeSet<IncidentId>>::new();
+        for (id, held) in memory.held.iter().filter(|(id, _)| id.group().is_some()) {
+            if let Some(it) = self.assessed.latest.get(id)
+                && it.raised > held.event.slice
+                && it.raised_at.is_some()
+                && it.concern.is_none()
+            {
+                raisings.entry(it.raised).or_default().insert(id.clone());
+            }
+        }
+        for (slice, ids) in raisings {
+            let page = match self.dispatch.service.feed(Some(slice - 1), Duration::ZERO).await {
+                Err(ServiceError::NotFound(_) | ServiceError::Rejected(_)) => continue,
+                page => page?,
+            };
+            let events = page.slices.iter().filter(|it| it.slice == slice);
+            for (index, event) in (0..).zip(events.flat_map(|it| &it.events)) {
+                let (id, place) = (IncidentId::of(event), event.place());
+                if matches!(event, Event::Group(_))
+                    && ids.contains(&id)
+                    && let Some(held) = memory.held.get_mut(&id)
+                {
+                    held.event =
+                        HeldEvent { slice, index, is_alert: true, raised_at: place, place };
+                    self.state.learn(vec![memory.entry(&id)]);
+                }
+            }
+        }
         Ok(())
     }
 
