@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use convoy_service::{ClusterStatus, TIMELINE_HEADER};
+use convoy_service::{ClusterStatus, ServiceError, TIMELINE_HEADER};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, header, redirect};
 use serde::de::DeserializeOwned;
@@ -74,6 +74,11 @@ impl ClientError {
     /// Whether another node might not refuse, as while tokens or releases are changed node by node.
     pub(crate) fn may_be_local(&self) -> bool {
         matches!(self, Self::Refused { status, .. } if matches!(status.as_u16(), 401 | 403 | 404))
+    }
+
+    /// Whether the cluster saved none of a request's fixes, and put some off while it takes others.
+    pub fn is_put_off(&self) -> bool {
+        matches!(self, Self::Unavailable { cause, .. } if ServiceError::is_put_off(cause))
     }
 
     /// How long the node asked to be left alone.

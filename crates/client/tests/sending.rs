@@ -180,6 +180,30 @@ async fn a_batch_that_is_refused_whole_makes_way() {
 }
 
 #[tokio::test]
+async fn a_dead_node_does_not_keep_a_refused_batch_in_its_place() {
+    let (live, _) = cluster(&[Temper::Full; 2]).await;
+    let dead = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dead_url = format!("http://{}", dead.local_addr().unwrap());
+    tokio::spawn(async move { while dead.accept().await.is_ok() {} });
+    let client = ConnectArgs::of_urls([live.url(0), live.url(1), &dead_url]).connect().unwrap();
+    let sender = Sender::new(client, SendOptions { in_flight: 1, ..SendOptions::default() });
+    sender.send(fixes_at(1..2)).await.unwrap();
+    timeout(PATIENCE, sender.send(fixes(1))).await.expect("it makes way").unwrap();
+    assert!(sender.tally().retries <= 5, "one round is enough");
+}
+
+#[tokio::test]
+async fn giving_up_on_fixes_that_are_put_off_stops_no_others() {
+    let (client, saved) = cluster(&[Temper::Full]).await;
+    let sender = Sender::new(client, SendOptions { give_up_s: 3, ..SendOptions::default() });
+    for batch in [fixes(2), fixes(1)] {
+        sender.send(batch).await.unwrap();
+        sender.finish().await.unwrap();
+    }
+    assert_eq!((saved.lock().len(), sender.tally().unsent), (2, 1));
+}
+
+#[tokio::test]
 async fn a_batch_that_waits_for_a_majority_keeps_its_place() {
     let (client, saved) = cluster(&[Temper::Leaderless]).await;
     let sender = Sender::new(client, SendOptions { in_flight: 1, ..SendOptions::default() });

@@ -139,7 +139,8 @@ impl Sender {
     }
 
     /// Starts a batch once one of those on their way has ended or been put off, so the cluster
-    /// sets the pace. Fails if an earlier batch met a final error, or was given up on.
+    /// sets the pace. Fails if an earlier batch met a final error, or was given up on
+    /// without having been put off.
     pub async fn send(&self, fixes: FixBatch) -> Result<(), ClientError> {
         let share = WAITING_BYTES_MAX / self.shared.options.in_flight;
         let room =
@@ -203,7 +204,7 @@ fn may_be_unread(answer: &Result<IngestAnswer, ClientError>, took: Duration) -> 
     answer.as_ref().is_err_and(|error| {
         error.status() == Some(StatusCode::SERVICE_UNAVAILABLE)
             && took < UNREAD_TIME_MAX
-            && !ServiceError::is_put_off(&error.to_string())
+            && !error.is_put_off()
     })
 }
 
@@ -227,7 +228,8 @@ impl Shared {
         (self.backlog.lock().take(count), start)
     }
 
-    /// Delivers a batch or gives up on it, which only a live load does in silence.
+    /// Delivers a batch or gives up on it. That ends the sender, unless this is a live load or the
+    /// cluster has put off just these fixes.
     async fn see_through(
         &self,
         mut parcel: Parcel,
@@ -237,10 +239,11 @@ impl Shared {
         let (give_up_s, is_offered) = (self.options.give_up_s, start.turn.is_some());
         let Some(due) = parcel.last_due() else { return };
         let deadline = due + Duration::from_secs(give_up_s.into());
-        let failure = match timeout_at(deadline, self.deliver(&mut parcel, &mut bytes, start)).await
-        {
+        let mut is_put_off = false;
+        let delivery = self.deliver(&mut parcel, &mut bytes, &mut is_put_off, start);
+        let failure = match timeout_at(deadline, delivery).await {
             Ok(delivered) => delivered.err(),
-            Err(_) if is_offered => None,
+            Err(_) if is_offered || is_put_off => None,
             Err(_) => {
                 let cause = self.tally.lock().retry_cause.clone();
                 Some(ClientError::GaveUp { after_s: give_up_s, cause })
@@ -258,16 +261,17 @@ impl Shared {
         &self,
         parcel: &mut Parcel,
         bytes: &mut OwnedSemaphorePermit,
+        is_put_off: &mut bool,
         Start { mut turn, room, place }: Start<'_>,
     ) -> Result<(), ClientError> {
-        let (is_offered, mut is_put_off, mut first) = (turn.is_some(), false, Some((room, place)));
-        let (mut node, mut failures, mut pause) = (None, 0, PAUSE_MIN);
+        let (is_offered, mut first) = (turn.is_some(), Some((room, place)));
+        let (mut node, mut failures, mut pause) = (None, Vec::new(), PAUSE_MIN);
         while !parcel.fixes.is_empty() {
             let count = parcel.fixes.len();
             let (room, place) = match first.take() {
                 Some(first) => first,
                 // Before the link's queue, which is shared with new batches.
-                None if is_put_off => {
+                None if *is_put_off => {
                     let place = self.put_off.window.place().await;
                     (self.link.room(count).await, place)
                 }
@@ -275,7 +279,7 @@ impl Shared {
             };
             let asked = node.unwrap_or_else(|| self.nodes.next());
             let (sent, _) = cut(&parcel.fixes, room.fixes.min(self.nodes.fixes_max(asked)));
-            let (answer, sent) = (self.attempt(asked, &sent, place, is_put_off).await, sent.len());
+            let (answer, sent) = (self.attempt(asked, &sent, place, *is_put_off).await, sent.len());
             drop(room);
             let (wait, is_passed_over) = match answer {
                 Ok(answer) => {
@@ -290,20 +294,23 @@ impl Shared {
                 }
                 Err(error) if error.is_retryable() => {
                     self.tally.lock().retry(sent, error.to_string());
-                    failures += 1;
+                    failures.push(error);
                     // Another node may take it at once. Wait only when several have not.
-                    let asked = error.retry_after().unwrap_or_default();
-                    let wait =
-                        (failures % self.nodes.count().min(3) == 0).then_some(pause.max(asked));
-                    // That is the answer if every fix of a request is put off.
-                    (wait, wait.is_some() && ServiceError::is_put_off(&error.to_string()))
+                    if failures.len() < self.nodes.count().min(3) {
+                        (None, false)
+                    } else {
+                        let round = std::mem::take(&mut failures);
+                        let asked = round.iter().filter_map(ClientError::retry_after).max();
+                        let wait = pause.max(asked.unwrap_or_default());
+                        (Some(wait), round.iter().any(ClientError::is_put_off))
+                    }
                 }
                 Err(error) => return Err(error),
             };
-            if is_passed_over && !is_put_off {
+            if is_passed_over && !*is_put_off {
                 match self.put_off.try_hold(&parcel.fixes) {
                     Some(held) => {
-                        (*bytes, is_put_off) = (held, true);
+                        (*bytes, *is_put_off) = (held, true);
                         drop(turn.take());
                     }
                     None if is_offered => break,
