@@ -9,7 +9,7 @@
 //!
 //! One source may number its rows with `id`, and another name its vehicles with it. A writer keeps
 //! to one type, so an `id` that is a number counts as another key than one that is text.
-//! One that is null says nothing about either.
+//! One that is null speaks for both, but only if neither has been seen.
 
 use std::collections::BTreeMap;
 
@@ -174,10 +174,15 @@ impl Keys {
         }
         self.is_settled = std::mem::take(&mut self.chosen_rows) > 0;
         for (field, uses) in FIELDS.into_iter().zip(&mut self.uses) {
+            let has_only_nulls = uses.keys().all(|(_, id)| matches!(id, None | Some(IdType::Null)));
             uses.retain(|(plain, id_type), uses| {
                 let is_lasting = *id_type != Some(IdType::Number) && !names_a_trip(plain);
                 !uses.is_odd(self.rows, field == Field::Vehicle && is_lasting)
             });
+            let of_type = |id_type| name("id", Some(id_type));
+            if let Some(&nulls) = uses.get(&of_type(IdType::Null)).filter(|_| has_only_nulls) {
+                uses.extend([IdType::Number, IdType::Text].map(|it| (of_type(it), nulls)));
+            }
         }
         !self.uses.iter().flat_map(BTreeMap::values).any(|uses| uses.taken > 0 && uses.is_barred())
     }

@@ -171,6 +171,13 @@ fn refused_after(odd: &str, count: usize, later: &str) -> u64 {
 }
 
 #[test]
+fn an_id_that_begins_as_null_stands_in_for_no_vehicle_later() {
+    for later in [r#""id":"u","time":1780315200"#, r#""id":7,"time":1780315200"#] {
+        assert_eq!([40, 400].map(|count| refused_after(r#""id":null"#, count, later)), [0, 500]);
+    }
+}
+
+#[test]
 fn odd_rows_bar_only_what_may_be_their_own() {
     let refused =
         |odd, count, later| refused_after(odd, count, &format!(r#"{later},"time":1780315200"#));
