@@ -1,12 +1,15 @@
 //! Sends fixes until each is saved or refused for good, however long that takes.
 //!
 //! Fixes that must be sent again go in requests of their own, so they hold up no fresh ones.
+//!
+//! A request in which nothing is saved and something is put off is refused whole, which hides the
+//! `late` of its older rows. So after such a refusal, the oldest rows are sent by themselves.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use convoy_client::{ClientError, Sender, StatusCode};
-use convoy_core::{Fix, FixBatch};
+use convoy_core::{Fix, FixBatch, Millis};
 use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -19,6 +22,9 @@ const REQUEST_FIXES: usize = 10_000;
 /// How long a request keeps the next of its lane waiting, and the least pause after a setback.
 const PAUSE: Duration = Duration::from_millis(200);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
+
+/// Rows within one such step of time nearly always become late together.
+const STEP_MS: Millis = 1_000;
 
 const FRESH: usize = 0;
 const AGAIN: usize = 1;
@@ -40,12 +46,32 @@ struct Lane {
     under_way: usize,
     last_sent: Instant,
     paused_until: Instant,
+    /// Until one of them must wait again.
+    takes_oldest: bool,
 }
 
 impl Lane {
     fn new() -> Self {
         let now = Instant::now();
-        Self { rows: VecDeque::new(), under_way: 0, last_sent: now, paused_until: now }
+        Self {
+            rows: VecDeque::new(),
+            under_way: 0,
+            last_sent: now,
+            paused_until: now,
+            takes_oldest: false,
+        }
+    }
+
+    /// The rows for a request, at most so many.
+    fn take(&mut self, mut count: usize) -> Vec<Row> {
+        if self.takes_oldest {
+            let step = |row: &Row| row.fix.time_ms.div_euclid(STEP_MS);
+            self.rows.make_contiguous().sort_by_key(step);
+            count = count.min(self.rows.partition_point(|row| step(row) == step(&self.rows[0])));
+        }
+        let rows = self.rows.drain(..count.min(self.rows.len())).collect();
+        self.takes_oldest &= !self.rows.is_empty();
+        rows
     }
 
     fn pause(&mut self, span: Duration) {
@@ -53,7 +79,8 @@ impl Lane {
     }
 }
 
-type Ended = (usize, Vec<Row>, Result<IngestAnswer, ClientError>);
+/// A request's lane, whether it took only the oldest rows, those rows, and its answer.
+type Ended = (usize, bool, Vec<Row>, Result<IngestAnswer, ClientError>);
 
 pub(crate) struct Delivery {
     sender: Sender,
@@ -86,7 +113,7 @@ impl Delivery {
                 continue;
             }
             let count = REQUEST_FIXES.min(self.sender.allowance().div_ceil(SHARES[at]));
-            let rows = Vec::from_iter(lane.rows.drain(..count.min(lane.rows.len())));
+            let (took_oldest, rows) = (lane.takes_oldest, lane.take(count));
             (lane.under_way, lane.last_sent) = (lane.under_way + 1, Instant::now());
             let sender = self.sender.clone();
             let request = async move {
@@ -95,7 +122,7 @@ impl Delivery {
                     fixes.push(&row.vehicle, &row.fix).expect("it came out of a batch");
                 }
                 let answer = sender.attempt(&fixes).await;
-                (at, rows, answer)
+                (at, took_oldest, rows, answer)
             };
             self.requests.push(request.boxed());
         }
@@ -104,13 +131,14 @@ impl Delivery {
     /// Waits for a request to end, and gives the rows that it settled, each with its refusal unless
     /// it is saved. It can be cancelled without loss.
     pub async fn settled(&mut self) -> Result<Vec<(Row, Option<Refusal>)>, ClientError> {
-        let Some((lane, rows, answer)) = self.requests.next().await else {
+        let Some((lane, took_oldest, rows, answer)) = self.requests.next().await else {
             return std::future::pending().await;
         };
         self.lanes[lane].under_way -= 1;
         let mut refusals = match answer {
             Ok(answer) => answer.refused.into_iter().peekable(),
             Err(error) if error.is_retryable() => {
+                self.lanes[lane].takes_oldest = lane == AGAIN && error.is_put_off() && !took_oldest;
                 self.put_off(lane, rows, &error);
                 return Ok(Vec::new());
             }
@@ -122,6 +150,7 @@ impl Delivery {
                 Some(Refusal { status: RefusalStatus::Retry, .. }) => {
                     self.lanes[AGAIN].rows.push_back(row);
                     if lane == AGAIN {
+                        self.lanes[AGAIN].takes_oldest = false;
                         self.lanes[AGAIN].pause(PAUSE);
                     }
                 }
@@ -147,5 +176,52 @@ impl Delivery {
         if lane == FRESH {
             self.lanes[FRESH].pause(if is_overloaded { rest } else { PAUSE });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Bytes;
+    use axum::{Json, Router};
+    use convoy_client::{ConnectArgs, SendOptions};
+    use convoy_core::Point;
+    use convoy_formats::body::{self, BodyFormat};
+    use convoy_service::ServiceError;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const OPEN_MS: Millis = 1_780_300_800_000;
+
+    /// A full cluster, to which every vehicle is new.
+    async fn answer(body: Bytes) -> Result<Json<IngestAnswer>, (StatusCode, String)> {
+        let fixes = body::parse(BodyFormat::Binary, &body, &Default::default()).unwrap().fixes;
+        if fixes.iter().any(|(_, fix)| fix.time_ms >= OPEN_MS) {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, ServiceError::put_off().to_string()));
+        }
+        let late = |index| Refusal { index, status: RefusalStatus::Late, reason: String::new() };
+        Ok(Json(IngestAnswer { saved: 0, refused: (0..fixes.len()).map(late).collect() }))
+    }
+
+    #[tokio::test]
+    async fn rows_that_are_put_off_do_not_hide_that_older_ones_are_late() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        let client = ConnectArgs::of_urls([url]).connect().unwrap();
+        let mut delivery = Delivery::new(Sender::new(client, SendOptions::default()), 1);
+        for (index, off_ms) in [0, -1_000, 5_000, -9_000].into_iter().enumerate() {
+            let fix = Fix::new(OPEN_MS + off_ms, Point::from_degrees(50.0, 10.0));
+            delivery.push(Row { message: 0, index, vehicle: [b'a'].into(), fix });
+        }
+        let (mut late, began) = (Vec::new(), Instant::now());
+        while late.len() < 2 && began.elapsed() < Duration::from_secs(20) {
+            delivery.start();
+            if let Ok(settled) = timeout(PAUSE, delivery.settled()).await {
+                late.extend(settled.unwrap().into_iter().map(|(row, _)| row.index));
+            }
+        }
+        late.sort_unstable();
+        assert_eq!(late, [1, 3]);
     }
 }

@@ -1,0 +1,19 @@
+# F296: in a full cluster, the bridge never learns that newcomers' fixes are late
+
+State: partly fixed
+
+**Found by** an independent tester (a model), on clients: the script `F296-newcomers-never-settle-in-the-bridge.py`.
+
+**How it showed.** 200 messages a second came from new vehicles. None was ever settled, the window filled after 82 s, and the known vehicles got nothing for 44 s. In 3 of 6 runs some of their fixes ended as `late`.
+
+**Cause.** A request in which nothing is saved and some row needs a retry gets a bare 503. The bridge repeated old and new rows together, so the new ones always hid the `late` of the old.
+
+**Fix** (`bridge/src/deliver.rs`). After such a refusal it sends the oldest second of rows alone, and goes on so until one of them must wait again.
+
+**Test.** `rows_that_are_put_off_do_not_hide_that_older_ones_are_late`, in the same file.
+
+**The script still fails.** In its one run with the fix, no known vehicle's fix was recorded as `late`, and those of the watched vehicle waited 1 s at most. But 3 of its 340 were not in the export 5 s after the end.
+
+**Cost.** In a full cluster, the other waiting rows are tried half as often. Newcomers of over about 300 messages a second still fill the window before they are late, which is what is left of [F71](F71-one-retry-stops-the-bridge.md).
+
+**What was ruled out.** A 200 whenever some row has a final status. The manual promises a 429 or 503 there, and senders may go by the status alone.
