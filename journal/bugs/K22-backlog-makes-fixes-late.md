@@ -53,7 +53,11 @@ and a last look saves every one of them. We did not find the reason for `bench`,
 
 Reading the oldest first had failed earlier, since the queue then did not drain after an overload.
 
-**Left to try.** A sender that orders its waiting fixes by time, row by row. And a leader that answers a repeat from its state, with no entry in the log, which a last look needs first.
+**Tried, and failed: repeats without an entry.** With [this patch](../experiments/repeats-without-an-entry.patch), a leader looks each fix up in its state, and leaves those that it has out of the log.
+The recorder ran for 70 s against both builds side by side, on shared cores. In two pairs, 497,486 and 233,684 timely fixes were late without the patch, and 515,921 and 1,201,065 with it.
+Two earlier pairs, whose totals we did not keep, lost hundreds of thousands on both sides. We infer that the entry is too small a part of a repeat's cost: it is still parsed, admitted and sent to the leader, and now every fix is looked up twice.
+
+**Left to try.** That patch together with a last look.
 
 **Expected failure.** `tests/known-bugs/stress/K22-backlog-makes-fixes-late.py` puts 800,000 vehicles on three nodes that share one core. On a quiet machine 4,701 timely fixes ended as `late`, and none
 without the outage. With 333,000 vehicles only one did. So it depends on the core's speed, and it does not show the starving of single batches.
