@@ -13,3 +13,6 @@ State: fixed
 **Test.** `a_held_convoy_is_sent_as_its_takeover_however_late_triage_tells_of_that`, in `api/tests/http/catching_up.rs`.
 
 **Cost.** One read of the feed for each slice with such takeovers.
+
+**A lead that did not repeat.** In a tester's random runs, a convoy that grew into a crowd twice had one more message than raisings that were seen in New. Three scripted crowds had one for each.
+Those runs also acknowledge at random, and an action in the slice of a raising counts for it even if it came just before. That may be the cause, and has not been shown.
