@@ -12,7 +12,8 @@ State: partly fixed
 
 **Test.** `rows_that_are_put_off_do_not_hide_that_older_ones_are_late`, in the same file.
 
-**The script still fails.** In its one run with the fix, no known vehicle's fix was recorded as `late`, and those of the watched vehicle waited 1 s at most. But 3 of its 340 were not in the export 5 s after the end.
+**The script failed in one of two runs** with the fix. In both, no known vehicle's fix was recorded as `late`, and those of the watched vehicle waited 1 s at most. But in the first, 3 of its 340 were not in the export 5 s after the end.
+We do not know why. The second, which was to name them, had all 340 and recorded the newcomers' fixes as `late` throughout.
 
 **Cost.** In a full cluster, the other waiting rows are tried half as often. Newcomers of over about 300 messages a second still fill the window before they are late, which is what is left of [F71](F71-one-retry-stops-the-bridge.md).
 
