@@ -3,21 +3,23 @@
 
 import math
 import random
+from collections.abc import Callable
 
 LEG_M = 15 * 10 / 3.6
 PATHS_M = [math.inf, 125, 100, 83]
 RUNS = 10_000
+Way = Callable[[range], list[float]]
 
 
-def drives(times, points):
+def drives(times: range, points: list[tuple[float, float]]) -> list[bool]:
     """The verdict with each of PATHS_M."""
 
-    def leg_start(end):
+    def leg_start(end: int) -> int:
         return max(
             [k for k, time in enumerate(times) if time + 10 <= times[end]], default=0
         )
 
-    def kmh(start):
+    def kmh(start: int) -> float:
         return math.dist(points[start], points[-1]) * 3.6 / (times[-1] - times[start])
 
     ends = [len(times) - 1]
@@ -36,10 +38,10 @@ def drives(times, points):
     ]
 
 
-def turns(kmh):
+def turns(kmh: float) -> Way:
     """It brakes and speeds up at 1.5 m/s2, and is cut off 12 to 30 s after the turn."""
 
-    def way(times):
+    def way(times: range) -> list[float]:
         turn, mps = -random.uniform(12, 30), kmh / 3.6
         spans = (abs(time - turn) for time in times)
         return [0.75 * s * s if s < mps / 1.5 else mps * (s - mps / 3) for s in spans]
@@ -47,8 +49,8 @@ def turns(kmh):
     return way
 
 
-def parked(bad_m):
-    return lambda times: [0] * (len(times) - 1) + [bad_m]
+def parked(bad_m: float) -> Way:
+    return lambda times: [0.0] * (len(times) - 1) + [bad_m]
 
 
 random.seed(1)
