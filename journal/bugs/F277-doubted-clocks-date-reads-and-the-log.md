@@ -10,11 +10,11 @@ an incident's export had no fixes, and a vehicle had never been seen (F278). Wit
 **Cause.** That of [F240](F240-set-under-doubted-clocks.md): a node that has not been told the time gave its own clock's to every front end. The earlier fixes made single callers wait, which reads cannot do.
 
 **Fix.** Such a node now judges its own clock by the rule for a start. If that is not credible, front ends get the time at which the cluster last ran: the node's note or the instant before the first unpublished close, whichever is later
-(`node/src/cluster/holdover.rs`). Status and the elections still go by the clock. An export or a replay is entered only once the node has learnt the time, and waits on the disk until then.
+(`node/src/cluster/holdover.rs`). Status and the elections still go by the clock. [F341](F341-more-on-doubted-clocks.md) has what this missed.
 
 The last published close was tried first, and lost: a mute that was set after it had not begun.
 
 **Test.** `readers_and_the_log_get_the_time_of_the_stop_while_the_clocks_are_doubted`, in `simulation/clocks.rs`, fails without the fix. The three scripts pass.
 
-**Cost.** A webhook's change, or an export of tags or of an incident, is then dated at about the stop.
+**Cost.** Under slow clocks, an export or a webhook's change is dated at about the stop.
 Entries that an earlier release has misdated stay.

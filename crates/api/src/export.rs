@@ -92,7 +92,7 @@ pub struct ExportQuery {
 /// Enters an export in the cluster's log.
 async fn log(api: &ApiState, by: Option<String>, vehicle: &str, window: [Option<Time>; 2]) {
     let [from, until] = window.map(|end| end.map_or("any time".into(), |it| rfc3339(it.0)));
-    let change = Change::new(by, api.service.now_ms(), "positions.exported", vehicle)
+    let change = Change::new(by, api.service.dating_ms(), "positions.exported", vehicle)
         .with(format!("received from {from} until {until}"));
     log_read(&api.service, change).await;
 }

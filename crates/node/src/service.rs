@@ -33,6 +33,10 @@ impl Service for Node {
         self.last_believed_ms().unwrap_or_else(|| self.guessed_ms())
     }
 
+    fn dating_ms(&self) -> Millis {
+        self.now_ms().max(self.guessed_ms())
+    }
+
     async fn learn_time(&self) -> Result<()> {
         Ok(self.hear_the_time().await?)
     }

@@ -159,6 +159,12 @@ pub trait Service: Send + Sync + 'static {
     /// This node's best guess at the cluster's time.
     fn now_ms(&self) -> Millis;
 
+    /// The date of a log entry that cannot wait for [`Self::learn_time`]. Unlike [`Self::now_ms`] it
+    /// follows doubted clocks that are ahead: they may be right, and a later date hides no other entry.
+    fn dating_ms(&self) -> Millis {
+        self.now_ms()
+    }
+
     /// Waits briefly until that guess rests on the cluster's clocks, and not on this node's alone.
     /// Whoever stores the time asks this first.
     async fn learn_time(&self) -> Result<()> {

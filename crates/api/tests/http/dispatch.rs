@@ -65,6 +65,18 @@ async fn a_node_that_has_only_its_own_clock_stores_no_time() {
 }
 
 #[tokio::test]
+async fn a_look_at_the_console_is_noted_only_by_the_clusters_time() {
+    let node = Node::open().await;
+    let is_noted = || node.fake.script.lock().records.contains_key("dispatch-used");
+    node.fake.script.lock().lacks_the_time = true;
+    json(node.get("/v1/incidents"), 200).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(!is_noted());
+    node.fake.script.lock().lacks_the_time = false;
+    until(is_noted).await;
+}
+
+#[tokio::test]
 async fn a_webhook_names_the_refusal_of_the_feed_as_its_problem() {
     let node = Node::open().await;
     add_webhook(&node, &receiver().await.0).await;

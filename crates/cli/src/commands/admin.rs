@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use convoy_client::{Client, ConnectArgs};
 use convoy_core::SettingsChange;
 use convoy_core::time::rfc3339;
-use convoy_service::Order;
+use convoy_service::{Order, SECOND_VERSION};
 use jiff::{Span, SpanRelativeTo, Unit};
 
 #[derive(clap::Args)]
@@ -127,15 +127,21 @@ async fn erase(client: &Client, vehicle: String) -> anyhow::Result<()> {
         return Ok(());
     };
     let shards = Vec::from_iter(status.replicas.iter().filter(|it| it.name.starts_with("shard-")));
-    if own != status.charter.cluster && shards.iter().any(|it| it.history.remote_bytes > 0) {
-        let folder = convoy_detect::shard_of(vehicle.as_bytes(), shards.len()) + 1;
-        eprintln!(
-            "this cluster, {own}, was restored, and deletes no object of its original. Once the \
-             erasure is over it needs nothing in {}/{folder}/ of the store, nor in the folder \
-             {folder}/ of an earlier restore. Delete those if their clusters are gone",
-            status.charter.cluster
-        );
+    if own == status.charter.cluster || shards.iter().all(|it| it.history.remote_bytes == 0) {
+        return Ok(());
     }
+    eprintln!("this cluster, {own}, was restored, and deletes no object of its original");
+    if status.charter.version() < SECOND_VERSION {
+        eprintln!("it may still read them all: give this order again once the upgrade is over");
+        return Ok(());
+    }
+    let folder = convoy_detect::shard_of(vehicle.as_bytes(), shards.len()) + 1;
+    eprintln!(
+        "once `convoy status --wait` passes and shows no line `erasing`, it needs nothing in \
+         {}/{folder}/ of the store, nor in the folder {folder}/ of an earlier restore. Delete \
+         those if their clusters are gone",
+        status.charter.cluster
+    );
     Ok(())
 }
 

@@ -221,7 +221,11 @@ fn history(status: &ClusterStatus) -> Vec<String> {
     }
     lines.push(line);
     let erasures = sum(|it| it.erasures_pending);
-    lines.extend((erasures > 0).then(|| format!("erasing    {erasures} vehicles from the files")));
+    if erasures > 0 {
+        lines.push(format!("erasing    {erasures} vehicles from the files"));
+    } else if status.replicas.iter().any(|set| set.current.is_empty()) {
+        lines.push("erasing    unknown, until a current copy of each log has reported".into());
+    }
     lines
 }
 

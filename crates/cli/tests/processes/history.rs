@@ -1,6 +1,7 @@
 //! One vehicle's past, and its erasure, through the commands.
 
 use convoy_client::ConnectArgs;
+use convoy_service::{ClusterStatus, FIRST_VERSION, TIMELINE_HEADER};
 use serde_json::Value;
 
 use crate::support::{Site, eventually, status};
@@ -42,4 +43,37 @@ fn one_vehicle_is_exported_found_in_the_alerts_and_erased() {
 
     run("admin retain 30d --only fixes");
     assert!(run("status").contains("fixes for 720h"));
+}
+
+/// What a command prints for a restored cluster with this status.
+fn said_of(site: &Site, status: &ClusterStatus, words: &str) -> String {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let words = format!("{words} --url http://{}", listener.local_addr().unwrap());
+    let answer = ([(TIMELINE_HEADER, "restored")], serde_json::to_string(status).unwrap());
+    let routes = axum::Router::new().fallback(async move || answer);
+    runtime.spawn(axum::serve(listener, routes).into_future());
+    let output = site.command(&words).output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn nothing_says_too_soon_that_an_inherited_folder_can_go() {
+    let site = Site::new();
+    let url = site.up("--nodes 1 --shards 1").remove(0).url;
+    site.run(&format!("status --url {url} --wait 100"));
+    let mut cluster = status(&ConnectArgs::of_urls([&url]));
+    cluster.replicas[1].history.remote_bytes = 1;
+    let folder = format!("{}/1/", cluster.charter.cluster);
+    assert!(said_of(&site, &cluster, "admin erase truck").contains(&folder));
+    cluster.charter.versions[0].version = FIRST_VERSION;
+    let said = said_of(&site, &cluster, "admin erase truck");
+    assert!(said.contains("upgrade") && !said.contains(&folder), "{said}");
+
+    for set in &mut cluster.replicas {
+        set.current.clone_from(&set.wanted);
+    }
+    assert!(!said_of(&site, &cluster, "status").contains("erasing"));
+    cluster.replicas[1].current.clear();
+    assert!(said_of(&site, &cluster, "status").contains("erasing"));
 }

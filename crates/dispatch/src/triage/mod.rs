@@ -88,7 +88,11 @@ pub async fn report_use(dispatch: &Dispatch) {
     let service = &*dispatch.service;
     loop {
         dispatch.triage.used.notified().await;
-        while service.change_records(vec![store::put(USED_KEY, &service.now_ms())]).await.is_err() {
+        let note = async || {
+            service.learn_time().await?;
+            service.change_records(vec![store::put(USED_KEY, &service.now_ms())]).await
+        };
+        while note().await.is_err() {
             sleep(IDLE_GAP).await;
         }
         sleep(USED_GAP).await;

@@ -134,11 +134,15 @@ impl Node {
         if self.coordinator_clock.lock().is_some() {
             return None;
         }
-        let noted_ms = self.noted_ms().filter(|it| !is_credible(*it, self.wall_ms()))?;
         let (charter, published) =
             (self.known_charter().ok()?, self.meters.published.load(Relaxed));
         // It ran until some instant before the next close, and what it did then must not lie ahead.
-        Some(charter.clock_ms(noted_ms).max(charter.settings.close_of(published + 1) - 1))
+        let until_ms = charter.settings.close_of(published + 1) - 1;
+        // A new disk has no note.
+        let origin_ms = charter.clock_origin_ms;
+        let real_ms = origin_ms + (until_ms - origin_ms) / Millis::from(charter.clock_speed);
+        let ran_ms = self.noted_ms().or((published != 0).then_some(real_ms))?;
+        (!is_credible(ran_ms, self.wall_ms())).then(|| charter.clock_ms(ran_ms).max(until_ms))
     }
 
     fn noted_ms(&self) -> Option<Millis> {

@@ -254,11 +254,15 @@ fn readers_and_the_log_get_the_time_of_the_stop_while_the_clocks_are_doubted() {
         sleep(seconds(50.0)).await;
         crate::stories::until_close(&cluster, 1_000).await;
         let (stopped_ms, slice_ms) = (cluster.now_ms(), cluster.charter().settings.slice_ms);
+        cluster.crash(3);
+        cluster.servers[3].disk.wipe();
         restart(&cluster, 0..4, [-DAY_MS, 40 * DAY_MS][seed as usize]).await;
         cluster.until("it doubts them", doubts_the_clocks).await;
         sleep(seconds(5.0)).await;
         for node in cluster.nodes() {
             assert!((0..=slice_ms).contains(&(node.now_ms() - stopped_ms)));
+            let ahead_ms = node.dating_ms() - node.now_ms();
+            assert!(if seed == 0 { ahead_ms == 0 } else { ahead_ms > 40 * DAY_MS });
         }
         set_clocks(&cluster, 0..4, 0);
         cluster.heal().await;
