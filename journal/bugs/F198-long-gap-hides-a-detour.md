@@ -27,6 +27,8 @@ silence, the truck was reported and `verify` passed. The program before the fix 
 On other seeds, 42 of the 54 detours that 420 s still hid were over within 400 s. The new false alerts of the last row are on trips to two customers, presumably since trackers that wake late scatter a place's starts, so that its calls are no habit.
 A truck that was reported before its silence is reported again after it. A lost trip takes 64 bytes for the hour.
 
+[F350](F350-many-customers-hide-a-detour.md) to F354 are faults in this fix. The figures above are from before those were mended, and [F353](F353-usual-round-is-a-detour.md) has the later ones.
+
 **What failed.**
 
 - Searching after an outage. When all 40,000 vehicles of a fleet came back at once, a round of looks took twelve times as long as usual. So trips that fall silent in an outage are not kept.

@@ -23,8 +23,8 @@ they are all the precedent but for one trip, a stop there is judged as if nobody
 
 **Not taken.** Holding the trail back until the vehicle leaves. Every truck that came to a new yard for the night would be reported, and so would all trucks for hours where none is seen to leave.
 
-**Tests.** The last three in `routes/tests/routes/crowds.rs` fail without it. On three nodes with four kills, four trucks that were switched off in one field were each reported, and `verify` passed.
+**Tests.** Three in `routes/tests/routes/crowds.rs`, from `a_truck_that_has_stood_for_over_an_hour_excuses_nobody` on, fail without it. On three nodes with four kills, four trucks that were switched off in one field were each reported, and `verify` passed.
 
 **Cost.** A new place that no vehicle has been seen to leave raises four halts where it raised two. No row of the manual's accuracy tables moved.
 
-**What remains.** The fifth truck is excused, as in a queue, and so is one that comes over 12 hours after the last. A halt on the company's own road still ends with the first move, and a trip from an unfamiliar origin is still learned in pieces.
+**What remains.** The fifth truck is excused, as in a queue, and so is one that comes over 12 hours after the last, or [beside a place where others stop](F357-seventh-truck-is-a-halt.md). A halt on the company's own road still ends with the first move, and a trip from an unfamiliar origin is still learned in pieces.

@@ -379,7 +379,7 @@ impl<'a> Look<'a> {
         let (model, anchor) = (self.scene.model, self.state.anchor());
         let ends_here =
             |(flow, _)| model.find(flow, HABIT_TRIPS, anchor, 1 << kind::STAY).is_some();
-        if self.state.guide().is_some_and(ends_here) && !self.is_among_stranded() {
+        if self.state.guide().is_some_and(ends_here) && !self.is_among_stranded(anchor) {
             return self.end_trip(Ending::Arrived);
         }
         if self.is_near_declared() || anchor.distance_m(self.state.origin) <= DELIVERY_M {

@@ -99,7 +99,11 @@ impl Look<'_> {
     /// Adds a move to the run, and acts on that. Returns the run's excess, or 0 if it is no witness
     /// of trouble.
     fn time(&mut self, step: &Move, usual: Usual) -> f32 {
-        let (share, took_s) = (step.length_m / STRETCH_M, f32::from(step.span_s));
+        let (share, mut took_s) = (step.length_m / STRETCH_M, f32::from(step.span_s));
+        if !self.scene.rules.are_first() {
+            // The usual time has the whole of a wait that everyone makes, so that much of its own counts.
+            took_s = (usual.mean_s * share).clamp(took_s, f32::from(step.whole_s).max(took_s));
+        }
         let (usual_s, before) = ((usual.mean_s * share).min(CREDIT_MAX * took_s), self.state.run);
         let mut run = Run {
             took_s: add(before.took_s, took_s),

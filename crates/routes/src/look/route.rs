@@ -364,7 +364,8 @@ impl<'a> Look<'a> {
         if self.state.streak == 0 {
             self.state.set_fork(self.state.anchor(), self.state.headings());
         }
-        let (anchor, is_among_stranded) = (self.state.anchor(), self.is_among_stranded());
+        let anchor = self.state.anchor();
+        let is_among_stranded = self.is_among_stranded(anchor);
         let stops = if is_among_stranded { 0 } else { 1 << kind::STAY | 1 << kind::START };
         let judge = |way| {
             let mut company = Company::of(self.scene.model, self.scene.rules, way);

@@ -12,7 +12,7 @@ use convoy_core::{Millis, Point};
 use super::pace::DRIVER_FACTOR;
 use super::{Look, MOVE_M, PAUSE_S, SILENCE_S};
 use crate::conditions::{Stretch, Votes};
-use crate::model::{HABIT_TRIPS, STRETCH_M, flows_max, kind};
+use crate::model::{Flow, HABIT_TRIPS, STRETCH_M, flows_max, kind};
 use crate::trips::state::{State, flag, note};
 
 /// A lost trip is kept for so long.
@@ -21,7 +21,9 @@ const LOST_S_MAX: i64 = 3_600;
 /// reckoned on at first, and it is slow to find it again.
 const NEAR_M: f64 = 1_000.0;
 /// A look follows a vehicle's usual routes through at most so many cells.
-const WALKED_CELLS_MAX: usize = 512;
+const WALKED_CELLS_MAX: usize = 4_096;
+/// The way from a call to a known street is not searched, and may be this quick.
+const MOTORWAY_MPS: f64 = 30.0;
 
 impl Look<'_> {
     /// Has the trip counted if silence is to end it at the next look.
@@ -53,6 +55,10 @@ impl Look<'_> {
     pub(super) fn seek(&mut self, seen_ms: Millis) -> Option<State> {
         let gap_s = (self.scene.now_ms - seen_ms) / 1_000;
         let Some((at, to)) = self.seen else { return (gap_s <= LOST_S_MAX).then_some(self.state) };
+        if gap_s <= LOST_S_MAX && self.fixes().is_empty() {
+            // A tracker that wakes may first repeat where it was.
+            return Some(self.state);
+        }
         let newcomer = self.scene.first_state(at, to);
         if gap_s > LOST_S_MAX || !self.is_taken_to(newcomer.anchor(), gap_s as f64) {
             return Some(newcomer);
@@ -76,17 +82,19 @@ impl Look<'_> {
         if is_moving && self.state.guide().is_some_and(is_on_road) {
             return false;
         }
-        let usual = [self.state.fork().0, to].map(|at| scene.model.usual(at, kind::DRIVING));
-        let stretch_s = usual.into_iter().flatten().map(|it| it.mean_s.max(1.0)).reduce(f32::min);
-        let mps = stretch_s.map_or(mps_max, |it| (DRIVER_FACTOR * STRETCH_M / it).into());
-        !self.may_have_called(to, mps * (gap_s - f64::from(PAUSE_S)))
+        !self.may_have_called(to, gap_s - f64::from(PAUSE_S))
     }
 
-    /// Whether it may have ended its trip where trips from its origin do, and be at a point on the next.
-    fn may_have_called(&self, to: Point, reach_m: f64) -> bool {
+    /// How fast a quick driver goes by a point, if that is known.
+    fn quick_mps(&self, at: Point) -> Option<f64> {
+        let usual = self.scene.model.usual(at, kind::DRIVING)?;
+        Some((DRIVER_FACTOR * STRETCH_M / usual.mean_s.max(1.0)).into())
+    }
+
+    /// Whether so long a drive lets it end its trip where trips from its origin do, and be at a point on the next.
+    fn may_have_called(&self, to: Point, driven_s: f64) -> bool {
         let (model, rules) = (self.scene.model, self.scene.rules);
-        let (from, fork, behind) =
-            (self.state.anchor(), self.state.fork().0, self.state.passed()[1]);
+        let (from, fork) = (self.state.anchor(), self.state.fork().0);
         let mut flows = Vec::new();
         model.postings(self.state.origin, 1 << kind::START, flows_max(rules), |it| {
             if it.trips() >= HABIT_TRIPS {
@@ -95,28 +103,41 @@ impl Look<'_> {
         });
         flows.sort_unstable();
         flows.dedup();
-        let is_on_street = model.is_street(to, kind::DRIVING);
-        let mut cells = 0;
+        // A road is learned from a little past where trips start on it.
+        let is_on_street = model.is_street(to, kind::DRIVING) || model.starts(to, rules).1 > 0;
+        let seen_mps = [fork, to].into_iter().filter_map(|at| self.quick_mps(at)).reduce(f64::max);
+        let seen_mps = seen_mps.unwrap_or(self.scene.settings.speed_mps_max);
+        let least_mps = if is_on_street { seen_mps.max(MOTORWAY_MPS) } else { seen_mps };
+        let by_way_of = |point: Point| from.distance_m(point) + point.distance_m(to);
         // The walks start behind it, since it may have been reckoned on past its stop.
+        let (behind, mut cells) = (self.state.passed()[1], 0);
         flows.into_iter().any(|flow| {
-            let mut stop = None;
+            let (mut stop, mut mps) = (None, least_mps);
             for point in model.walk(flow, behind, 1.0) {
-                cells += 1;
+                (cells, mps) = (cells + 1, mps.max(self.quick_mps(point).unwrap_or(0.0)));
+                let is_ahead = from.distance_m(point) > from.distance_m(behind) + NEAR_M;
                 if cells > WALKED_CELLS_MAX {
                     return true;
-                } else if from.distance_m(point) > reach_m.max(from.distance_m(behind)) + NEAR_M {
+                } else if is_ahead && by_way_of(point) > mps * driven_s + NEAR_M {
                     return false;
                 }
                 stop = Some(point);
             }
-            stop.is_some_and(|stop| {
+            // A street that nobody drives needs a better excuse: a sure call, at a place without habits.
+            stop.filter(|&stop| is_on_street || !self.only_fades(flow, stop)).is_some_and(|stop| {
                 let was_passed = behind.distance_m(stop) + NEAR_M < behind.distance_m(fork);
-                // A street that nobody drives is as odd for the next trip, if those from there have habits.
                 from.distance_m(stop) < NEAR_M
                     || !was_passed
-                        && from.distance_m(stop) + stop.distance_m(to) <= reach_m
+                        && by_way_of(stop) <= mps * driven_s
                         && (is_on_street || !model.has_habits(stop, rules))
             })
         })
+    }
+
+    /// Whether a flow ends at a point with no sign of a call, as pieces of trips and jammed trucks do.
+    fn only_fades(&self, flow: Flow, end: Point) -> bool {
+        let model = self.scene.model;
+        let ends = |kind: u8| model.find(flow, 1, end, 1 << kind).is_some();
+        ends(kind::FADE) && !ends(kind::STAY) && model.starts(end, self.scene.rules).1 == 0
     }
 }

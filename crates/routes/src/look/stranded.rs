@@ -5,6 +5,8 @@
 //! So it is also counted as *stranded* there, and such trips excuse no stop until vehicles set out from
 //! the place, or so many are stranded that it is a place to park.
 
+use convoy_core::Point;
+
 use super::{HALT_BITS, Look, PAUSE_S};
 use crate::conditions::{Stretch, Trouble, Votes};
 use crate::model::{flows_max, kind};
@@ -20,32 +22,31 @@ impl Look<'_> {
         if scene.rules.are_first() || !state.has(flag::RECORDING) || !state.has(flag::SCORED) {
             return;
         }
+        // Its anchor may have been reckoned on from there.
+        let end = scene.batch.trails[&self.hash].last.point;
         let is_odd = state.has(flag::HALT_ALERT | flag::ROUTE_ALERT)
             || state.excused != 0
+            || self.is_among_stranded(end)
             || state.still_s >= PAUSE_S && {
                 let verdict = self.judge_stop();
                 self.is_news(verdict, HALT_BITS)
             };
         if is_odd {
-            // Its anchor may have been reckoned on from there.
-            let end = scene.batch.trails[&self.hash].last.point;
             self.vote(Stretch::stranding(end), Votes::of(Trouble::Slow, 1));
         }
     }
 
-    /// Whether stranded vehicles are all the precedent for its stop, but for one trip at most.
-    pub(super) fn is_among_stranded(&self) -> bool {
-        let (scene, anchor) = (self.scene, self.state.anchor());
-        let stranded = scene.conditions.stranded(anchor, scene.now_ms);
+    /// Whether stranded vehicles are all the precedent for a stop at a point, but for one trip at most.
+    pub(super) fn is_among_stranded(&self, at: Point) -> bool {
+        let scene = self.scene;
+        let stranded = scene.conditions.stranded(at, scene.now_ms);
         if !(1..EXCUSING_VEHICLES).contains(&stranded) {
             return false;
         }
-        let (model, ends) = (scene.model, 1 << kind::STAY | 1 << kind::FADE);
-        let mut trips = model.starts(anchor, scene.rules).1;
-        model.postings(anchor, ends, flows_max(scene.rules), |it| {
-            let is_own = model.find(it.flow(), 1, self.state.origin, 1 << kind::START).is_some();
-            trips += if is_own { it.trips().into() } else { 0 };
-        });
+        let (stops, mut trips) = (1 << kind::START | 1 << kind::STAY | 1 << kind::FADE, 0);
+        scene
+            .model
+            .postings(at, stops, flows_max(scene.rules), |it| trips += u32::from(it.trips()));
         trips <= stranded + 1
     }
 }

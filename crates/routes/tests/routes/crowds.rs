@@ -218,7 +218,7 @@ fn a_truck_that_has_stood_for_over_an_hour_excuses_nobody() {
 fn a_truck_whose_tracker_is_switched_off_excuses_no_halt_beside_it() {
     for way in [&[[4e3, 0.0]][..], &[[3e3, 0.0], [3e3, -4e3], [6e3, -4e3]]] {
         // Each of the others is switched off after its halt has been reported, or before.
-        for (others, stood_s) in [(2, 360), (3, 360), (2, 150), (3, 150)] {
+        for (others, stood_s) in [(2, 360), (3, 360), (2, 150), (3, 150), (3, 15)] {
             let mut world = World::with_history();
             for truck in 0..others {
                 world.now_s += 1_200.0;
@@ -246,4 +246,17 @@ fn a_new_yard_becomes_usual_once_two_trucks_have_left_it_or_four_have_stayed() {
         let expected = (0..halts).map(|truck| format!("x{truck} pace.started halt"));
         assert_eq!(alerts, Vec::from_iter(expected));
     }
+}
+
+#[test]
+fn trucks_that_stay_in_a_new_yard_are_counted_whatever_their_origin() {
+    let mut world = World::with_history();
+    world.traffic(30, ROAD);
+    for truck in 0..7 {
+        world.now_s += 3_000.0;
+        let calls = Drive::new().via(&[[4e3, 0.0], [4e3, -4e3]]).wait(400.0);
+        world.send(&format!("x{truck}"), calls.via(&[[4e3, -8e3]]));
+    }
+    let alerts = world.alerts();
+    assert!(!alerts.contains(&"x6 pace.started halt".into()), "{alerts:?}");
 }

@@ -392,3 +392,19 @@ fn no_trip_is_scored_beyond_the_bound() {
     };
     assert_eq!([2_000_000, 2_200_000].map(alerts), [1, 0]);
 }
+
+#[test]
+fn a_wait_that_everyone_makes_is_not_fast() {
+    let mut world = World::new();
+    for (road, gate_m) in (0..8).map(|it| (5e3 * f64::from(it), 4e3 + 35.0 * f64::from(it))) {
+        for trip in 0..60 {
+            let to_the_gate = Drive::from([0.0, road]).via(&[[gate_m, road]]);
+            let drive = to_the_gate.wait(150.0 + f64::from(trip * 7 % 50)).via(&[[9e3, road]]);
+            world.send_many(1, &drive);
+            world.now_s += 7.0;
+        }
+    }
+    let mut alerts = world.alerts();
+    alerts.retain(|line| line.ends_with("fast"));
+    assert_eq!(alerts, [""; 0]);
+}

@@ -152,3 +152,53 @@ fn a_gap_with_time_for_a_call_hides_no_detour() {
     let alerts = alerts_with_a_gap(World::with_history(), to_a_field, &(320..3_300));
     assert!(!alerts.is_empty(), "the gap hid the detour");
 }
+
+#[test]
+fn a_round_that_is_quicker_out_of_sight_than_at_either_end_raises_nothing() {
+    let town = |drive: Drive, to| drive.at_speed(8.0, &[to]);
+    let motorway = |drive: Drive, to| drive.at_speed(24.0, &[to]);
+    let out = town(motorway(town(Drive::new(), [4e3, 0.0]), [30e3, 0.0]), [31e3, 0.0]);
+    let round = town(out.wait(300.0), [31e3, 9e3]);
+    let mut world = World::new();
+    for _ in 0..60 {
+        world.send_many(1, &round);
+        world.now_s += 900.0;
+    }
+    world.now_s += 4_000.0;
+    assert_eq!(alerts_with_a_gap(world, round, &(400..2_400)), [""; 0]);
+}
+
+#[test]
+fn many_customers_down_one_road_hide_no_detour() {
+    let mut world = World::new();
+    world.interval_s = 15.0;
+    for trip in 0..120 {
+        let east_m = 30e3 + 2e3 * f64::from(trip % 20);
+        world.send_many(1, &Drive::new().at_speed(22.0, &[[east_m, 0.0], [east_m, 2e3]]));
+    }
+    world.now_s += 4_000.0;
+    let away = Drive::new().at_speed(22.0, &[[5e3, 0.0], [5e3, -24e3]]);
+    let alerts = alerts_with_a_gap(world, away, &(310..900));
+    assert!(alerts.contains(&DETOUR_ALERT.into()), "{alerts:?}");
+}
+
+#[test]
+fn trucks_that_are_jammed_at_one_turn_do_not_make_it_a_place_to_call() {
+    let mut world = World::with_history();
+    world.now_s += 1_500.0;
+    for truck in 0..4 {
+        let away = Drive::new().via(&[[3e3, 0.0], [3e3, -14e3]]);
+        send_with_a_gap(&mut world, &format!("x{truck}"), away, &(340..1_060));
+    }
+    let alerts = world.alerts();
+    assert_eq!(alerts.iter().filter(|it| it.ends_with("halt")).count(), 4, "{alerts:?}");
+}
+
+#[test]
+fn a_cached_position_at_the_end_of_a_gap_hides_no_detour() {
+    let mut world = World::with_history();
+    let fixes = world.send("x", Drive::new().via(&[[3e3, 0.0], [3e3, -12e3]]));
+    fixes.drain(68..152);
+    fixes[68].point = fixes[67].point;
+    assert_eq!(world.alerts(), [DETOUR_ALERT, HALT_ALERT]);
+}
