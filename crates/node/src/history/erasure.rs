@@ -19,7 +19,7 @@ use crate::cluster::topology::group_of;
 use crate::rpc::{Call, Result};
 
 /// Returns once no read gives the vehicle's fixes any more, and status, which is made of heartbeats,
-/// tells `verify` so. The files follow in the background.
+/// shows the order. The files follow in the background.
 pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
     let version = node.known_charter()?.version();
     let shard = convoy_detect::shard_of(vehicle.as_bytes(), node.view()?.topology.shard_count());
@@ -34,13 +34,14 @@ pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
             node.ask(group, &EraseBefore { shard, erasure }).await?;
         }
     }
-    while node.status().await?.erased_before_ms() < before_ms {
+    while node.status().await?.replicas[group as usize].history.erased_before_ms < before_ms {
         sleep(Duration::from_millis(50)).await;
     }
     Ok(())
 }
 
 /// Asks a shard's leader for the time before which all its fixes were received, if it has any.
+/// It is later than that of the last erasure, so that status tells the two apart.
 #[derive(Serialize, Deserialize)]
 pub struct FindBound {
     shard: usize,
@@ -56,7 +57,8 @@ impl Call for FindBound {
         let (recent_ms, catalog) =
             copy.machine.peek(|state| (state.archive.span(), history.catalog())).await;
         let spans_ms = catalog.segments.iter().map(|segment| segment.span_ms).chain(recent_ms);
-        Ok(spans_ms.map(|(_, last_ms)| last_ms + 1).max())
+        let last_ms = spans_ms.map(|(_, last_ms)| last_ms).max();
+        Ok(last_ms.map(|last_ms| last_ms.max(catalog.erased_before_ms.unwrap_or(last_ms)) + 1))
     }
 }
 

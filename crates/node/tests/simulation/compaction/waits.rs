@@ -258,3 +258,19 @@ fn an_erasure_after_the_clocks_have_stepped_back_takes_no_later_fix() {
         assert_eq!(Vec::from_iter(times_ms), [later_ms]);
     });
 }
+
+/// No fix comes between the orders, and two of the five must be for one shard.
+#[test]
+fn status_shows_each_erasure_as_soon_as_it_is_answered() {
+    run_all(0..1, async |seed| {
+        let cluster = super::lone_with_fixes(seed, 1, 30).await;
+        let node = cluster.node(0).unwrap();
+        let pending =
+            |status: &convoy_service::ClusterStatus| sum(status, |it| it.erasures_pending);
+        for vehicle in 0..5 {
+            node.order(Order::Erase { vehicle: format!("v{vehicle}") }).await.unwrap();
+            assert_eq!(pending(&node.status().await.unwrap()), 1, "v{vehicle}");
+            cluster.within(seconds(300.0), "it is erased", |status| pending(status) == 0).await;
+        }
+    });
+}
