@@ -8,16 +8,16 @@ State: fixed
 
 **Cause.** [F75](F75-json-row-changes-its-key.md)'s count, in `formats/src/text/keys.rs`, ends with the first block. There `imei` was passed over once and never taken, which bars it for good.
 
-**Fix.** A key that no row of the first block relies on, and that at most 1% of its good rows have, is not barred. It goes to [F218](F218-late-keys-give-two-ids.md)'s watch on values, as it would if those rows had come a little later.
+**Fix.** A key that no row of the first block relies on, and that just one of its 100 or more good rows has, is not barred. It goes to [F218](F218-late-keys-give-two-ids.md)'s watch on values, as it would if those rows had come a little later.
 So a row is still refused if its own value has stood beside a better key twice. A slow pipe reads its earlier rows again for their values, each time that it chooses its keys anew.
 
-The watch says little about a key whose value changes while the vehicle stays: a trip, a track, or an `id` that is a number. Nor does it cover a vague name of the time, which had the same fault. Those are let off for a single odd row, and barred by two.
+At first up to 1% of the rows could have the key, which was [F361](F361-row-uuid-stands-in.md).
 
-**Tests.** `an_odd_row_costs_no_later_source` and `odd_rows_bar_only_what_may_be_their_own`, in `formats/tests/formats/meaning.rs`, and `the_values_of_odd_rows_are_remembered_across_pauses`, in `formats/src/file/pipe_tests.rs`.
+**Tests.** `an_odd_row_costs_no_later_source` and `one_odd_row_bars_no_key_but_two_do`, in `formats/tests/formats/meaning.rs`, and `the_values_of_odd_rows_are_remembered_across_pauses`, in `formats/src/file/pipe_tests.rs`.
 
-**Cost.** A file with such a key is parsed on one thread. A source with under 1% of the first block, and no gap in it there, has F218's limit: a later row without its better key is saved under the lesser one, unless that value was seen twice.
+**Cost.** A file with such a key is parsed on one thread. A source with a single row in the first block has F218's limit: a later row without its better key is saved under the lesser one, unless that value was seen twice.
 
-**What is left** is [F215](F215-mixed-sources-refused.md)'s: a key that more rows have beside a better one still bars a source that has only that key.
+**What is left** is [F215](F215-mixed-sources-refused.md)'s: a key that two or more rows have beside a better one still bars a source that has only that key.
 
 **What was ruled out.** Watching every key that the first block never took. That would parse many ordinary files on one thread, and let `trip_id` stand in on each new trip.
 Going on with the count through the file: the later source would lose as many rows as there had been odd ones.

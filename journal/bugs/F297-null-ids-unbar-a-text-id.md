@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Since [F250](F250-first-id-decides-its-type.md), null bars neither other type. So the text was a late key, whose values never repeat.
 
-**Fix** (`formats/src/text/keys.rs`). If the first block has no `id` but null, that count holds for both other types, unless its rows are [odd ones](F249-one-row-bars-a-later-source.md).
+**Fix** (`formats/src/text/keys.rs`). If the first block has no `id` but null, that count holds for both other types, unless it is of [one odd row](F249-one-row-bars-a-later-source.md).
 
 **Test.** `an_id_that_begins_as_null_stands_in_for_no_vehicle_later`, in `formats/tests/formats/meaning.rs`.
 

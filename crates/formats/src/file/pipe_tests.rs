@@ -51,7 +51,7 @@ fn the_values_of_odd_rows_are_remembered_across_pauses() {
     let row = |ids| format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n");
     let (odd, usual) = (row(r#""vehicle":"v","imei":"i""#), row(r#""vehicle":"v""#).repeat(6_000));
     let later = row(r#""imei":"i""#) + &row(r#""imei":"j""#);
-    assert_eq!(vehicles(&[&odd, &odd, &usual, &usual, &later]).unwrap()[12_002..], ["j"]);
+    assert_eq!(vehicles(&[&odd, &usual, &usual, &odd, &later]).unwrap()[12_002..], ["j"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod names;
 pub(crate) mod time;
 
 use convoy_core::{Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
-pub(crate) use names::{Chosen, Field, Mapping, VAGUE, names_a_trip, simplify};
+pub(crate) use names::{Chosen, Field, Mapping, VAGUE, simplify};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};

@@ -147,11 +147,6 @@ impl fmt::Display for Field {
     }
 }
 
-/// Whether this plain name of a vehicle's column stands for one of its trips.
-pub(crate) fn names_a_trip(plain: &str) -> bool {
-    matches!(plain.trim_end_matches("id"), "trip" | "track" | "trajectory" | "traj")
-}
-
 pub(crate) fn simplify(name: &str) -> String {
     name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }

@@ -4,7 +4,7 @@
 //! not stand in for it. But sources may be mixed, and an odd row may have a key too many. So a key
 //! is barred only if at least half of the good rows that have it have a better one beside it.
 //!
-//! A key that only a few odd rows have, and that none relies on, says too little for that. It is
+//! A key that a single odd row has, beside a better one, says too little for that. It is
 //! treated like one that first appears [later](super::late) in the file.
 //!
 //! One source may number its rows with `id`, and another name its vehicles with it. A writer keeps
@@ -16,10 +16,10 @@ use std::collections::BTreeMap;
 use super::late::LateKeys;
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Chosen, Field, Mapping, VAGUE, names_a_trip, simplify};
+use crate::row::{Chosen, Field, Mapping, VAGUE, simplify};
 
 const FIELDS: [Field; 2] = [Field::Vehicle, Field::Time];
-/// Rows are odd if they are no more than one in so many.
+/// A row is odd if it is alone among so many.
 const ODD_ONE_IN: usize = 100;
 
 /// What an `id` holds.
@@ -66,12 +66,9 @@ impl Uses {
         self.passed_over >= self.taken
     }
 
-    /// Whether only odd ones among so many rows had this key. Unless its values will tell a later
-    /// source from a stand-in, a second such row is evidence enough.
-    fn is_odd(self, rows: usize, values_tell: bool) -> bool {
-        self.taken == 0
-            && self.passed_over <= rows / ODD_ONE_IN
-            && (values_tell || self.passed_over == 1)
+    /// Whether just an odd one among so many rows had this key. A second may show a small source.
+    fn is_odd(self, rows: usize) -> bool {
+        self.taken == 0 && self.passed_over == 1 && rows >= ODD_ONE_IN
     }
 }
 
@@ -173,12 +170,9 @@ impl Keys {
             return true;
         }
         self.is_settled = std::mem::take(&mut self.chosen_rows) > 0;
-        for (field, uses) in FIELDS.into_iter().zip(&mut self.uses) {
+        for uses in &mut self.uses {
             let has_only_nulls = uses.keys().all(|(_, id)| matches!(id, None | Some(IdType::Null)));
-            uses.retain(|(plain, id_type), uses| {
-                let is_lasting = *id_type != Some(IdType::Number) && !names_a_trip(plain);
-                !uses.is_odd(self.rows, field == Field::Vehicle && is_lasting)
-            });
+            uses.retain(|_, uses| !uses.is_odd(self.rows));
             let of_type = |id_type| name("id", Some(id_type));
             if let Some(&nulls) = uses.get(&of_type(IdType::Null)).filter(|_| has_only_nulls) {
                 uses.extend([IdType::Number, IdType::Text].map(|it| (of_type(it), nulls)));

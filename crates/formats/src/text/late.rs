@@ -1,4 +1,4 @@
-//! Keys for the vehicle that first appear after a file's first block, or only in odd rows of it.
+//! Keys for the vehicle that first appear after a file's first block, or only in one odd row of it.
 //!
 //! Rows have been given out by then, so no count over the file can decide. Values do: if one has
 //! stood beside a better key, a row that has only that value would give its vehicle a second ID.

@@ -173,19 +173,21 @@ fn refused_after(odd: &str, count: usize, later: &str) -> u64 {
 #[test]
 fn an_id_that_begins_as_null_stands_in_for_no_vehicle_later() {
     for later in [r#""id":"u","time":1780315200"#, r#""id":7,"time":1780315200"#] {
-        assert_eq!([40, 400].map(|count| refused_after(r#""id":null"#, count, later)), [0, 500]);
+        assert_eq!([1, 2].map(|count| refused_after(r#""id":null"#, count, later)), [0, 500]);
     }
 }
 
 #[test]
-fn odd_rows_bar_only_what_may_be_their_own() {
+fn one_odd_row_bars_no_key_but_two_do() {
     let refused =
         |odd, count, later| refused_after(odd, count, &format!(r#"{later},"time":1780315200"#));
-    assert_eq!(refused(r#""imei":"x""#, 40, r#""imei":"j""#), 0);
-    assert_eq!(refused(r#""imei":"x""#, 2, r#""imei":"x""#), 500);
-    // A source of its own may have vehicles that the first block does not show.
-    assert_eq!(refused(r#""imei":"x""#, 400, r#""imei":"j""#), 500);
-    for [odd, later] in [[r#""trip_id":"t""#, r#""trip_id":"u""#], [r#""id":1"#, r#""id":2"#]] {
+    // A small source may have values that never repeat, or vehicles that the first block lacks.
+    for [odd, later] in [
+        [r#""imei":"x""#, r#""imei":"j""#],
+        [r#""trip_id":"t""#, r#""trip_id":"u""#],
+        [r#""id":1"#, r#""id":2"#],
+        [r#""id":"uuid-1""#, r#""id":"uuid-2""#],
+    ] {
         assert_eq!([1, 2].map(|count| refused(odd, count, later)), [0, 500], "{odd}");
     }
     let (odd, later) = (r#""ts":1780315209"#, r#""vehicle":"b","ts":1780315209"#);
