@@ -47,6 +47,11 @@ impl FixBatch {
         &self.bytes
     }
 
+    /// The bytes that it holds, used or not.
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.len = 0;

@@ -26,8 +26,9 @@ impl Backlog {
         distinct.dedup();
         let mut places = steps.iter().map(|step| distinct.partition_point(|it| it < step));
         let shares = fixes.split(distinct.len().max(1), |_| places.next().unwrap_or_default());
-        for (step, share) in distinct.into_iter().zip(shares) {
-            self.0.entry(step).or_default().push_back((share, due));
+        for (step, share) in distinct.into_iter().zip(&shares) {
+            // The copy has no spare room, which nothing would count.
+            self.0.entry(step).or_default().push_back((share.clone(), due));
         }
     }
 
@@ -47,5 +48,24 @@ impl Backlog {
             }
         }
         parcel
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::{Fix, Point};
+
+    use super::*;
+
+    #[test]
+    fn pooled_fixes_hold_no_more_than_was_counted() {
+        let (mut backlog, mut fixes) = (Backlog::default(), FixBatch::default());
+        for row in 0..1_000 {
+            let time_ms = 1_780_300_800_000 + STEP_MS * row.min(9);
+            fixes.push(b"a", &Fix::new(time_ms, Point::from_degrees(50.0, 10.0))).unwrap();
+        }
+        backlog.add(&fixes, Instant::now());
+        let held: usize = backlog.0.values().flatten().map(|(share, _)| share.capacity()).sum();
+        assert_eq!(held, fixes.as_bytes().len());
     }
 }
