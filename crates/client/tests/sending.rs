@@ -1,6 +1,8 @@
 //! Failover, retries and hedging, against stand-in nodes on loopback.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -229,6 +231,23 @@ async fn a_node_that_refuses_at_once_is_sent_little_and_says_nothing_of_the_link
     let tally = sender.tally();
     assert!(tally.unsent == 100_000 && tally.retries < 50_000, "{tally}");
     assert!(sender.allowance() <= 2 * allowance);
+}
+
+#[tokio::test]
+async fn a_starting_node_behind_a_balancer_does_not_cut_the_batches_of_the_others() {
+    let (saved, turns) = (Saved::default(), Arc::<AtomicUsize>::default());
+    let in_turn = move |headers, body| {
+        let temper = [Temper::Starting, Temper::Sound][turns.fetch_add(1, SeqCst) % 2];
+        answer(State((temper, saved.clone())), headers, body)
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(in_turn)).into_future());
+    let client = ConnectArgs::of_urls([url]).connect().unwrap();
+    let sender = Sender::new(client, SendOptions { give_up_s: 20, ..SendOptions::default() });
+    sender.send(fixes(5_000)).await.unwrap();
+    sender.finish().await.unwrap();
+    assert_eq!(sender.tally().saved, 5_000);
 }
 
 #[tokio::test]

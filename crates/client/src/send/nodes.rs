@@ -31,8 +31,11 @@ struct Standing {
     broken: bool,
     /// The end of its `Retry-After`.
     resting_until: Option<Instant>,
-    /// It refused its last request without reading it.
-    is_shut: bool,
+    /// How many requests in a row it has refused without reading them.
+    unread: u32,
+    /// How many such runs have cut batches and then ended. Behind a balancer they keep ending,
+    /// since only some nodes refuse. So after each, it takes a longer one.
+    unread_runs: u32,
     probed_at: Option<Instant>,
     /// When it was last found silent, or answered slowly, if no prompt answer has come since.
     slow_at: Option<Instant>,
@@ -95,11 +98,14 @@ impl Nodes {
 
     /// The most fixes that are worth sending to a node.
     pub fn fixes_max(&self, node: usize) -> usize {
-        if self.standings[node].lock().is_shut { SHUT_FIXES_MAX } else { usize::MAX }
+        let standing = self.standings[node].lock();
+        if standing.unread > standing.unread_runs { SHUT_FIXES_MAX } else { usize::MAX }
     }
 
     pub fn note_shut(&self, node: usize, is_shut: bool) {
-        self.standings[node].lock().is_shut = is_shut;
+        let mut standing = self.standings[node].lock();
+        standing.unread_runs += u32::from(!is_shut && standing.unread > standing.unread_runs);
+        standing.unread = if is_shut { standing.unread.saturating_add(1) } else { 0 };
     }
 
     pub fn asked(&self, node: usize) {
