@@ -5,8 +5,8 @@
 //! first falls silent, and the first answer wins. Silent nodes come a machine at a time, so that
 //! other node is whichever first answers a health check.
 //!
-//! A lone URL may be a balancer's, which has given the request to a paused node. There the other
-//! node is reached by asking the same URL again.
+//! A lone URL may be a balancer's, which has given the request to a paused node. There a read
+//! reaches the other node by asking the same URL again.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -191,7 +191,7 @@ impl Client {
 
     /// Waits for `first`. At a lone URL, any of the `repeats` may succeed before it. Each of those
     /// waits for its own time to start.
-    pub(crate) async fn insist<T>(
+    async fn insist<T>(
         &self,
         first: impl Future<Output = Result<T, ClientError>>,
         repeats: impl Iterator<Item = impl Future<Output = Result<T, ClientError>>>,

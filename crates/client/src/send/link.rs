@@ -7,7 +7,6 @@
 //! A request that takes far longer than one that was answered beside it is waiting for a node, not
 //! for the link, and no longer counts. If none is answered at all, a small scout goes beyond the
 //! allowance to tell the two apart: behind a balancer, all may have reached one node that hangs.
-//! A request that takes far longer than the latest ones did may be repeated, within the allowance.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -25,12 +24,10 @@ const FLOOR_MAX: usize = 10_000;
 const FLOOR_MIN: usize = 50;
 /// A request is stuck after so many times what its neighbour took, for its size.
 const STUCK_FACTOR: f64 = 4.0;
-pub const STUCK_AFTER_MIN: Duration = Duration::from_secs(1);
+const STUCK_AFTER_MIN: Duration = Duration::from_secs(1);
 /// A scout has at most this part of the allowance. On a slow link, scouts delay the rest by as much.
 const SCOUT_SHARE: usize = 16;
 const SCOUTS_MAX: usize = 2;
-/// So many of the latest answers say what a request should take.
-const COMPARED_MAX: usize = 16;
 
 struct Request {
     began: Instant,
@@ -59,22 +56,7 @@ struct State {
     under_way: usize,
 }
 
-impl Answer {
-    /// How long a request of so many fixes takes before it is stuck, going by this one.
-    fn patience(&self, fixes: usize) -> Duration {
-        let size = (fixes as f64 / self.fixes.max(1) as f64).max(1.0);
-        self.took.mul_f64(STUCK_FACTOR * size).max(STUCK_AFTER_MIN)
-    }
-}
-
 impl State {
-    /// The same, going by the latest answers. Without any, only a scout's worth is known to be quick.
-    fn patience(&self, fixes: usize) -> Option<Duration> {
-        let latest = self.answers.iter().rev().take(COMPARED_MAX);
-        let unproven = (fixes <= self.floor / SCOUT_SHARE).then_some(STUCK_AFTER_MIN);
-        latest.map(|answer| answer.patience(fixes)).min().or(unproven)
-    }
-
     fn allowance(&self) -> usize {
         self.floor.max(self.carried)
     }
@@ -185,30 +167,16 @@ impl Link {
         }
     }
 
-    /// Room for the `nth` repeat of a request that has waited so long, if it is stuck that many times
-    /// over and the link has room to spare.
-    pub fn room_to_repeat(
-        self: &Arc<Self>,
-        fixes: usize,
-        waited: Duration,
-        nth: u32,
-    ) -> Option<Room> {
-        let mut state = self.state.lock();
-        state.patience(fixes).filter(|&patience| waited >= nth * patience)?;
-        state.forget_stuck();
-        let (id, fixes) = state.begin_within(fixes, 0)?;
-        Some(Room { link: self.clone(), id, fixes })
-    }
-
     pub fn carried(&self, fixes: usize, took: Duration) {
         let mut state = self.state.lock();
         state.forget_old();
-        let answer = Answer { at: Instant::now(), took, fixes };
-        for request in state.requests.values_mut().rev().take_while(|it| it.stuck_at.is_none()) {
-            request.stuck_at = Some(request.began + answer.patience(request.fixes));
-        }
-        state.answers.push_back(answer);
+        state.answers.push_back(Answer { at: Instant::now(), took, fixes });
         state.carried += fixes;
+        for request in state.requests.values_mut().rev().take_while(|it| it.stuck_at.is_none()) {
+            let size = (request.fixes as f64 / fixes.max(1) as f64).max(1.0);
+            let patience = took.mul_f64(STUCK_FACTOR * size).max(STUCK_AFTER_MIN);
+            request.stuck_at = Some(request.began + patience);
+        }
         if took < SPAN {
             state.floor = FLOOR_MAX.min(state.floor + fixes);
         }
@@ -309,27 +277,6 @@ mod tests {
             link.room(FLOOR_MAX).await.fixes
         };
         assert_eq!(timeout(3 * STUCK_AFTER_MIN, others).await, Ok(FLOOR_MAX));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_request_is_repeated_only_if_it_is_far_slower_than_others_and_there_is_room() {
-        let link = Arc::<Link>::default();
-        let may_repeat = |fixes, s| link.room_to_repeat(fixes, Duration::from_secs(s), 1).is_some();
-        assert!(may_repeat(100, 1) && !may_repeat(4_000, 9));
-        link.carried(1_000, Duration::from_millis(500));
-        assert!(!may_repeat(4_000, 7) && may_repeat(4_000, 8));
-        let _others = link.room(FLOOR_MAX).await;
-        assert!(!may_repeat(4_000, 8));
-    }
-
-    /// A known issue: with no answer to go by, a paused node looks just like a slow link.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it waits out its time limit")]
-    async fn a_large_first_batch_is_repeated_too() {
-        let link = Arc::<Link>::default();
-        let hung = link.room(FLOOR_MAX).await;
-        sleep(SPAN).await;
-        assert!(link.room_to_repeat(hung.fixes, SPAN, 1).is_some(), "it waits out its time limit");
     }
 
     /// A known issue: the scouts take an eighth of the link from it.

@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::backlog::Backlog;
 use self::lane::{Lane, WAITING_BYTES_MAX, weight};
-use self::link::{Link, Room, STUCK_AFTER_MIN};
+use self::link::{Link, Room};
 use self::nodes::Nodes;
 pub use self::parcel::Receipt;
 use self::parcel::{Parcel, cut};
@@ -42,8 +42,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that has read a request waits longer than this for its shards' leaders.
 const UNREAD_TIME_MAX: Duration = Duration::from_millis(1_500);
 const HEDGE_CHECK: Duration = Duration::from_millis(50);
-/// Of one request, at a lone URL.
-const REPEATS_MAX: u32 = 4;
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -383,28 +381,7 @@ impl Shared {
             // A failure ends the race too, since the batch then goes on to the next fit node.
             self.post(to, body.clone(), fixes.len(), is_put_off).map(Ok)
         };
-        let body = &body;
-        let repeat = |nth| async move {
-            let _room = self.until_stuck(fixes.len(), began, nth).await;
-            self.tally.lock().hedges += 1;
-            self.post(node, body.clone(), fixes.len(), is_put_off).await
-        };
-        let client = self.nodes.client();
-        let race = async { client.race(&[node], HEDGE_CHECK, rescuers, post).await? };
-        client.insist(race, (1..=REPEATS_MAX).map(repeat)).await
-    }
-
-    /// Waits until a request should have its `nth` repeat, which an overloaded cluster is spared.
-    async fn until_stuck(&self, fixes: usize, began: Instant, nth: u32) -> Room {
-        sleep(nth * STUCK_AFTER_MIN).await;
-        loop {
-            if !self.fresh.window.is_narrowed()
-                && let Some(room) = self.link.room_to_repeat(fixes, began.elapsed(), nth)
-            {
-                return room;
-            }
-            sleep(HEDGE_CHECK).await;
-        }
+        self.nodes.client().race(&[node], HEDGE_CHECK, rescuers, post).await?
     }
 
     async fn post(

@@ -20,7 +20,7 @@ pub struct SendTally {
     pub unsent: u64,
     /// How many times a fix had to be sent again.
     pub retries: u64,
-    /// Requests repeated because their node was silent.
+    /// Requests repeated to another node because the first was silent.
     pub hedges: u64,
     /// Why the latest retry was needed.
     #[serde(skip)]

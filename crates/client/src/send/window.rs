@@ -47,11 +47,6 @@ impl Window {
         }
     }
 
-    /// Whether the cluster has lately refused requests.
-    pub fn is_narrowed(&self) -> bool {
-        *self.owed.lock() > 0
-    }
-
     pub fn answered(&self) {
         let mut owed = self.owed.lock();
         if *owed > 0 {
