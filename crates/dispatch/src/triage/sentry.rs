@@ -22,7 +22,7 @@ use crate::board::Board;
 use crate::tags::Tags;
 use crate::{Dispatch, locate, store};
 
-/// The two times of a [`Handover`]. The graces follow the second.
+/// The two times of a [`Handover`]. The rest follows the second.
 const NEEDED_KEY: &str = "lookout-from";
 const UNJUDGED_KEY: &str = "lookout-unjudged";
 /// How far back from now its times lie, after a coordinator that left none.
@@ -45,8 +45,9 @@ impl<'a> Sentry<'a> {
         let (needed, unjudged) =
             tokio::try_join!(store::get(service, NEEDED_KEY), store::get(service, UNJUDGED_KEY))?;
         let needed_ms = needed.map_or(service.now_ms() - UNKNOWN_MS, |it| it.value);
-        let (unjudged_ms, graces) = unjudged.map_or((needed_ms, Graces::default()), |it| it.value);
-        let lookout = Lookout::new(Handover { needed_ms, unjudged_ms, graces });
+        let (unjudged_ms, graces, judged_ms) =
+            unjudged.map_or((needed_ms, Graces::default(), 0), |it| it.value);
+        let lookout = Lookout::new(Handover { needed_ms, unjudged_ms, graces, judged_ms });
         let settings = service.charter()?.settings;
         Ok(Self {
             dispatch,
@@ -148,8 +149,11 @@ impl<'a> Sentry<'a> {
 
     /// Make these changes once the silences of a slice are on record.
     pub async fn hand_over(&self, slice: Slice) -> Vec<RecordChange> {
-        let Handover { needed_ms, unjudged_ms, graces } =
+        let Handover { needed_ms, unjudged_ms, graces, judged_ms } =
             self.work(move |lookout, settings| lookout.handover(settings, slice)).await;
-        vec![store::put(NEEDED_KEY, &needed_ms), store::put(UNJUDGED_KEY, &(unjudged_ms, graces))]
+        vec![
+            store::put(NEEDED_KEY, &needed_ms),
+            store::put(UNJUDGED_KEY, &(unjudged_ms, graces, judged_ms)),
+        ]
     }
 }

@@ -114,6 +114,9 @@ pub struct Handover {
     /// The same, but for the vehicles that wait or are behind. It tells when the last look was.
     pub unjudged_ms: Millis,
     pub graces: Graces,
+    /// Every silence that follows an earlier fix has been judged. What is read of its track may be too
+    /// short to judge it again.
+    pub judged_ms: Millis,
 }
 
 pub struct Lookout {
@@ -125,6 +128,8 @@ pub struct Lookout {
     /// The end of the latest slice that had closed at its last look.
     looked_ms: Option<Millis>,
     graces: Graces,
+    /// That of its predecessor's [`Handover`].
+    judged_ms: Millis,
     /// Whether the cluster refuses all fixes.
     pub is_refusing: bool,
 }
@@ -145,13 +150,14 @@ fn reach_ms(settings: &Settings) -> Millis {
 
 impl Lookout {
     /// One that carries on from another's [`Self::handover`].
-    pub fn new(Handover { needed_ms, unjudged_ms, graces }: Handover) -> Self {
+    pub fn new(Handover { needed_ms, unjudged_ms, graces, judged_ms }: Handover) -> Self {
         Self {
             watches: HashMap::new(),
             needed_ms: Some(needed_ms),
             unjudged_ms,
             looked_ms: None,
             graces,
+            judged_ms,
             is_refusing: false,
         }
     }
@@ -159,9 +165,14 @@ impl Lookout {
     /// It holds once all silences up to a slice are on record.
     pub fn handover(&self, settings: &Settings, slice: Slice) -> Handover {
         let behind = self.behind(settings, slice).map(|(_, read_ms)| read_ms);
-        let waiting = self.watches.values().filter(|it| it.waits()).map(|it| it.track()[0].time_ms);
-        let needed_ms = behind.chain(waiting).fold(self.unjudged_ms, Millis::min);
-        Handover { needed_ms, unjudged_ms: self.unjudged_ms, graces: self.graces.clone() }
+        let waiting = self.watches.values().filter(|it| it.waits()).filter_map(Watch::last_ms);
+        let track_ms = reach_ms(settings) - settings.gap_ms_max;
+        let judged_ms = behind
+            .chain(waiting)
+            .fold(self.unjudged_ms + track_ms, Millis::min)
+            .max(self.judged_ms);
+        let (unjudged_ms, graces) = (self.unjudged_ms, self.graces.clone());
+        Handover { needed_ms: judged_ms - track_ms, unjudged_ms, graces, judged_ms }
     }
 
     /// Follows these vehicles and no others. New ones are followed from `from_ms` on.
@@ -212,7 +223,8 @@ impl Lookout {
                 watch.heard_ms().is_some_and(|it| it < heard_from_ms && !self.graces.cover(it))
                     && (watch.read_ms >= end_ms || self.graces.served_ms < heard_from_ms);
             if is_silent && !watch.is_judged {
-                watch.is_judged = !was_driving(watch.track());
+                watch.is_judged =
+                    watch.last_ms() < Some(self.judged_ms) || !was_driving(watch.track());
                 silent.extend((!watch.is_judged).then_some((vehicle, watch)));
             }
         }
@@ -564,6 +576,23 @@ mod tests {
             found.extend(silences.iter().map(|it| (slice, it.incident.to_string())));
         }
         assert_eq!(found, [(25, "silent-16-gone".into())]);
+    }
+
+    #[test]
+    fn a_successor_does_not_judge_again_from_the_end_of_a_track() {
+        let (settings, vehicles) = (Settings::default(), ["parked".into()]);
+        let east = |it| if it == 30 { 80.0 / 111_195.0 } else { 0.0 };
+        let fix = |it: i64| Fix::new(it * 10_000, Point::from_degrees(0.0, east(it)));
+        let mut handover = Handover::default();
+        for slice in 30..70 {
+            let (from_ms, end_ms) = (handover.needed_ms, settings.end_of(slice));
+            let track = (0..=30).map(fix).filter(|it| it.time_ms >= from_ms).collect();
+            let mut lookout = Lookout::new(handover);
+            lookout.watch(vehicles.iter(), end_ms);
+            lookout.take(&settings, &[(vehicles[0].clone(), track)].into(), from_ms, end_ms);
+            assert_eq!(lookout.look(&settings, slice, end_ms), [], "{slice}");
+            handover = lookout.handover(&settings, slice);
+        }
     }
 
     #[test]
