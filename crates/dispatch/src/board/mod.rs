@@ -223,13 +223,9 @@ impl Board {
         incident.closes(&self.settings).filter(|closes| *closes <= self.published)
     }
 
-    pub fn has_second_version(&self) -> bool {
-        self.published >= self.takeovers_from
-    }
-
     /// Whether others have taken over an alert that is no convoy now. Triage judges it afresh.
     pub fn is_taken_over(&self, incident: &Incident) -> bool {
-        self.has_second_version()
+        self.published >= self.takeovers_from
             && !incident.kind.is_alert()
             && incident.is_taken_over(&self.settings_at(self.published))
     }

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Settings, Slice};
+use convoy_core::{
+    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Settings, Slice,
+};
 use convoy_service::{RecordChange, Result, SECOND_VERSION, Service, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -20,7 +22,7 @@ use super::assessment::Bygone;
 use super::case::Case;
 use super::concerns::{self, Concerns};
 use super::round::{EVIDENCE_TIME_MAX, latest_window};
-use super::standing::{self, AWAY_M, Debt, Departed, Halts, JUDGED_MAX, Stock, Waits};
+use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX, Stock, Waits};
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::{Board, Dossier};
 use crate::incidents::history;
@@ -42,8 +44,6 @@ struct Handover {
     pending: Vec<Pending>,
     undecided: BTreeSet<IncidentId>,
     waits: Waits,
-    /// Also those of the pending groups.
-    halts: Halts,
 }
 
 /// Every standing group that was born or has ended earlier is pending or undecided, or has had its verdict.
@@ -83,8 +83,6 @@ struct Inquest {
     undecided: BTreeSet<IncidentId>,
     /// Those that had been excused, and whose company had left.
     waits: Waits,
-    /// Those that have stood alone, and are to be raised even if they are now pending.
-    halts: Halts,
 }
 
 pub struct Bygones {
@@ -98,10 +96,12 @@ impl Bygones {
         let service = &*dispatch.service;
         let handover = match store::get::<Handover>(service, HANDOVER_KEY).await? {
             Some(left) => {
-                let Handover { unread, undecided, waits, halts, .. } = &left.value;
-                let standings = &mut concerns.lock().await.standings;
-                standings.inherit(unread.born, undecided.clone(), waits.clone());
-                standings.inherit_halts(halts.clone());
+                let Handover { unread, undecided, waits, .. } = &left.value;
+                concerns.lock().await.standings.inherit(
+                    unread.born,
+                    undecided.clone(),
+                    waits.clone(),
+                );
                 left.value
             }
             None => {
@@ -111,43 +111,26 @@ impl Bygones {
                     pending: Vec::new(),
                     undecided: BTreeSet::new(),
                     waits: Waits::new(),
-                    halts: Halts::new(),
                 }
             }
         };
         let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover.unread);
         let (departed, pending) = (BTreeMap::new(), handover.pending.clone().into());
         let (undecided, waits) = (handover.undecided.clone(), handover.waits.clone());
-        let halts = handover.halts.clone();
-        let inquest = Inquest {
-            dispatch,
-            concerns,
-            approaches,
-            unread,
-            departed,
-            pending,
-            undecided,
-            waits,
-            halts,
-        };
+        let inquest =
+            Inquest { dispatch, concerns, approaches, unread, departed, pending, undecided, waits };
         Ok(Self { idle: Some(inquest), busy: JoinSet::new(), handover })
     }
 
     /// The groups that have been found to be gatherings, as of a slice.
     pub async fn look(&mut self, slice: Slice) -> Vec<Case> {
         if let Some(mut inquest) = self.idle.take() {
-            let Stock { departed, undecided, waits, halts } =
+            let Stock { departed, undecided, waits } =
                 inquest.concerns.lock().await.standings.take_stock();
-            let ended = departed.iter().filter_map(|(id, it)| Some((id.clone(), it.halt?)));
-            inquest.halts.extend(ended.chain(halts.clone()));
             inquest.departed.extend(departed);
             self.busy.spawn(async move {
                 let judged = async {
                     inquest.read_ends(slice, undecided, waits).await?;
-                    let pending = BTreeSet::from_iter(
-                        inquest.pending.iter().map(|it| IncidentId::from(&it.id)),
-                    );
-                    inquest.halts.retain(|id, _| halts.contains_key(id) || pending.contains(id));
                     inquest.judge(slice).await
                 };
                 let failed = |error: &_| tracing::debug!(%error, "ended groups must wait");
@@ -171,9 +154,7 @@ impl Bygones {
         }
         let waits = inquest.waits.iter().take(HANDED_OVER_MAX);
         let waits = waits.map(|(id, clear_from)| (id.clone(), *clear_from)).collect();
-        let halts = inquest.halts.iter().take(HANDED_OVER_MAX);
-        let halts = halts.map(|(id, place)| (id.clone(), *place)).collect();
-        self.handover = Handover { unread, pending, undecided, waits, halts };
+        self.handover = Handover { unread, pending, undecided, waits };
         self.idle = Some(inquest);
         cases.iter_mut().flat_map(|it| &mut it.assessment.bygone).for_each(|it| it.found = slice);
         cases
@@ -218,20 +199,18 @@ impl Inquest {
             for events in page.slices.iter().filter(|it| is_due(it.slice)) {
                 for (index, event) in (0..).zip(&events.events) {
                     let Event::Group(event) = event else { continue };
-                    let GroupChange::Ended(ending) = &event.change else { continue };
-                    let has_halted = self.halts.contains_key(&(&event.id).into());
                     // The members of a group that has merged are judged in its heir.
-                    if ending.heir().is_some() && !has_halted {
+                    let GroupChange::Ended(Ending::Dispersed | Ending::Silent) = &event.change
+                    else {
                         continue;
-                    }
+                    };
                     let known = self.departed.remove(&(&event.id).into());
-                    let (debt, is_visit) =
-                        known.map_or((Debt::Unjudged, true), |it| (it.debt, it.is_visit));
+                    let Departed { debt, is_visit } =
+                        known.unwrap_or(Departed { debt: Debt::Unjudged, is_visit: true });
                     let last = last_together(&charter.at(events.slice).settings, events.slice);
                     let has_served =
                         self.waits.get(&(&event.id).into()).is_some_and(|it| *it <= last);
                     let (due, has_come, bystanders) = match debt {
-                        _ if has_halted => (slice, true, Some(usize::MAX)),
                         Debt::Unjudged if has_served || self.is_unjudged(&(&event.id).into()) => {
                             (slice, false, None)
                         }
@@ -361,8 +340,8 @@ impl Inquest {
         Ok(raised)
     }
 
-    /// The group as it was when it stood alone, if it did: at its halt, or at its birth if it formed by
-    /// itself, or else for the last `duration_ms` of its life. Only other groups can be seen beside it.
+    /// The group as it was when it stood alone, if it did: at its birth, if it formed by itself, or
+    /// else for the last `duration_ms` of its life. Only other groups can be seen beside it.
     async fn when_alone(
         &self,
         settings: &Settings,
@@ -370,10 +349,6 @@ impl Inquest {
         incident: &Incident,
     ) -> Result<Option<Group>> {
         let (Some(id), Some(ended)) = (id.group(), incident.ended) else { return Ok(None) };
-        if let Some(&place) = self.halts.get(&(&id).into()) {
-            let vehicles = incident.vehicles.clone();
-            return Ok(Some(Group { kind: Kind::Stationary, vehicles, place }));
-        }
         let alone_in = async |slice| {
             let roster = match losses::groups(&self.dispatch, slice).await {
                 Err(ServiceError::NotFound(_)) => return Ok(None),

@@ -14,7 +14,7 @@ use super::assessment::Concern;
 use super::case::{Case, TripAlerts};
 use super::facts::{self, Course, Tracks};
 use super::places::Places;
-use super::standing::{self, AWAY_M, Debt, Patrol, Standing, Standings};
+use super::standing::{self, AWAY_M, Debt, Patrol, Standings};
 use crate::board::Board;
 use crate::board::incident::IncidentKind;
 use crate::locate;
@@ -39,8 +39,6 @@ pub struct Concerns {
     approaches: Approaches,
     /// The settings in force.
     settings: Settings,
-    /// Whether a group can be raised after its end, so that it is safe to let it wait.
-    has_bygones: bool,
     /// When groups were lately found alone in unknown places.
     discoveries: VecDeque<Millis>,
 }
@@ -48,20 +46,12 @@ pub struct Concerns {
 impl Concerns {
     pub fn new(places: Places, settings: Settings) -> Self {
         let (standings, approaches) = (Standings::default(), Approaches::new());
-        Self {
-            places,
-            standings,
-            approaches,
-            settings,
-            has_bygones: false,
-            discoveries: VecDeque::new(),
-        }
+        Self { places, standings, approaches, settings, discoveries: VecDeque::new() }
     }
 
     /// Learns from the standing groups, and returns those that are no alerts but may have to be.
     pub fn suspects(&mut self, board: &Board, trips: &TripAlerts) -> (Vec<Case>, Patrol) {
         self.settings = board.settings_at(board.published);
-        self.has_bygones = board.has_second_version();
         let (due, patrol) = self.standings.review(board, &mut self.places);
         let crowds = (board.iter())
             .filter(|(_, it)| it.kind == IncidentKind::Crowd && standing::is_at_rest(board, it));
@@ -83,12 +73,6 @@ impl Concerns {
     ) -> bool {
         let (settings, slice) = (&self.settings, case.assessment.slice);
         let group = self.standings.get(&case.assessment.incident);
-        if let Some(Standing { halt: Some(halt), sure_from, .. }) = group.as_deref() {
-            if slice >= *sure_from {
-                raise_halted(case, *halt, tracks, now_ms);
-            }
-            return false;
-        }
         let (Some(group), Some(around), Some(place)) = (group, around, case.latest_place(tracks))
         else {
             return false;
@@ -110,22 +94,23 @@ impl Concerns {
         if group.has_moved {
             case.assessment.place = place;
         }
-        let speeds_kmh = [speed_kmh(case), latest_kmh(case, tracks, now_ms)];
-        // A group outlasts its members' parting, which must not count as time alone.
-        let stays = count_near(case, place, tracks) >= settings.group_size as usize
-            && speeds_kmh[1] < *CREEPING_KMH.start();
-        let stands = speeds_kmh[0] < *CREEPING_KMH.start() && (stays || !group.has_waited);
-        // One that was setting off would be a convoy by now.
-        let creeps = group.keeps_moving(settings, slice)
-            || speeds_kmh.iter().all(|it| CREEPING_KMH.contains(it));
-        if (stands || creeps) && slice < group.sure_from && self.has_bygones {
-            group.halt = Some(place);
-        } else if stands {
-            if !group.has_come {
-                group.debt = Debt::Alone { bystanders, held_until: None };
+        let latest = facts::motion(tracks, &case.sample(), now_ms);
+        let speeds_kmh = [speed_kmh(case), latest.map_or(0, |motion| motion.speed_kmh)];
+        if speeds_kmh[0] < *CREEPING_KMH.start() {
+            // A group outlasts its members' parting, which must not count as time alone.
+            let stays = count_near(case, place, tracks) >= settings.group_size as usize
+                && speeds_kmh[1] < *CREEPING_KMH.start();
+            if stays || !group.has_waited {
+                if !group.has_come {
+                    group.debt = Debt::Alone { bystanders, held_until: None };
+                }
+                return true;
             }
-            return true;
-        } else if creeps {
+        }
+        // One that was setting off would be a convoy by now.
+        if group.keeps_moving(settings, slice)
+            || speeds_kmh.iter().all(|it| CREEPING_KMH.contains(it))
+        {
             raise(case, Concern::Creeping);
         }
         false
@@ -230,23 +215,6 @@ fn count_near(case: &Case, place: Point, tracks: &Tracks) -> usize {
 
 fn speed_kmh(case: &Case) -> u32 {
     case.assessment.motion.map_or(0, |motion| motion.speed_kmh)
-}
-
-/// Its speed at its members' last fixes, which are later than the slice.
-fn latest_kmh(case: &Case, tracks: &Tracks, now_ms: Millis) -> u32 {
-    facts::motion(tracks, &case.sample(), now_ms).map_or(0, |motion| motion.speed_kmh)
-}
-
-/// Raises a group that has stood alone at a place, unless it drives, and so is about to be a convoy.
-fn raise_halted(case: &mut Case, halt: Point, tracks: &Tracks, now_ms: Millis) {
-    let latest_kmh = latest_kmh(case, tracks, now_ms);
-    if latest_kmh.max(speed_kmh(case)) > *CREEPING_KMH.end() {
-        return;
-    }
-    let moved_to = case.latest_place(tracks).filter(|_| case.has_left(halt, tracks));
-    case.assessment.place = moved_to.unwrap_or(halt);
-    let creeps = moved_to.is_some() || CREEPING_KMH.contains(&latest_kmh);
-    raise(case, if creeps { Concern::Creeping } else { Concern::Gathering });
 }
 
 /// The nearest vehicles around a group that are not its members.

@@ -47,11 +47,7 @@ pub struct Departed {
     pub debt: Debt,
     /// Whether it has yet to count towards a usual place.
     pub is_visit: bool,
-    pub halt: Option<Point>,
 }
-
-/// Some groups that have driven off and stood alone, each with where. See [`Standing::halt`].
-pub type Halts = BTreeMap<IncidentId, Point>;
 
 /// Some groups that stand alone, each with the slice from which it may be raised.
 pub type Waits = BTreeMap<IncidentId, Slice>;
@@ -63,7 +59,6 @@ pub struct Stock {
     pub undecided: Vec<(IncidentId, Debt)>,
     /// Those of them that have been seen alone.
     pub waits: Waits,
-    pub halts: Halts,
 }
 
 /// What is known of one group.
@@ -80,11 +75,6 @@ pub struct Standing {
     judged: Option<Slice>,
     /// It is not raised before this slice.
     clear_from: Slice,
-    /// When that wait would have ended, had it not moved.
-    pub sure_from: Slice,
-    /// Where it has stood alone before then. It will be raised for that, unless it first becomes a
-    /// convoy, as it does if it only waited at a light.
-    pub halt: Option<Point>,
     /// Whether it has had to wait for that.
     pub has_waited: bool,
     /// How many vehicles stood here, its members included, when it was last seen in company.
@@ -119,7 +109,6 @@ pub struct Standings {
     inherited: Option<(Slice, BTreeSet<IncidentId>)>,
     /// Until the first look: the excused groups that it has since found alone.
     inherited_waits: Waits,
-    inherited_halts: Halts,
 }
 
 pub fn slices(settings: &Settings, span_ms: Millis) -> Slice {
@@ -155,8 +144,6 @@ impl Standing {
             due: (!incident.is_alert()).then_some(slice),
             judged: incident.is_alert().then_some(slice),
             clear_from: slice + slices(settings, wait_ms),
-            sure_from: Slice::MIN,
-            halt: None,
             company: None,
             visit: None,
             traced: None,
@@ -189,8 +176,6 @@ impl Standing {
         if let Some(place) = moved_to {
             (self.place, self.since, self.has_moved) = (place, slice, true);
             self.due = Some(self.due.map_or(slice, |due| due.min(slice)));
-            let longest = slice + slices(settings, settings.duration_ms);
-            self.sure_from = self.sure_from.max(self.clear_from.min(longest));
             self.clear_from = self.clear_from.min(slice + slices(settings, AGAIN_MS));
         }
         self.due.is_some()
@@ -242,10 +227,6 @@ impl Standings {
         (self.inherited, self.inherited_waits) = (Some((judged_before, undecided)), waits);
     }
 
-    pub fn inherit_halts(&mut self, halts: Halts) {
-        self.inherited_halts = halts;
-    }
-
     /// Follows the board, and teaches `places`. Returns the groups to judge, and those to patrol.
     pub fn review<'a>(
         &mut self,
@@ -255,7 +236,6 @@ impl Standings {
         let (slice, settings) = (board.published, &board.settings_at(board.published));
         let (now_ms, began) = (settings.close_of(slice), *self.began.get_or_insert(slice));
         let (inherited, waits) = (self.inherited.take(), std::mem::take(&mut self.inherited_waits));
-        let halts = std::mem::take(&mut self.inherited_halts);
         let has_missed = self.reviewed.replace(slice).is_some_and(|last| last + 1 < slice);
         let (mut earlier, mut due, mut patrol) = (std::mem::take(&mut self.groups), vec![], vec![]);
         for (id, incident) in board.iter().filter(|(_, it)| is_at_rest(board, it)) {
@@ -274,10 +254,6 @@ impl Standings {
                 // Its company may have just left.
                 group.hold(settings, slice, settings.duration_ms);
             }
-            if let Some(&place) = halts.get(id) {
-                (group.halt, group.sure_from) =
-                    (Some(place), waits.get(id).copied().unwrap_or(slice));
-            }
             if group.due.is_none() && board.is_taken_over(incident) {
                 // It was an alert, so it has driven here, or this is no depot.
                 (group.place, group.since, group.has_come) = (incident.place, slice, true);
@@ -285,8 +261,7 @@ impl Standings {
             }
             let is_standing = incident.kind == IncidentKind::Stationary;
             let is_small = is_small(settings, incident.kind, &incident.vehicles);
-            let is_excused = !(is_standing && group.halt.is_some())
-                && (!is_small || places.is_usual(group.place, now_ms));
+            let is_excused = !is_small || places.is_usual(group.place, now_ms);
             if is_excused {
                 group.excuse(settings, slice, usize::MAX);
             }
@@ -328,8 +303,7 @@ impl Standings {
                 places.learn(place, Some(&id.vehicle), now_ms);
             }
             if has_ended {
-                let (is_visit, halt) = (group.visit.is_some(), group.halt);
-                self.departed.push((id, Departed { debt, is_visit, halt }));
+                self.departed.push((id, Departed { debt, is_visit: group.visit.is_some() }));
             }
         }
         self.patrolled = patrol.get(PATROL_GROUPS - 1).map(|(id, _)| id.clone());
@@ -340,12 +314,9 @@ impl Standings {
     pub fn take_stock(&mut self) -> Stock {
         let undecided = self.groups.iter().filter(|(_, group)| group.is_undecided());
         let alone = undecided.clone().filter(|(_, group)| group.judged.is_some());
-        let until = |it: &Standing| if it.halt.is_some() { it.sure_from } else { it.clear_from };
-        let waits = alone.map(|(id, group)| (id.clone(), until(group))).collect();
-        let halts =
-            self.groups.iter().filter_map(|(id, it)| Some((id.clone(), it.halt?))).collect();
+        let waits = alone.map(|(id, group)| (id.clone(), group.clear_from)).collect();
         let undecided = undecided.map(|(id, group)| (id.clone(), group.debt)).collect();
-        Stock { departed: std::mem::take(&mut self.departed), undecided, waits, halts }
+        Stock { departed: std::mem::take(&mut self.departed), undecided, waits }
     }
 
     pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {

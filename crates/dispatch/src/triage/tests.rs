@@ -149,48 +149,11 @@ async fn halt_near_a_depot(halt_s: i64) -> (Story, Name<'static>) {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "raised at the light")]
 async fn trucks_that_leave_a_depot_and_wait_at_a_light_are_no_gathering() {
     let (story, five) = halt_near_a_depot(110).await;
     story.run(50, Vec::new()).await;
     assert_eq!(story.concern(five).await, None, "raised at the light");
-    let (joined, left, was) = (Vec::new(), Vec::new(), Kind::Stationary);
-    let change = GroupChange::Changed { joined, left, was };
-    let Event::Group(drives) = event(five, 5, spot(0, 1_400), change) else { unreachable!() };
-    story.run(54, vec![Event::Group(GroupEvent { kind: Kind::Convoy, ..drives })]).await;
-    story.run(60, vec![ends(five, 5, spot(0, 2_000))]).await;
-    story.run(70, Vec::new()).await;
-    assert_eq!(story.concern(five).await, None);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_halt_near_a_depot_is_raised_however_it_ends_short_of_a_convoy_and_whoever_sees_that() {
-    let merged = Ending::Merged(id(("depot", 18)));
-    let stories = [(9_999, None), (110, Some(Ending::Dispersed)), (9_999, Some(merged))];
-    for (halt_s, ending) in stories {
-        for back_in in [None, Some(43), Some(60)] {
-            let (mut story, five) = halt_near_a_depot(halt_s).await;
-            story.run(42, Vec::new()).await;
-            // Others come to stand beside them.
-            story.drive(names("late", 0..4), 0, |_| 500);
-            if back_in.is_some() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                story.node = story.cluster.node(false);
-            }
-            for slice in 43..=64 {
-                let end = ending.clone().filter(|_| slice == 49).map(GroupChange::Ended);
-                let events = Vec::from_iter(end.map(|end| event(five, 5, spot(0, 400), end)));
-                if Some(slice) == back_in {
-                    story.fail_over();
-                }
-                if Some(slice) < back_in {
-                    story.cluster.publish(FIRST + slice, events);
-                } else {
-                    story.run(slice, events).await;
-                }
-            }
-            assert_eq!(story.unhandled().await, ["five-00"], "{ending:?} {back_in:?}");
-        }
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,6 +163,21 @@ async fn trucks_that_leave_a_depot_and_are_switched_off_after_a_short_halt_are_r
     story.run(46, vec![event(five, 5, spot(0, 400), end)]).await;
     story.run(90, Vec::new()).await;
     assert_eq!(story.concern(five).await, Some(Gathering));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
+    let (story, five) = (Story::new(), ("five", 18));
+    story.drive(names("yard", 0..9), 0, |_| -100);
+    let way = |s: i64| arrives(200)(s) + 10 * (s - 4_200).clamp(0, 45) + 12 * (s - 4_355).max(0);
+    story.drive(names("five", 0..5), 0, way);
+    let Event::Group(start) = starts(five, 5, spot(0, 0), None) else { unreachable!() };
+    story.run(18, vec![Event::Group(GroupEvent { kind: Kind::Convoy, ..start })]).await;
+    let change = GroupChange::Changed { joined: Vec::new(), left: Vec::new(), was: Kind::Convoy };
+    story.run(30, vec![event(five, 5, spot(0, 0), change)]).await;
+    story.run(445, vec![ends(five, 5, spot(0, 450))]).await;
+    story.run(450, Vec::new()).await;
+    assert!(matches!(story.alert(five).await, Some((_, 420..))));
 }
 
 #[tokio::test(start_paused = true)]

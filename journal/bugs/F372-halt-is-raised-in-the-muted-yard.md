@@ -1,0 +1,13 @@
+# F372: trucks that halt outside their muted yard and drive back page nobody
+
+State: fixed
+
+**Found by** an independent tester (a model), who was checking the fixes to dispatch, with the script `F372-halt-is-raised-in-the-muted-yard.py`. It was never released.
+
+**Cause.** An attempt at [F199](F199-light-after-a-depot.md) put off the alert, which was then raised inside the yard, as creeping or as a convoy.
+
+**Fix.** The attempt was undone.
+
+**Test.** `a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised` fails with that attempt. The yard has only the script.
+
+**Cost.** F199 is open again.
