@@ -748,3 +748,52 @@ async fn a_held_convoy_is_sent_as_its_takeover_however_late_triage_tells_of_that
     assert_eq!(pager.heard(), ["group.changed a0"]);
     assert_eq!(pager.inbox.lock().taken[0].1["data"]["vehicles"][5], "z0");
 }
+
+#[tokio::test]
+async fn a_second_raising_that_was_muted_is_sent_if_its_end_is_outside_and_the_end_in_any_case() {
+    let node = open().await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step(vec![start(0, "in"), start(0, "out")]).await;
+    let turn = |was, kind| {
+        let turns = GroupChange::Changed { joined: Vec::new(), left: Vec::new(), was };
+        Vec::from(["in", "out"].map(|name| change(0, name, kind, turns.clone())))
+    };
+    node.step(turn(Kind::Convoy, Kind::Stationary)).await;
+    let all = ["in", "out"].map(|it| format!("/v1/incidents/{FIRST}-{it}0/actions"));
+    for path in all {
+        json(node.request(Method::POST, &path).json(&json!({ "state": "resolved" })), 200).await;
+    }
+    node.draw("yard", square(true)).await;
+    let mute = json!({ "zone": "yard", "duration_s": 3_600 });
+    json(node.request(Method::POST, "/v1/mutes").json(&mute), 200).await;
+    node.step_to(3).await;
+    node.step(turn(Kind::Stationary, Kind::Convoy)).await;
+    pager.catch_up().await;
+    let Event::Group(out) = end(0, "out") else { unreachable!() };
+    let out = Event::Group(GroupEvent { place: Point::from_degrees(52.5, 14.1), ..out });
+    node.step(vec![end(0, "in"), out]).await;
+    node.step_to(7).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard()[2..], ["group.changed out0", "group.ended in0", "group.ended out0"]);
+}
+
+#[tokio::test]
+async fn a_silence_whose_mute_expires_while_triage_is_away_is_sent_with_its_end() {
+    let node = open().await;
+    node.drive("truck0", (0..=3).chain(30..99));
+    node.watch("truck0", true).await;
+    mute(&node, "truck", 300).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    node.step_to(15).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), [""; 0]);
+    node.depose().await;
+    for _ in 0..25 {
+        node.close(Vec::new()).await;
+    }
+    node.elect();
+    node.step_to(50).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["silence.started truck0", "silence.ended truck0"]);
+    assert_eq!(pager.listed().await["delivered"], 2);
+}

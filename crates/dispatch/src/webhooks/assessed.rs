@@ -8,7 +8,7 @@ use convoy_service::{Hour, Ledger, LedgerQuery, Result, Service};
 
 use crate::board::incident::IncidentId;
 use crate::ledger::{self, hour_of};
-use crate::triage::assessment::{self, Assessment};
+use crate::triage::assessment::{self, Assessment, Silence};
 use crate::triage::turns::Entered;
 
 /// An open alert is assessed anew well within this many slices.
@@ -34,7 +34,8 @@ pub struct Assessed {
     pub latest: Arc<Latest>,
     /// The turns of those in `latest` that came later than they were due. Their age counts from then.
     late: BTreeMap<IncidentId, Slice>,
-    /// The open silences that `latest` had, and now has as ended.
+    /// The silences that `latest` now has as ended, as they were while open. If only the end shows that
+    /// one is out of its mute, it is also here with that ruling.
     pub overtaken: Vec<Arc<Assessment>>,
     /// The bygone gatherings that `latest` has dropped.
     pub dropped: Vec<IncidentId>,
@@ -139,9 +140,16 @@ impl Assessed {
     }
 
     fn put(&mut self, assessment: Assessment) {
-        let has_ended = |it: &Assessment| it.silence.map(|silence| silence.ended.is_some());
-        let (id, ends) = (assessment.incident.clone(), has_ended(&assessment) == Some(true));
-        let before = Arc::make_mut(&mut self.latest).insert(id, Arc::new(assessment));
-        self.overtaken.extend(before.filter(|it| ends && has_ended(it) == Some(false)));
+        let (id, assessment) = (assessment.incident.clone(), Arc::new(assessment));
+        let before = Arc::make_mut(&mut self.latest).insert(id, assessment.clone());
+        let Some(silence) = assessment.silence.filter(|it| it.ended.is_some()) else { return };
+        let is_open = |it: &Arc<Assessment>| it.silence.is_some_and(|it| it.ended.is_none());
+        let is_muted = |it: &Arc<Assessment>| it.ruling.as_ref().is_some_and(|it| it.muted);
+        let is_unmuted = before.as_ref().is_none_or(is_muted) && !is_muted(&assessment);
+        self.overtaken.extend(before.filter(is_open));
+        if is_unmuted {
+            let silence = Some(Silence { ended: None, ..silence });
+            self.overtaken.push(Arc::new(Assessment { silence, ..Assessment::clone(&assessment) }));
+        }
     }
 }

@@ -55,6 +55,8 @@ pub enum Next {
     /// No event has raised it.
     Concern,
     End,
+    /// The endpoint was told of an earlier raising, so the end follows whatever the ruling is.
+    EventOrEnd,
 }
 
 impl Held {

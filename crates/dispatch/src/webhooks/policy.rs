@@ -283,15 +283,17 @@ impl Memory {
             && judge.assessment(id).is_some_and(|it| it.concern.is_some() && it.bygone.is_none());
         if is_end {
             self.told.remove(id);
-            if let Some(held) =
-                self.held.remove(id).filter(|it| it.doubted_from.is_none() && !was_told)
-            {
+            if let Some(held) = self.held.remove(id).filter(|it| it.doubted_from.is_none()) {
                 if judge.heeds_members && held.alarm != Alarm::Quiet {
-                    self.held.insert(id.clone(), Held { ended: Some((here, Next::Event)), ..held });
-                } else if is_untold_concern {
-                    self.hold_concern(id, here);
+                    let next = if was_told { Next::EventOrEnd } else { Next::Event };
+                    self.held.insert(id.clone(), Held { ended: Some((here, next)), ..held });
+                    return None;
+                } else if !was_told {
+                    if is_untold_concern {
+                        self.hold_concern(id, here);
+                    }
+                    return None;
                 }
-                return None;
             }
         }
         let raises = match event {
@@ -387,12 +389,14 @@ impl Memory {
         let (end, next) = held.ended.clone()?;
         match (next, judge.last_word(id, &end)) {
             (Next::End, _) => return Some(end),
-            (_, Some((_, false))) => {}
-            (Next::Event, Some((last, true))) => {
+            (Next::Event | Next::EventOrEnd, Some((last, true))) => {
                 self.held.insert(id.clone(), Held::of_end(end));
                 return Some(HeldEvent { place: last.place, ..held.event });
             }
-            _ if judge.slice < end.slice + KEPT_SLICES => _ = self.held.insert(id.clone(), held),
+            (_, None | Some((_, true))) if judge.slice < end.slice + KEPT_SLICES => {
+                self.held.insert(id.clone(), held);
+            }
+            (Next::EventOrEnd, _) => return Some(end),
             _ => {}
         }
         None
