@@ -17,6 +17,7 @@ raise nothing either, and every other such theft is raised two minutes later. A 
 **What failed next.** In [`halts-wait-for-a-convoy.patch`](../experiments/halts-wait-for-a-convoy.patch), the minute decided that a group would be raised, but it was raised only after its full wait or its end, and not at all if it became a convoy first.
 On a real node, lights of 60 to 120 s raised nothing, and true halts were raised 100 s later. But a tester (a model) soon lost alerts with it, so it was undone:
 [F370](F370-lapsed-alert-halts-unraised.md) and [F372](F372-halt-is-raised-in-the-muted-yard.md). The second is in the idea itself. The convoy is raised somewhere else than the halt, where a mute or a zone's filter can hide it.
+The attempt also raised at the light after a failover (F376), and dated a halt that was raised after its end at the group's birth (F377). Both went with it.
 
 **Tests.** In `dispatch/src/triage/tests.rs`, `trucks_that_leave_a_depot_and_wait_at_a_light_are_no_gathering` is the expected failure.
 `trucks_that_leave_a_depot_and_are_switched_off_after_a_short_halt_are_raised` is what a fix must keep.

@@ -81,7 +81,7 @@ struct Inquest {
     pending: VecDeque<Pending>,
     /// The groups born before `unread` that still stood then, and had never been excused.
     undecided: BTreeSet<IncidentId>,
-    /// Those that had been excused, and whose company had left.
+    /// Those whose company had left, or that had left it.
     waits: Waits,
 }
 
@@ -242,8 +242,11 @@ impl Inquest {
         let is_owed = |(id, debt): &(IncidentId, Debt)| {
             matches!(debt, Debt::Alone { .. }) || self.is_unjudged(id)
         };
+        // A successor reads the approach of such a group again, and that decides its wait.
+        for (id, _) in undecided.iter().filter(|(_, debt)| matches!(debt, Debt::Alone { .. })) {
+            waits.remove(id);
+        }
         self.undecided = undecided.into_iter().filter(is_owed).map(|(id, _)| id).collect();
-        waits.retain(|id, _| !self.undecided.contains(id));
         self.waits = waits;
         self.unread.born = self.unread.born.max(slice + 1);
         Ok(())

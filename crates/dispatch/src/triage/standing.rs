@@ -107,7 +107,7 @@ pub struct Standings {
     departed: Vec<(IncidentId, Departed)>,
     /// Until the first look: a predecessor has excused the groups born before a slice, but for some.
     inherited: Option<(Slice, BTreeSet<IncidentId>)>,
-    /// Until the first look: the excused groups that it has since found alone.
+    /// Until the first look: the groups that it had found alone, and that waited.
     inherited_waits: Waits,
 }
 

@@ -166,6 +166,18 @@ async fn trucks_that_leave_a_depot_and_are_switched_off_after_a_short_halt_are_r
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_successor_goes_on_with_the_minute_of_trucks_that_have_left_a_depot() {
+    for fails_in in 33..40 {
+        let (mut story, five) = halt_near_a_depot(110).await;
+        story.run(fails_in, Vec::new()).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        story.fail_over();
+        story.run(50, Vec::new()).await;
+        assert_eq!(story.concern(five).await, Some(Gathering), "{fails_in}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
     let (story, five) = (Story::new(), ("five", 18));
     story.drive(names("yard", 0..9), 0, |_| -100);
