@@ -20,7 +20,7 @@ On a real node, lights of 60 to 120 s raised nothing, and true halts were raised
 The attempt also raised at the light after a failover (F376), and dated a halt that was raised after its end at the group's birth (F377). Both went with it.
 
 **Tests.** In `dispatch/src/triage/tests.rs`, `trucks_that_leave_a_depot_and_wait_at_a_light_are_no_gathering` is the expected failure.
-`trucks_that_leave_a_depot_and_are_switched_off_after_a_short_halt_are_raised` is what a fix must keep.
+`trucks_that_leave_a_depot_and_are_switched_off_after_a_short_halt_are_raised` is what a fix must keep, with the tests of F370, F372 and F375.
 
 **A lead that is no fault.** A gathering that drives off, waits 60 s or more at a light and drives on is sent three times (`lights.py`): as a gathering, as creeping and as a convoy.
 Each is a new state with its own ID, and the manual names all three. While it stands, it looks just like a gathering that has moved to another spot, of which a dispatcher must hear.

@@ -11,6 +11,6 @@ State: fixed
 **Fix.** That refusal is the endpoint's `problem` (`dispatch/src/webhooks/runner.rs`). It still waits there, since skipping alerts is the operator's choice.
 
 **Test.** `a_webhook_names_the_refusal_of_the_feed_as_its_problem`, in `api/tests/http/dispatch.rs`. Without the fix it at first hung and never failed:
-the scripted feed refused without yielding, so the board's search past the loss kept the test's only thread.
+the scripted feed refused without yielding, so the board's search past the loss kept the test's only thread. On a real node, by reading, that search ends at the latest slice, past which groups are not found.
 
 **Cost.** None.

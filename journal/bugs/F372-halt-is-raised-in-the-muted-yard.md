@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** The attempt was undone.
 
-**Test.** `a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised` fails with that attempt. The yard has only the script.
+**Test.** `trucks_that_halt_outside_their_depot_and_drive_back_are_raised_where_they_halted`, in `dispatch/src/triage/tests.rs`.
 
 **Cost.** F199 is open again.

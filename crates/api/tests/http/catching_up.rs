@@ -637,7 +637,7 @@ async fn an_assessment_that_a_live_endpoint_did_not_wait_for_comes_as_late_to_on
     node.step(Vec::new()).await;
     late.inbox.lock().room = usize::MAX;
     tokio::join!(live.catch_up(), late.catch_up());
-    assert_eq!(late.heard(), live.heard());
+    assert_eq!([live.heard(), late.heard()], [["group.started first0"]; 2]);
 }
 
 #[tokio::test]

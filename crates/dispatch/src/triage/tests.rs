@@ -192,6 +192,19 @@ async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
     assert!(matches!(story.alert(five).await, Some((_, 420..))));
 }
 
+/// A mute of the depot would hide an alert that was raised there.
+#[tokio::test(start_paused = true)]
+async fn trucks_that_halt_outside_their_depot_and_drive_back_are_raised_where_they_halted() {
+    let (story, five) = halt_near_a_depot(110).await;
+    story.drive(names("five", 0..5), 0, |s| 10 * ((s - 300).clamp(0, 40) - (s - 450).clamp(0, 40)));
+    story.run(60, Vec::new()).await;
+    let id = IncidentId::from(&id(five));
+    let first =
+        crate::triage::assessment::read(&*story.cluster, 0, 0..=i64::MAX, vec![id.to_string()]);
+    let raised_at = first.await.unwrap().entries[0].raised_at.unwrap();
+    assert!(raised_at.distance_m(spot(0, 400)) < 50.0, "{raised_at:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_depot_has_not_moved_when_some_of_its_vehicles_drive_off() {
     let (story, depot) = (Story::new(), ("depot", 18));

@@ -14,9 +14,13 @@ use crate::testing::*;
 fn play(filter: Filter, mutes: Vec<Mute>, story: Vec<(Option<Event>, f64)>) -> Vec<(Slice, Slice)> {
     let (rules, mut roster, mut memory, mut sent) =
         (rules(mutes), Roster::default(), Memory::default(), Vec::new());
-    // An ended alert is held for a while, in case triage has a last word on it.
+    let last = story.len() as Slice;
     let story = story.into_iter().chain((0..KEPT_SLICES).map(|_| (None, ROAD)));
     for (slice, (event, lon)) in (1..).zip(story) {
+        if slice > last {
+            // Only an ended alert that was withheld stays a while, for triage's last word on it.
+            assert!(memory.told.is_empty() && memory.held.values().all(|it| it.ended.is_some()));
+        }
         let (settings, before, assessed) =
             (&Settings::default(), &roster.clone(), &Default::default());
         let judge = Judge {
