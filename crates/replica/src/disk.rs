@@ -31,7 +31,7 @@ pub trait Disk: Send + Sync + 'static {
         copy.write_at(0, &source.read_at(0, source.size()? as usize)?)?;
         copy.sync()
     }
-    /// Removes a file, or a folder with all that is in it. It need not exist.
+    /// Removes a file, or a folder with all that is in it, or is put in it meanwhile. It need not exist.
     fn remove(&self, path: &str) -> io::Result<()>;
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
     /// `None` for a disk that really blocks. A simulated one gives the time that a piece of work
@@ -141,9 +141,13 @@ impl Disk for RealDisk {
 
     fn remove(&self, path: &str) -> io::Result<()> {
         let path = self.root.join(path);
-        match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            other => other,
+        loop {
+            match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                // Work on the disk outlasts a task that is cancelled, and may still add a file.
+                Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+                other => return other,
+            }
         }
     }
 
@@ -169,5 +173,32 @@ impl DiskFile for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_is_removed_although_files_are_being_put_in_it() {
+        let root = tempfile::tempdir().unwrap();
+        let (disk, begun) = (RealDisk::new(root.path()), Barrier::new(2));
+        let create = |number: u32| disk.create(&format!("copy/{number}")).map(drop);
+        for _ in 0..20 {
+            fs::create_dir(root.path().join("copy")).unwrap();
+            (0..200).try_for_each(create).unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    begun.wait();
+                    (200..1_000).try_for_each(create)
+                });
+                begun.wait();
+                disk.remove("copy").unwrap();
+            });
+            assert!(disk.list("").unwrap().is_empty());
+        }
     }
 }

@@ -214,7 +214,7 @@ async fn replicate(
     founders: Option<Members>,
     stop: &CancellationToken,
 ) -> io::Result<Arc<Replica>> {
-    let history = History::new(node, group, machine);
+    let history = History::new(node, group, machine, stop.clone());
     let machine = Reassembled::new(WithHistory::new(node, history.clone()));
     let is_younger = node.copies.lock().younger_from.is_some_and(|first| group >= first);
     let replica = node.host.start_aged(group, machine, founders, is_younger).await?;

@@ -34,6 +34,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use self::folder::Folder;
 use self::logs::Archivist;
@@ -74,6 +75,8 @@ pub struct History {
     uploaded: Notify,
     /// Held while a file is being put in the folder.
     obtaining: tokio::sync::Mutex<()>,
+    /// Cancelled when the copy ends. Its folder is then deleted, or passes to the next copy.
+    stop: CancellationToken,
     growth_bytes: Arc<AtomicI64>,
 }
 
@@ -193,7 +196,12 @@ impl Report {
 }
 
 impl History {
-    pub fn new(node: &Node, group: GroupId, log: Arc<dyn Archivist>) -> Arc<Self> {
+    pub fn new(
+        node: &Node,
+        group: GroupId,
+        log: Arc<dyn Archivist>,
+        stop: CancellationToken,
+    ) -> Arc<Self> {
         let weak = Arc::downgrade(&node.shared());
         let has_room = move |bytes| weak.upgrade().is_some_and(|it| it.has_room_for_a_log(bytes));
         node.host.store().limit_new_copies(has_room);
@@ -205,6 +213,7 @@ impl History {
             changed: Notify::new(),
             uploaded: Notify::new(),
             obtaining: tokio::sync::Mutex::default(),
+            stop,
             growth_bytes: node.histories.growth_bytes.clone(),
         })
     }

@@ -57,7 +57,9 @@ impl Call for Prepare {
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Outcome> {
         let history = node.histories.of(self.group)?;
         let replica = node.replica(self.group).ok_or(Fault::Elsewhere(None))?;
-        let outcome = history.obtain_all(node, &replica, &self.segments).await;
+        let obtain = history.obtain_all(node, &replica, &self.segments);
+        let outcome =
+            history.stop.run_until_cancelled(obtain).await.ok_or(Fault::Elsewhere(None))?;
         Ok(match outcome.map_err(unavailable)? {
             Outcome::Unreadable => Outcome::Unanswered,
             outcome => outcome,
