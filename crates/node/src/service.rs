@@ -37,6 +37,16 @@ impl Service for Node {
         self.now_ms().max(self.guessed_ms())
     }
 
+    async fn date_entry(&self) -> Result<Millis> {
+        if self.coordinator_clock.lock().is_some() {
+            return Ok(self.now_ms());
+        }
+        // The cluster may have run on since this node stopped, and its clocks may be doubted too.
+        let status = self.status().await?;
+        let published_ms = status.charter.settings.close_of(status.published);
+        Ok(status.now_ms.max(published_ms).max(self.last_believed_ms().unwrap_or(Millis::MIN)))
+    }
+
     async fn learn_time(&self) -> Result<()> {
         Ok(self.hear_the_time().await?)
     }

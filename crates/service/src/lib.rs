@@ -159,10 +159,16 @@ pub trait Service: Send + Sync + 'static {
     /// This node's best guess at the cluster's time.
     fn now_ms(&self) -> Millis;
 
-    /// The date of a log entry that cannot wait for [`Self::learn_time`]. Unlike [`Self::now_ms`] it
-    /// follows doubted clocks that are ahead: they may be right, and a later date hides no other entry.
+    /// When something is done, by this node alone. Unlike [`Self::now_ms`] it follows doubted clocks
+    /// that are ahead, since they may be right.
     fn dating_ms(&self) -> Millis {
         self.now_ms()
+    }
+
+    /// The date of a log entry that cannot wait for [`Self::learn_time`]. It needs only a coordinator,
+    /// as the entry does. An entry that is dated before earlier ones would hide them from a search.
+    async fn date_entry(&self) -> Result<Millis> {
+        Ok(self.now_ms())
     }
 
     /// Waits briefly until that guess rests on the cluster's clocks, and not on this node's alone.

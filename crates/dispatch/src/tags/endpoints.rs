@@ -142,7 +142,7 @@ pub(super) fn to_csv(bucket: &Bucket) -> Vec<u8> {
 pub async fn get(caller: Allowed<scope::Read>, dispatch: Shared) -> Result<Response, ApiError> {
     let service = &*dispatch.service;
     let buckets = dispatch.rules.current(service).await?.tags.buckets.clone();
-    let logged = Change::new(caller.name, service.dating_ms(), "tags.exported", "");
+    let logged = Change::new(caller.name, service.date_entry().await?, "tags.exported", "");
     service.append(Vec::new(), logged.append()).await?;
     let rows = futures::stream::iter(buckets).then(move |(_, bucket)| {
         let dispatch = dispatch.clone();

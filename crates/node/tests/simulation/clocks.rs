@@ -263,9 +263,30 @@ fn readers_and_the_log_get_the_time_of_the_stop_while_the_clocks_are_doubted() {
             assert!((0..=slice_ms).contains(&(node.now_ms() - stopped_ms)));
             let ahead_ms = node.dating_ms() - node.now_ms();
             assert!(if seed == 0 { ahead_ms == 0 } else { ahead_ms > 40 * DAY_MS });
+            assert!((node.date_entry().await.unwrap() - node.dating_ms()).abs() < 1_000);
         }
         set_clocks(&cluster, 0..4, 0);
         cluster.heal().await;
         assert!(cluster.nodes().iter().all(|it| (cluster.now_ms() - it.now_ms()).abs() < 1_000));
+    });
+}
+
+/// Its clock is a day slow, or goes on from its stop, or is a day fast.
+#[test]
+fn a_node_that_returns_with_a_wrong_clock_dates_the_log_by_the_coordinators() {
+    run_all(0..3, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(20.0)).await;
+        cluster.crash(2);
+        sleep(seconds(50.0)).await;
+        cluster.net.isolate(&cluster.servers[2].address);
+        restart(&cluster, 2..3, [-DAY_MS, -50_000, DAY_MS][seed as usize]).await;
+        let node = cluster.node(2).unwrap();
+        let mend = async {
+            sleep(seconds(1.0)).await;
+            cluster.net.heal();
+        };
+        let (date_ms, ()) = tokio::join!(node.date_entry(), mend);
+        assert!((date_ms.unwrap() - cluster.now_ms()).abs() < 10_000);
     });
 }
