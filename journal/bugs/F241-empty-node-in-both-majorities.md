@@ -17,4 +17,4 @@ Not counting empty nodes lost, since it leaves two restored nodes that share a t
 
 **Test.** `a_node_in_two_majorities_lets_only_one_begin_a_restore`, in `simulation/timelines.rs`, fails without the fix. The tester's script passes.
 
-**Cost.** One round of calls at a restore. Most of the control log's holders must run this release, and the runbook already asks that of all.
+**Cost.** One round of calls at a restore. [F470](F470-restore-with-mixed-releases.md) has what happens with nodes of 0.4.0.

@@ -44,8 +44,8 @@ pub struct Callers {
     pub(super) inviter: Option<Address>,
     /// A member of an older cluster that has claimed this address.
     rival: Option<Address>,
-    /// Where this node's own claims have met another cluster, and when.
-    strays: BTreeMap<Address, Instant>,
+    /// Where this node's own calls have met another cluster, when, and the cause if it is known.
+    strays: BTreeMap<Address, (Instant, &'static str)>,
     /// Whom a call is on its way to.
     calling: BTreeSet<Address>,
 }
@@ -66,8 +66,10 @@ impl Callers {
 
     /// For the coordinator's status.
     pub fn strays(&self) -> impl Iterator<Item = String> {
-        let recent = self.strays.iter().filter(|(_, at)| at.elapsed() < REPORTED_FOR);
-        recent.map(|(address, _)| format!("{address} is a member or seed, but in another cluster"))
+        let recent = self.strays.iter().filter(|(_, (at, _))| at.elapsed() < REPORTED_FOR);
+        recent.map(|(address, (_, cause))| {
+            format!("{address} is a member or seed, but in another cluster{cause}")
+        })
     }
 }
 
@@ -171,10 +173,16 @@ async fn invite(node: Arc<Node>, view: Arc<View>, address: Address) {
     if let Some(begun_ms) = begun_ms(&node, &view).filter(|_| may_claim) {
         let claim = Claim { coordinator, cluster: view.cluster, begun_ms };
         if let Ok(true) = node.call(&address, &claim, Bytes::new()).await {
-            node.callers.lock().strays.insert(address.clone(), Instant::now());
+            node.callers.lock().strays.insert(address.clone(), (Instant::now(), ""));
         }
     } else {
         node.call(&address, &Invite(coordinator), Bytes::new()).await.ok();
+        if node.leading_control().is_ok()
+            && super::restore::is_left_behind(&node, &address).await.unwrap_or(false)
+        {
+            let cause = ": release 0.4.0 has restored it, and a later one the others";
+            node.callers.lock().strays.insert(address.clone(), (Instant::now(), cause));
+        }
     }
     node.callers.lock().calling.remove(&address);
 }
