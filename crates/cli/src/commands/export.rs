@@ -1,9 +1,11 @@
 //! `convoy export`: a cluster's saved fixes, in a form that `scan` and `reference` read back exactly.
 
+use std::cell::Cell;
+use std::convert::Infallible;
 use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use convoy_client::{Client, ConnectArgs};
@@ -11,6 +13,7 @@ use convoy_core::Millis;
 use convoy_core::time::{TIME_END_MS, rfc3339};
 use convoy_formats::write::{Columns, Format, Writer};
 use futures::TryStreamExt;
+use tokio::time::{sleep, timeout};
 
 use crate::detection::parse_time;
 use crate::process::StopSignals;
@@ -113,19 +116,23 @@ async fn print_route_inputs(client: &Client) -> Result<()> {
 }
 
 async fn export(client: &Client, window: Range<Millis>, path: &Path, args: &Args) -> Result<()> {
-    let mut batches = client.export_of(args.vehicle.as_deref(), window.start, window.end).await?;
-    let mut writer = Writer::create(path, args.format, Columns::ALL)?;
-    let (mut count, mut reported) = (0, Instant::now());
-    while let Some(batch) = batches.try_next().await.context(BrokeOff)? {
-        writer.write(&batch)?;
-        count += batch.fixes.len();
-        if reported.elapsed() >= PROGRESS_EVERY {
-            eprintln!("so far: {count} fixes");
-            reported = Instant::now();
+    let count = Cell::new(0);
+    let download = async {
+        let vehicle = args.vehicle.as_deref();
+        let mut batches = client.export_of(vehicle, window.start, window.end).await?;
+        let mut writer = Writer::create(path, args.format, Columns::ALL)?;
+        while let Some(batch) = batches.try_next().await.context(BrokeOff)? {
+            writer.write(&batch)?;
+            count.set(count.get() + batch.fixes.len());
         }
+        writer.finish()?;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        done = download => done?,
+        never = report_progress(client, &count) => match never {},
     }
-    writer.finish()?;
-    eprintln!("exported {count} fixes");
+    eprintln!("exported {} fixes", count.get());
     // The export is done, and must not fail or wait for want of a coordinator.
     let status = client.clone().with_patience(Duration::ZERO).status().await;
     if let Some(status) = status.ok().filter(|status| !status.retains(window.start)) {
@@ -133,4 +140,24 @@ async fn export(client: &Client, window: Range<Millis>, path: &Path, args: &Args
         eprintln!("retention has deleted fixes that were received before {kept}");
     }
     Ok(())
+}
+
+/// A node waits out a failure in silence, so the cluster's status has to say what an export stands still for.
+async fn report_progress(client: &Client, count: &Cell<usize>) -> Infallible {
+    let client = client.clone().with_patience(Duration::ZERO);
+    loop {
+        let before = count.get();
+        sleep(PROGRESS_EVERY).await;
+        if count.get() > before {
+            eprintln!("so far: {} fixes", count.get());
+            continue;
+        }
+        let problems = match timeout(PROGRESS_EVERY, client.status()).await {
+            Ok(Ok(status)) if status.problems.is_empty() => "no problems".to_owned(),
+            Ok(Ok(status)) => status.problems.join("; "),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "no answer".to_owned(),
+        };
+        eprintln!("waiting for the cluster, after {before} fixes. Its status: {problems}");
+    }
 }

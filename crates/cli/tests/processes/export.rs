@@ -132,3 +132,15 @@ fn an_export_without_a_coordinator_is_entered_although_its_node_is_killed() {
     let is_entered = || ask("/v1/log").collect::<String>().contains("entered late");
     eventually("it is entered, and no longer kept", || is_entered() && kept().count() == 0);
 }
+
+#[test]
+fn an_export_that_stands_still_says_so() {
+    let site = Site::new();
+    let nodes = site.up("--nodes 3");
+    site.run(&format!("status --url {} --wait 100", nodes[0].url));
+    nodes[1..].iter().for_each(|node| signal(node.pid, Signal::KILL));
+    let mut export = site.command(&format!("export --url {} -o all.csv", nodes[0].url));
+    let mut export = Running(export.stderr(std::process::Stdio::piped()).spawn().unwrap());
+    let first = BufReader::new(export.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(first.starts_with("waiting for the cluster, after 0 fixes"), "{first}");
+}

@@ -245,7 +245,7 @@ impl Reader {
                 Ok(good)
             }
         };
-        let mut is_absent = false;
+        let (mut is_absent, mut warn_at) = (false, Some(Instant::now() + PATIENCE));
         loop {
             let found = match self.segment.remote {
                 None => first_to_have(node, group, from_holder).await,
@@ -261,7 +261,13 @@ impl Reader {
                 Ok(Some(good)) => return Ok(good),
                 Ok(None) => break,
                 Err(fault) if Instant::now() >= deadline => return Err(fault),
-                Err(_) => sleep(RETRY_PAUSE).await,
+                Err(fault) => {
+                    if warn_at.take_if(|at| *at <= Instant::now()).is_some() {
+                        let name = &suspect.file_name;
+                        tracing::warn!(group, name, %fault, "a read waits for a file of history");
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
             }
         }
         if self.segment.remote.is_some() {
