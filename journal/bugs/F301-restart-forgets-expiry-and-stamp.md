@@ -9,7 +9,7 @@ And after a restart of all nodes with slower clocks, fixes were dated into a win
 
 **Cause.** Both bounds were in memory, and came back only from the entries after the last checkpoint. The export's renewed lease even kept the first from coming back.
 
-**Fix.** A shard's checkpoint has both, after its list of files (`node/src/shard/archive.rs`). Release 0.4.0 reads that list and ignores what follows, so this waits for no cluster version. Neither bound affects what an entry does.
+**Fix.** A shard's checkpoint has both, after its list of files (`node/src/shard/archive.rs`). They are written from cluster version 2 on. Neither affects what an entry does, so the copies need not begin at the same slice.
 
 **Test.** `an_export_whose_leases_have_lapsed_fails_although_the_holders_have_restarted` and `no_fix_is_dated_into_an_exported_window_after_a_restart_with_slower_clocks`, in `simulation/stale.rs`. Both fail without the fix.
 

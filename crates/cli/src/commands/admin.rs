@@ -120,6 +120,8 @@ async fn set(
 
 /// Gives the order, and names the objects that a restored cluster leaves to the operator.
 async fn erase(client: &Client, vehicle: String) -> anyhow::Result<()> {
+    // The version may rise just after the order has been carried out by the earlier rules.
+    let is_upgraded = client.status().await?.charter.version() >= SECOND_VERSION;
     client.order(&Order::Erase { vehicle: vehicle.clone() }).await?;
     let progress = "`convoy status` says while they are still in files";
     eprintln!("the fixes of {vehicle} can no longer be read; {progress}");
@@ -131,7 +133,7 @@ async fn erase(client: &Client, vehicle: String) -> anyhow::Result<()> {
         return Ok(());
     }
     eprintln!("this cluster, {own}, was restored, and deletes no object of its original");
-    if status.charter.version() < SECOND_VERSION {
+    if !is_upgraded {
         eprintln!("it may still read them all: give this order again once the upgrade is over");
         return Ok(());
     }

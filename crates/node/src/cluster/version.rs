@@ -52,6 +52,15 @@ fn promised(store: &Store) -> ClusterVersion {
     store.note(NOTE).and_then(|note| note.first().copied()).unwrap_or(FIRST_VERSION)
 }
 
+impl Node {
+    /// Whether every member has spoken a version. Unlike the charter here, this is never behind
+    /// another node's.
+    pub(crate) fn has_promised(&self, version: ClusterVersion) -> bool {
+        let in_force = self.view().ok().and_then(|view| view.topology.version_in_force());
+        promised(self.host.store()) >= version || in_force >= Some(version)
+    }
+}
+
 /// Why a node stops when its cluster has moved on without it.
 pub fn too_old(needed: ClusterVersion) -> String {
     format!(

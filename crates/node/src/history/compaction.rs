@@ -369,8 +369,9 @@ impl Compactor<'_> {
         !catalog.is_erasing(segment.span_ms.0) || self.clean.1.contains(&segment.checksum)
     }
 
-    /// The place of a segment that still has erased fixes, and is not lost. Every inherited object
-    /// counts as one. Only the operator may delete those, and cannot tell them apart.
+    /// The place of a segment that still has erased fixes, and is not lost. From cluster version 2 on,
+    /// every inherited object counts as one. Only the operator may delete those, and cannot tell them
+    /// apart. Whoever gave the order may have heard of that version before this node.
     async fn find_erased(&mut self, catalog: &Catalog) -> Result<Option<usize>> {
         if self.clean.0 != catalog.erasures {
             self.clean = (catalog.erasures.clone(), BTreeSet::new());
@@ -381,13 +382,14 @@ impl Compactor<'_> {
         let vehicles: Vec<_> = catalog.erasures.iter().map(|it| it.vehicle.clone()).collect();
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: catalog.erasures.clone() };
         let (own, mut unreadable) = (self.node.view()?.cluster, Ok(None));
+        let copies_all = self.node.has_promised(SECOND_VERSION);
         for (place, segment) in catalog.segments.iter().enumerate() {
             if self.is_clean(catalog, segment) || self.history.state.lock().is_lost(segment) {
                 continue;
             }
             let is_inherited = segment.remote.is_some_and(|uploader| uploader != own);
             match self.has_erased(segment, &vehicles, &filter).await {
-                Ok(has_any) if has_any || is_inherited => return Ok(Some(place)),
+                Ok(has_any) if has_any || (is_inherited && copies_all) => return Ok(Some(place)),
                 Ok(_) => drop(self.clean.1.insert(segment.checksum)),
                 Err(fault) => unreadable = Err(fault),
             }

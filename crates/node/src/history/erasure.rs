@@ -51,15 +51,21 @@ impl Call for FindBound {
     type Reply = Option<Millis>;
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
-        let copy = node.shard_copy(self.shard)?;
-        let history = node.histories.of(group_of(self.shard))?;
-        copy.replica.read_barrier().await?;
-        let (recent_ms, catalog) =
-            copy.machine.peek(|state| (state.archive.span(), history.catalog())).await;
-        let spans_ms = catalog.segments.iter().map(|segment| segment.span_ms).chain(recent_ms);
-        let last_ms = spans_ms.map(|(_, last_ms)| last_ms).max();
-        Ok(last_ms.map(|last_ms| last_ms.max(catalog.erased_before_ms.unwrap_or(last_ms)) + 1))
+        let Some(last_ms) = last_received_ms(node, self.shard).await? else { return Ok(None) };
+        let erased_before_ms = node.histories.of(group_of(self.shard))?.catalog().erased_before_ms;
+        Ok(Some(last_ms.max(erased_before_ms.unwrap_or(last_ms)) + 1))
     }
+}
+
+/// Only the shard's leader can tell.
+async fn last_received_ms(node: &Node, shard: usize) -> Result<Option<Millis>> {
+    let copy = node.shard_copy(shard)?;
+    let history = node.histories.of(group_of(shard))?;
+    copy.replica.read_barrier().await?;
+    let (recent_ms, catalog) =
+        copy.machine.peek(|state| (state.archive.span(), history.catalog())).await;
+    let spans_ms = catalog.segments.iter().map(|segment| segment.span_ms).chain(recent_ms);
+    Ok(spans_ms.map(|(_, last_ms)| last_ms).max())
 }
 
 /// Asks a shard's leader to log an erasure.
@@ -99,9 +105,8 @@ impl Call for Erase {
 
     async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Self::Reply> {
         let Self { shard, vehicle } = self;
-        let Some(before_ms) = FindBound { shard }.serve(node, body.clone()).await? else {
-            return Ok(None);
-        };
+        let Some(last_ms) = last_received_ms(node, shard).await? else { return Ok(None) };
+        let before_ms = last_ms + 1;
         let call = EraseBefore { shard, erasure: Erasure { vehicle, before_ms } };
         call.serve(node, body).await.map(|()| Some(before_ms))
     }

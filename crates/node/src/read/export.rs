@@ -244,7 +244,7 @@ async fn read_shard(
         (group_of(query.shard), ListArchive(Query { window: kept.clone(), ..query.clone() }));
     let Listing { sources, erasures, unfiled } =
         node.call_group(group, &list, Bytes::new(), PATIENCE).await?;
-    // A leader that has started from a checkpoint of 0.4.0 does not know what has expired.
+    // A checkpoint of cluster version 1 does not tell a restarted leader what has expired.
     lease::require_kept(&node, &kept, leases.expired_ms())?;
     let name = |source: &Source| match source {
         Source::History(segment) => segment.name.clone(),

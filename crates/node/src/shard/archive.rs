@@ -12,9 +12,10 @@ use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis};
 use convoy_formats::archive::Buffer;
 use convoy_history::{Span, overlaps};
+use convoy_service::{ClusterVersion, SECOND_VERSION};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode_stored, encode};
+use crate::codec::{decode_stored, encode, entry};
 
 /// The version of a shard's checkpoint, which begins with its archive. It also stands for the form of
 /// the log's entries.
@@ -36,7 +37,7 @@ pub struct Archive {
     pub bounds: Bounds,
 }
 
-/// What readers rely on. A checkpoint has it after the [`Archive`], where 0.4.0 does not look.
+/// What readers rely on. From cluster version 2 on, a checkpoint has it after the [`Archive`].
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Bounds {
     /// The latest that any checkpoint was told to keep. Fixes from before it may be gone.
@@ -50,8 +51,9 @@ pub fn file_name(number: u64) -> String {
 }
 
 impl Archive {
-    pub fn save(&self) -> Bytes {
-        encode(&(VERSION, self, self.bounds)).into()
+    pub fn save(&self, version: ClusterVersion) -> Bytes {
+        let bounds = if version >= SECOND_VERSION { encode(&self.bounds) } else { Vec::new() };
+        entry(&(VERSION, self), &bounds)
     }
 
     pub fn load(saved: &[u8]) -> io::Result<Self> {
@@ -143,5 +145,21 @@ impl Archive {
         let expired = self.first..self.first + count as u64;
         self.first = expired.end;
         expired.map(file_name).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_service::FIRST_VERSION;
+
+    use super::*;
+
+    #[test]
+    fn the_bounds_are_stored_from_the_second_version_on() {
+        let mut archive = Archive::default();
+        archive.expire(7);
+        assert_eq!(archive.save(FIRST_VERSION), encode(&(VERSION, &archive)));
+        let reload = |version| Archive::load(&archive.save(version)).unwrap().expired_ms();
+        assert_eq!([FIRST_VERSION, SECOND_VERSION].map(reload), [Millis::MIN, 7]);
     }
 }

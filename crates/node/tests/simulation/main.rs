@@ -30,6 +30,7 @@ mod stale;
 mod stories;
 mod timelines;
 mod traffic;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;
