@@ -97,3 +97,10 @@ fn a_stream_that_is_wrong_as_a_whole_still_fails() {
     let mut reader = pipe(&[HEADER, NO_ZONE, &bad, &good]).unwrap();
     assert!(reader.any(|batch| batch.is_err()));
 }
+
+#[test]
+fn a_title_in_brackets_is_not_taken_for_a_row_of_an_array() {
+    for title in ["[INFO] connected, waiting\n", "[connected, waiting]\n"] {
+        assert_eq!(vehicles(&[title, HEADER, "v,1780315200,1,2\n"]).unwrap(), ["v"]);
+    }
+}

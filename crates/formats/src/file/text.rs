@@ -76,7 +76,7 @@ impl TextFile {
                 )));
             }
             [] | [b'{', ..] => (Syntax::JsonLines, survey(Framing::Lines, text), 0),
-            [b'[', rest @ ..] if matches!(rest.trim_ascii_start(), [b'{' | b']', ..]) => {
+            [b'[', rest @ ..] if begins_elements(rest) => {
                 let elements = rest.trim_ascii_end().strip_suffix(b"]").unwrap_or(rest);
                 let skipped = blocks.pending.len() - rest.len();
                 (Syntax::JsonArray, survey(Framing::Elements, elements), skipped)
@@ -137,6 +137,11 @@ impl TextFile {
     }
 }
 
+/// Whether this follows the `[` of a JSON array of rows, and not that of a title such as `[INFO]`.
+fn begins_elements(text: &[u8]) -> bool {
+    matches!(text.trim_ascii_start(), [b'{' | b']', ..])
+}
+
 /// Whether the start of a stream is enough to tell how it is written.
 fn has_a_row(text: &[u8], options: &ReadOptions) -> bool {
     let text = text.trim_ascii_start();
@@ -147,7 +152,7 @@ fn has_a_row(text: &[u8], options: &ReadOptions) -> bool {
             has_line(text) && !json::is_document(text, options)
         }
         [b'{', ..] => true,
-        [b'[', rest @ ..] if json::whole_elements(rest) > 0 => true,
+        [b'[', rest @ ..] if begins_elements(rest) && json::whole_elements(rest) > 0 => true,
         _ => csv::Layout::find(&text[..whole_lines(text)], options, true).map_or_else(
             // The header may follow some titles.
             |_| memchr::memchr_iter(b'\n', text).count() > csv::TITLE_LINES_MAX,

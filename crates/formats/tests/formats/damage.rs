@@ -2,6 +2,9 @@
 
 use convoy_formats::body::{self, BodyFormat};
 use convoy_formats::{ReadOptions, archive, trackers};
+use parquet::data_type::ByteArrayType;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -51,4 +54,37 @@ fn a_later_version_is_named() {
     let mut file = buffer_of(&[]).encode();
     file[4] = 2;
     assert!(archive::decode(&file).unwrap_err().to_string().contains("version 2"));
+}
+
+#[test]
+fn joined_parquet_files_are_not_taken_for_one() {
+    let (file, options) = (written("a.parquet", &traffic(5, 4)), ReadOptions::default());
+    assert_eq!(read(&file, &options).unwrap().0.len(), 20);
+    for second in [file.clone(), written("b.parquet", &[])] {
+        let error = read([&file[..], &second].concat(), &options).unwrap_err();
+        assert!(error.to_string().contains("several Parquet files"), "{error}");
+    }
+}
+
+#[test]
+fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_read() {
+    let schema = "message fixes { required binary vehicle (UTF8); required binary time (UTF8);
+                  required binary lat (UTF8); required binary lon (UTF8); }";
+    let (schema, mut file) = (parse_message_type(schema).unwrap().into(), Vec::new());
+    let mut writer = SerializedFileWriter::new(&mut file, schema, Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for value in ["PAR1PAR1", "1780315200", "1", "2"] {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<ByteArrayType>().write_batch(&[value.into()], None, None).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+    // A writer may leave bytes before the footer that nothing points to.
+    let length = u32::from_le_bytes(file[file.len() - 8..][..4].try_into().unwrap());
+    let (pages, footer) = file.split_at(file.len() - 8 - length as usize);
+    for gap in [0, 1_000] {
+        let file = [pages, &vec![0; gap], footer].concat();
+        assert_eq!(read(file, &ReadOptions::default()).unwrap().0[0].0, "PAR1PAR1");
+    }
 }

@@ -4,6 +4,7 @@
 //! other row is turned into text, and so gets the meaning and the refusals of the text formats.
 
 mod column;
+mod joined;
 
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -42,7 +43,12 @@ fn guarded<T>(work: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T> {
 impl ParquetFile {
     pub fn new(file: File, options: &ReadOptions) -> Result<Self> {
         let progress = super::source::progress(file.metadata().ok().map(|about| about.len()));
+        let bytes = file.try_clone().map_err(Error::unreadable)?;
         let file = guarded(|| SerializedFileReader::new(file))?;
+        if guarded(|| joined::follows_another(&bytes, file.metadata()))? {
+            let cause = "it is several Parquet files joined together; give each by itself";
+            return Err(Error::Unreadable(cause.into()));
+        }
         let schema = file.metadata().file_metadata().schema_descr();
         let names: Vec<String> =
             schema.columns().iter().map(|column| column.path().string()).collect();
