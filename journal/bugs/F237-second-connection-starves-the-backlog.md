@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** It is gone, for [F213](F213-second-connection-wipes-the-session.md)'s sake.
 
-**Test.** None of its own, and we did not repeat the measurement: the bridge's sending is again the code that the tester compared with. F213's test fails if a second connection comes back in that form.
+**Test.** `a_backlog_opens_no_second_connection`, in `bridge/tests/connection.rs`. It guards the cause. We did not repeat the measurement.

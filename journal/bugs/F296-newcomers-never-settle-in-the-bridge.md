@@ -13,8 +13,8 @@ State: partly fixed
 **Test.** `rows_that_are_put_off_do_not_hide_that_older_ones_are_late`, in the same file.
 
 **The script failed in one of two runs** with the fix. In both, no known vehicle's fix was recorded as `late`, and those of the watched vehicle waited 1 s at most. But in the first, 3 of its 340 were not in the export 5 s after the end.
-We do not know why. The second, which was to name them, had all 340 and recorded the newcomers' fixes as `late` throughout.
+That script is lost, but [F460](F460-known-fixes-queue-behind-newcomers.md) gives the same signs after any failed request, and is the likely cause. The second, which was to name them, had all 340 and recorded the newcomers' fixes as `late` throughout.
 
-**Cost.** In a full cluster, the other waiting rows are tried half as often. Newcomers of over about 300 messages a second still fill the window before they are late, which is what is left of [F71](F71-one-retry-stops-the-bridge.md).
+**Cost.** In a full cluster, the other rows that were put off are tried half as often. Newcomers of over about 300 messages a second still fill the window before they are late, which is what is left of [F71](F71-one-retry-stops-the-bridge.md).
 
 **What was ruled out.** A 200 whenever some row has a final status. The manual promises a 429 or 503 there, and senders may go by the status alone.

@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc};
 use url::Url;
 
 use crate::TopicOptions;
+use crate::patience::Patience;
 
 /// How many messages the broker may send before the first is acknowledged.
 const WINDOW: u16 = 16_384;
@@ -155,10 +156,14 @@ fn weight(message: &Publish) -> usize {
 }
 
 impl Connection {
-    pub async fn run(mut self) -> Result<Infallible, Fault> {
+    pub async fn run(mut self, patience: &mut Patience) -> Result<Infallible, Fault> {
         let (mut connected_at, mut warned) = (None, false);
         loop {
-            let event = self.events.poll().await.map_err(|error| classify(error, connected_at))?;
+            let event = self.events.poll().await;
+            if patience.excuses_ping(&event) {
+                self.events.state.await_pingresp = false;
+            }
+            let event = event.map_err(|error| classify(error, connected_at))?;
             match event {
                 Event::Incoming(Packet::ConnAck(answer)) => {
                     connected_at = Some(Instant::now());

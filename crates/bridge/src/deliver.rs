@@ -1,6 +1,7 @@
 //! Sends fixes until each is saved or refused for good, however long that takes.
 //!
 //! Fixes that must be sent again go in requests of their own, so they hold up no fresh ones.
+//! Those that the cluster has put off may be many and wait for a minute, so they have a third lane.
 //!
 //! A request in which nothing is saved and something is put off is refused whole, which hides the
 //! `late` of its older rows. So after such a refusal, the oldest rows are sent by themselves.
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use convoy_client::{ClientError, Sender, StatusCode};
 use convoy_core::{Fix, FixBatch, Millis};
-use convoy_service::{IngestAnswer, Refusal, RefusalStatus};
+use convoy_service::{IngestAnswer, Refusal, RefusalStatus, ServiceError};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -28,10 +29,11 @@ const STEP_MS: Millis = 1_000;
 
 const FRESH: usize = 0;
 const AGAIN: usize = 1;
+const PUT_OFF: usize = 2;
 /// By lane. While a shard has no leader, each request takes 2 s.
-const REQUESTS_MAX: [usize; 2] = [16, 2];
+const REQUESTS_MAX: [usize; 3] = [16, 2, 2];
 /// By lane, what part of the link's allowance one request may take.
-const SHARES: [usize; 2] = [1, 4];
+const SHARES: [usize; 3] = [1, 4, 4];
 
 pub(crate) struct Row {
     pub message: Serial,
@@ -62,14 +64,18 @@ impl Lane {
         }
     }
 
-    /// The rows for a request, at most so many.
-    fn take(&mut self, mut count: usize) -> Vec<Row> {
-        if self.takes_oldest {
+    /// The rows for a request, at most so many. The others keep their order, so each gets its turn.
+    fn take(&mut self, count: usize) -> Vec<Row> {
+        let rows = if self.takes_oldest {
             let step = |row: &Row| row.fix.time_ms.div_euclid(STEP_MS);
-            self.rows.make_contiguous().sort_by_key(step);
-            count = count.min(self.rows.partition_point(|row| step(row) == step(&self.rows[0])));
-        }
-        let rows = self.rows.drain(..count.min(self.rows.len())).collect();
+            let oldest = self.rows.iter().map(step).min();
+            let mut others = Vec::from(std::mem::take(&mut self.rows));
+            let rows = others.extract_if(.., |row| Some(step(row)) == oldest).take(count).collect();
+            self.rows = others.into();
+            rows
+        } else {
+            self.rows.drain(..count.min(self.rows.len())).collect()
+        };
         self.takes_oldest &= !self.rows.is_empty();
         rows
     }
@@ -79,20 +85,25 @@ impl Lane {
     }
 }
 
+/// Where a row waits that was sent in `lane`, and must be sent again.
+fn next_lane(lane: usize, is_put_off: bool) -> usize {
+    if is_put_off { PUT_OFF } else { lane.max(AGAIN) }
+}
+
 /// A request's lane, whether it took only the oldest rows, those rows, and its answer.
 type Ended = (usize, bool, Vec<Row>, Result<IngestAnswer, ClientError>);
 
 pub(crate) struct Delivery {
     sender: Sender,
     node_count: u32,
-    lanes: [Lane; 2],
+    lanes: [Lane; 3],
     requests: FuturesUnordered<BoxFuture<'static, Ended>>,
     complained_at: Option<Instant>,
 }
 
 impl Delivery {
     pub fn new(sender: Sender, node_count: usize) -> Self {
-        let (lanes, requests) = ([Lane::new(), Lane::new()], FuturesUnordered::new());
+        let (lanes, requests) = (std::array::from_fn(|_| Lane::new()), FuturesUnordered::new());
         Self { sender, node_count: node_count as u32, lanes, requests, complained_at: None }
     }
 
@@ -138,8 +149,9 @@ impl Delivery {
         let mut refusals = match answer {
             Ok(answer) => answer.refused.into_iter().peekable(),
             Err(error) if error.is_retryable() => {
-                self.lanes[lane].takes_oldest = lane == AGAIN && error.is_put_off() && !took_oldest;
-                self.put_off(lane, rows, &error);
+                self.lanes[lane].takes_oldest =
+                    lane == PUT_OFF && error.is_put_off() && !took_oldest;
+                self.set_back(lane, rows, &error);
                 return Ok(Vec::new());
             }
             Err(error) => return Err(error),
@@ -147,11 +159,12 @@ impl Delivery {
         let mut settled = Vec::new();
         for (index, row) in rows.into_iter().enumerate() {
             match refusals.next_if(|refusal| refusal.index == index) {
-                Some(Refusal { status: RefusalStatus::Retry, .. }) => {
-                    self.lanes[AGAIN].rows.push_back(row);
-                    if lane == AGAIN {
-                        self.lanes[AGAIN].takes_oldest = false;
-                        self.lanes[AGAIN].pause(PAUSE);
+                Some(Refusal { status: RefusalStatus::Retry, reason, .. }) => {
+                    let next = next_lane(lane, ServiceError::is_put_off(&reason));
+                    self.lanes[next].rows.push_back(row);
+                    if lane == next {
+                        self.lanes[lane].takes_oldest = false;
+                        self.lanes[lane].pause(PAUSE);
                     }
                 }
                 refusal => settled.push((row, refusal)),
@@ -160,17 +173,20 @@ impl Delivery {
         Ok(settled)
     }
 
-    fn put_off(&mut self, lane: usize, rows: Vec<Row>, error: &ClientError) {
+    fn set_back(&mut self, lane: usize, rows: Vec<Row>, error: &ClientError) {
         if self.complained_at.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY) {
             eprintln!("waiting for the cluster: {error}");
             self.complained_at = Some(Instant::now());
         }
-        self.lanes[AGAIN].rows.extend(rows);
+        let next = next_lane(lane, error.is_put_off());
+        self.lanes[next].rows.extend(rows);
         // Requests go to the nodes in turn, so each is left alone for as long as it asked.
         let rest = PAUSE.max(error.retry_after().unwrap_or_default() / self.node_count);
         let is_overloaded = error.status() == Some(StatusCode::TOO_MANY_REQUESTS);
-        if is_overloaded || lane == AGAIN {
-            self.lanes[AGAIN].pause(rest);
+        if is_overloaded {
+            self.lanes[AGAIN..].iter_mut().for_each(|it| it.pause(rest));
+        } else if lane == next {
+            self.lanes[lane].pause(rest);
         }
         // A 503 may be about these rows alone.
         if lane == FRESH {
@@ -181,12 +197,15 @@ impl Delivery {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::SeqCst;
+
     use axum::body::Bytes;
     use axum::{Json, Router};
     use convoy_client::{ConnectArgs, SendOptions};
     use convoy_core::Point;
     use convoy_formats::body::{self, BodyFormat};
-    use convoy_service::ServiceError;
     use tokio::time::timeout;
 
     use super::*;
@@ -203,13 +222,65 @@ mod tests {
         Ok(Json(IngestAnswer { saved: 0, refused: (0..fixes.len()).map(late).collect() }))
     }
 
-    #[tokio::test]
-    async fn rows_that_are_put_off_do_not_hide_that_older_ones_are_late() {
+    #[test]
+    fn every_waiting_row_gets_its_turn_between_the_oldest() {
+        let (mut lane, mut tried) = (Lane::new(), [false; 100]);
+        lane.rows.extend((0..tried.len()).map(|index| {
+            let fix = Fix::new(OPEN_MS + 200 * index as Millis, Point::from_degrees(50.0, 10.0));
+            Row { message: 0, index, vehicle: [b'a'].into(), fix }
+        }));
+        for turn in 0..10 {
+            lane.takes_oldest = turn % 2 == 1;
+            let refused = lane.take(25);
+            refused.iter().for_each(|row| tried[row.index] = true);
+            lane.rows.extend(refused);
+        }
+        assert_eq!(tried, [true; 100]);
+    }
+
+    async fn delivery_to(node: Router) -> Delivery {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        tokio::spawn(axum::serve(listener, node).into_future());
         let client = ConnectArgs::of_urls([url]).connect().unwrap();
-        let mut delivery = Delivery::new(Sender::new(client, SendOptions::default()), 1);
+        Delivery::new(Sender::new(client, SendOptions::default()), 1)
+    }
+
+    #[tokio::test]
+    async fn a_row_that_met_a_passing_fault_does_not_queue_behind_those_that_are_put_off() {
+        // The known vehicle's first request fails. Its second is answered if it has no other rows.
+        let has_failed = Arc::new(AtomicBool::new(false));
+        let node = async move |body: Bytes| {
+            let fixes = body::parse(BodyFormat::Binary, &body, &Default::default()).unwrap().fixes;
+            match fixes.iter().all(|(vehicle, _)| vehicle == b"known") {
+                true if has_failed.swap(true, SeqCst) => {
+                    Ok(Json(IngestAnswer { saved: 1, refused: Vec::new() }))
+                }
+                true => Err((StatusCode::BAD_GATEWAY, String::new())),
+                false => answer(body).await,
+            }
+        };
+        let mut delivery = delivery_to(Router::new().fallback(node)).await;
+        let fix = Fix::new(OPEN_MS, Point::from_degrees(50.0, 10.0));
+        let row =
+            |vehicle: &str| Row { message: 0, index: 0, vehicle: vehicle.as_bytes().into(), fix };
+        (0..REQUEST_FIXES).for_each(|_| delivery.push(row("new")));
+        delivery.push(row("known"));
+        let saved = async {
+            loop {
+                delivery.start();
+                if timeout(PAUSE, delivery.settled()).await.is_ok_and(|it| !it.unwrap().is_empty())
+                {
+                    break;
+                }
+            }
+        };
+        timeout(Duration::from_secs(20), saved).await.expect("it is sent by itself");
+    }
+
+    #[tokio::test]
+    async fn rows_that_are_put_off_do_not_hide_that_older_ones_are_late() {
+        let mut delivery = delivery_to(Router::new().fallback(answer)).await;
         for (index, off_ms) in [0, -1_000, 5_000, -9_000].into_iter().enumerate() {
             let fix = Fix::new(OPEN_MS + off_ms, Point::from_degrees(50.0, 10.0));
             delivery.push(Row { message: 0, index, vehicle: [b'a'].into(), fix });

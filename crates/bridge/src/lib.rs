@@ -10,6 +10,7 @@
 mod broker;
 mod deliver;
 mod held;
+mod patience;
 mod payload;
 mod record;
 mod topics;
@@ -30,6 +31,7 @@ pub use topics::TopicOptions;
 use self::broker::{Fault, Inbox};
 use self::deliver::{Delivery, Row};
 use self::held::{Held, Serial};
+use self::patience::Patience;
 use self::record::Recorder;
 
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -79,10 +81,11 @@ impl Bridge {
     /// moment without loss.
     pub async fn run(&mut self) -> Result<Infallible> {
         let (mut last_cause, mut evictions) = (String::new(), 0);
+        let mut patience = Patience::default();
         loop {
             let (connection, inbox) = self.options.broker.connect(&self.options.topics)?;
             let Err(fault) = tokio::select! {
-                ended = connection.run() => ended,
+                ended = connection.run(&mut patience) => ended,
                 ended = self.forward(inbox) => ended,
             };
             match fault {
