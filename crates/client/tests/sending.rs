@@ -26,8 +26,12 @@ enum Temper {
     Picky,
     /// Has no room for odd times, and answers 503 if it saves nothing.
     Full,
+    /// The same, behind a link that is too slow for the allowance to grow.
+    SlowlyFull,
     /// As `Full`, but for want of a majority in the shard of the odd times.
     Leaderless,
+    /// The same, but it waits for a leader before a 503, as a real node does.
+    SlowlyLeaderless,
     /// Answers 503 to everything, at once.
     Starting,
     Overloaded,
@@ -55,22 +59,25 @@ async fn answer(
         Temper::Locked => return (StatusCode::UNAUTHORIZED, r#"{"error":"who?"}"#).into_response(),
         Temper::Hung => return std::future::pending().await,
         _ if body.is_empty() => return ().into_response(),
+        Temper::SlowlyFull => sleep(Duration::from_millis(3_100)).await,
         _ => {}
     }
     let format = BodyFormat::from_content_type(headers[header::CONTENT_TYPE].to_str().unwrap());
     let parsed = body::parse(format.unwrap(), &body, &ReadOptions::default()).unwrap();
     let mut answer = IngestAnswer::default();
     let cause = match temper {
-        Temper::Full => {
+        Temper::Full | Temper::SlowlyFull => {
             Some("unavailable: a slice is being closed, or the cluster can take no more vehicles")
         }
-        Temper::Leaderless => Some("unavailable: the shard has no leader"),
+        Temper::Leaderless | Temper::SlowlyLeaderless => {
+            Some("unavailable: the shard has no leader")
+        }
         _ => None,
     };
     for (index, (_, fix)) in parsed.fixes.iter().enumerate() {
         let status = match (temper, fix.time_ms - FIRST_MS) {
             (Temper::Picky, 0) => RefusalStatus::Late,
-            (Temper::Picky | Temper::Full | Temper::Leaderless, time) if time % 2 == 1 => {
+            (_, time) if time % 2 == 1 && (cause.is_some() || matches!(temper, Temper::Picky)) => {
                 RefusalStatus::Retry
             }
             (_, time) => {
@@ -83,6 +90,9 @@ async fn answer(
         answer.refused.push(Refusal { index, status, reason });
     }
     if let Some(cause) = cause.filter(|_| answer.saved == 0) {
+        if matches!(temper, Temper::SlowlyLeaderless) {
+            sleep(Duration::from_secs(2)).await;
+        }
         let body = format!(r#"{{"error":"{cause}"}}"#);
         return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")], body)
             .into_response();
@@ -141,8 +151,17 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[tokio::test]
 async fn fixes_that_are_put_off_hold_up_no_later_batch() {
+    later_batches_go_past(Temper::Full).await;
+}
+
+#[tokio::test]
+async fn fixes_of_a_shard_that_is_down_hold_up_no_later_batch() {
+    later_batches_go_past(Temper::Leaderless).await;
+}
+
+async fn later_batches_go_past(temper: Temper) {
     for is_live in [true, false] {
-        let (client, saved) = cluster(&[Temper::Full; 3]).await;
+        let (client, saved) = cluster(&[temper; 3]).await;
         let sender = Sender::new(client, SendOptions { in_flight: 2, ..SendOptions::default() });
         let all = async {
             for _ in 0..20 {
@@ -207,10 +226,12 @@ async fn giving_up_on_fixes_that_are_put_off_stops_no_others() {
 
 #[tokio::test]
 async fn a_batch_that_waits_for_a_majority_keeps_its_place() {
-    let (client, saved) = cluster(&[Temper::Leaderless]).await;
+    let (client, saved) = cluster(&[Temper::SlowlyLeaderless]).await;
     let sender = Sender::new(client, SendOptions { in_flight: 1, ..SendOptions::default() });
-    // Half of it is saved, and the other half is then refused whole.
-    sender.offer(fixes(2), Instant::now()).unwrap();
+    // One is saved before the outage, and none during it.
+    sender.offer(fixes(1), Instant::now()).unwrap();
+    sender.finish().await.unwrap();
+    sender.offer(fixes_at(1..2), Instant::now()).unwrap();
     sender.offer(fixes(1), Instant::now()).unwrap();
     let retried = async {
         while sender.tally().retries < 3 {
@@ -219,6 +240,65 @@ async fn a_batch_that_waits_for_a_majority_keeps_its_place() {
     };
     timeout(PATIENCE, retried).await.expect("the first is sent again");
     assert_eq!(saved.lock().len(), 1, "a newer batch went first");
+}
+
+#[tokio::test]
+async fn a_batch_whose_shards_are_all_down_makes_way_while_others_are_saved() {
+    let (client, _) = cluster(&[Temper::SlowlyLeaderless]).await;
+    let sender = Sender::new(client, SendOptions { in_flight: 2, ..SendOptions::default() });
+    for batch in [fixes_at(1..2), fixes(1), fixes_at(3..4), fixes_at(2..3)] {
+        timeout(PATIENCE, sender.send(batch)).await.expect("it makes way").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn fixes_that_are_put_off_hold_up_none_behind_them_in_a_batch_that_is_cut() {
+    for saved_at_first in [0, 1] {
+        let (client, saved) = cluster(&[Temper::SlowlyFull]).await;
+        let sender = Sender::new(client, SendOptions::default());
+        let odd = (0..2 * sender.allowance() as Millis).map(|row| 2 * row + 1);
+        sender.send(fixes_at((0..saved_at_first).chain(odd).chain([2]))).await.unwrap();
+        let last_is_saved = async {
+            while !saved.lock().contains(&2) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(PATIENCE, last_is_saved).await.expect("the last gets its turn");
+    }
+}
+
+#[tokio::test]
+async fn batches_that_were_set_aside_go_before_new_ones_once_their_shard_is_back() {
+    let (saved, temper) = (Saved::default(), Arc::new(Mutex::new(Temper::Leaderless)));
+    let state = (saved.clone(), temper.clone());
+    let node = async move |headers, body| {
+        sleep(Duration::from_millis(100)).await;
+        let temper = *state.1.lock();
+        answer(State((temper, state.0)), headers, body).await
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(node)).into_future());
+    let client = ConnectArgs::of_urls([url]).connect().unwrap();
+    let sender = Sender::new(client, SendOptions { in_flight: 1, ..SendOptions::default() });
+    let until_saved = async |count| {
+        while sender.tally().saved < count {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let all = async {
+        for _ in 0..10 {
+            sender.send(fixes(2)).await.unwrap();
+        }
+        until_saved(10).await;
+        *temper.lock() = Temper::Sound;
+        until_saved(11).await;
+        sender.offer(fixes_at(100..101), Instant::now()).unwrap();
+        sender.send(fixes_at(100..101)).await.unwrap();
+        sender.finish().await.unwrap();
+    };
+    timeout(PATIENCE, all).await.expect("all are saved");
+    assert_eq!(saved.lock()[20..], [100; 2]);
 }
 
 #[tokio::test]

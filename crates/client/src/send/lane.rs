@@ -4,8 +4,9 @@
 //! for, while it saves all others. Their batches move to a lane with limits of its own, so that
 //! they take nothing from new batches, and their refusals do not count as overload.
 //!
-//! A batch that waits for an outage to end stays where it is. New batches would fare no better, and
-//! afterwards they would take the link from the oldest fixes, which have the least time left.
+//! So do the fixes of a shard that is down, while other fixes are saved. But when none are, a batch
+//! stays where it is. New batches would fare no better, and afterwards they would take the link from
+//! the oldest fixes, which have the least time left.
 
 use std::sync::Arc;
 

@@ -9,6 +9,7 @@ mod lane;
 mod link;
 mod nodes;
 mod parcel;
+mod precedence;
 mod tally;
 mod window;
 
@@ -33,6 +34,7 @@ use self::link::{Link, Room};
 use self::nodes::Nodes;
 pub use self::parcel::Receipt;
 use self::parcel::{Parcel, cut};
+use self::precedence::{Aside, Precedence};
 pub use self::tally::SendTally;
 use crate::connect::parse;
 use crate::{Client, ClientError};
@@ -88,6 +90,7 @@ struct Shared {
     backlog: Mutex<Backlog>,
     fresh: Lane,
     put_off: Lane,
+    precedence: Precedence,
     link: Arc<Link>,
     tally: Mutex<SendTally>,
     /// The first answer that no retry can mend, such as a wrong token.
@@ -120,6 +123,7 @@ impl Sender {
             backlog: Mutex::default(),
             fresh: Lane::new(options.in_flight as usize),
             put_off: Lane::new(options.in_flight as usize),
+            precedence: Precedence::default(),
             link: Arc::default(),
             tally: Mutex::default(),
             failure: Mutex::default(),
@@ -143,6 +147,7 @@ impl Sender {
         let share = WAITING_BYTES_MAX / self.shared.options.in_flight;
         let room =
             self.shared.fresh.bytes.clone().acquire_many_owned(weight(&fixes).max(share)).await;
+        self.shared.precedence.give_way().await;
         // The time for retries does not run while the batch waits for the link.
         let on_link = self.shared.link.room(fixes.len()).await;
         self.check()?;
@@ -206,6 +211,11 @@ fn may_be_unread(answer: &Result<IngestAnswer, ClientError>, took: Duration) -> 
     })
 }
 
+/// Whether a row's reason is that its shard is unavailable, and not overloaded.
+fn is_outage(reason: &str) -> bool {
+    reason.starts_with(&ServiceError::Unavailable(String::new()).to_string())
+}
+
 impl Shared {
     /// Waits until an offered batch may start, and gives the fixes that it is to carry.
     async fn line_up(&self, fixes: FixBatch, due: Instant) -> (Parcel, Start<'_>) {
@@ -214,6 +224,7 @@ impl Shared {
             // The others wait here, so that no repeat queues behind them.
             let _first = self.line.lock().await;
             let turn = self.in_flight.acquire().await.expect("the semaphore is never closed");
+            self.precedence.give_way().await;
             let room = self.link.room(count).await;
             Start { turn: Some(turn), room, place: self.fresh.window.place().await }
         });
@@ -264,6 +275,7 @@ impl Shared {
     ) -> Result<(), ClientError> {
         let (is_offered, mut first) = (turn.is_some(), Some((room, place)));
         let (mut node, mut failures, mut pause) = (None, Vec::new(), PAUSE_MIN);
+        let mut aside: Option<Aside> = None;
         while !parcel.fixes.is_empty() {
             let count = parcel.fixes.len();
             let (room, place) = match first.take() {
@@ -277,8 +289,15 @@ impl Shared {
             };
             let asked = node.unwrap_or_else(|| self.nodes.next());
             let (sent, _) = cut(&parcel.fixes, room.fixes.min(self.nodes.fixes_max(asked)));
+            let (began, saved_before) = (Instant::now(), self.tally.lock().saved);
             let (answer, sent) = (self.attempt(asked, &sent, place, *is_put_off).await, sent.len());
             drop(room);
+            if let Some(aside) = &aside {
+                aside.repeated(answer.as_ref().is_ok_and(|it| it.saved == sent));
+            }
+            let was_read = !may_be_unread(&answer, began.elapsed());
+            // An outage is that of some shards only if other fixes are saved meanwhile.
+            let others_are_saved = || self.tally.lock().saved > saved_before;
             let (wait, is_passed_over) = match answer {
                 Ok(answer) => {
                     self.tally.lock().count(&answer);
@@ -286,12 +305,24 @@ impl Shared {
                     if parcel.fixes.is_empty() {
                         break;
                     }
-                    let wait = (parcel.fixes.len() > count - sent).then_some(pause);
-                    let mut reasons = answer.refused.iter().map(|it| it.reason.as_str());
-                    (wait, sent == count && reasons.any(ServiceError::is_put_off))
+                    let to_retry = parcel.fixes.len() - (count - sent);
+                    let is_passed_over = answer.refused.iter().any(|it| {
+                        ServiceError::is_put_off(&it.reason)
+                            || (is_outage(&it.reason) && others_are_saved())
+                    });
+                    if is_passed_over {
+                        parcel.rotate(to_retry);
+                    }
+                    ((to_retry > 0).then_some(pause), sent == count && is_passed_over)
                 }
                 Err(error) if error.is_retryable() => {
                     self.tally.lock().retry(sent, error.to_string());
+                    let is_partial_outage = was_read
+                        && error.status() == Some(StatusCode::SERVICE_UNAVAILABLE)
+                        && others_are_saved();
+                    if error.is_put_off() || is_partial_outage {
+                        parcel.rotate(sent);
+                    }
                     failures.push(error);
                     // Another node may take it at once. Wait only when several have not.
                     if failures.len() < self.nodes.count().min(3) {
@@ -300,7 +331,7 @@ impl Shared {
                         let round = std::mem::take(&mut failures);
                         let asked = round.iter().filter_map(ClientError::retry_after).max();
                         let wait = pause.max(asked.unwrap_or_default());
-                        (Some(wait), round.iter().any(ClientError::is_put_off))
+                        (Some(wait), is_partial_outage || round.iter().any(ClientError::is_put_off))
                     }
                 }
                 Err(error) => return Err(error),
@@ -309,6 +340,7 @@ impl Shared {
                 match self.put_off.try_hold(&parcel.fixes) {
                     Some(held) => {
                         (*bytes, *is_put_off) = (held, true);
+                        aside = Some(self.precedence.set_aside());
                         drop(turn.take());
                     }
                     None if is_offered => break,

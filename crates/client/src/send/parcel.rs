@@ -50,6 +50,24 @@ impl Parcel {
         self.runs.iter().map(|(_, due)| *due).max()
     }
 
+    /// Moves the first so many fixes behind the others.
+    pub fn rotate(&mut self, mut count: usize) {
+        if count == 0 || count >= self.fixes.len() {
+            return;
+        }
+        let (first, mut rest) = cut(&self.fixes, count);
+        rest.append(&first);
+        self.fixes = rest;
+        let mut moved = Vec::new();
+        for (left, due) in &mut self.runs {
+            let taken = count.min(*left);
+            moved.push((taken, *due));
+            (*left, count) = (*left - taken, count - taken);
+        }
+        self.runs.extend(moved);
+        self.runs.retain(|(count, _)| *count > 0);
+    }
+
     /// Takes the answer for the first fixes, and keeps those to send again and those not yet sent.
     pub fn settle(&mut self, answer: &IngestAnswer) -> Vec<Receipt> {
         let (fixes, sent) = (std::mem::take(&mut self.fixes), answer.saved + answer.refused.len());
@@ -91,6 +109,22 @@ mod tests {
     use convoy_service::Refusal;
 
     use super::*;
+
+    #[test]
+    fn fixes_that_move_to_the_back_keep_the_time_when_they_were_due() {
+        let [early, late] = [0, 1].map(|s| Instant::now() + Duration::from_secs(s));
+        let mut parcel = Parcel::default();
+        for (vehicles, due) in [("ab", early), ("cd", late)] {
+            let (mut fixes, point) = (FixBatch::default(), Point::from_degrees(50.0, 10.0));
+            for vehicle in vehicles.bytes() {
+                fixes.push(&[vehicle], &Fix::new(1_780_300_800_000, point)).unwrap();
+            }
+            parcel.append(&fixes, due);
+        }
+        parcel.rotate(3);
+        assert_eq!(Vec::from_iter(parcel.fixes.iter().map(|(vehicle, _)| vehicle[0])), b"dabc");
+        assert_eq!(parcel.runs, [(1, late), (2, early), (1, late)]);
+    }
 
     #[test]
     fn each_fix_is_counted_once_under_the_time_when_it_was_due() {
