@@ -1,13 +1,13 @@
 //! `convoy sim`: generated traffic, to a file or live to a cluster.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use convoy_client::{Clock, ConnectArgs, SendOptions, SendTally, Sender};
 use convoy_core::{Millis, ReceivedBatch};
 use convoy_formats::write::{Columns, Format, Writer};
@@ -52,33 +52,44 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let planted_file = args.planted.as_deref().map(create).transpose()?;
     let (span_ms, tally) = if args.connect.urls.is_empty() {
-        (to_file(&world, &args)?, SendTally::default())
+        ensure!(args.start >= 0, "--start must not be before 1970");
+        let duration_s = args.duration_s.unwrap_or(args.traffic.preset.duration_s());
+        let span_ms = args.start..args.start + Millis::from(duration_s) * 1_000;
+        match to_file(&world, span_ms.clone(), &args) {
+            Err(error) if !crate::reader_has_gone(&error) => return Err(error),
+            Err(_) if args.output != Path::new("-") => {
+                bail!("{} is not whole: its reader has gone", args.output.display())
+            }
+            _ => (span_ms, SendTally::default()),
+        }
     } else {
         tokio::runtime::Runtime::new()?.block_on(to_cluster(&world, &args))?
     };
     if let Some(file) = planted_file {
-        let mut out = BufWriter::new(file);
-        let scenes = world.scenes(span_ms.clone());
-        for planted in scenes.into_iter().chain(world.trips(span_ms, args.all_trips)) {
-            serde_json::to_writer(&mut out, &planted)?;
-            out.write_all(b"\n")?;
-        }
-        out.flush()?;
+        // As text, so that a broken pipe is not taken for that of standard output.
+        list_planted(&world, span_ms, args.all_trips, file)
+            .map_err(|error| anyhow!("cannot write what was planted: {error}"))?;
     }
     check_delivered(&tally, "")
 }
 
-fn to_file(world: &World, args: &Args) -> anyhow::Result<Range<Millis>> {
+fn list_planted(world: &World, span_ms: Range<Millis>, all: bool, file: File) -> io::Result<()> {
+    let mut out = BufWriter::new(file);
+    for planted in world.scenes(span_ms.clone()).into_iter().chain(world.trips(span_ms, all)) {
+        serde_json::to_writer(&mut out, &planted)?;
+        out.write_all(b"\n")?;
+    }
+    out.flush()
+}
+
+fn to_file(world: &World, span_ms: Range<Millis>, args: &Args) -> anyhow::Result<()> {
     let started = Instant::now();
-    ensure!(args.start >= 0, "--start must not be before 1970");
-    let duration_s = args.duration_s.unwrap_or(args.traffic.preset.duration_s());
-    let span_ms = args.start..args.start + Millis::from(duration_s) * 1_000;
     let columns = Columns { received: true, motion: false };
     let mut writer = Writer::create(&args.output, args.format, columns)?;
     let (made, to_write) = mpsc::sync_channel::<ReceivedBatch>(8);
     let mut points = 0;
     std::thread::scope(|scope| {
-        let stream = world.stream(span_ms.clone());
+        let stream = world.stream(span_ms);
         scope.spawn(move || {
             stream.into_iter().try_for_each(|second| made.send(Report::pack(&second)))
         });
@@ -89,7 +100,7 @@ fn to_file(world: &World, args: &Args) -> anyhow::Result<Range<Millis>> {
     })?;
     writer.finish()?;
     eprintln!("wrote {points} points in {:.1} s", started.elapsed().as_secs_f64());
-    Ok(span_ms)
+    Ok(())
 }
 
 async fn to_cluster(world: &World, args: &Args) -> anyhow::Result<(Range<Millis>, SendTally)> {

@@ -2,8 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
+use std::time::Instant;
 
-use convoy_client::ConnectArgs;
+use convoy_client::{ConnectArgs, Sender};
+use convoy_core::{Fix, FixBatch, Point};
+use convoy_service::ServiceError;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -47,6 +50,64 @@ fn the_generator_fails_if_it_gave_up_on_fixes_and_still_lists_what_it_planted() 
     let last = said.last().unwrap();
     assert!(!sim.0.wait().unwrap().success() && last.contains("not known to be saved"), "{last}");
     assert!(!site.read("planted.jsonl").is_empty());
+}
+
+#[test]
+fn the_generator_lists_what_it_planted_though_its_reader_leaves() {
+    let site = Site::new();
+    let words = "sim --vehicles 200 --duration-s 3600 --planted";
+    site.run(&format!("{words} whole.jsonl"));
+    let mut sim =
+        site.command(&format!("{words} cut.jsonl")).stdout(Stdio::piped()).spawn().unwrap();
+    drop(sim.stdout.take());
+    assert!(sim.wait().unwrap().success() && !site.read("whole.jsonl").is_empty());
+    assert!(site.read("cut.jsonl") == site.read("whole.jsonl"), "the list is cut short");
+}
+
+#[test]
+fn the_generator_fails_if_the_reader_of_a_named_file_leaves() {
+    let site = Site::new();
+    for flags in ["-o /dev/stdout", "-o fixes.csv --all-trips --planted /dev/stdout"] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut sim = site.command(&format!("sim --vehicles 200 --duration-s 3600 {flags}"));
+        let ended = sim.stdout(writer).output().unwrap();
+        let said = String::from_utf8(ended.stderr).unwrap();
+        assert!(!ended.status.success(), "{flags}: {said}");
+        assert!(said.contains("reader has gone") || said.contains("Broken pipe"), "{said}");
+    }
+}
+
+/// Senders tell a full cluster from an outage by its words, in a row's reason and in a 503.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_knows_the_words_with_which_a_full_node_puts_fixes_off() {
+    let site = tokio::task::block_in_place(Site::new);
+    let url = &site.up("--nodes 1 --cores 1 --memory 256MiB --no-routes")[0].url;
+    let sender = Sender::new(ConnectArgs::of_urls([url]).connect().unwrap(), Default::default());
+    let report = async |vehicles: Vec<u32>| {
+        let (mut fixes, now_ms) = (FixBatch::default(), jiff::Timestamp::now().as_millisecond());
+        for number in vehicles {
+            let [lat, lon] = [number / 2_000, number % 2_000].map(|it| 1.0 + f64::from(it) / 100.0);
+            let fix = Fix::new(now_ms, Point::from_degrees(lat, lon));
+            fixes.push(number.to_string().as_bytes(), &fix).unwrap();
+        }
+        sender.attempt(&fixes).await
+    };
+    let (mut next, mut in_a_row, mut in_an_error) = (1, false, false);
+    let began = Instant::now();
+    while !(in_a_row && in_an_error) {
+        let known = (!in_a_row).then_some(0);
+        let answer = report(known.into_iter().chain(next..next + 5_000).collect()).await;
+        let last = answer.as_ref().map(|it| it.refused.first());
+        assert!(began.elapsed().as_secs() < 120, "at vehicle {next}: {last:?}");
+        match answer {
+            Ok(answer) => {
+                in_a_row |= answer.refused.iter().any(|it| ServiceError::is_put_off(&it.reason));
+                next += if answer.saved > 1 { 5_000 } else { 0 };
+            }
+            Err(error) => in_an_error |= error.is_put_off(),
+        }
+    }
 }
 
 #[test]
