@@ -1,5 +1,61 @@
 # Against the baseline
 
+## 0.5.0 against 0.4.0
+
+**Old** is release 0.4.0, commit `f244cfc`. **New** is commit `45a2a81`. Later fixes in 0.5.0 were not timed, among them `f97112f`, to the sender.
+This release only fixes faults, and nothing was tuned for these runs. **New's slowest alert after a failure comes 14% later: 414 ms against 363.**
+Its healthy alerts, CPU and `scan` on one thread are 3 to 8% worse, which three runs cannot tell from noise.
+
+    cargo build --release -p convoy
+    WARM_UP_S=260 HEALTHY_S=30 PAUSES_MS='60 30' GENERATOR_CORES=6-19 BENCH_FLAGS='--body csv' \
+        scripts/bench-small-machines target/release/convoy
+
+    convoy sim --preset peak -o peak.csv                  # once, by old
+    taskset -c 24 convoy scan peak.csv --threads 1        # and 24-31, with 8
+
+They ran in turn, old first, three times each, on one virtual machine with 32 AMD EPYC cores that had no other work. Its host had other tenants.
+Three new nodes had TLS and two pinned cores each, and shared one disk and loopback. Each build had its own default rule, and was driven by its own `bench`.
+The load was 2M vehicles and 251,000 points/s. Each run measured 75 s, in which the coordinator was paused twice for 12 s.
+The scans read one file of 65.3M rows, on spare cores in the first 80 s of the warm-up. These are all the runs of this pair.
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 | medians |
+|---|---|---|---|---|---|---|---|
+| **slowest close to alert with a failure, ms** | 345 | 363 | 389 | 416 | 409 | 414 | 363 to 414, **worse** |
+| paused 62 to 66 ms after the close | 340 | 363 | 389 | 416 | 409 | 414 | 363 to 414, **worse** |
+| the next close, on two nodes | 208 | 156 | 174 | 212 | 169 | 213 | 174 to 212, **worse** |
+| the close after its return | 156 | 158 | 160 | 195 | 139 | 164 | 158 to 164, **worse** |
+| paused 32 or 33 ms after the close | 345 | 332 | 326 | 371 | 324 | 358 | 332 to 358, **worse** |
+| the next close, if the run reached it | | 158 | 185 | 194 | | 199 | |
+| healthy closes, ms | 143, 184, 135 | 123, 126, 140 | 148, 146, 133 | 150, 150, 167 | 132, 156, 176 | 145, 161, 151 | 140 to 151 |
+| points/s a core, healthy | 228,794 | 282,075 | 274,690 | 266,863 | 260,066 | 233,277 | 5% fewer |
+| points/s a core, all 75 s | 243,650 | 264,994 | 292,115 | 254,970 | 263,658 | 238,815 | 4% fewer |
+| ack p50, ms | 12 | 10 | 10 | 10 | 10 | 11 | 10 to 10 |
+| ack p99, ms | 36 | 39 | 21 | 40 | 29 | 39 | 36 to 39 |
+| ack max, ms | 345 | 334 | 332 | 344 | 340 | 347 | 334 to 344 |
+| longest stall, ms | 329 | 344 | 329 | 344 | 332 | 332 | 329 to 332 |
+| largest node's memory, MiB | 1,455 | 1,442 | 1,451 | 1,453 | 1,450 | 1,460 | 1,451 to 1,453 |
+| fixes refused as late, of 18.85M | 0 | 0 | 1 | 0 | 0 | 1 | |
+| planted convoys, each reported once | 26 | 27 | 27 | 28 | 28 | 27 | |
+| near misses, none reported | 16 | 17 | 17 | 16 | 15 | 16 | |
+| `scan` on 1 thread, s | 54.5 | 55.7 | 49.7 | 56.6 | 56.2 | 54.8 | 54.5 to 56.2, **worse** |
+| `scan` on 8 threads, s | 10.21 | 10.01 | 8.99 | 9.44 | 10.77 | 9.74 | 10.01 to 9.74 |
+| seconds that all cores waited for their host | 36.0 | 15.3 | 0.2 | 2.2 | 14.4 | 39.2 | |
+
+**Worse** marks a median of new's that lies outside old's range. Only in the first two rows is every run of new worse than every run of old.
+We did not look for the fix that causes that.
+
+**The host was busy in four runs, two of each build,** and each build's worst CPU figure came with its longest wait for the host.
+So the medians may hide a cost. Between the two quiet runs, old 3 and new 1, new did 3% fewer points/s a core when healthy and 13% fewer over all 75 s.
+Its `scan` took 14% longer on one thread, and 5% on eight.
+
+**What was checked.** No fix was unsent, retried, invalid or in conflict. The script does not print whether the two late fixes had been sent in time.
+We did not run `convoy verify`. Old's six scans gave 135,102 events, whose SHA-256 began with `adfe8dda0388`, and new's 134,175, with `8e0f35375067`.
+The rules differ between the releases. We compared neither checksum with its reference's.
+
+**What these runs do not show.** They are too short for the route model to learn much, so they understate what routes cost, and new's route scoring
+is [dearer](../CHANGELOG.md#costs). We killed no node, and made no burst. The separate small machines of [0.4.0's figures](../docs/performance.md#the-full-load-on-three-small-machines)
+were not available. There, over 30 minutes, 0.4.0 did 174,000 points/s a core, against 275,000 here, so neither set of figures stands for the other.
+
 ## 0.4.0 against 0.3.0 and 0.1.0
 
 Here 0.4.0 is commit `968a6c8`, 0.3.0 is `3fd630a`, and 0.1.0 is `d29cfed`. Later changes in 0.4.0 were not timed.
