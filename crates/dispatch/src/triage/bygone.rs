@@ -110,7 +110,7 @@ impl Bygones {
                     unread: Frontier { born, ended: born + 1 },
                     pending: Vec::new(),
                     undecided: BTreeSet::new(),
-                    waits: Waits::new(),
+                    waits: Waits::default(),
                 }
             }
         };
@@ -152,8 +152,7 @@ impl Bygones {
         if let Some(unlisted) = inquest.undecided.iter().nth(HANDED_OVER_MAX) {
             unread.born = unread.born.min(unlisted.born);
         }
-        let waits = inquest.waits.iter().take(HANDED_OVER_MAX);
-        let waits = waits.map(|(id, clear_from)| (id.clone(), *clear_from)).collect();
+        let waits = inquest.waits.first(HANDED_OVER_MAX);
         self.handover = Handover { unread, pending, undecided, waits };
         self.idle = Some(inquest);
         cases.iter_mut().flat_map(|it| &mut it.assessment.bygone).for_each(|it| it.found = slice);
@@ -204,15 +203,15 @@ impl Inquest {
                     else {
                         continue;
                     };
-                    let known = self.departed.remove(&(&event.id).into());
+                    let id = IncidentId::from(&event.id);
+                    let known = self.departed.remove(&id);
                     let Departed { debt, is_visit } =
                         known.unwrap_or(Departed { debt: Debt::Unjudged, is_visit: true });
                     let last = last_together(&charter.at(events.slice).settings, events.slice);
-                    let has_served =
-                        self.waits.get(&(&event.id).into()).is_some_and(|it| *it <= last);
+                    let has_served = self.waits.clear_from.get(&id).is_some_and(|it| *it <= last);
                     let (due, has_come, bystanders) = match debt {
-                        Debt::Unjudged if has_served || self.is_unjudged(&(&event.id).into()) => {
-                            (slice, false, None)
+                        Debt::Unjudged if has_served || self.is_unjudged(&id) => {
+                            (slice, self.waits.moved_to.contains_key(&id), None)
                         }
                         Debt::Alone { held_until, bystanders } => {
                             (held_until.unwrap_or(slice), held_until.is_some(), Some(bystanders))

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
+use serde::{Deserialize, Serialize};
 
 use super::facts::Tracks;
 use super::places::{self, Places};
@@ -49,8 +50,31 @@ pub struct Departed {
     pub is_visit: bool,
 }
 
-/// Some groups that stand alone, each with the slice from which it may be raised.
-pub type Waits = BTreeMap<IncidentId, Slice>;
+/// Some groups that stand alone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Waits {
+    /// The slice from which each may be raised.
+    pub clear_from: BTreeMap<IncidentId, Slice>,
+    /// Those of them that have moved, each with where it is and since when.
+    pub moved_to: BTreeMap<IncidentId, (Point, Slice)>,
+}
+
+impl Waits {
+    /// The first so many.
+    pub fn first(&self, count: usize) -> Self {
+        let mut first = self.clone();
+        if let Some(next) = self.clear_from.keys().nth(count) {
+            first.clear_from.split_off(next);
+            first.moved_to.split_off(next);
+        }
+        first
+    }
+
+    pub fn remove(&mut self, id: &IncidentId) {
+        self.clear_from.remove(id);
+        self.moved_to.remove(id);
+    }
+}
 
 pub struct Stock {
     /// The groups that have ended since stock was last taken.
@@ -135,8 +159,12 @@ impl Standing {
     fn new(settings: &Settings, slice: Slice, id: &IncidentId, incident: &Incident) -> Self {
         let wait_ms = if is_whole(incident) { 0 } else { settings.duration_ms };
         let alerted_at = incident.assessment.as_ref().map(|it| it.place);
+        // Only its birthplace can show that it has moved, if it is first seen after a later event.
+        let may_move =
+            !incident.is_alert() && is_small(settings, incident.kind, &incident.vehicles);
+        let first_at = if may_move { incident.raised.1 } else { incident.place };
         Self {
-            place: alerted_at.unwrap_or(incident.place),
+            place: alerted_at.unwrap_or(first_at),
             since: id.born,
             has_moved: false,
             may_have_moved: false,
@@ -244,9 +272,12 @@ impl Standings {
                 let visit = is_visit.then_some(incident.place);
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
-            if let Some(&clear_from) = waits.get(id) {
+            if let Some(&clear_from) = waits.clear_from.get(id) {
                 (group.clear_from, group.has_waited) = (clear_from, true);
                 group.judged = Some(slice);
+                if let Some(&(place, since)) = waits.moved_to.get(id) {
+                    (group.place, group.since, group.has_moved) = (place, since, true);
+                }
             } else if inherited
                 .as_ref()
                 .is_some_and(|(before, but)| id.born < *before && !but.contains(id))
@@ -314,7 +345,11 @@ impl Standings {
     pub fn take_stock(&mut self) -> Stock {
         let undecided = self.groups.iter().filter(|(_, group)| group.is_undecided());
         let alone = undecided.clone().filter(|(_, group)| group.judged.is_some());
-        let waits = alone.map(|(id, group)| (id.clone(), group.clear_from)).collect();
+        let moved = alone.clone().filter(|(_, group)| group.has_moved);
+        let waits = Waits {
+            clear_from: alone.map(|(id, group)| (id.clone(), group.clear_from)).collect(),
+            moved_to: moved.map(|(id, group)| (id.clone(), (group.place, group.since))).collect(),
+        };
         let undecided = undecided.map(|(id, group)| (id.clone(), group.debt)).collect();
         Stock { departed: std::mem::take(&mut self.departed), undecided, waits }
     }

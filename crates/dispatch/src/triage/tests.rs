@@ -178,6 +178,69 @@ async fn a_successor_goes_on_with_the_minute_of_trucks_that_have_left_a_depot() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_successor_goes_on_with_the_minute_of_trucks_that_have_left_a_usual_place() {
+    let mut raised = Vec::new();
+    for fails_in in [33, 34, 35, 36, 37, 38, 39, 49] {
+        let (mut story, five) = (Story::new(), ("five", 32));
+        story.drive(names("depot", 0..8), 0, |_| 0);
+        story.drive(names("five", 0..5), 0, |s| arrives(290)(s) + 10 * (s - 300).clamp(0, 60));
+        story.run(18, vec![starts(("depot", 18), 8, spot(0, 0), None)]).await;
+        story.run(32, vec![starts(five, 5, spot(0, 50), Some(("depot", 18)))]).await;
+        story.run(fails_in, Vec::new()).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        story.fail_over();
+        story.run(70, Vec::new()).await;
+        raised.push(story.alert(five).await.expect("it is raised").1);
+    }
+    assert_eq!(raised, [raised[7]; 8], "the last has its verdict before the failover");
+}
+
+/// Six trucks leave a depot and halt for good, but one of them drives on.
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_take_the_halt_of_trucks_from_a_depot_for_another_depot() {
+    for (last_seen, resumes) in [(25, 40), (34, 40), (36, 36), (38, 38)] {
+        let (mut story, depot, six) = (Story::new(), ("depot", 18), ("six", 32));
+        story.drive(names("depot", 0..20), 0, |_| 0);
+        story.drive(names("six", 0..5), 0, |s| 10 * (s - 300).clamp(0, 60));
+        story.drive(names("six", 5..6), 0, |s| 10 * (s - 300).max(0));
+        let (left, was) = (names("six", 5..6), Kind::Stationary);
+        let change = GroupChange::Changed { joined: Vec::new(), left, was };
+        let events = [
+            (18, starts(depot, 20, spot(0, 0), None)),
+            (32, starts(six, 6, spot(0, 50), Some(depot))),
+            (resumes, event(six, 5, spot(0, 600), change)),
+        ];
+        let (seen, missed): (Vec<_>, Vec<_>) = events.into_iter().partition(|it| it.0 <= last_seen);
+        for (slice, event) in seen {
+            story.run(slice, vec![event]).await;
+        }
+        story.run(last_seen, Vec::new()).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        story.node = story.cluster.node(false);
+        for (slice, event) in missed {
+            story.cluster.publish(FIRST + slice, vec![event]);
+        }
+        story.fail_over();
+        story.run(90, Vec::new()).await;
+        assert_eq!(story.concern(six).await, Some(Gathering), "{last_seen}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_of_trucks_from_a_depot_that_ends_without_a_coordinator_is_raised() {
+    let (mut story, five) = halt_near_a_depot(400).await;
+    let (joined, left, was) = (Vec::new(), Vec::new(), Kind::Stationary);
+    let change = GroupChange::Changed { joined, left, was };
+    story.run(36, vec![event(five, 5, spot(0, 400), change)]).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    story.node = story.cluster.node(false);
+    story.cluster.publish(FIRST + 76, vec![ends(five, 5, spot(0, 400))]);
+    story.fail_over();
+    story.run(85, Vec::new()).await;
+    assert_eq!(story.unhandled().await, ["five-00"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
     let (story, five) = (Story::new(), ("five", 18));
     story.drive(names("yard", 0..9), 0, |_| -100);
