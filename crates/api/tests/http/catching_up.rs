@@ -797,3 +797,21 @@ async fn a_silence_whose_mute_expires_while_triage_is_away_is_sent_with_its_end(
     assert_eq!(pager.heard(), ["silence.started truck0", "silence.ended truck0"]);
     assert_eq!(pager.listed().await["delivered"], 2);
 }
+
+#[tokio::test]
+async fn a_takeover_outside_an_endpoints_zones_is_not_sent_in_place_of_the_held_start() {
+    let node = open().await;
+    node.watch("z0", true).await;
+    node.draw("port", square(true)).await;
+    let filter = json!({ "zones": ["port"], "tags": ["watched"] });
+    let pager = Endpoint::new(&node, "pager", &filter, usize::MAX).await;
+    node.step(vec![start(0, "a")]).await;
+    let joined = (0..6).map(|it| format!("z{it}").into()).collect();
+    let grows = GroupChange::Changed { joined, left: Vec::new(), was: Kind::Convoy };
+    let Event::Group(grows) = change(0, "a", Kind::Convoy, grows) else { unreachable!() };
+    let outside = Point::from_degrees(52.5, 14.1);
+    node.step(vec![Event::Group(GroupEvent { place: outside, ..grows })]).await;
+    node.step_to(5).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started a0"]);
+}

@@ -165,7 +165,7 @@ impl<'a> Judge<'a> {
             && !self.rules.muted_vehicles(members, self.time_ms(), self.past)
     }
 
-    fn selects(&self, kind: IncidentKind, is_alert: bool, place: Point) -> bool {
+    pub fn selects(&self, kind: IncidentKind, is_alert: bool, place: Point) -> bool {
         let Filter { kinds, zones, .. } = self.filter;
         let holds = |name: &String| self.rules.zone_held(name, place, self.time_ms());
         (kind.is_among(kinds, is_alert) || (kinds.is_empty() && is_alert))
@@ -435,6 +435,8 @@ impl Memory {
         }
         let (event, alarm) = (HeldEvent { place, ..event.clone() }, *alarm);
         self.tell(judge, id, alarm, members);
+        // It tells nothing of a concern for which the group has been raised anew since.
+        self.told.entry(id.clone()).and_modify(|told| told.since = Some(event.slice));
         Some(event)
     }
 

@@ -8,6 +8,7 @@ use super::policy::{Filter, Judge, members_in};
 use crate::board::incident::IncidentKind;
 use crate::rules::mutes::Mute;
 use crate::testing::*;
+use crate::triage::assessment::{Assessment, Concern};
 
 /// Plays one event a slice from slice 1, with everything then at the longitude beside it. Returns
 /// each message as the slice in which it is sent and the slice of its event.
@@ -216,4 +217,29 @@ fn a_zone_selects_a_concern_by_where_it_was_raised() {
         Memory::default().hear(&judge, &assessment, IncidentKind::Crowd, &five("a"))
     };
     assert_eq!([is_sent(ROAD, DEPOT), is_sent(DEPOT, ROAD)], [false, true]);
+}
+
+#[test]
+fn a_held_start_does_not_stand_for_a_later_raising_as_a_gathering() {
+    let (rules, incident) = (rules(vec![mute(0..50, Vec::new())]), (&id("a")).into());
+    let (filter, past, before) = Default::default();
+    let concern = Some(Concern::Gathering);
+    let gathering = Assessment { raised: 40, concern, ..assessment("a", 50, DEPOT, DEPOT) };
+    let assessed = Default::default();
+    let judge = |slice| Judge {
+        past: &past,
+        filter: &filter,
+        rules: &rules,
+        settings: Settings::default(),
+        slice,
+        heeds_members: true,
+        assessed: &assessed,
+        before: &before,
+    };
+    let mut memory = Memory::default();
+    let events = SliceEvents { slice: 1, events: vec![starts("a", Convoy, DEPOT)] };
+    assert_eq!(memory.take(&judge(1), &events, None), []);
+    assert!(memory.release(&judge(50), &incident, &five("a"), None).is_some());
+    let hears = |slice| memory.hear(&judge(slice), &gathering, Stationary.into(), &five("a"));
+    assert_eq!([50, 51].map(hears), [true, false]);
 }

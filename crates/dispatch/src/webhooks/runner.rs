@@ -290,7 +290,7 @@ impl<'a> Runner<'a> {
         triage.turns.pass(slice).await;
         self.assessed.reach(service, slice, Depth::All).await?;
         if !memory.held.is_empty() {
-            self.follow_raisings(&mut memory).await?;
+            self.follow_raisings(rules, &mut memory).await?;
             let (held, roster) =
                 (Vec::from_iter(memory.held.keys().cloned()), self.roster(slice).await?);
             self.release(rules, slice, &roster, &held, &mut memory).await?;
@@ -306,17 +306,31 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    /// Holds the change that has raised a held convoy anew, if triage told of that only afterwards.
-    async fn follow_raisings(&mut self, memory: &mut Memory) -> Result<()> {
+    /// Holds the change that has raised a held convoy anew, if triage told of that only afterwards,
+    /// and the filter selects it.
+    async fn follow_raisings(&mut self, rules: &Rules, memory: &mut Memory) -> Result<()> {
         let mut raisings = BTreeMap::<Slice, BTreeSet<IncidentId>>::new();
+        let (by, no_groups) = ((&self.endpoint.filter, rules, &*self.past.1), Roster::default());
+        let mut refuted = Vec::new();
         for (id, held) in memory.held.iter().filter(|(id, _)| id.group().is_some()) {
             if let Some(it) = self.assessed.latest.get(id)
                 && it.raised > held.event.slice
-                && it.raised_at.is_some()
+                && let Some(place) = it.raised_at
                 && it.concern.is_none()
             {
-                raisings.entry(it.raised).or_default().insert(id.clone());
+                let judge =
+                    Judge::new(&self.charter, by, it.raised, &self.assessed.latest, &no_groups);
+                if memory.told.contains_key(id) || judge.selects(IncidentKind::Convoy, true, place)
+                {
+                    raisings.entry(it.raised).or_default().insert(id.clone());
+                } else if held.doubted_from.is_some() {
+                    refuted.push(id.clone());
+                }
             }
+        }
+        for id in refuted {
+            memory.held.remove(&id);
+            self.state.learn(vec![memory.entry(&id)]);
         }
         for (slice, ids) in raisings {
             let page = match self.dispatch.service.feed(Some(slice - 1), Duration::ZERO).await {
