@@ -1,4 +1,5 @@
-//! The stories in `tests/cases`, under several counts of shards, parts and reducers, and a winding road.
+//! The stories in `tests/cases`, under several counts of shards, parts and reducers, and roads that a slow tracker
+//! does not show.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -81,4 +82,43 @@ fn ids_on_a_winding_road(fifth_interval_s: usize) -> usize {
 fn a_convoy_has_one_id_on_a_winding_road_though_one_tracker_is_slow() {
     assert_eq!(ids_on_a_winding_road(10), 1);
     assert_eq!(ids_on_a_winding_road(30), 1, "one slow tracker splits or hides it");
+}
+
+/// How many of twenty convoys are reported, and under how many IDs. Each has five trucks, 40 m apart, on
+/// a straight road. They reach 22 m/s at 1 m/s², and stop for 5 to 40 s every 500 to 1,500 m.
+/// Four trackers report every 3 s.
+fn reported_despite_stops(middle_interval_s: usize) -> [usize; 2] {
+    let mut csv = String::from("vehicle,time,lat,lon\n");
+    for convoy in 0..20 {
+        let speeds_mps = (0..).flat_map(|stop: usize| {
+            let draw = 7 * convoy + 11 * stop * stop;
+            let (cruise, wait) = (vec![22; draw % 46], vec![0; 5 + 5 * draw % 36]);
+            (1..22).chain(cruise).chain((1..22).rev()).chain(wait)
+        });
+        let mut gone_m = 0;
+        for (time_s, speed_mps) in speeds_mps.take(900).enumerate() {
+            gone_m += speed_mps;
+            for (member, interval_s) in [3, 3, middle_interval_s, 3, 3].into_iter().enumerate() {
+                if (time_s + convoy + member).is_multiple_of(interval_s) {
+                    let (lat, lon) = (convoy as f64 / 10.0, (gone_m + 40 * member) as f64 / 111e3);
+                    csv += &format!("c{convoy}m{member},{},{lat},{lon}\n", 1_780_000_000 + time_s);
+                }
+            }
+        }
+    }
+    let found = values(&groups(Settings::default(), &csv, 1, 1));
+    let count = |field| BTreeSet::from_iter(found.iter().map(|it| it[field].to_string())).len();
+    [count("vehicles"), count("id")]
+}
+
+#[test]
+fn convoys_that_stop_at_lights_are_reported_though_one_tracker_is_slow() {
+    assert_eq!(reported_despite_stops(15), [20, 20]);
+    assert_eq!(reported_despite_stops(30)[0], 20);
+}
+
+#[test]
+#[should_panic(expected = "one slow tracker")]
+fn convoys_that_stop_at_lights_have_one_id_though_one_tracker_is_slow() {
+    assert_eq!(reported_despite_stops(30)[1], 20, "one slow tracker splits them");
 }

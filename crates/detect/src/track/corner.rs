@@ -15,6 +15,8 @@ const TURN_COS_MAX: f64 = 0.7;
 /// A position stays on the line while the corner's is within so many radii. It moves by a share of the rest.
 const IGNORED_RADII: f64 = 0.5;
 const MOVED_SHARE: f64 = 0.75;
+/// An offset is along a straight road if no leg goes across it at this share of the highest speed.
+const ACROSS_SHARE_MAX: f64 = 0.1;
 
 /// East and north, in metres.
 type Vector = [f64; 2];
@@ -70,7 +72,9 @@ pub fn aside([way_in, leg, way_out]: [Leg; 3], share: f64, radius_m: f64) -> ([f
 }
 
 /// How a position moves off a leg that has no corner, towards the cubic that leaves and joins it at the mean
-/// velocities there: by a multiple of each of the three legs. Also gives that move's length.
+/// velocities there: by a multiple of each of the three legs. Also gives the slack that it adds.
+///
+/// An offset along a straight road is a change of speed, which no bend can fake. It moves all that way.
 #[inline(always)]
 pub fn round([way_in, leg, way_out]: &[Leg; 3], share: f64, radius_m: f64) -> ([f64; 3], f64) {
     let pull_ms = share * (1.0 - share) * leg.span_ms * leg.span_ms;
@@ -86,7 +90,13 @@ pub fn round([way_in, leg, way_out]: &[Leg; 3], share: f64, radius_m: f64) -> ([
     let off = [before[2] + after[2], before[3] + after[3]];
     let off_m = dot(off, off).sqrt();
     let moved_m = larger(moved_m(off_m, radius_m), 0.0);
-    let moved = larger(moved_m / off_m, 0.0);
+    // A leg that is missing, or that is only a standing tracker's noise, is no sign of a bend.
+    let velocities = [way_in, leg, way_out].map(|it| [it.east_m_per_ms, it.north_m_per_ms]);
+    let most = |of: [f64; 3]| larger(of[0], larger(of[1], larger(of[2], 0.0)));
+    let speed = most(velocities.map(|it| dot(it, it))).sqrt();
+    let is_straight =
+        most(velocities.map(|it| cross(off, it).abs())) < ACROSS_SHARE_MAX * off_m * speed;
+    let moved = if is_straight { 1.0 } else { larger(moved_m / off_m, 0.0) };
     let multiples = [before[1], -(before[0] + after[0]) / leg.span_ms, after[1]];
     (multiples.map(|it| moved * it), moved_m)
 }
