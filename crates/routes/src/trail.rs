@@ -142,7 +142,8 @@ pub(crate) struct Journey {
     pub ends: Ends,
 }
 
-/// How a journey's trail began and ended, in two bits. A third says that it was reported.
+/// How a journey's trail began and ended, in two bits. A third says that it was reported, and a fourth
+/// that its trip goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ends(u8);
 
@@ -153,6 +154,15 @@ impl Ends {
 
     pub fn with_report(self, was_reported: bool) -> Self {
         Self(self.0 | u8::from(was_reported) << 2)
+    }
+
+    pub fn with_more(self, goes_on: bool) -> Self {
+        Self(self.0 | u8::from(goes_on) << 3)
+    }
+
+    /// Whether it is a piece of a trip that was still under way.
+    pub fn goes_on(self) -> bool {
+        self.0 & 8 != 0
     }
 
     /// Whether it was reported for leaving its route.

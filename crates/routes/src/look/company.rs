@@ -13,8 +13,9 @@ use crate::Rules;
 use crate::model::{CELL_M, Flow, HABIT_TRIPS, Model, Posting, flows_max, kind};
 use crate::plane;
 
-/// The sharpest rank and the bluntest. Between them are the trips that passed its origin.
+/// The ranks, the sharpest first.
 const STARTED: usize = 0;
+const PASSED: usize = 1;
 const CAME_ALONG: usize = 2;
 
 /// Trips from elsewhere part ways sooner or later, so a rank of them counts as at most so many.
@@ -30,6 +31,8 @@ const ODD_BITS: f32 = 2.0;
 #[derive(Clone, Copy)]
 pub(super) struct Way {
     pub origin: Point,
+    /// Whether it may have only passed there, and so be one of any trips that do.
+    pub was_under_way: bool,
     /// Where it was a kilometre or two before.
     pub passed: Point,
     /// Where it last kept to a usual road, and its headings there. It has none at its origin.
@@ -147,9 +150,10 @@ impl<'a> Company<'a> {
     /// Finds its members. Where too many flows came by the fork, it takes a sample of those, and of the
     /// flows at each other place that matters, so that the few from one origin or to one exit all count.
     fn gather(&mut self, judged: Option<(Point, u8)>) {
-        let (Way { origin, passed, fork: (fork, headings), destination }, most) =
-            (self.way, flows_max(self.rules));
-        let at_fork = (fork, if headings == 0 { 1 << kind::START } else { headings });
+        let Way { origin, was_under_way, passed, fork: (fork, headings), destination } = self.way;
+        let most = flows_max(self.rules);
+        let at_origin = 1 << kind::START | if was_under_way { kind::DRIVING } else { 0 };
+        let at_fork = (fork, if headings == 0 { at_origin } else { headings });
         let before = [(origin, 1 << kind::START), (origin, kind::DRIVING), (passed, kind::DRIVING)];
         let bound_for =
             destination.map(|to| (to, kind::DRIVING | 1 << kind::STAY | 1 << kind::FADE));
@@ -247,6 +251,7 @@ impl<'a> Company<'a> {
     fn weigh(&self, is_known: bool) -> Verdict {
         // In sixteenths of a trip.
         let (mut counts, mut habit_trips, mut best) = ([[0u32; 2]; 3], 0, None);
+        let mut passers = 0;
         for member in &self.members {
             let ((rank, trips), at_fork) = (member.voice(), 2 * u32::from(member.at_fork));
             let going_on =
@@ -256,6 +261,10 @@ impl<'a> Company<'a> {
             let alike = 16 * u32::from((member.alike - u8::from(is_doubtful)).min(trips));
             if rank == STARTED && member.at_fork >= HABIT_TRIPS && !self.rules.are_first() {
                 habit_trips = habit_trips.max(member.at_fork.into());
+            }
+            let passing = member.alike.min(member.before[PASSED]).min(member.at_fork);
+            if self.way.was_under_way && rank == PASSED && passing >= HABIT_TRIPS {
+                passers += 16 * u32::from(passing);
             }
             counts[rank][0] += alike;
             counts[rank][1] += alike.max(16 * u32::from(trips) * going_on / at_fork);
@@ -271,6 +280,8 @@ impl<'a> Company<'a> {
             }
         }
         let trips = (counts.iter().map(|[_, all]| all).sum::<u32>() + 8) / 16;
+        // A habit of the trips that it may belong to is as good as one of its origin.
+        counts[STARTED] = counts[STARTED].map(|it| it + passers);
         let mut chance = if is_known { 1.0 } else { UNKNOWN_CHANCE };
         for (rank, counts) in counts.into_iter().enumerate().rev() {
             let [alike, all] = counts.map(|it| it as f32 / 16.0);

@@ -296,7 +296,7 @@ impl<'a> Look<'a> {
             && self.state.has(flag::RECORDING)
             && (last.time_ms - first.time_ms) as u64 >= PIECE_S * 750
         {
-            self.finish_trail();
+            self.hand_in_trail(!self.scene.rules.are_first());
             self.notes.push(Note::TrailStarted(Trail::new(last)));
             self.state.set(flag::RECORDING, true);
             self.report.records = false;
@@ -315,6 +315,7 @@ impl<'a> Look<'a> {
         self.state.set(flag::SCORED, scene.quota.scores);
         let has_habits = !scene.rules.are_first() && scene.model.has_habits(anchor, scene.rules);
         self.state.note(note::HABITUAL, has_habits);
+        self.state.note(note::UNDER_WAY, self.state.is(note::UNDER_WAY) && !has_rested);
         self.start_trail(anchor, has_rested);
     }
 
@@ -346,15 +347,20 @@ impl<'a> Look<'a> {
         }
     }
 
-    /// Hands in the trail, if there is one.
     fn finish_trail(&mut self) {
+        self.hand_in_trail(false);
+    }
+
+    /// Hands in the trail, if there is one.
+    fn hand_in_trail(&mut self, goes_on: bool) {
         if self.state.has(flag::RECORDING) {
             let trail = self.scene.batch.trails[&self.hash].clone();
             let held_up = self.state.has(flag::HELD_UP);
             let is_resumed =
                 self.state.has(flag::PIECEWISE) && trail.first.point != self.state.origin;
             let ends = Ends::new(is_resumed, self.state.still_s >= PAUSE_S)
-                .with_report(self.state.is(note::REPORTED));
+                .with_report(self.state.is(note::REPORTED))
+                .with_more(goes_on);
             self.state.note(
                 note::REPORTED,
                 self.state.is(note::REPORTED) && self.state.has(flag::ROUTE_ALERT),

@@ -226,7 +226,8 @@ impl<'a> Look<'a> {
 
     fn way(&self) -> Way {
         let (origin, passed) = (self.state.origin, self.state.passed()[1]);
-        Way { origin, passed, fork: self.state.fork(), destination: self.destination }
+        let (fork, was_under_way) = (self.state.fork(), self.state.is(note::UNDER_WAY));
+        Way { origin, was_under_way, passed, fork, destination: self.destination }
     }
 
     pub(super) fn company(&self) -> Company<'a> {
@@ -377,7 +378,12 @@ impl<'a> Look<'a> {
         };
         let verdict = judge(self.way());
         // By whatever way it came, it may stop where trips from its origin do.
-        let way = Way { fork: (self.state.origin, 0), destination: None, ..self.way() };
+        let way = Way {
+            fork: (self.state.origin, 0),
+            destination: None,
+            was_under_way: false,
+            ..self.way()
+        };
         let alike = judge(way);
         // Falling in with other trips does not make it less odd to stop where nobody does.
         let is_astray = (self.state.is(note::ASTRAY) || is_among_stranded)

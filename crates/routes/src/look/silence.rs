@@ -2,7 +2,8 @@
 //!
 //! Silence ends its episodes and its trail. But if its origin has habits, the trip is only *lost*: its
 //! origin and its fork are kept. Where it is next seen, it starts a new trip as any newcomer does, unless
-//! no usual call explains its being there. Then it is a suspect, and is judged as after a short gap.
+//! no usual call explains its being there. Then it is a suspect, and is judged as after a short gap. A newcomer that
+//! was not lost at a usual stop may still be on its old way, so any trip that passes its origin can excuse it.
 //!
 //! A lost trip is in no census and does not change, and one that has lapsed is as good as none. So
 //! slices may be skipped while some are kept.
@@ -12,7 +13,7 @@ use convoy_core::{Millis, Point};
 use super::pace::DRIVER_FACTOR;
 use super::{Look, MOVE_M, PAUSE_S, SILENCE_S};
 use crate::conditions::{Stretch, Votes};
-use crate::model::{Flow, HABIT_TRIPS, STRETCH_M, flows_max, kind};
+use crate::model::{Flow, HABIT_TRIPS, STRETCH_M, kind};
 use crate::trips::state::{State, flag, note};
 
 /// A lost trip is kept for so long.
@@ -36,9 +37,11 @@ impl Look<'_> {
     /// What is kept of a trip that silence is about to end. After an outage the whole fleet comes back at
     /// once, which would be too many to search for.
     pub(super) fn lost_trip(&self) -> Option<State> {
-        let mut state = self.state;
-        let is_kept = state.has(flag::SCORED) && state.is(note::HABITUAL) && self.has_company();
-        if !is_kept || self.scene.has_outage || self.is_near_declared() {
+        let (mut state, scene) = (self.state, self.scene);
+        let may_be_kept = !scene.rules.are_first() && state.has(flag::SCORED) && self.has_company();
+        let has_habits =
+            || state.is(note::HABITUAL) || scene.model.has_usual_ends(state.origin, scene.rules);
+        if !may_be_kept || scene.has_outage || self.is_near_declared() || !has_habits() {
             return None;
         }
         if state.streak == 0 {
@@ -59,8 +62,11 @@ impl Look<'_> {
             // A tracker that wakes may first repeat where it was.
             return Some(self.state);
         }
-        let newcomer = self.scene.first_state(at, to);
-        if gap_s > LOST_S_MAX || !self.is_taken_to(newcomer.anchor(), gap_s as f64) {
+        let mut newcomer = self.scene.first_state(at, to);
+        if gap_s > LOST_S_MAX {
+            return Some(newcomer);
+        } else if !self.is_taken_to(newcomer.anchor(), gap_s as f64) {
+            newcomer.note(note::UNDER_WAY, !self.was_lost_at_a_stop());
             return Some(newcomer);
         }
         self.state.find_at(to);
@@ -85,6 +91,24 @@ impl Look<'_> {
         !self.may_have_called(to, gap_s - f64::from(PAUSE_S))
     }
 
+    /// Whether trips from its origin have the habit of ending where it was lost.
+    fn was_lost_at_a_stop(&self) -> bool {
+        let (model, ends) = (self.scene.model, 1 << kind::STAY | 1 << kind::FADE);
+        let ends_there = |flow| model.find(flow, HABIT_TRIPS, self.state.anchor(), ends).is_some();
+        self.usual_flows().into_iter().any(ends_there)
+    }
+
+    /// The habits of its origin.
+    fn usual_flows(&self) -> Vec<Flow> {
+        let mut flows = Vec::new();
+        self.scene.model.whole_trips(self.state.origin, self.scene.rules, |flow, trips| {
+            flows.extend((trips >= HABIT_TRIPS).then_some(flow));
+        });
+        flows.sort_unstable();
+        flows.dedup();
+        flows
+    }
+
     /// How fast a quick driver goes by a point, if that is known.
     fn quick_mps(&self, at: Point) -> Option<f64> {
         let usual = self.scene.model.usual(at, kind::DRIVING)?;
@@ -95,14 +119,6 @@ impl Look<'_> {
     fn may_have_called(&self, to: Point, driven_s: f64) -> bool {
         let (model, rules) = (self.scene.model, self.scene.rules);
         let (from, fork) = (self.state.anchor(), self.state.fork().0);
-        let mut flows = Vec::new();
-        model.postings(self.state.origin, 1 << kind::START, flows_max(rules), |it| {
-            if it.trips() >= HABIT_TRIPS {
-                flows.push(it.flow());
-            }
-        });
-        flows.sort_unstable();
-        flows.dedup();
         // A road is learned from a little past where trips start on it.
         let is_on_street = model.is_street(to, kind::DRIVING) || model.starts(to, rules).1 > 0;
         let seen_mps = [fork, to].into_iter().filter_map(|at| self.quick_mps(at)).reduce(f64::max);
@@ -111,7 +127,7 @@ impl Look<'_> {
         let by_way_of = |point: Point| from.distance_m(point) + point.distance_m(to);
         // The walks start behind it, since it may have been reckoned on past its stop.
         let (behind, mut cells) = (self.state.passed()[1], 0);
-        flows.into_iter().any(|flow| {
+        self.usual_flows().into_iter().any(|flow| {
             let (mut stop, mut mps) = (None, least_mps);
             for point in model.walk(flow, behind, 1.0) {
                 (cells, mps) = (cells + 1, mps.max(self.quick_mps(point).unwrap_or(0.0)));

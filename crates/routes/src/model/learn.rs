@@ -94,10 +94,9 @@ fn visits(marks: &[Mark], ends: Ends, is_timed: bool, rules: Rules) -> Vec<(Tile
     }
     let start = (!ends.resumed()).then_some((marks[0], kind::START));
     let end = (marks[marks.len() - 1], if ends.stayed() { kind::STAY } else { kind::FADE });
-    for (cell, kind) in
-        start.into_iter().chain([end]).map(|(mark, kind)| (Cell::of(mark.point), kind))
-    {
-        visits.push(without_road(cell, kind));
+    let unfinished = start.filter(|_| ends.goes_on()).map(|(mark, _)| (mark, kind::UNFINISHED));
+    for (mark, kind) in [start, unfinished, Some(end)].into_iter().flatten() {
+        visits.push(without_road(Cell::of(mark.point), kind));
     }
     visits.sort_by_key(|(tile, visit)| (*tile, visit.slot));
     visits.dedup_by(|(tile, again), (first_tile, first)| {

@@ -85,6 +85,26 @@ pub(crate) struct Share {
     day: Option<i64>,
 }
 
+/// Some trips from one place, and those that went where it is a habit to go from there.
+#[derive(Default)]
+struct Habits {
+    all: u32,
+    habitual: u32,
+}
+
+impl Habits {
+    /// Counts the trips of one flow.
+    fn add(&mut self, trips: u8) {
+        self.all += u32::from(trips);
+        self.habitual += if trips >= HABIT_TRIPS { u32::from(trips) } else { 0 };
+    }
+
+    /// Whether there are some, and they are three in four.
+    fn prevail(&self) -> bool {
+        self.habitual >= 2 * u32::from(HABIT_TRIPS) && 4 * self.habitual >= 3 * self.all
+    }
+}
+
 /// The kinds in a set.
 #[inline]
 fn kinds_in(mut set: u8) -> impl Iterator<Item = u8> {
@@ -254,14 +274,32 @@ impl Model {
         (flows, trips)
     }
 
-    /// Whether a point has had some trips, and three in four went where it is a habit to go from there.
+    /// Calls `each` with the flows that start by a point, and how many of their trips went to their end.
+    /// The first pieces of longer trips end anywhere, and say nothing of where trips go.
+    pub(crate) fn whole_trips(&self, origin: Point, rules: Rules, mut each: impl FnMut(Flow, u8)) {
+        for cell in Cell::around(origin) {
+            let Some(tile) = self.tiles.get(&cell.tile) else { continue };
+            tile.lists(cell.index, 1 << kind::START, |list| {
+                for it in list.iter().take(flows_max(rules)) {
+                    let pieces = tile.trips(slot(cell.index, kind::UNFINISHED), it.flow());
+                    each(it.flow(), it.trips().saturating_sub(pieces));
+                }
+            });
+        }
+    }
+
+    /// Whether the trips from a point keep to habits.
     pub(crate) fn has_habits(&self, origin: Point, rules: Rules) -> bool {
-        let (mut habitual, mut all) = (0, 0);
-        self.postings(origin, 1 << kind::START, flows_max(rules), |it| {
-            all += u32::from(it.trips());
-            habitual += if it.trips() >= HABIT_TRIPS { u32::from(it.trips()) } else { 0 };
-        });
-        habitual >= 2 * u32::from(HABIT_TRIPS) && 4 * habitual >= 3 * all
+        let mut habits = Habits::default();
+        self.postings(origin, 1 << kind::START, flows_max(rules), |it| habits.add(it.trips()));
+        habits.prevail()
+    }
+
+    /// Whether its [whole trips](Self::whole_trips) do.
+    pub(crate) fn has_usual_ends(&self, origin: Point, rules: Rules) -> bool {
+        let mut habits = Habits::default();
+        self.whole_trips(origin, rules, |_, trips| habits.add(trips));
+        habits.prevail()
     }
 
     /// Whether any trip has driven within 30 to 90 m of a point, with one of some headings or against it.

@@ -34,6 +34,9 @@ pub(crate) mod kind {
     pub const FADE: u8 = 6;
     /// To drive through, with any heading, on a trip that was reported for its route.
     pub const REPORTED: u8 = 7;
+    /// To start there, on a trip whose end was not learned with its start. A slot has room for no more
+    /// kinds, so a reported trip may pass for one of these, and shows no habit of its origin either.
+    pub const UNFINISHED: u8 = REPORTED;
     /// The set of every heading, a bit for each.
     pub const DRIVING: u8 = 15;
 }

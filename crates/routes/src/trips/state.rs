@@ -110,6 +110,8 @@ pub(crate) mod note {
     pub const REPORTED: u16 = 1 << 11;
     /// It has ended in silence, but may turn out to go on.
     pub const LOST: u16 = 1 << 12;
+    /// It began on the move, after a silence in mid-road. So it may have only passed its origin.
+    pub const UNDER_WAY: u16 = 1 << 13;
 }
 
 fn nearby(point: Point) -> Nearby {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use convoy_routes::Trips;
 
 use crate::run;
-use crate::world::{Drive, ROAD, World};
+use crate::world::{Drive, HEADWAY_S, ROAD, World};
 
 const DETOUR_ALERT: &str = "x route.started detour";
 const HALT_ALERT: &str = "x pace.started halt";
@@ -201,4 +201,53 @@ fn a_cached_position_at_the_end_of_a_gap_hides_no_detour() {
     fixes.drain(68..152);
     fixes[68].point = fixes[67].point;
     assert_eq!(world.alerts(), [DETOUR_ALERT, HALT_ALERT]);
+}
+
+#[test]
+fn first_trips_that_were_learned_in_pieces_hide_no_detour() {
+    for (trips, headway_s) in [(30, 300.0), (40, 120.0), (60, 120.0)] {
+        let mut world = World::new();
+        world.interval_s = 15.0;
+        for _ in 0..trips {
+            world.send_many(1, &Drive::new().at_speed(22.0, &[[60e3, 0.0]]));
+            world.now_s += headway_s - HEADWAY_S;
+        }
+        world.now_s += 4_000.0;
+        let away = Drive::new().at_speed(22.0, &[[20e3, 0.0], [20e3, -24e3]]);
+        let alerts = alerts_with_a_gap(world, away, &(990..1_410));
+        assert!(alerts.contains(&DETOUR_ALERT.into()), "{trips} trips: {alerts:?}");
+    }
+}
+
+/// A second depot stands beside the road, 8 km along. Its trucks turn north 2 km on, and the first one's
+/// go straight on. One of those is out of sight until it passes that depot, and then drives a way.
+fn alerts_after_passing_a_depot(way: &[[f64; 2]], one_offs: u32) -> Vec<String> {
+    let mut world = World::new();
+    world.interval_s = 10.0;
+    for trip in 0..one_offs {
+        world.send_many(1, &Drive::new().via(&[[-3e3, 1_500.0 * f64::from(trip)]]));
+    }
+    for _ in 0..60 {
+        world.send_many(1, &Drive::new().via(THROUGH));
+        world.send_many(1, &Drive::from([8e3, 0.0]).via(&[[10e3, 0.0], [10e3, 4e3]]));
+    }
+    world.now_s += 2_000.0;
+    let alerts = alerts_with_a_gap(world, Drive::new().via(way), &(300..755));
+    alerts.into_iter().filter(|it| it.starts_with('x')).collect()
+}
+
+const THROUGH: &[[f64; 2]] = &[[14e3, 0.0]];
+
+#[test]
+fn a_truck_that_is_next_seen_passing_a_depot_is_not_taken_for_one_of_its_trucks() {
+    assert_eq!(alerts_after_passing_a_depot(THROUGH, 0), [""; 0]);
+    let away = alerts_after_passing_a_depot(&[[10e3, 0.0], [10e3, -4e3]], 0);
+    assert_eq!(away, [DETOUR_ALERT, HALT_ALERT]);
+}
+
+/// Its origin has no habits, so nothing is kept of its trip.
+#[test]
+#[should_panic(expected = "the wrong company")]
+fn a_van_that_is_next_seen_passing_a_depot_is_not_taken_for_one_of_its_trucks() {
+    assert!(alerts_after_passing_a_depot(THROUGH, 40).is_empty(), "the wrong company");
 }
