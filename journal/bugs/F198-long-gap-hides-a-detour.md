@@ -12,7 +12,7 @@ State: partly fixed
 unless no usual call can explain its being there. Then it is a suspect of its old fork. Its trail starts where it is seen in both cases, so the model learns what it did before.
 A lost trip holds the time at which it was last seen, and is in no census. So it writes nothing to the log, and empty slices are still skipped.
 
-**Tests.** `routes/tests/routes/silence.rs`. The first two fail without the fix, and the others guard calls at customers, switched-off trackers and outages. On three nodes whose coordinator was killed four times, once during the
+**Tests.** `routes/tests/routes/silence.rs`. The first two fail without the fix, and the others guard calls at customers, switched-off trackers and outages. `an_outage_leaves_no_trips_to_search_for` fails without the rule for outages: 4,000 trips are kept. On three nodes whose coordinator was killed four times, once during the
 silence, the truck was reported and `verify` passed. The program before the fix reported nothing.
 
 **Cost.** Every row of the manual's accuracy tables is as before. These are with `evaluate generated --preset routes --seed 9000 --seeds 8`, on which nothing was tuned:
@@ -36,4 +36,4 @@ A truck that was reported before its silence is reported again after it. A lost 
   Searching in that case too gave 2.7 and 3.1%.
 
 **What remains.** The gap still hides a detour if the origin has no habits, if it lasts over an hour, or if it leaves time for a call at a customer's from which the vehicle may have come.
-The expected failure is `a_gap_with_time_for_a_call_hides_no_detour`. The 3% on Andorra's roads are older than this fix: a vehicle that starts a new trip in mid-road is judged by the wrong company.
+The expected failure is `a_gap_with_time_for_a_call_hides_no_detour`. The 3% on Andorra's roads are older than this fix, and are [F480](F480-wrong-company-after-a-silence.md).
