@@ -241,6 +241,13 @@ impl Replica {
         confirmed.and_then(Result::ok).ok_or_else(|| self.not_leader())
     }
 
+    /// Succeeds only if the machine holds every command whose proposer has had its reply. Unlike
+    /// [`Self::read_barrier`], it does not wait for the machine to apply any other.
+    pub async fn confirm_lead(&self) -> Result<(), ProposeError> {
+        let (term, state) = (self.confirm().await?.term, self.state());
+        if state.leading && state.term == term { Ok(()) } else { Err(self.not_leader()) }
+    }
+
     /// Returns once the machine holds every command that was acknowledged, anywhere, before the
     /// call. It asks a majority, and relies on no clock.
     pub async fn read_barrier(&self) -> Result<(), ProposeError> {

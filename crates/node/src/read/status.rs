@@ -33,8 +33,10 @@ impl Call for ReadStatus {
     type Reply = ClusterStatus;
 
     async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<ClusterStatus> {
-        let (control, charter, view) =
-            (node.leading_control()?, node.known_charter()?, node.view()?);
+        let control = node.leading_control()?;
+        // After a pause, another coordinator may have answered orders.
+        control.replica.confirm_lead().await?;
+        let (charter, view) = (node.known_charter()?, node.view()?);
         let (topology, now_ms) = (&view.topology, node.guessed_ms());
         let reports = node.fresh_reports();
         let (published, retained_from) = {

@@ -134,3 +134,17 @@ fn an_export_waits_for_a_shard_that_has_lost_the_time_for_a_moment() {
         assert_eq!(exported, received_times(&cluster, until_ms).await.len());
     });
 }
+
+/// It has heard the others a moment ago, as it seems to one that is back from a pause.
+#[test]
+fn a_coordinator_gives_no_status_that_no_majority_stands_behind() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let server = cluster.coordinator().unwrap();
+        cluster.net.isolate(&cluster.servers[server].address);
+        let node = cluster.node(server).unwrap();
+        assert!(node.is_coordinator() && node.status().await.is_err());
+        cluster.net.heal();
+        cluster.heal().await;
+    });
+}
