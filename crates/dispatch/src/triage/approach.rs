@@ -7,6 +7,7 @@ use convoy_service::Service;
 use tokio::time::Instant;
 
 use super::case::Case;
+use super::facts::Tracks;
 use super::standing::AWAY_M;
 use crate::locate;
 
@@ -24,12 +25,18 @@ pub struct Meeting<'a> {
     members: &'a [Vehicle],
     place: Point,
     met_ms: Millis,
+    /// Where it stands now, and its members' latest fixes. A group that splits off is born on its way.
+    stands: Option<(Point, &'a Tracks)>,
 }
 
 impl<'a> Meeting<'a> {
     pub fn of(settings: &Settings, case: &Case, members: &'a [Vehicle]) -> Self {
         let met_ms = settings.end_of(case.assessment.incident.born) - case.lead_ms;
-        Self { members, place: case.assessment.place, met_ms }
+        Self { members, place: case.assessment.place, met_ms, stands: None }
+    }
+
+    pub fn standing_at(self, place: Option<Point>, latest: &'a Tracks) -> Self {
+        Self { stands: place.map(|place| (place, latest)), ..self }
     }
 }
 
@@ -66,10 +73,15 @@ impl Approaches {
                 // In a long row, it may have stood far from the group's place all along.
                 let track = tracks.get(member)?;
                 let arrival = track.last().filter(|fix| fix.time_ms >= meeting.met_ms);
+                let then = [meeting.place, arrival.map_or(meeting.place, |it| it.point)];
+                let now = meeting
+                    .stands
+                    .and_then(|(place, latest)| Some([place, latest.get(member)?.last()?.point]));
                 came += usize::from(track.iter().any(|fix| {
+                    let is_away =
+                        |from: [Point; 2]| from.iter().all(|it| fix.point.distance_m(*it) > AWAY_M);
                     (meeting.met_ms - APPROACH_MS..meeting.met_ms).contains(&fix.time_ms)
-                        && fix.point.distance_m(meeting.place) > AWAY_M
-                        && arrival.is_none_or(|it| fix.point.distance_m(it.point) > AWAY_M)
+                        && (is_away(then) || now.is_some_and(is_away))
                 }));
             }
             Some(came)

@@ -123,6 +123,7 @@ impl Concerns {
         service: &dyn Service,
         tags: &Tags,
         cases: Vec<&mut Case>,
+        tracks: &Tracks,
     ) {
         let (now_ms, mut untraced) = (service.now_ms(), Vec::new());
         for case in cases {
@@ -134,7 +135,9 @@ impl Concerns {
             } else if group.has_come {
                 raise(case, Concern::Gathering);
             } else {
-                untraced.push((group.traced, group.founders.clone(), case));
+                // Only one that has waited is known to be still together.
+                let stands_at = case.latest_place(tracks).filter(|_| group.has_waited);
+                untraced.push((group.traced, group.founders.clone(), stands_at, case));
             }
         }
         if untraced.is_empty() || self.approaches.is_resting() {
@@ -142,11 +145,13 @@ impl Concerns {
         }
         // They take turns to be first, so that fixes which cannot be read hold up no other group.
         untraced.sort_by_key(|(traced, ..)| *traced);
-        let meetings =
-            untraced.iter().map(|(_, founders, case)| Meeting::of(&self.settings, case, founders));
+        let meetings = untraced.iter().map(|(_, founders, stands_at, case)| {
+            Meeting::of(&self.settings, case, founders).standing_at(*stands_at, tracks)
+        });
         let answers = self.approaches.read(service, &Vec::from_iter(meetings)).await;
         self.discover(answers.iter().flatten().count(), now_ms);
-        for (index, ((_, founders, case), came)) in untraced.into_iter().zip(answers).enumerate() {
+        for (index, ((_, founders, _, case), came)) in untraced.into_iter().zip(answers).enumerate()
+        {
             let hold_ms =
                 came.and_then(|came| self.weigh_approach(tags, case, came, founders.len(), now_ms));
             let Some(group) = self.standings.get(&case.assessment.incident) else { continue };

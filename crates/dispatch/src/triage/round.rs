@@ -207,7 +207,7 @@ impl<'a> Triage<'a> {
             concerns.judge(case, around.get(&index), &tracks, service.now_ms()).then_some(case)
         });
         let alone = alone.collect();
-        concerns.raise_gatherings(service, &rules.tags, alone).await;
+        concerns.raise_gatherings(service, &rules.tags, alone, &tracks).await;
         cases.retain(|case| case.is_alert);
         let cases = self.sentry.look(slice, rules.tags.clone(), cases).await;
         Ok((slice, self.record(rules, cases, tracks).await?))

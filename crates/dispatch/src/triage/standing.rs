@@ -50,24 +50,27 @@ pub struct Departed {
     pub is_visit: bool,
 }
 
-/// Some groups that stand alone.
+/// Some groups that stand alone, and some whose company can be counted.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Waits {
-    /// The slice from which each may be raised.
+    /// The slice from which each of the former may be raised.
     pub clear_from: BTreeMap<IncidentId, Slice>,
     /// Those of them that have moved, each with where it is and since when.
     pub moved_to: BTreeMap<IncidentId, (Point, Slice)>,
+    /// How many vehicles stood with each of the latter, its members included.
+    pub company: BTreeMap<IncidentId, usize>,
 }
 
 impl Waits {
-    /// The first so many.
+    /// The first so many that stand alone, and the youngest so many in company.
     pub fn first(&self, count: usize) -> Self {
         let mut first = self.clone();
         if let Some(next) = self.clear_from.keys().nth(count) {
             first.clear_from.split_off(next);
             first.moved_to.split_off(next);
         }
-        first
+        let youngest = self.company.iter().rev().take(count);
+        Self { company: youngest.map(|(id, company)| (id.clone(), *company)).collect(), ..first }
     }
 
     pub fn remove(&mut self, id: &IncidentId) {
@@ -81,7 +84,6 @@ pub struct Stock {
     pub departed: Vec<(IncidentId, Departed)>,
     /// Those that stand, and may yet be raised with no change around them.
     pub undecided: Vec<(IncidentId, Debt)>,
-    /// Those of them that have been seen alone.
     pub waits: Waits,
 }
 
@@ -284,6 +286,7 @@ impl Standings {
             {
                 // Its company may have just left.
                 group.hold(settings, slice, settings.duration_ms);
+                group.company = waits.company.get(id).copied();
             }
             if group.due.is_none() && board.is_taken_over(incident) {
                 // It was an alert, so it has driven here, or this is no depot.
@@ -346,7 +349,12 @@ impl Standings {
         let undecided = self.groups.iter().filter(|(_, group)| group.is_undecided());
         let alone = undecided.clone().filter(|(_, group)| group.judged.is_some());
         let moved = alone.clone().filter(|(_, group)| group.has_moved);
+        let in_company = self.groups.iter().filter_map(|(id, group)| {
+            let company = group.company.filter(|it| *it < usize::MAX)?;
+            Some((id.clone(), company))
+        });
         let waits = Waits {
+            company: in_company.collect(),
             clear_from: alone.map(|(id, group)| (id.clone(), group.clear_from)).collect(),
             moved_to: moved.map(|(id, group)| (id.clone(), (group.place, group.since))).collect(),
         };

@@ -111,6 +111,32 @@ async fn a_meeting_is_raised_once_its_latecomers_are_members_but_a_queue_is_not(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_successor_raises_a_meeting_once_its_latecomers_are_members() {
+    let (mut story, field) = (Story::new(), ("field", 18));
+    story.drive(names("field", 0..9), 0, arrives(0));
+    story.run(18, vec![starts(field, 5, spot(0, 0), None)]).await;
+    story.run(25, Vec::new()).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    story.fail_over();
+    let (joined, was) = (names("field", 5..9), Kind::Stationary);
+    let change = GroupChange::Changed { joined, left: Vec::new(), was };
+    story.run(26, vec![event(field, 9, spot(0, 0), change)]).await;
+    story.run(60, Vec::new()).await;
+    assert_eq!(story.alert(field).await, Some((Gathering, 26)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn trucks_that_stand_near_where_they_split_from_their_depot_have_driven_there() {
+    let (story, depot, five) = (Story::new(), ("depot", 18), ("five", 32));
+    story.drive(names("depot", 0..20), 0, |_| 0);
+    story.drive(names("five", 0..5), 0, |s| 10 * (s - 300).clamp(0, 40));
+    story.run(18, vec![starts(depot, 20, spot(0, 0), None)]).await;
+    story.run(32, vec![starts(five, 5, spot(0, 200), Some(depot))]).await;
+    story.run(90, Vec::new()).await;
+    assert_eq!(story.concern(five).await, Some(Gathering));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_group_that_stays_when_its_jam_has_cleared_is_raised_and_one_that_follows_is_not() {
     let (story, stays, follows) = (Story::new(), ("stays", 18), ("follows", 18));
     story.drive(names("stays", 0..5), 0, arrives(0));
@@ -238,6 +264,19 @@ async fn a_halt_of_trucks_from_a_depot_that_ends_without_a_coordinator_is_raised
     story.fail_over();
     story.run(85, Vec::new()).await;
     assert_eq!(story.unhandled().await, ["five-00"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the halt is lost")]
+async fn a_halt_from_which_trucks_drive_on_before_there_is_a_coordinator_is_raised() {
+    let (mut story, five) = halt_near_a_depot(110).await;
+    story.run(36, Vec::new()).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    story.node = story.cluster.node(false);
+    story.cluster.publish(FIRST + 43, Vec::new());
+    story.fail_over();
+    story.run(50, Vec::new()).await;
+    assert_eq!(story.concern(five).await, Some(Gathering), "the halt is lost");
 }
 
 #[tokio::test(start_paused = true)]
