@@ -4,7 +4,8 @@
 //! Those that the cluster has put off may be many and wait for a minute, so they have a third lane.
 //!
 //! A request in which nothing is saved and something is put off is refused whole, which hides the
-//! `late` of its older rows. So after such a refusal, the oldest rows are sent by themselves.
+//! `late` of its older rows. So after such a refusal, the oldest rows are sent by themselves: one
+//! step of time, and twice as many after each request that is settled.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -48,8 +49,8 @@ struct Lane {
     under_way: usize,
     last_sent: Instant,
     paused_until: Instant,
-    /// Until one of them must wait again.
-    takes_oldest: bool,
+    /// How many steps of the oldest rows a request takes, until one of them must wait again.
+    oldest_steps: Option<Millis>,
 }
 
 impl Lane {
@@ -60,23 +61,24 @@ impl Lane {
             under_way: 0,
             last_sent: now,
             paused_until: now,
-            takes_oldest: false,
+            oldest_steps: None,
         }
     }
 
     /// The rows for a request, at most so many. The others keep their order, so each gets its turn.
     fn take(&mut self, count: usize) -> Vec<Row> {
-        let rows = if self.takes_oldest {
+        let rows = if let Some(steps) = self.oldest_steps {
             let step = |row: &Row| row.fix.time_ms.div_euclid(STEP_MS);
-            let oldest = self.rows.iter().map(step).min();
+            let oldest = self.rows.iter().map(step).min().unwrap_or_default();
             let mut others = Vec::from(std::mem::take(&mut self.rows));
-            let rows = others.extract_if(.., |row| Some(step(row)) == oldest).take(count).collect();
+            let rows =
+                others.extract_if(.., |row| step(row) - oldest < steps).take(count).collect();
             self.rows = others.into();
             rows
         } else {
             self.rows.drain(..count.min(self.rows.len())).collect()
         };
-        self.takes_oldest &= !self.rows.is_empty();
+        self.oldest_steps.take_if(|_| self.rows.is_empty());
         rows
     }
 
@@ -90,8 +92,8 @@ fn next_lane(lane: usize, is_put_off: bool) -> usize {
     if is_put_off { PUT_OFF } else { lane.max(AGAIN) }
 }
 
-/// A request's lane, whether it took only the oldest rows, those rows, and its answer.
-type Ended = (usize, bool, Vec<Row>, Result<IngestAnswer, ClientError>);
+/// A request's lane, the steps of oldest rows that it was held to, its rows, and its answer.
+type Ended = (usize, Option<Millis>, Vec<Row>, Result<IngestAnswer, ClientError>);
 
 pub(crate) struct Delivery {
     sender: Sender,
@@ -124,7 +126,7 @@ impl Delivery {
                 continue;
             }
             let count = REQUEST_FIXES.min(self.sender.allowance().div_ceil(SHARES[at]));
-            let (took_oldest, rows) = (lane.takes_oldest, lane.take(count));
+            let (steps, rows) = (lane.oldest_steps, lane.take(count));
             (lane.under_way, lane.last_sent) = (lane.under_way + 1, Instant::now());
             let sender = self.sender.clone();
             let request = async move {
@@ -133,7 +135,7 @@ impl Delivery {
                     fixes.push(&row.vehicle, &row.fix).expect("it came out of a batch");
                 }
                 let answer = sender.attempt(&fixes).await;
-                (at, took_oldest, rows, answer)
+                (at, steps, rows, answer)
             };
             self.requests.push(request.boxed());
         }
@@ -142,20 +144,23 @@ impl Delivery {
     /// Waits for a request to end, and gives the rows that it settled, each with its refusal unless
     /// it is saved. It can be cancelled without loss.
     pub async fn settled(&mut self) -> Result<Vec<(Row, Option<Refusal>)>, ClientError> {
-        let Some((lane, took_oldest, rows, answer)) = self.requests.next().await else {
+        let Some((lane, steps, rows, answer)) = self.requests.next().await else {
             return std::future::pending().await;
         };
         self.lanes[lane].under_way -= 1;
         let mut refusals = match answer {
             Ok(answer) => answer.refused.into_iter().peekable(),
             Err(error) if error.is_retryable() => {
-                self.lanes[lane].takes_oldest =
-                    lane == PUT_OFF && error.is_put_off() && !took_oldest;
+                let may_hide_late = lane == PUT_OFF && error.is_put_off() && steps != Some(1);
+                self.lanes[lane].oldest_steps = may_hide_late.then_some(1);
                 self.set_back(lane, rows, &error);
                 return Ok(Vec::new());
             }
             Err(error) => return Err(error),
         };
+        if let (Some(next), Some(steps)) = (&mut self.lanes[lane].oldest_steps, steps) {
+            *next = steps.saturating_mul(2);
+        }
         let mut settled = Vec::new();
         for (index, row) in rows.into_iter().enumerate() {
             match refusals.next_if(|refusal| refusal.index == index) {
@@ -163,7 +168,7 @@ impl Delivery {
                     let next = next_lane(lane, ServiceError::is_put_off(&reason));
                     self.lanes[next].rows.push_back(row);
                     if lane == next {
-                        self.lanes[lane].takes_oldest = false;
+                        self.lanes[lane].oldest_steps = None;
                         self.lanes[lane].pause(PAUSE);
                     }
                 }
@@ -230,7 +235,7 @@ mod tests {
             Row { message: 0, index, vehicle: [b'a'].into(), fix }
         }));
         for turn in 0..10 {
-            lane.takes_oldest = turn % 2 == 1;
+            lane.oldest_steps = (turn % 2 == 1).then_some(1);
             let refused = lane.take(25);
             refused.iter().for_each(|row| tried[row.index] = true);
             lane.rows.extend(refused);
@@ -276,6 +281,23 @@ mod tests {
             }
         };
         timeout(Duration::from_secs(20), saved).await.expect("it is sent by itself");
+    }
+
+    #[tokio::test]
+    async fn a_long_buffer_of_late_rows_takes_few_requests() {
+        let mut delivery = delivery_to(Router::new().fallback(answer)).await;
+        for index in 0..=1_000 {
+            let fix = Fix::new(OPEN_MS - 10_000 * index as Millis, Point::from_degrees(50.0, 10.0));
+            delivery.push(Row { message: 0, index, vehicle: [b'a'].into(), fix });
+        }
+        let (mut late, mut requests) = (0, 0);
+        while late < 1_000 {
+            delivery.start();
+            if let Ok(settled) = timeout(PAUSE, delivery.settled()).await {
+                (late, requests) = (late + settled.unwrap().len(), requests + 1);
+            }
+            assert!(requests < 200, "only {late} are settled");
+        }
     }
 
     #[tokio::test]

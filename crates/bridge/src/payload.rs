@@ -1,5 +1,7 @@
 //! What a message holds.
 
+use std::collections::BTreeMap;
+
 use convoy_formats::ReadOptions;
 use convoy_formats::body::{self, BodyFormat, Parsed};
 use convoy_formats::trackers::{self, Report};
@@ -23,8 +25,8 @@ pub struct PayloadOptions {
 #[derive(serde::Deserialize)]
 #[expect(dead_code, reason = "only the shape matters")]
 struct Forwarded {
-    position: IgnoredAny,
-    device: IgnoredAny,
+    position: BTreeMap<String, IgnoredAny>,
+    device: BTreeMap<String, IgnoredAny>,
 }
 
 /// A message that is refused whole.
@@ -82,6 +84,8 @@ mod tests {
         assert_eq!(read(0, flat).0, ["a"]);
         assert_eq!(read(0, &format!("[{flat},{flat}]")).0, ["a", "a"]);
         assert_eq!(read(0, forwarded).0, ["b"]);
+        let described = flat.replace(r#""id""#, r#""device":"x","position":"y","vehicle""#);
+        assert_eq!(read(0, &described).0, ["a"]);
         assert_eq!(read(2, flat).0, ["t7"]);
         assert_eq!(read(4, flat).1, ["the topic has no level 4"]);
     }
