@@ -210,3 +210,41 @@ async fn a_slow_link_to_a_lone_url_carries_a_fix_once() {
     let tally = send_one(living().route("/v1/positions", any(slowly))).await;
     assert_eq!((tally.saved, tally.hedges, tally.retries), (1, 0, 0));
 }
+
+#[tokio::test]
+async fn repeats_at_a_lone_url_do_not_keep_step_with_a_balancer() {
+    // Requests get the good node only in the middle of each second from the first on.
+    let first = Arc::new(std::sync::OnceLock::new());
+    let by_phase =
+        async move || match first.get_or_init(std::time::Instant::now).elapsed().subsec_millis() {
+            300..700 => Ok(SAVED),
+            _ => Err((StatusCode::SERVICE_UNAVAILABLE, [("retry-after", "1")])),
+        };
+    let sent = timeout(PATIENCE, send_one(living().route("/v1/positions", any(by_phase)))).await;
+    assert_eq!(sent.expect("it reaches the good node").saved, 1);
+}
+
+#[tokio::test]
+async fn a_node_that_is_slow_to_connect_to_is_used_again_after_a_failure() {
+    let count = Arc::<AtomicUsize>::default();
+    let breaks_once = async move || match count.fetch_add(1, SeqCst) {
+        0 => Body::from_stream(stream::iter([Err::<Vec<u8>, _>("it restarts")])),
+        _ => Body::from(SAVED),
+    };
+    let far = Router::new().route("/healthz", get(|| sleep(Duration::from_millis(600))));
+    let far = far.route("/v1/positions", any(breaks_once));
+    let count = Arc::<AtomicUsize>::default();
+    let hangs_next = async move || match count.fetch_add(1, SeqCst) {
+        0 => SAVED,
+        _ => pending().await,
+    };
+    let client = cluster([far, paused().route("/v1/positions", any(hangs_next))]).await;
+    let sender = Sender::new(client, SendOptions::default());
+    for _ in 0..2 {
+        let mut fixes = FixBatch::default();
+        fixes.push(b"a", &Fix::new(1_780_300_800_000, Point::from_degrees(50.0, 10.0))).unwrap();
+        sender.send(fixes).await.unwrap();
+        sender.finish().await.unwrap();
+    }
+    assert_eq!(sender.tally().retries, 1, "the second waits out its time limit");
+}

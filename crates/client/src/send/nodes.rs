@@ -8,11 +8,11 @@
 //! only on a node that has not lately been slow itself.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::choice::SILENCE;
 use crate::{Client, ClientError};
@@ -22,6 +22,9 @@ const SLOW_FOR: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// A body goes on crossing the link after it has been refused unread. So few cross it with the headers.
 const SHUT_FIXES_MAX: usize = 50;
+const STAGGER_MAX: Duration = Duration::from_secs(1);
+/// The fractions of its multiples spread evenly, and never repeat.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 
 #[derive(Default)]
 struct Standing {
@@ -51,12 +54,14 @@ pub struct Nodes {
     client: Client,
     standings: Vec<Mutex<Standing>>,
     last: AtomicUsize,
+    staggers: AtomicU32,
 }
 
 impl Nodes {
     pub fn new(client: Client) -> Self {
         let standings = (0..client.node_count()).map(|_| Mutex::default()).collect();
-        Self { last: AtomicUsize::new(client.node_count() - 1), client, standings }
+        let last = AtomicUsize::new(client.node_count() - 1);
+        Self { last, client, standings, staggers: AtomicU32::new(0) }
     }
 
     pub fn client(&self) -> &Client {
@@ -94,6 +99,16 @@ impl Nodes {
 
     fn fit_after(self: &Arc<Self>, node: usize) -> impl Iterator<Item = usize> {
         self.client.nodes_from(node).skip(1).filter(|&other| self.is_fit(other))
+    }
+
+    /// What to add to a wait at a lone URL. It may be a balancer's that deals requests in turn, and
+    /// repeats that kept step with new batches would always get the same node.
+    pub fn stagger(&self) -> Duration {
+        if self.count() > 1 {
+            return Duration::ZERO;
+        }
+        let turn = self.staggers.fetch_add(1, Ordering::Relaxed);
+        STAGGER_MAX.mul_f64((f64::from(turn) * GOLDEN_RATIO).fract())
     }
 
     /// The most fixes that are worth sending to a node.
@@ -134,7 +149,8 @@ impl Nodes {
     }
 
     async fn probe(self: Arc<Self>, node: usize) {
-        if timeout(SILENCE, self.client.is_alive(node)).await == Ok(true) {
+        // It may need a new connection, which takes several round trips.
+        if self.client.is_alive(node).await {
             // It lives, but its batches are as late as before.
             self.answered(node, SILENCE, None);
         }
