@@ -288,13 +288,18 @@ impl<'a> Request<'a> {
         if self.others.is_empty() || ![Field::Time, Field::Lat, Field::Lon].into_iter().any(lacks) {
             return;
         }
-        let names: Vec<_> = self.others.iter().map(|(name, _)| name).collect();
+        // An empty time must not hide one under a lesser name.
+        let is_no_time = |(name, value): &&(Cow<str>, Cow<str>)| {
+            value.is_empty() && Field::Time.fit(name, options).is_some()
+        };
+        let given: Vec<_> = self.others.iter().filter(|other| !is_no_time(other)).collect();
+        let names: Vec<_> = given.iter().map(|(name, _)| name).collect();
         let mapping = Mapping::new(&names, options, false);
         for field in [Field::Time, Field::Date, Field::SpareDate, Field::Lat, Field::Lon] {
             let (Some(at), "") = (mapping.column(field), &*self.texts[field as usize]) else {
                 continue;
             };
-            let value = self.others[at].1.clone();
+            let value = given[at].1.clone();
             self.texts[field as usize] =
                 if field == Field::Time { restore_plus(value) } else { value };
             self.means_position |= matches!(field, Field::Lat | Field::Lon);

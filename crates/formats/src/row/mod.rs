@@ -95,6 +95,9 @@ impl<'a> Fields<'a> {
             [number @ .., b'm' | b'M'] => (number.trim_ascii(), 2),
             number => (number, 2),
         };
+        if [&b"inf"[..], b"infinity"].iter().any(|word| number.eq_ignore_ascii_case(word)) {
+            return Some(i64::MAX);
+        }
         // In a row that has decimal points, a comma before three digits marks thousands.
         let groups = number.split(|&byte| byte == b',');
         let is_grouped = number.contains(&b',')

@@ -180,3 +180,18 @@ fn an_outer_accuracy_does_not_hide_the_positions_own() {
         assert!(matches!(with(mark)[0], Report::Position { .. }), "{mark}");
     }
 }
+
+#[test]
+fn an_endless_accuracy_is_a_poor_one() {
+    for word in ["inf", "Infinity"] {
+        assert!(
+            reason(&osmand(&format!("id=a&lat=1&lon=2&accuracy={word}"), "")).contains("accuracy")
+        );
+    }
+}
+
+#[test]
+fn an_empty_time_hides_no_other() {
+    let query = "id=a+1&lat=52.5&lon=13.4&time=&ts=1780315200";
+    assert_eq!(osmand(query, ""), [position(NOON_MS, None, None)]);
+}

@@ -1,0 +1,15 @@
+# F459: small misreads under a 200
+
+State: partly fixed
+
+**Found by** an independent tester (a model), on clients: the script `F459-three-small-misreads.py`.
+
+**How it showed.** A fix with `accuracy=inf` was saved. `time=&ts=T` was saved at the present time. `id=one&deviceid=two` was saved for `two`.
+
+**Cause.** A word says nothing in metres, and `inf` counted as one. The empty time had the better name. The last ID counts.
+
+**Fix.** `formats/src/row/mod.rs` reads `inf` and `infinity` as a poor accuracy. `trackers.rs` leaves out empty times before it chooses one.
+
+**Tests.** `an_endless_accuracy_is_a_poor_one` and `an_empty_time_hides_no_other`, in `formats/tests/formats/trackers.rs`.
+
+**What is left.** The last ID still counts, so the script still fails on that. Senders that work with 0.4.0 may give two, and a final refusal would drop all their positions. The manual now says so. The tester also once saw a Parquet time of 32-bit floats saved up to 64 s off, which we did not look into.
