@@ -12,4 +12,6 @@ State: partly fixed
 
 **Tests.** `an_endless_accuracy_is_a_poor_one` and `an_empty_time_hides_no_other`, in `formats/tests/formats/trackers.rs`.
 
-**What is left.** The last ID still counts, so the script still fails on that. Senders that work with 0.4.0 may give two, and a final refusal would drop all their positions. The manual now says so. The tester also once saw a Parquet time of 32-bit floats saved up to 64 s off, which we did not look into.
+**What is left.** The last ID still counts, so the script still fails on that. Senders that work with 0.4.0 may give two, and a final refusal would drop all their positions. The manual now says so.
+
+**Also fixed.** The tester once saw Parquet times of 32-bit floats saved up to 64 s off. A file with such a time over 2²⁴ now fails. Test: `times_that_32_bit_floats_have_rounded_are_not_read`, in `formats/tests/formats/parquet_types.rs`.

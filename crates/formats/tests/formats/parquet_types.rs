@@ -2,6 +2,9 @@
 
 use convoy_core::{Fix, Point};
 use convoy_formats::ReadOptions;
+use parquet::data_type::FloatType;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 
 use crate::support::{NOON_MS, read};
 
@@ -19,4 +22,25 @@ fn integer_ids_local_times_decimals_and_nulls() {
     );
     let reasons: Vec<_> = tally.reasons().map(|(reason, _)| reason).collect();
     assert_eq!(reasons, ["lat is missing", "the device flagged the position as not valid"]);
+}
+
+#[test]
+fn times_that_32_bit_floats_have_rounded_are_not_read() {
+    let read_with = |time: f32| {
+        let schema = "message fixes { required float vehicle; required float time;
+                      required float lat; required float lon; }";
+        let (schema, mut file) = (parse_message_type(schema).unwrap().into(), Vec::new());
+        let mut writer = SerializedFileWriter::new(&mut file, schema, Default::default()).unwrap();
+        let mut group = writer.next_row_group().unwrap();
+        for value in [7.0, time, 1.0, 2.0] {
+            let mut column = group.next_column().unwrap().unwrap();
+            column.typed::<FloatType>().write_batch(&[value], None, None).unwrap();
+            column.close().unwrap();
+        }
+        group.close().unwrap();
+        writer.close().unwrap();
+        read(file, &ReadOptions::default())
+    };
+    assert_eq!(read_with(90.5).unwrap().0[0].1.time_ms, 90_500);
+    assert!(read_with((NOON_MS / 1_000) as f32).unwrap_err().to_string().contains("32-bit"));
 }

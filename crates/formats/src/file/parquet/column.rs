@@ -145,6 +145,13 @@ impl Cells {
         matches!(self.cells[at], Cell::Null)
     }
 
+    /// Whether a 32-bit float is so large that it has lost whole units.
+    pub fn has_coarse_float(&self) -> bool {
+        const EXACT_MAX: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
+        let is_coarse = |value: f32| value.is_finite() && value.abs() > EXACT_MAX;
+        self.cells.iter().any(|cell| matches!(*cell, Cell::Float(value) if is_coarse(value)))
+    }
+
     /// A double times `scale`, rounded, unless it is so near a tie that its digits must decide.
     pub fn scaled(&self, at: usize, scale: f64) -> Option<i64> {
         let Cell::Double(value) = self.cells[at] else { return None };

@@ -98,6 +98,11 @@ impl Table for ParquetFile {
         let runs = (0..rayon::current_num_threads())
             .map_while(|_| guarded(|| self.next_run()).transpose());
         let runs = runs.collect::<Result<Vec<Run>>>()?;
+        let mut times = runs.iter().flat_map(|run| &run.cells[Field::Time as usize]);
+        if times.any(Cells::has_coarse_float) {
+            let cause = "its times are 32-bit floats, which have lost their last digits";
+            return Err(Error::Unreadable(cause.into()));
+        }
         Ok(runs.par_iter().map(|run| run.parse(&self.options, &self.mapping)).collect())
     }
 
