@@ -128,7 +128,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [scan](scan.md) | `convoy scan` against the fastest DBSCAN. |
 | [interfaces](interfaces.md) | The speed of every other way in and out. |
 | [scaling](scaling.md) | The first runs on many machines. Its figures are **replaced** by scaling-again. |
-| [against-the-baseline](against-the-baseline.md) | Later releases, timed against 0.1.0. |
+| [against-the-baseline](against-the-baseline.md) | Each release, timed against earlier ones. |
 | [eight-million](eight-million.md) | Eight million vehicles on three small machines. |
 | [scaling-again](scaling-again.md) | Release 0.2.0 on up to 30 machines. Dataflow corrects its diagnosis. |
 | [a-thousand-machines](a-thousand-machines.md) | Release 0.2.0 on 1,000 machines. |
