@@ -39,9 +39,10 @@ pub(crate) enum Manner {
     InTurn,
 }
 
-/// A node's own answer says more than a refused connection.
+/// A node's `Retry-After` says most, and a connection that could not be made says least.
 fn more_telling(earlier: Option<ClientError>, later: ClientError) -> ClientError {
-    earlier.filter(|it| it.retry_after().is_some()).unwrap_or(later)
+    let says_more = |it: &ClientError| later.is_unreached() && !it.is_unreached();
+    earlier.filter(|it| it.retry_after().is_some() || says_more(it)).unwrap_or(later)
 }
 
 impl Client {

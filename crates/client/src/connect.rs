@@ -54,6 +54,8 @@ pub enum ClientError {
         /// The node's answer, if it gave one.
         status: Option<StatusCode>,
         retry_after: Option<Duration>,
+        /// Whether no connection could be made.
+        is_unreached: bool,
     },
     /// Fixes were still not saved when the time for retries ran out.
     #[error("gave up after {after_s} s: {}", cause.as_deref().unwrap_or("no node answered"))]
@@ -97,8 +99,16 @@ impl ClientError {
         }
     }
 
+    pub(crate) fn is_unreached(&self) -> bool {
+        matches!(self, Self::Unavailable { is_unreached: true, .. })
+    }
+
     pub(crate) fn unanswered(url: &str, cause: impl Into<String>) -> Self {
-        Self::Unavailable { url: url.into(), cause: cause.into(), status: None, retry_after: None }
+        Self::without_status(url, cause.into(), false)
+    }
+
+    fn without_status(url: &str, cause: String, is_unreached: bool) -> Self {
+        Self::Unavailable { url: url.into(), cause, status: None, retry_after: None, is_unreached }
     }
 
     /// A failure to reach a node, or to read its whole answer.
@@ -108,7 +118,7 @@ impl ClientError {
         while let Some(source) = innermost.source() {
             innermost = source;
         }
-        Self::unanswered(url, innermost.to_string())
+        Self::without_status(url, innermost.to_string(), error.is_connect())
     }
 }
 
@@ -274,7 +284,13 @@ impl Client {
         let (url, message) = (url.clone(), message_of(response).await);
         if matches!(status.as_u16(), 408 | 429 | 502..=504) {
             let cause = format!("{} {message}", status.as_u16());
-            return Err(ClientError::Unavailable { url, cause, status: Some(status), retry_after });
+            return Err(ClientError::Unavailable {
+                url,
+                cause,
+                status: Some(status),
+                retry_after,
+                is_unreached: false,
+            });
         }
         Err(ClientError::Refused { url, status, message })
     }

@@ -19,7 +19,7 @@ use convoy_core::{Fix, FixBatch, Point};
 use convoy_service::Order;
 use convoy_service::wire::export;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
 
 const PAGE: &str = r#"{"events":[],"next":"5","published":5,"published_slice_end":""}"#;
@@ -97,6 +97,21 @@ async fn an_export_moves_on_from_a_node_that_answers_and_gives_nothing() {
     let client = cluster(nodes).await;
     let export = async { client.export(0, 1).await.unwrap().count().await };
     assert_eq!(timeout(PATIENCE, export).await, Ok(0));
+}
+
+#[tokio::test]
+async fn a_dead_url_does_not_hide_why_the_living_could_not_export() {
+    // It holds its port, and does not listen.
+    let dead = TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let dead = format!("http://{}", dead.local_addr().unwrap());
+    let breaking = cluster([living().route("/v1/export", get(async || export::MAGIC.to_vec()))]);
+    let breaking = breaking.await.url(0).to_owned();
+    for urls in [[&breaking, &dead], [&dead, &breaking]] {
+        let client = ConnectArgs::of_urls(urls).connect().unwrap().with_patience(Duration::ZERO);
+        let error = client.export(0, 1).await.err().expect("no node can export");
+        assert!(error.to_string().contains("broke off"), "{error}");
+    }
 }
 
 /// Counts the orders that reach a node, and answers them with a status, or never.
