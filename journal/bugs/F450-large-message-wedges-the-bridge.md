@@ -1,6 +1,6 @@
 # F450: a message that needs over 20 s on the broker's link stops the bridge for good
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on clients: the script `F450-large-message-wedges-the-bridge.py`.
 
@@ -8,10 +8,13 @@ State: partly fixed
 
 **Cause.** The MQTT client ends a connection whose ping is unanswered for 10 s, and the answer queues behind the message.
 
-**Fix.** `bridge/src/patience.rs`. Any packet counts as the answer. After a connection has ended in silence, the next waits four times as long, until a ping is answered. The script then saved all 12,090.
+**Fix.** `bridge/src/pulse.rs`. Any byte counts as the answer. The MQTT client hides its socket, so the bridge counts how often it is woken while it waits for one event.
+Its timer and its requests each give an event, so a second wake means that the socket has moved. The script saves all 12,090 on its first connection.
 
-**Tests.** `a_message_that_takes_longer_than_two_pings_arrives_in_the_end` and `messages_that_keep_coming_stand_for_the_answer_to_a_ping`, in `bridge/tests/connection.rs`.
+**Tests.** `a_message_that_takes_longer_than_two_pings_arrives_at_the_first_try` and `messages_that_keep_coming_stand_for_the_answer_to_a_ping`, in `bridge/tests/connection.rs`. The first used to expect a second connection.
 
-**What is left.** The first try still wastes up to 20 s, which can make such a message `late`. It is then recorded, and the bridge goes on. The first test shows the second connection.
+**Cost.** It relies on how `rumqttc` waits. The first test and [F511](F511-second-dead-link-is-waited-out.md)'s show it if a new release differs.
 
-**What was ruled out.** Counting bytes as life, which would be right: the MQTT client hides its socket, so the bridge would have to relay it and do the TLS itself. A longer limit for every connection: a dead link would then make all fixes late.
+**What we tried first.** After a connection had ended in silence, the next waited four times as long. The first try still wasted 20 s, and it caused F511.
+
+**What was ruled out.** Relaying the socket, for which the bridge would have to do the TLS itself. A longer limit for every connection: a dead link would then make all fixes late.

@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, mpsc};
 use url::Url;
 
 use crate::TopicOptions;
-use crate::patience::Patience;
+use crate::pulse::Pulse;
 
 /// How many messages the broker may send before the first is acknowledged.
 const WINDOW: u16 = 16_384;
@@ -156,13 +156,10 @@ fn weight(message: &Publish) -> usize {
 }
 
 impl Connection {
-    pub async fn run(mut self, patience: &mut Patience) -> Result<Infallible, Fault> {
-        let (mut connected_at, mut warned) = (None, false);
+    pub async fn run(mut self) -> Result<Infallible, Fault> {
+        let (mut connected_at, mut warned, mut pulse) = (None, false, Pulse::default());
         loop {
-            let event = self.events.poll().await;
-            if patience.excuses_ping(&event) {
-                self.events.state.await_pingresp = false;
-            }
+            let event = pulse.next_event(&mut self.events).await;
             let event = event.map_err(|error| classify(error, connected_at))?;
             match event {
                 Event::Incoming(Packet::ConnAck(answer)) => {

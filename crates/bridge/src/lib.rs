@@ -10,8 +10,8 @@
 mod broker;
 mod deliver;
 mod held;
-mod patience;
 mod payload;
+mod pulse;
 mod record;
 mod topics;
 
@@ -31,7 +31,6 @@ pub use topics::TopicOptions;
 use self::broker::{Fault, Inbox};
 use self::deliver::{Delivery, Row};
 use self::held::{Held, Serial};
-use self::patience::Patience;
 use self::record::Recorder;
 
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -81,11 +80,10 @@ impl Bridge {
     /// moment without loss.
     pub async fn run(&mut self) -> Result<Infallible> {
         let (mut last_cause, mut evictions) = (String::new(), 0);
-        let mut patience = Patience::default();
         loop {
             let (connection, inbox) = self.options.broker.connect(&self.options.topics)?;
             let Err(fault) = tokio::select! {
-                ended = connection.run(&mut patience) => ended,
+                ended = connection.run() => ended,
                 ended = self.forward(inbox) => ended,
             };
             match fault {

@@ -1,10 +1,10 @@
 //! The bridge's connection, against a stand-in broker and node on loopback.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -75,9 +75,23 @@ async fn connections(ping_s: u8, requests: usize, serve: fn(&mut TcpStream)) -> 
 }
 
 #[tokio::test]
-async fn a_message_that_takes_longer_than_two_pings_arrives_in_the_end() {
-    let count = connections(1, 1, |stream| trickle(stream, &message(1), 3)).await;
-    assert!(count >= 2, "the first connection is taken for dead, as a silent one must be");
+async fn a_message_that_takes_longer_than_two_pings_arrives_at_the_first_try() {
+    assert_eq!(connections(2, 1, |stream| trickle(stream, &message(1), 2)).await, 1);
+}
+
+#[tokio::test]
+async fn each_silent_connection_is_given_up_after_two_pings() {
+    static PINGS: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    let serve = |stream: &mut TcpStream| {
+        if PINGS.lock().unwrap().len() >= 2 {
+            return trickle(stream, &message(1), usize::MAX);
+        }
+        let mut bytes = Vec::new();
+        stream.read_to_end(&mut bytes).ok();
+        PINGS.lock().unwrap().push(bytes.windows(2).filter(|it| it == &[0xc0, 0]).count());
+    };
+    connections(1, 1, serve).await;
+    assert_eq!(PINGS.lock().unwrap()[..2], [2, 2]);
 }
 
 #[tokio::test]
