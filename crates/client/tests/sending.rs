@@ -267,8 +267,9 @@ async fn fixes_that_are_put_off_hold_up_none_behind_them_in_a_batch_that_is_cut(
     }
 }
 
-#[tokio::test]
-async fn batches_that_were_set_aside_go_before_new_ones_once_their_shard_is_back() {
+/// Sends the batches one at a time while the shard of the odd times is down, and each has one fix
+/// for another. Returns once the first fix of that shard is saved.
+async fn after_an_outage(batches: Vec<FixBatch>) -> (Sender, Saved) {
     let (saved, temper) = (Saved::default(), Arc::new(Mutex::new(Temper::Leaderless)));
     let state = (saved.clone(), temper.clone());
     let node = async move |headers, body| {
@@ -286,19 +287,41 @@ async fn batches_that_were_set_aside_go_before_new_ones_once_their_shard_is_back
             sleep(Duration::from_millis(1)).await;
         }
     };
+    let count = batches.len() as u64;
+    for batch in batches {
+        sender.send(batch).await.unwrap();
+    }
+    until_saved(count).await;
+    *temper.lock() = Temper::Sound;
+    until_saved(count + 1).await;
+    (sender, saved)
+}
+
+#[tokio::test]
+async fn batches_that_were_set_aside_go_before_new_ones_once_their_shard_is_back() {
     let all = async {
-        for _ in 0..10 {
-            sender.send(fixes(2)).await.unwrap();
-        }
-        until_saved(10).await;
-        *temper.lock() = Temper::Sound;
-        until_saved(11).await;
+        let (sender, saved) = after_an_outage(vec![fixes(2); 10]).await;
         sender.offer(fixes_at(100..101), Instant::now()).unwrap();
         sender.send(fixes_at(100..101)).await.unwrap();
         sender.finish().await.unwrap();
+        saved
     };
-    timeout(PATIENCE, all).await.expect("all are saved");
+    let saved = timeout(PATIENCE, all).await.expect("all are saved");
     assert_eq!(saved.lock()[20..], [100; 2]);
+}
+
+#[tokio::test]
+async fn batches_that_were_set_aside_go_oldest_first_once_their_shard_is_back() {
+    let all = async {
+        let newest_first = (0..30).rev().map(|it| fixes_at(2 * it..2 * it + 2));
+        let (sender, saved) = after_an_outage(newest_first.collect()).await;
+        sender.finish().await.unwrap();
+        saved
+    };
+    let saved = timeout(PATIENCE, all).await.expect("all are saved");
+    // The first were called before the news, or passed those that were still pausing.
+    let last = saved.lock()[50..].to_vec();
+    assert!(last.is_sorted(), "{last:?}");
 }
 
 #[tokio::test]

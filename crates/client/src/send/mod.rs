@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::FixBatch;
 use convoy_formats::body::{self, BodyFormat};
-use convoy_service::{IngestAnswer, ServiceError};
+use convoy_service::{IngestAnswer, RefusalStatus, ServiceError};
 use futures::{FutureExt, poll};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, StatusCode, header};
@@ -282,7 +282,9 @@ impl Shared {
                 Some(first) => first,
                 // Before the link's queue, which is shared with new batches.
                 None if *is_put_off => {
+                    let ticket = self.precedence.turn(parcel.oldest_ms()).await;
                     let place = self.put_off.window.place().await;
+                    drop(ticket);
                     (self.link.room(count).await, place)
                 }
                 None => (self.link.room(count).await, self.fresh.window.place().await),
@@ -293,7 +295,11 @@ impl Shared {
             let (answer, sent) = (self.attempt(asked, &sent, place, *is_put_off).await, sent.len());
             drop(room);
             if let Some(aside) = &aside {
-                aside.repeated(answer.as_ref().is_ok_and(|it| it.saved == sent));
+                let (saved, settled) = answer.as_ref().map_or((0, 0), |it| {
+                    let finals = it.refused.iter().filter(|it| it.status != RefusalStatus::Retry);
+                    (it.saved, it.saved + finals.count())
+                });
+                aside.repeated(sent, saved, settled);
             }
             let was_read = !may_be_unread(&answer, began.elapsed());
             // An outage is that of some shards only if other fixes are saved meanwhile.

@@ -50,6 +50,10 @@ impl Parcel {
         self.runs.iter().map(|(_, due)| *due).max()
     }
 
+    pub fn oldest_ms(&self) -> Millis {
+        self.fixes.iter().map(|(_, fix)| fix.time_ms).min().unwrap_or_default()
+    }
+
     /// Moves the first so many fixes behind the others.
     pub fn rotate(&mut self, mut count: usize) {
         if count == 0 || count >= self.fixes.len() {
