@@ -11,5 +11,22 @@ The repeats of [F293](F293-sender-behind-a-balancer.md) multiplied them.
 
 **Fix.** Those repeats are undone ([F360](F360-repeats-choke-a-slow-link.md)).
 
-**What is left.** A link that is about two thirds full or more still jams. There was no time to try a fix. The likely ones charge each request for its handshake, or narrow the window when a connection times out.
-`tests/known-bugs/client/F362-stall-jams-a-slow-link.py` shows it.
+**What is left.** A link that is about 60% full or more still jams. `tests/known-bugs/client/F362-stall-jams-a-slow-link.py` shows it.
+
+**What we tried.** [The patch](../experiments/patient-handshakes.patch) has two changes: a handshake that times out narrows the window, as a 429 does, and a handshake may take 10 s.
+The table gives the longest wait, in seconds, of the script's fixes from 25 s after the stall began. The machine was busy, and most figures are of one run.
+
+| share of the link | stall | unchanged | narrower window | 10 s | both |
+|---|---|---|---|---|---|
+| 59% | 2.5 s | 13, 25 | 19 | 0, 0 | 0 |
+| 73% | 2.5 s | 22, 29, 35 | 26 | 1, 6 | 3 |
+| 86% | 2.5 s | 3 | 28 | 22 | not run |
+| 59% | 6 s | 13 | not run | 3 | 5 |
+| 73% | 6 s | 20 | not run | 12 | 13 |
+
+The narrower window gains nothing. The likely reason is that a request which begins a handshake then takes the next idle connection, so the sender never sees that handshake fail.
+
+The longer limit lets handshakes end, and cuts 2,000 to 3,000 connections to about 300. But a longer stall or a fuller link still jams, and it makes [F293](F293-sender-behind-a-balancer.md) worse:
+when a TCP balancer gave a new connection to a node that did not answer, `send` took 10.1 s in place of 2.1 s. That is the commoner fault, so neither change was kept.
+
+**Not tried.** Merging the batches that wait, so that a backlog needs few requests and connections.

@@ -13,5 +13,7 @@ State: partly fixed
 **Tests.** `an_endless_accuracy_is_a_poor_one` and `an_empty_time_hides_no_other`, in `formats/tests/formats/trackers.rs`.
 
 **What is left.** The last ID still counts, so the script still fails on that. Senders that work with 0.4.0 may give two, and a final refusal would drop all their positions. The manual now says so.
+Traccar's `OsmAndProtocolDecoder` also lets the last count, so a tracker that works there may rely on it, as with an ID in its URL and another of its own. To prefer one name would move such a vehicle to another ID at the upgrade.
+`a_request_that_names_two_vehicles_is_refused`, beside the tests above, is expected to fail.
 
 **Also fixed.** The tester once saw Parquet times of 32-bit floats saved up to 64 s off. A file with such a time over 2²⁴ now fails. Test: `times_that_32_bit_floats_have_rounded_are_not_read`, in `formats/tests/formats/parquet_types.rs`.

@@ -195,3 +195,11 @@ fn an_empty_time_hides_no_other() {
     let query = "id=a+1&lat=52.5&lon=13.4&time=&ts=1780315200";
     assert_eq!(osmand(query, ""), [position(NOON_MS, None, None)]);
 }
+
+/// A known issue: Traccar takes the last too, and a refusal would drop all of such a sender's fixes.
+#[test]
+#[should_panic(expected = "it is saved for the last")]
+fn a_request_that_names_two_vehicles_is_refused() {
+    let reports = osmand("id=one&lat=52&lon=13&deviceid=two", "");
+    assert!(matches!(reports[..], [Report::Refused { .. }]), "it is saved for the last");
+}
