@@ -1,5 +1,6 @@
 //! Tells from the archive whether the members of a standing group came from elsewhere.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use convoy_core::{Millis, Point, Settings, Vehicle};
@@ -40,11 +41,12 @@ impl<'a> Meeting<'a> {
     }
 }
 
-pub struct Approaches {
+/// Reads past fixes, and rests in between.
+pub struct Archive {
     rest_until: Instant,
 }
 
-impl Approaches {
+impl Archive {
     pub fn new() -> Self {
         Self { rest_until: Instant::now() }
     }
@@ -53,9 +55,30 @@ impl Approaches {
         Instant::now() < self.rest_until
     }
 
+    /// Those whose fixes cannot be had now are left out.
+    pub async fn tracks(
+        &mut self,
+        service: &dyn Service,
+        vehicles: Vec<Vehicle>,
+        window: Range<Millis>,
+    ) -> Tracks {
+        let began = Instant::now();
+        let tracks = locate::tracks(service, vehicles, window, TIME_MAX).await;
+        self.rest_after(began.elapsed());
+        tracks
+    }
+
+    pub fn rest_after(&mut self, took: Duration) {
+        self.rest_until = Instant::now() + took * (REST_FACTOR - 1);
+    }
+
     /// How many members of each have come. It reads the first, and those of about the same time.
     /// The rest get no answer, and nor do those whose fixes cannot be had now.
-    pub async fn read(&mut self, service: &dyn Service, all: &[Meeting<'_>]) -> Vec<Option<usize>> {
+    pub async fn approaches(
+        &mut self,
+        service: &dyn Service,
+        all: &[Meeting<'_>],
+    ) -> Vec<Option<usize>> {
         let Some(first_ms) = all.first().map(|it| it.met_ms) else { return Vec::new() };
         let is_read = |it: &&Meeting| (it.met_ms - first_ms).abs() <= APPROACH_MS;
         let (from_ms, until_ms) = (all.iter().filter(is_read))
@@ -64,9 +87,7 @@ impl Approaches {
             });
         let window = from_ms - APPROACH_MS..until_ms + ARRIVAL_MS;
         let members = all.iter().filter(is_read).flat_map(|it| it.members).cloned().collect();
-        let began = Instant::now();
-        let tracks = locate::tracks(service, members, window, TIME_MAX).await;
-        self.rest_until = began + began.elapsed() * REST_FACTOR;
+        let tracks = self.tracks(service, members, window).await;
         let count = |meeting: &Meeting| {
             let mut came = 0;
             for member in meeting.members {

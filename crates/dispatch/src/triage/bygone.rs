@@ -17,16 +17,16 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::approach::{Approaches, Meeting};
+use super::approach::{Archive, Meeting};
 use super::assessment::Bygone;
 use super::case::Case;
-use super::concerns::{self, Concerns};
-use super::round::{EVIDENCE_TIME_MAX, latest_window};
-use super::standing::{self, AWAY_M, Debt, Departed, JUDGED_MAX, Stock, Waits};
+use super::concerns::Concerns;
+use super::round::standing_around;
+use super::standing::{self, Debt, Departed, JUDGED_MAX, Stock, Waits};
 use crate::board::incident::{Incident, IncidentId};
 use crate::board::{Board, Dossier};
 use crate::incidents::history;
-use crate::{Dispatch, locate, losses, store};
+use crate::{Dispatch, losses, store};
 
 pub const HANDOVER_KEY: &str = "standing-unjudged";
 /// How long a round waits for the verdicts. Those that come later count in the next.
@@ -74,7 +74,7 @@ struct Pending {
 struct Inquest {
     dispatch: Arc<Dispatch>,
     concerns: Arc<Mutex<Concerns>>,
-    approaches: Approaches,
+    archive: Archive,
     unread: Frontier,
     /// What was known of the groups whose ends have yet to be read.
     departed: BTreeMap<IncidentId, Departed>,
@@ -114,11 +114,11 @@ impl Bygones {
                 }
             }
         };
-        let (dispatch, approaches, unread) = (dispatch.clone(), Approaches::new(), handover.unread);
+        let (dispatch, archive, unread) = (dispatch.clone(), Archive::new(), handover.unread);
         let (departed, pending) = (BTreeMap::new(), handover.pending.clone().into());
         let (undecided, waits) = (handover.undecided.clone(), handover.waits.clone());
         let inquest =
-            Inquest { dispatch, concerns, approaches, unread, departed, pending, undecided, waits };
+            Inquest { dispatch, concerns, archive, unread, departed, pending, undecided, waits };
         Ok(Self { idle: Some(inquest), busy: JoinSet::new(), handover })
     }
 
@@ -291,7 +291,7 @@ impl Inquest {
         let came =
             if is_young { self.approaches(&settings, &cases).await } else { BTreeMap::new() };
         let others = match is_young {
-            true => self.standing_around(&settings, slice, &cases).await?,
+            true => standing_around(service, &settings, slice, &cases).await?,
             false => Vec::new(),
         };
 
@@ -357,11 +357,8 @@ impl Inquest {
                 roster => roster?,
             };
             let is_alone = |group: &&Group| {
-                let is_near = |other: &Group| {
-                    other.kind != Kind::Convoy && other.place.distance_m(group.place) <= AWAY_M
-                };
                 standing::is_small(settings, group.kind.into(), &group.vehicles)
-                    && !roster.groups.iter().any(|(other, it)| *other != id && is_near(it))
+                    && !standing::is_beside_another(&roster, &id, group.place)
             };
             Result::Ok(roster.groups.get(&id).filter(is_alone).cloned())
         };
@@ -384,37 +381,15 @@ impl Inquest {
         settings: &Settings,
         cases: &[Case],
     ) -> BTreeMap<IncidentId, usize> {
-        let unknown =
-            self.pending.iter().filter(|it| !it.has_come && !self.approaches.is_resting());
+        let unknown = self.pending.iter().filter(|it| !it.has_come && !self.archive.is_resting());
         let case_of = |it: &Pending| {
             cases.binary_search_by(|case| case.assessment.incident.cmp(&(&it.id).into())).ok()
         };
         let cases = Vec::from_iter(unknown.filter_map(case_of).map(|number| &cases[number]));
         let meetings =
             Vec::from_iter(cases.iter().map(|it| Meeting::of(settings, it, &it.members)));
-        let answers = self.approaches.read(&*self.dispatch.service, &meetings).await;
+        let answers = self.archive.approaches(&*self.dispatch.service, &meetings).await;
         let ids = cases.iter().map(|case| case.assessment.incident.clone());
         ids.zip(answers).filter_map(|(id, came)| Some((id, came?))).collect()
-    }
-
-    /// How many others now stand where each group stood.
-    async fn standing_around(
-        &self,
-        settings: &Settings,
-        slice: Slice,
-        cases: &[Case],
-    ) -> Result<Vec<usize>> {
-        let service = &*self.dispatch.service;
-        let around =
-            service.neighbours(cases.iter().map(|it| it.assessment.place).collect()).await?;
-        let others = cases.iter().zip(&around).flat_map(|(case, it)| concerns::others(case, it));
-        let (others, (window, _)) =
-            (others.cloned().collect(), latest_window(service, settings, slice));
-        let tracks = locate::tracks(service, others, window, EVIDENCE_TIME_MAX).await;
-        Ok(cases
-            .iter()
-            .zip(&around)
-            .map(|(case, it)| concerns::bystanders(case, it, &tracks))
-            .collect())
     }
 }

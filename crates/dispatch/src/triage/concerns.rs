@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use convoy_core::{Millis, Point, Settings, Vehicle};
 use convoy_service::{Service, Sighting};
 
-use super::approach::{Approaches, Meeting};
+use super::approach::{Archive, Meeting};
 use super::assessment::Concern;
 use super::case::{Case, TripAlerts};
 use super::facts::{self, Course, Tracks};
@@ -25,7 +25,7 @@ const CROWD_KMH_MIN: u32 = 25;
 /// A standing group that is faster than this may be setting off, and will then soon be a convoy.
 const CREEPING_KMH: RangeInclusive<u32> = 3..=12;
 /// A group is in a jam or a depot if this many vehicles around it are slower than this.
-const QUEUE_VEHICLES_MIN: usize = 3;
+pub const QUEUE_VEHICLES_MIN: usize = 3;
 const QUEUE_KMH_MAX: f64 = 15.0;
 /// A young model that finds more unknown places than this in this time is still learning the depots.
 const DISCOVERIES_MAX: usize = 20;
@@ -36,7 +36,7 @@ const YARD_HOLD_MS: Millis = 900_000;
 pub struct Concerns {
     pub places: Places,
     pub standings: Standings,
-    approaches: Approaches,
+    archive: Archive,
     /// The settings in force.
     settings: Settings,
     /// When groups were lately found alone in unknown places.
@@ -45,14 +45,20 @@ pub struct Concerns {
 
 impl Concerns {
     pub fn new(places: Places, settings: Settings) -> Self {
-        let (standings, approaches) = (Standings::default(), Approaches::new());
-        Self { places, standings, approaches, settings, discoveries: VecDeque::new() }
+        let (standings, archive) = (Standings::default(), Archive::new());
+        Self { places, standings, archive, settings, discoveries: VecDeque::new() }
     }
 
     /// Learns from the standing groups, and returns those that are no alerts but may have to be.
-    pub fn suspects(&mut self, board: &Board, trips: &TripAlerts) -> (Vec<Case>, Patrol) {
+    pub fn suspects(
+        &mut self,
+        board: &Board,
+        trips: &TripAlerts,
+        now_ms: Millis,
+    ) -> (Vec<Case>, Patrol) {
         self.settings = board.settings_at(board.published);
-        let (due, patrol) = self.standings.review(board, &mut self.places);
+        let (due, patrol) =
+            self.standings.review(board, &mut self.places, self.settings.closed_at(now_ms));
         let crowds = (board.iter())
             .filter(|(_, it)| it.kind == IncidentKind::Crowd && standing::is_at_rest(board, it));
         (crowds.chain(due).map(|(id, it)| Case::suspect(board, trips, id, it)).collect(), patrol)
@@ -96,16 +102,13 @@ impl Concerns {
         }
         let latest = facts::motion(tracks, &case.sample(), now_ms);
         let speeds_kmh = [speed_kmh(case), latest.map_or(0, |motion| motion.speed_kmh)];
-        if speeds_kmh[0] < *CREEPING_KMH.start() {
-            // A group outlasts its members' parting, which must not count as time alone.
-            let stays = count_near(case, place, tracks) >= settings.group_size as usize
-                && speeds_kmh[1] < *CREEPING_KMH.start();
-            if stays || !group.has_waited {
-                if !group.has_come {
-                    group.debt = Debt::Alone { bystanders, held_until: None };
-                }
-                return true;
+        if stays(settings, case, place, tracks, now_ms)
+            || (speeds_kmh[0] < *CREEPING_KMH.start() && !group.has_waited)
+        {
+            if !group.has_come {
+                group.debt = Debt::Alone { bystanders, held_until: None };
             }
+            return true;
         }
         // One that was setting off would be a convoy by now.
         if group.keeps_moving(settings, slice)
@@ -140,7 +143,7 @@ impl Concerns {
                 untraced.push((group.traced, group.founders.clone(), stands_at, case));
             }
         }
-        if untraced.is_empty() || self.approaches.is_resting() {
+        if untraced.is_empty() || self.archive.is_resting() {
             return;
         }
         // They take turns to be first, so that fixes which cannot be read hold up no other group.
@@ -148,7 +151,7 @@ impl Concerns {
         let meetings = untraced.iter().map(|(_, founders, stands_at, case)| {
             Meeting::of(&self.settings, case, founders).standing_at(*stands_at, tracks)
         });
-        let answers = self.approaches.read(service, &Vec::from_iter(meetings)).await;
+        let answers = self.archive.approaches(service, &Vec::from_iter(meetings)).await;
         self.discover(answers.iter().flatten().count(), now_ms);
         for (index, ((_, founders, _, case), came)) in untraced.into_iter().zip(answers).enumerate()
         {
@@ -198,6 +201,20 @@ impl Concerns {
     }
 }
 
+/// Whether a group stood in its slice, and still does. It outlasts its members' parting, which must
+/// not count as time alone.
+pub fn stays(
+    settings: &Settings,
+    case: &Case,
+    place: Point,
+    tracks: &Tracks,
+    now_ms: Millis,
+) -> bool {
+    let latest_kmh = facts::motion(tracks, &case.sample(), now_ms).map_or(0, |it| it.speed_kmh);
+    speed_kmh(case).max(latest_kmh) < *CREEPING_KMH.start()
+        && count_near(case, place, tracks) >= settings.group_size as usize
+}
+
 /// How many of the others around a group stand or crawl.
 pub fn bystanders(case: &Case, around: &Sighting, tracks: &Tracks) -> usize {
     others(case, around).filter(|it| is_slow(it, tracks)).count()
@@ -228,7 +245,7 @@ pub fn others<'a>(case: &'a Case, around: &'a Sighting) -> impl Iterator<Item = 
     named.filter(|vehicle| case.members.binary_search(vehicle).is_err())
 }
 
-fn raise(case: &mut Case, concern: Concern) {
+pub fn raise(case: &mut Case, concern: Concern) {
     let assessment = &mut case.assessment;
     let sets_off = (assessment.concern, concern) == (Some(Concern::Gathering), Concern::Creeping);
     if !case.is_alert || sets_off {

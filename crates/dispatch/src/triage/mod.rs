@@ -16,6 +16,7 @@ pub mod facts;
 mod grace;
 mod last_leg;
 mod meetings;
+mod missed;
 mod places;
 pub mod priority;
 pub mod ranking;

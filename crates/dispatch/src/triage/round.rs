@@ -18,6 +18,7 @@ use super::case::{self, Case, TripAlerts};
 use super::concerns::{self, Concerns};
 use super::facts::Tracks;
 use super::meetings::{Meeting, Meetings};
+use super::missed::Makeup;
 use super::places::Places;
 use super::sentry::Sentry;
 use super::standing::Patrol;
@@ -44,6 +45,7 @@ pub struct Triage<'a> {
     concerns: Arc<tokio::sync::Mutex<Concerns>>,
     sentry: Sentry<'a>,
     bygones: Bygones,
+    makeup: Makeup,
     meetings: Arc<Mutex<Meetings>>,
     _recalling: JoinSet<()>,
     looks: Arc<Mutex<Looks>>,
@@ -80,8 +82,34 @@ pub fn latest_window(
     slice: Slice,
 ) -> (Range<Millis>, Millis) {
     let slice = slice.max(settings.closed_at(service.now_ms()));
-    let from_ms = settings.end_of(slice + 1) - settings.look_back_ms;
-    (from_ms..settings.close_of(slice + 1), settings.end_of(slice))
+    (window_of(settings, slice), settings.end_of(slice))
+}
+
+/// That span while a slice is the latest to have closed.
+pub fn window_of(settings: &Settings, slice: Slice) -> Range<Millis> {
+    settings.end_of(slice + 1) - settings.look_back_ms..settings.close_of(slice + 1)
+}
+
+/// How many others now stand where each group stood.
+pub async fn standing_around(
+    service: &dyn Service,
+    settings: &Settings,
+    slice: Slice,
+    cases: &[Case],
+) -> Result<Vec<usize>> {
+    if cases.is_empty() {
+        return Ok(Vec::new());
+    }
+    let around = service.neighbours(cases.iter().map(|it| it.assessment.place).collect()).await?;
+    let others = cases.iter().zip(&around).flat_map(|(case, it)| concerns::others(case, it));
+    let (others, (window, _)) =
+        (others.cloned().collect(), latest_window(service, settings, slice));
+    let tracks = locate::tracks(service, others, window, EVIDENCE_TIME_MAX).await;
+    Ok(cases
+        .iter()
+        .zip(&around)
+        .map(|(case, it)| concerns::bystanders(case, it, &tracks))
+        .collect())
 }
 
 impl<'a> Triage<'a> {
@@ -101,6 +129,7 @@ impl<'a> Triage<'a> {
             dispatch,
             settings,
             bygones: Bygones::load(dispatch, concerns.clone()).await?,
+            makeup: Makeup::new(),
             concerns,
             sentry,
             meetings,
@@ -174,17 +203,20 @@ impl<'a> Triage<'a> {
     async fn assess_the_rest(&mut self, rules: Arc<Rules>) -> Result<(Slice, Vec<LedgerEntry>)> {
         let (service, settings) = (&*self.dispatch.service, self.settings);
         let mut concerns = self.concerns.clone().lock_owned().await;
-        let looks = self.looks.clone();
+        let now_ms = service.now_ms();
+        let (looks, makes_up) = (self.looks.clone(), !self.makeup.is_resting());
         let pick = move |board: &Board| {
             let trips = TripAlerts::on(board);
             let mut cases = cases(board, &trips, &mut looks.lock(), |incident| {
                 case::is_current(board, incident)
             });
-            let (suspects, patrol): (_, Patrol) = concerns.suspects(board, &trips);
+            let (suspects, patrol): (_, Patrol) = concerns.suspects(board, &trips, now_ms);
             cases.extend(suspects);
-            (board.published, cases, patrol, concerns)
+            let missed = makes_up.then(|| Makeup::suspects(&concerns.standings, board, &trips));
+            (board.published, cases, missed.unwrap_or_default(), patrol, concerns)
         };
-        let (slice, mut cases, patrol, mut concerns) = self.dispatch.board.read(pick).await?;
+        let (slice, mut cases, mut missed, patrol, mut concerns) =
+            self.dispatch.board.read(pick).await?;
         let witnesses =
             cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.1.clone()));
         let mut tracks = self.latest(slice, witnesses.collect()).await;
@@ -209,6 +241,10 @@ impl<'a> Triage<'a> {
         let alone = alone.collect();
         concerns.raise_gatherings(service, &rules.tags, alone, &tracks).await;
         cases.retain(|case| case.is_alert);
+        missed.retain(|it| {
+            cases.iter().all(|case| case.assessment.incident != it.assessment.incident)
+        });
+        cases.extend(self.makeup.judge(self.dispatch, &mut concerns, missed).await);
         let cases = self.sentry.look(slice, rules.tags.clone(), cases).await;
         Ok((slice, self.record(rules, cases, tracks).await?))
     }

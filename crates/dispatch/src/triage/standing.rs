@@ -2,14 +2,16 @@
 //!
 //! No verdict is final. A group in company is judged again every minute and whenever it changes, and
 //! any group when it has moved. So a successor needs little of this: it judges them all once more.
-//! One that ends before its verdict is left to [`super::bygone`].
+//! One that ends before its verdict is left to [`super::bygone`], and a break in the looks to [`super::missed`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
+use convoy_core::{GroupId, Kind, Millis, Point, Roster, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::facts::Tracks;
+use super::missed::Missed;
 use super::places::{self, Places};
 use crate::board::Board;
 use crate::board::incident::{Happening, Incident, IncidentId, IncidentKind};
@@ -23,12 +25,14 @@ const PATROL_GROUPS: usize = 2_000;
 /// A vehicle that is this far from a place is somewhere else.
 pub const AWAY_M: f64 = 300.0;
 /// How often a group in company is judged, and how long one that has driven off must be alone.
-const AGAIN_MS: Millis = 60_000;
+pub const AGAIN_MS: Millis = 60_000;
 /// When groups must wait, a watched one goes before those that have waited up to this much longer.
 /// So does one that has not been seen in company.
 const HEAD_START_MS: Millis = 600_000;
 /// A group that has stood for this long makes its place usual.
 const SETTLED_MS: Millis = 3_600_000;
+/// Missed looks whose fixes cannot be read for this long are given up.
+const MISSED_MS: Millis = 3_600_000;
 
 /// Whether a group would be owed a verdict if it ended now.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +63,16 @@ pub struct Waits {
     pub moved_to: BTreeMap<IncidentId, (Point, Slice)>,
     /// How many vehicles stood with each of the latter, its members included.
     pub company: BTreeMap<IncidentId, usize>,
+    /// The last look, and the earlier ones that have yet to be made up for.
+    reviewed: Option<Review>,
+    missed: Vec<(IncidentId, Missed)>,
+}
+
+/// A look at the groups of a slice. It sees the fixes of the latest to have closed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Review {
+    slice: Slice,
+    closed: Slice,
 }
 
 impl Waits {
@@ -69,6 +83,7 @@ impl Waits {
             first.clear_from.split_off(next);
             first.moved_to.split_off(next);
         }
+        first.missed.truncate(count);
         let youngest = self.company.iter().rev().take(count);
         Self { company: youngest.map(|(id, company)| (id.clone(), *company)).collect(), ..first }
     }
@@ -116,6 +131,7 @@ pub struct Standing {
     pub founders: Vec<Vehicle>,
     pub has_turnover: bool,
     pub debt: Debt,
+    pub missed: Option<Missed>,
 }
 
 /// Some groups, each with the one member that is looked up for it.
@@ -128,8 +144,7 @@ pub struct Standings {
     began: Option<Slice>,
     /// The last group that was patrolled.
     patrolled: Option<IncidentId>,
-    /// The slice of the last look.
-    reviewed: Option<Slice>,
+    reviewed: Option<Review>,
     departed: Vec<(IncidentId, Departed)>,
     /// Until the first look: a predecessor has excused the groups born before a slice, but for some.
     inherited: Option<(Slice, BTreeSet<IncidentId>)>,
@@ -157,6 +172,13 @@ pub fn is_small(settings: &Settings, kind: IncidentKind, members: &[Vehicle]) ->
         && members.len() <= SIZE_FACTOR_MAX * settings.group_size as usize
 }
 
+/// Whether another group than this one stands or crawls by a place.
+pub fn is_beside_another(roster: &Roster, id: &GroupId, place: Point) -> bool {
+    (roster.groups.iter()).any(|(other, it)| {
+        other != id && it.kind != Kind::Convoy && it.place.distance_m(place) <= AWAY_M
+    })
+}
+
 impl Standing {
     fn new(settings: &Settings, slice: Slice, id: &IncidentId, incident: &Incident) -> Self {
         let wait_ms = if is_whole(incident) { 0 } else { settings.duration_ms };
@@ -181,6 +203,7 @@ impl Standing {
             founders: Vec::new(),
             has_turnover: false,
             debt: if incident.is_alert() { Debt::Settled } else { Debt::Unjudged },
+            missed: None,
         }
     }
 
@@ -214,6 +237,35 @@ impl Standing {
     /// Whether it may yet be raised with no change around it.
     fn is_undecided(&self) -> bool {
         self.due.is_some() && self.company.is_none()
+    }
+
+    /// Notes the looks that it has missed, if it was alone before them, or so new that it may
+    /// have been on its way out of a depot. One that has not moved may need its approach read first.
+    fn miss(
+        &mut self,
+        settings: &Settings,
+        id: &IncidentId,
+        looks: RangeInclusive<Slice>,
+        is_first_day: bool,
+    ) {
+        let was_alone = self.is_undecided() && self.judged.is_some();
+        let is_new = self.due.is_some()
+            && id.born + slices(settings, settings.duration_ms) >= *looks.start();
+        if let Some(missed) = &mut self.missed {
+            missed.slices = *missed.slices.start()..=*looks.end();
+        } else if was_alone || is_new {
+            let was_waiting = was_alone && (self.has_moved || self.has_come || !is_first_day);
+            let clear_from = was_waiting.then_some(self.clear_from);
+            self.missed = Some(Missed { slices: looks, place: self.place, clear_from });
+        }
+    }
+
+    /// Its missed looks show no halt. But its minute alone may have begun in one of them.
+    pub fn make_up(&mut self, clear_from: Option<Slice>) {
+        self.missed = None;
+        if let Some(clear_from) = clear_from.filter(|_| self.has_moved && self.company.is_none()) {
+            self.clear_from = self.clear_from.min(clear_from);
+        }
     }
 
     /// It is not raised for so long.
@@ -253,6 +305,10 @@ impl Standings {
         self.groups.get_mut(id)
     }
 
+    pub fn missed(&self) -> impl Iterator<Item = (&IncidentId, &Missed)> {
+        self.groups.iter().filter_map(|(id, group)| Some((id, group.missed.as_ref()?)))
+    }
+
     pub fn inherit(&mut self, judged_before: Slice, undecided: BTreeSet<IncidentId>, waits: Waits) {
         (self.inherited, self.inherited_waits) = (Some((judged_before, undecided)), waits);
     }
@@ -262,11 +318,15 @@ impl Standings {
         &mut self,
         board: &'a Board,
         places: &mut Places,
+        closed: Slice,
     ) -> (Vec<(&'a IncidentId, &'a Incident)>, Patrol) {
         let (slice, settings) = (board.published, &board.settings_at(board.published));
         let (now_ms, began) = (settings.close_of(slice), *self.began.get_or_insert(slice));
         let (inherited, waits) = (self.inherited.take(), std::mem::take(&mut self.inherited_waits));
-        let has_missed = self.reviewed.replace(slice).is_some_and(|last| last + 1 < slice);
+        let (before, closed) = (self.reviewed.or(waits.reviewed), closed.max(slice));
+        let mut missed = BTreeMap::from_iter(waits.missed);
+        let has_missed =
+            self.reviewed.replace(Review { slice, closed }).is_some_and(|it| it.slice + 1 < slice);
         let (mut earlier, mut due, mut patrol) = (std::mem::take(&mut self.groups), vec![], vec![]);
         for (id, incident) in board.iter().filter(|(_, it)| is_at_rest(board, it)) {
             let mut group = earlier.remove(id).unwrap_or_else(|| {
@@ -288,13 +348,21 @@ impl Standings {
                 group.hold(settings, slice, settings.duration_ms);
                 group.company = waits.company.get(id).copied();
             }
+            let is_small = is_small(settings, incident.kind, &incident.vehicles);
+            group.missed = group.missed.or(missed.remove(id));
+            let unseen = before.map(|it| if id.born > it.slice { id.born } else { it.closed + 1 });
+            if let Some(first) = unseen.filter(|it| *it < closed) {
+                group.miss(settings, id, first..=closed, places.is_young(now_ms));
+            }
+            group.missed.take_if(|it| {
+                !is_small || (slice - it.slices.end()) * settings.slice_ms > MISSED_MS
+            });
             if group.due.is_none() && board.is_taken_over(incident) {
                 // It was an alert, so it has driven here, or this is no depot.
                 (group.place, group.since, group.has_come) = (incident.place, slice, true);
                 (group.due, group.judged) = (Some(slice), None);
             }
             let is_standing = incident.kind == IncidentKind::Stationary;
-            let is_small = is_small(settings, incident.kind, &incident.vehicles);
             let is_excused = !is_small || places.is_usual(group.place, now_ms);
             if is_excused {
                 group.excuse(settings, slice, usize::MAX);
@@ -355,6 +423,8 @@ impl Standings {
         });
         let waits = Waits {
             company: in_company.collect(),
+            reviewed: self.reviewed,
+            missed: self.missed().map(|(id, it)| (id.clone(), it.clone())).collect(),
             clear_from: alone.map(|(id, group)| (id.clone(), group.clear_from)).collect(),
             moved_to: moved.map(|(id, group)| (id.clone(), (group.place, group.since))).collect(),
         };

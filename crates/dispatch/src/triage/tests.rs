@@ -267,7 +267,6 @@ async fn a_halt_of_trucks_from_a_depot_that_ends_without_a_coordinator_is_raised
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the halt is lost")]
 async fn a_halt_from_which_trucks_drive_on_before_there_is_a_coordinator_is_raised() {
     let (mut story, five) = halt_near_a_depot(110).await;
     story.run(36, Vec::new()).await;
@@ -277,6 +276,112 @@ async fn a_halt_from_which_trucks_drive_on_before_there_is_a_coordinator_is_rais
     story.fail_over();
     story.run(50, Vec::new()).await;
     assert_eq!(story.concern(five).await, Some(Gathering), "the halt is lost");
+}
+
+impl Story {
+    /// There is no coordinator from the latest slice until another.
+    async fn break_until(&mut self, back_in: Slice, events: Vec<(Slice, Event)>) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        self.node = self.cluster.node(false);
+        for (slice, event) in events {
+            self.cluster.publish(FIRST + slice, vec![event]);
+        }
+        self.cluster.publish(self.cluster.latest().max(FIRST + back_in - 1), Vec::new());
+        self.fail_over();
+    }
+
+    /// Where a group was first raised.
+    async fn first_raised_at(&self, group: Name<'_>) -> Option<Point> {
+        let keys = vec![IncidentId::from(&id(group)).to_string()];
+        let all = super::assessment::read(&*self.cluster, 0, 0..=i64::MAX, keys).await.unwrap();
+        all.entries.first()?.raised_at
+    }
+}
+
+/// Five trucks leave a depot of twenty, halt 400 m on for so many seconds, and drive back.
+async fn outing(halt_s: i64, last_seen: Slice, back_in: Slice) -> (Story, Name<'static>) {
+    let (mut story, depot, five) = (Story::new(), ("depot", 18), ("five", 32));
+    story.drive(names("depot", 0..20), 0, |_| 0);
+    let way = move |s: i64| 10 * ((s - 300).clamp(0, 40) - (s - 340 - halt_s).clamp(0, 40));
+    story.drive(names("five", 0..5), 0, way);
+    story.run(18, vec![starts(depot, 20, spot(0, 0), None)]).await;
+    let mut birth = vec![(32, starts(five, 5, spot(0, 50), Some(depot)))];
+    if last_seen >= 32 {
+        story.run(32, vec![birth.remove(0).1]).await;
+    }
+    story.run(last_seen, Vec::new()).await;
+    story.break_until(back_in, birth).await;
+    (story, five)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_break_loses_a_halt_or_makes_one_of_a_short_stop() {
+    for last_seen in 30..38 {
+        for back_in in (last_seen + 2).max(33)..56 {
+            for (halt_s, is_raised) in [(110, true), (50, false)] {
+                let (story, five) = outing(halt_s, last_seen, back_in).await;
+                story.run(60, Vec::new()).await;
+                let off_m = story.first_raised_at(five).await.map(|it| it.distance_m(spot(0, 400)));
+                let told = format!("{halt_s} s, {last_seen} to {back_in}");
+                assert_eq!(off_m.map(|it| it < 50.0), is_raised.then_some(true), "{told}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_is_raised_by_a_coordinator_that_has_missed_it() {
+    let (story, five) = halt_near_a_depot(110).await;
+    story.run(36, Vec::new()).await;
+    story.cluster.publish(FIRST + 43, Vec::new());
+    story.run(50, Vec::new()).await;
+    assert_eq!(story.concern(five).await, Some(Gathering));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_is_raised_though_its_slices_are_published_late() {
+    for last_seen in [31, 34] {
+        let (story, five) = outing(110, last_seen, last_seen + 1).await;
+        *story.cluster.closed.lock() = FIRST + 48;
+        story.run(60, Vec::new()).await;
+        assert!(story.first_raised_at(five).await.is_some(), "{last_seen}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missed_halt_outlasts_an_archive_that_cannot_be_read_and_another_failover() {
+    let (mut story, five) = outing(110, 35, 50).await;
+    story.cluster.stored.lock().lacks_archive = true;
+    story.run(53, Vec::new()).await;
+    assert_eq!(story.concern(five).await, None);
+    story.break_until(54, Vec::new()).await;
+    story.cluster.stored.lock().lacks_archive = false;
+    story.run(56, Vec::new()).await;
+    assert!(story.first_raised_at(five).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missed_halt_beside_another_group_or_a_queue_is_not_raised() {
+    let (story, five) = outing(110, 33, 48).await;
+    story.drive(names("queue", 0..3), 0, |_| 600);
+    story.run(60, Vec::new()).await;
+    assert_eq!(story.concern(five).await, None);
+
+    let (mut story, five) = halt_near_a_depot(110).await;
+    story.break_until(48, vec![(34, starts(("jam", 34), 20, spot(0, 600), None))]).await;
+    story.run(50, Vec::new()).await;
+    assert_eq!(story.concern(five).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the halt is lost")]
+async fn a_halt_from_which_trucks_are_back_in_their_depot_before_there_is_a_coordinator_is_raised()
+{
+    let (mut story, five) = outing(110, 33, 34).await;
+    let merged = GroupChange::Ended(Ending::Merged(id(("depot", 18))));
+    story.break_until(70, vec![(67, event(five, 5, spot(0, 0), merged))]).await;
+    story.run(80, Vec::new()).await;
+    assert!(story.first_raised_at(five).await.is_some(), "the halt is lost");
 }
 
 #[tokio::test(start_paused = true)]
@@ -300,10 +405,7 @@ async fn trucks_that_halt_outside_their_depot_and_drive_back_are_raised_where_th
     let (story, five) = halt_near_a_depot(110).await;
     story.drive(names("five", 0..5), 0, |s| 10 * ((s - 300).clamp(0, 40) - (s - 450).clamp(0, 40)));
     story.run(60, Vec::new()).await;
-    let id = IncidentId::from(&id(five));
-    let first =
-        crate::triage::assessment::read(&*story.cluster, 0, 0..=i64::MAX, vec![id.to_string()]);
-    let raised_at = first.await.unwrap().entries[0].raised_at.unwrap();
+    let raised_at = story.first_raised_at(five).await.unwrap();
     assert!(raised_at.distance_m(spot(0, 400)) < 50.0, "{raised_at:?}");
 }
 

@@ -45,6 +45,8 @@ pub struct Stored {
 pub struct Memory {
     pub stored: Mutex<Stored>,
     published: watch::Sender<Slice>,
+    /// A slice that has closed, though it may not be published yet.
+    pub closed: Mutex<Slice>,
 }
 
 /// Stops its work when it is dropped.
@@ -55,7 +57,11 @@ pub struct Node {
 
 impl Memory {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { stored: Mutex::default(), published: watch::Sender::new(FIRST) })
+        Arc::new(Self {
+            stored: Mutex::default(),
+            published: watch::Sender::new(FIRST),
+            closed: FIRST.into(),
+        })
     }
 
     pub fn latest(&self) -> Slice {
@@ -151,7 +157,7 @@ impl Service for Memory {
     }
 
     fn now_ms(&self) -> Millis {
-        Settings::default().close_of(self.latest()) + 1
+        Settings::default().close_of(self.latest().max(*self.closed.lock())) + 1
     }
 
     fn health(&self) -> Health {
