@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `trucks_that_are_jammed_at_one_turn_do_not_make_it_a_place_to_call` in `routes/tests/routes/silence.rs`.
 
-**Cost.** A truck can get a false detour if it calls where all trackers are switched off and wake far away, and goes on by a street that nobody has driven. On a known street, such trucks still excuse each other.
+**Cost.** A truck can get a false detour if it calls where all trackers are switched off and wake far away, and goes on by a street that nobody has driven. That is [F560](F560-switched-off-trucks-make-no-call.md). On a known street, such trucks still excuse each other.

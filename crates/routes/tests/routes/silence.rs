@@ -251,3 +251,91 @@ fn a_truck_that_is_next_seen_passing_a_depot_is_not_taken_for_one_of_its_trucks(
 fn a_van_that_is_next_seen_passing_a_depot_is_not_taken_for_one_of_its_trucks() {
     assert!(alerts_after_passing_a_depot(THROUGH, 40).is_empty(), "the wrong company");
 }
+
+/// Sends a truck that is switched off as it arrives at a customer's. It stands for ten minutes, and wakes
+/// two minutes into a trip that nobody has made.
+fn send_to_call(world: &mut World, truck: u32, way: &[[f64; 2]]) {
+    let ([east_m, north_m], angle) = (way[way.len() - 1], f64::from(truck) * 0.45 - 2.0);
+    let arrives = Drive::new().via(way);
+    let (off_s, onward) =
+        (arrives.span_s() as i64 + 10, [east_m + 9e3 * angle.cos(), north_m + 9e3 * angle.sin()]);
+    let drive = arrives.wait(600.0).via(&[onward]);
+    send_with_a_gap(world, &format!("x{truck}"), drive, &(off_s..off_s + 710));
+}
+
+fn alerts_of_callers(mut world: World, trucks: u32, way: &[[f64; 2]]) -> Vec<String> {
+    (0..trucks).for_each(|truck| send_to_call(&mut world, truck, way));
+    world.alerts().into_iter().filter(|it| it.starts_with('x')).collect()
+}
+
+#[test]
+fn a_call_at_a_customer_that_only_pieces_have_reached_is_no_detour() {
+    const FAR: &[[f64; 2]] = &[[32e3, 0.0]];
+    for has_near_customer in [true, false] {
+        let mut world = World::new();
+        world.interval_s = 15.0;
+        for trip in 0..30 {
+            let way = if has_near_customer && trip % 3 == 0 { &[[0.0, 6e3]] } else { FAR };
+            world.traffic(1, way);
+            world.now_s += 15.0 - HEADWAY_S;
+        }
+        world.now_s += 3_600.0;
+        assert_eq!(alerts_of_callers(world, 10, FAR), [""; 0], "{has_near_customer}");
+    }
+}
+
+#[test]
+fn a_call_at_a_new_customer_whose_first_trips_were_reported_is_no_detour() {
+    const NEW: &[[f64; 2]] = &[[5e3, 0.0], [5e3, 6e3]];
+    let mut world = World::new();
+    world.interval_s = 15.0;
+    world.traffic(40, &[[16e3, 0.0]]);
+    for _ in 0..4 {
+        world.now_s += 1_800.0;
+        world.traffic(1, NEW);
+    }
+    world.now_s += 1_800.0;
+    assert_eq!(alerts_of_callers(world, 1, NEW), [""; 0]);
+}
+
+/// Thirty trucks have gone a way, and were switched off as they arrived.
+fn switch_off_after(world: &mut World, way: &[[f64; 2]]) {
+    for _ in 0..30 {
+        let (name, drive) = (format!("t{}", world.tracks.len()), Drive::new().via(way));
+        let off_s = drive.span_s() as i64 + 10;
+        send_with_a_gap(world, &name, drive, &(off_s..9_999));
+    }
+    world.now_s += 2_000.0;
+}
+
+#[test]
+fn a_call_where_all_trackers_are_switched_off_is_no_detour() {
+    // A truck may be reckoned on past the place, or be lost a little before it.
+    for end_m in [2_400.0, 2_700.0, 3_000.0, 3_300.0] {
+        let mut world = World::new();
+        switch_off_after(&mut world, &[[8e3, 0.0], [8e3, end_m]]);
+        assert_eq!(alerts_of_callers(world, 3, ROAD), [""; 0], "{end_m}");
+    }
+}
+
+/// Trucks that are jammed at one turn leave the same trails.
+#[test]
+#[should_panic(expected = "the call is a detour")]
+fn a_call_on_the_way_to_another_customer_where_all_trackers_are_switched_off_is_no_detour() {
+    let (mut world, way) = (World::new(), &[[5e3, 0.0]]);
+    world.traffic(30, &[[16e3, 0.0]]);
+    switch_off_after(&mut world, way);
+    assert!(alerts_of_callers(world, 1, way).is_empty(), "the call is a detour");
+}
+
+#[test]
+fn trucks_that_are_jammed_just_after_one_turn_do_not_make_it_a_place_to_call() {
+    let mut world = World::with_history();
+    world.now_s += 1_500.0;
+    for truck in 0..4 {
+        let away = Drive::new().via(&[[3e3, 0.0], [3e3, -14e3]]);
+        send_with_a_gap(&mut world, &format!("x{truck}"), away, &(360..1_060));
+    }
+    let alerts = world.alerts();
+    assert_eq!(alerts.iter().filter(|it| it.ends_with("halt")).count(), 4, "{alerts:?}");
+}

@@ -33,6 +33,10 @@ impl Drive {
         self.0[self.0.len() - 1]
     }
 
+    pub fn span_s(&self) -> f64 {
+        self.end().0
+    }
+
     pub fn wait(mut self, span_s: f64) -> Self {
         self.0.push((self.end().0 + span_s, self.end().1));
         self
