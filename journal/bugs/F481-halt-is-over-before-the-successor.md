@@ -14,7 +14,7 @@ A halt that they show is raised then, at the place where it was. A minute alone 
 The usual looks do not wait for these, and looks that are still owed are handed over. The new fields are the last of their record.
 
 **Tests.** In `dispatch/src/triage/tests.rs`, the former expected failure `a_halt_from_which_trucks_drive_on_before_there_is_a_coordinator_is_raised`, and the five after it.
-`no_break_loses_a_halt_or_makes_one_of_a_short_stop` tries every break of up to four minutes. The run on three nodes raises all 24, and none of 8 stops of 20 s.
+`no_break_loses_a_halt_or_makes_one_of_a_short_stop` tries breaks of every length up to four minutes. The run on three nodes raises all 24, and none of 8 stops of 20 s.
 
 **Cost.** After a break, a round reads the archive for up to 200 groups, for at most a twentieth of the time. Single bystanders are not stored, so a queue that formed and cleared within the break can be raised.
 

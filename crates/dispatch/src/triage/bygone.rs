@@ -207,8 +207,14 @@ impl Inquest {
                     let known = self.departed.remove(&id);
                     let Departed { debt, is_visit } =
                         known.unwrap_or(Departed { debt: Debt::Unjudged, is_visit: true });
-                    let last = last_together(&charter.at(events.slice).settings, events.slice);
-                    let has_served = self.waits.clear_from.get(&id).is_some_and(|it| *it <= last);
+                    let settings = charter.at(events.slice).settings;
+                    let parted_ms = settings.end_of(last_together(&settings, events.slice));
+                    // The look that ends a wait sees the fixes up to its slice's close.
+                    let has_served = self
+                        .waits
+                        .clear_from
+                        .get(&id)
+                        .is_some_and(|it| settings.close_of(*it) <= parted_ms);
                     let (due, has_come, bystanders) = match debt {
                         Debt::Unjudged if has_served || self.is_unjudged(&id) => {
                             (slice, self.waits.moved_to.contains_key(&id), None)

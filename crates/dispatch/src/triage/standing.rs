@@ -59,7 +59,7 @@ pub struct Departed {
 pub struct Waits {
     /// The slice from which each of the former may be raised.
     pub clear_from: BTreeMap<IncidentId, Slice>,
-    /// Those of them that have moved, each with where it is and since when.
+    /// Those of either that have moved, each with where it is and since when.
     pub moved_to: BTreeMap<IncidentId, (Point, Slice)>,
     /// How many vehicles stood with each of the latter, its members included.
     pub company: BTreeMap<IncidentId, usize>,
@@ -81,8 +81,9 @@ impl Waits {
         let mut first = self.clone();
         if let Some(next) = self.clear_from.keys().nth(count) {
             first.clear_from.split_off(next);
-            first.moved_to.split_off(next);
         }
+        let oldest = self.moved_to.keys().rev().take(count).next_back();
+        first.moved_to.retain(|id, _| first.clear_from.contains_key(id) || Some(id) >= oldest);
         first.missed.truncate(count);
         let youngest = self.company.iter().rev().take(count);
         Self { company: youngest.map(|(id, company)| (id.clone(), *company)).collect(), ..first }
@@ -334,12 +335,12 @@ impl Standings {
                 let visit = is_visit.then_some(incident.place);
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
+            if let Some(&(place, since)) = waits.moved_to.get(id) {
+                (group.place, group.since, group.has_moved) = (place, since, true);
+            }
             if let Some(&clear_from) = waits.clear_from.get(id) {
                 (group.clear_from, group.has_waited) = (clear_from, true);
                 group.judged = Some(slice);
-                if let Some(&(place, since)) = waits.moved_to.get(id) {
-                    (group.place, group.since, group.has_moved) = (place, since, true);
-                }
             } else if inherited
                 .as_ref()
                 .is_some_and(|(before, but)| id.born < *before && !but.contains(id))
@@ -416,7 +417,7 @@ impl Standings {
     pub fn take_stock(&mut self) -> Stock {
         let undecided = self.groups.iter().filter(|(_, group)| group.is_undecided());
         let alone = undecided.clone().filter(|(_, group)| group.judged.is_some());
-        let moved = alone.clone().filter(|(_, group)| group.has_moved);
+        let moved = self.groups.iter().filter(|(_, group)| group.has_moved && group.due.is_some());
         let in_company = self.groups.iter().filter_map(|(id, group)| {
             let company = group.company.filter(|it| *it < usize::MAX)?;
             Some((id.clone(), company))

@@ -821,3 +821,38 @@ async fn a_successor_does_not_raise_a_queue_that_was_excused_while_an_older_grou
     let raised = story.unhandled().await;
     assert!(raised.len() == 30 && !raised.contains(&"queue-00".into()), "{raised:?}");
 }
+
+/// Five trucks queue with four cars, and all creep so far. The cars drive on in some second, and the trucks
+/// part a while later. Returns whether that is raised, with a failover after a slice.
+async fn is_queue_raised(creep_m: i64, leave_s: i64, alone_s: i64, fails_in: Slice) -> bool {
+    let (mut story, queue) = (Story::new(), ("queue", 18));
+    let queues = move |s: i64| arrives(0)(s) + (2 * (s - 200)).clamp(0, creep_m);
+    story.drive(names("cars", 0..4), 0, move |s| queues(s) + 150 + 15 * (s - leave_s).max(0));
+    for (member, mps) in [-28, -14, 9, 14, 28].into_iter().enumerate() {
+        let way = move |s| queues(s) + mps * (s - leave_s - alone_s).max(0);
+        story.drive(names("queue", member..member + 1), 0, way);
+    }
+    story.run(18, vec![starts(queue, 5, spot(0, 0), None)]).await;
+    story.run(fails_in, Vec::new()).await;
+    story.break_until(fails_in + 1, Vec::new()).await;
+    let ended = (leave_s + alone_s) / 10 + 2 + Slice::from(Settings::default().linger_slices);
+    story.run(ended, vec![ends(queue, 5, spot(0, creep_m))]).await;
+    story.run(ended + 10, Vec::new()).await;
+    story.concern(queue).await.is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_take_a_queue_that_crept_long_ago_for_one_that_has_driven_off() {
+    for leave_s in (800..860).step_by(10) {
+        assert!(!is_queue_raised(450, leave_s, 100, leave_s / 10 - 3).await, "{leave_s}");
+        assert!(is_queue_raised(450, leave_s, 240, leave_s / 10 - 3).await, "{leave_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_does_not_raise_a_queue_that_parted_before_its_wait_was_over() {
+    for leave_s in (800..860).step_by(10) {
+        assert!(!is_queue_raised(0, leave_s, 100, leave_s / 10 + 3).await, "{leave_s}");
+        assert!(is_queue_raised(0, leave_s, 240, leave_s / 10 + 3).await, "{leave_s}");
+    }
+}
