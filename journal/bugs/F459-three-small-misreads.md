@@ -16,4 +16,4 @@ State: partly fixed
 Traccar's `OsmAndProtocolDecoder` also lets the last count, so a tracker that works there may rely on it, as with an ID in its URL and another of its own. To prefer one name would move such a vehicle to another ID at the upgrade.
 `a_request_that_names_two_vehicles_is_refused`, beside the tests above, is expected to fail.
 
-**Also fixed.** The tester once saw Parquet times of 32-bit floats saved up to 64 s off. A file with such a time over 2²⁴ now fails. Test: `times_that_32_bit_floats_have_rounded_are_not_read`, in `formats/tests/formats/parquet_types.rs`.
+**Also fixed.** The tester once saw Parquet times of 32-bit floats saved up to 64 s off. Such a time of 2²⁴ or more is now refused; see [F513](F513-other-32-bit-floats.md). Test: `times_that_32_bit_floats_have_rounded_are_not_read`, in `formats/tests/formats/parquet_types.rs`.

@@ -66,6 +66,9 @@ pub struct ReadOptions {
     /// For JSON from a source that names the vehicle outside its rows.
     #[arg(skip)]
     pub vehicle: Option<convoy_core::Vehicle>,
+    /// For a caller whose results do not depend on the received times.
+    #[arg(skip)]
+    pub allows_rounded_received: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -33,6 +33,8 @@ pub(crate) enum Cause {
          column as text"
     )]
     RoundedId,
+    #[error("{0} is a {1}-bit float, which has lost its last digits")]
+    CoarseFloat(Field, u8),
     #[error("valid is neither true nor false")]
     NotBoolean,
     #[error("the device flagged the position as not valid")]
@@ -98,7 +100,7 @@ impl Cause {
     pub fn is_of_column(self) -> bool {
         match self {
             Self::Time(_, why) => why.is_of_column(),
-            other => other == Self::RoundedId,
+            other => matches!(other, Self::RoundedId | Self::CoarseFloat(..)),
         }
     }
 

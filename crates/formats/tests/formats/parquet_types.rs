@@ -2,7 +2,7 @@
 
 use convoy_core::{Fix, Point};
 use convoy_formats::ReadOptions;
-use parquet::data_type::FloatType;
+use parquet::data_type::{DoubleType, FloatType};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
@@ -24,23 +24,64 @@ fn integer_ids_local_times_decimals_and_nulls() {
     assert_eq!(reasons, ["lat is missing", "the device flagged the position as not valid"]);
 }
 
+/// A file whose rows are a vehicle, a time and a received time, as floats of one type.
+fn floats(kind: &str, rows: &[[f64; 3]]) -> Vec<u8> {
+    let names = ["vehicle", "time", "received", "lat", "lon"];
+    let columns = names.map(|name| format!("required {kind} {name};")).concat();
+    let schema = parse_message_type(&format!("message fixes {{ {columns} }}")).unwrap().into();
+    let mut file = Vec::new();
+    let mut writer = SerializedFileWriter::new(&mut file, schema, Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for at in 0..names.len() {
+        let values = Vec::from_iter(rows.iter().map(|row| row.get(at).copied().unwrap_or(1.0)));
+        let narrow = Vec::from_iter(values.iter().map(|&value| value as f32));
+        let mut column = group.next_column().unwrap().unwrap();
+        match kind {
+            "float" => column.typed::<FloatType>().write_batch(&narrow, None, None).unwrap(),
+            _ => column.typed::<DoubleType>().write_batch(&values, None, None).unwrap(),
+        };
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+    file
+}
+
+const NOON_S: f64 = (NOON_MS / 1_000) as f64;
+
 #[test]
 fn times_that_32_bit_floats_have_rounded_are_not_read() {
-    let read_with = |time: f32| {
-        let schema = "message fixes { required float vehicle; required float time;
-                      required float lat; required float lon; }";
-        let (schema, mut file) = (parse_message_type(schema).unwrap().into(), Vec::new());
-        let mut writer = SerializedFileWriter::new(&mut file, schema, Default::default()).unwrap();
-        let mut group = writer.next_row_group().unwrap();
-        for value in [7.0, time, 1.0, 2.0] {
-            let mut column = group.next_column().unwrap().unwrap();
-            column.typed::<FloatType>().write_batch(&[value], None, None).unwrap();
-            column.close().unwrap();
-        }
-        group.close().unwrap();
-        writer.close().unwrap();
-        read(file, &ReadOptions::default())
-    };
+    let read_with = |time| read(floats("float", &[[7.0, time, 91.0]]), &ReadOptions::default());
     assert_eq!(read_with(90.5).unwrap().0[0].1.time_ms, 90_500);
-    assert!(read_with((NOON_MS / 1_000) as f32).unwrap_err().to_string().contains("32-bit"));
+    assert!(read_with(NOON_S).unwrap_err().to_string().contains("32-bit"));
+}
+
+#[test]
+fn ids_and_received_times_that_floats_have_rounded_are_not_read() {
+    let read_with = |kind, row| read(floats(kind, &[row]), &ReadOptions::default());
+    for (kind, row, cause) in [
+        ("float", [100_000_001.0, 90.0, 91.0], "vehicle is a 32-bit"),
+        ("float", [7.0, 90.0, NOON_S], "received is a 32-bit"),
+        ("double", [8.9e18, 90.0, 91.0], "vehicle is a 64-bit"),
+    ] {
+        assert!(read_with(kind, row).expect_err(cause).to_string().contains(cause));
+    }
+}
+
+#[test]
+fn floats_are_read_where_their_rounding_changes_nothing() {
+    let options = ReadOptions { time_format: "ns".parse().ok(), ..ReadOptions::default() };
+    let file = floats("double", &[[356_001_234_567_891.0, NOON_S * 1e9, NOON_S * 1e9]]);
+    let (rows, _) = read(file, &options).unwrap();
+    assert_eq!((&*rows[0].0, rows[0].1.time_ms), ("356001234567891", NOON_MS));
+
+    let options = ReadOptions { allows_rounded_received: true, ..ReadOptions::default() };
+    assert_eq!(read(floats("float", &[[7.0, 90.0, NOON_S]]), &options).unwrap().0.len(), 1);
+}
+
+#[test]
+fn a_fill_value_among_exact_floats_costs_only_its_row() {
+    let file = floats("float", &[[7.0, 90.0, 91.0], [7.0, 9.97e36, 92.0], [7.0, 92.0, 93.0]]);
+    let (rows, tally) = read(file, &ReadOptions::default()).unwrap();
+    assert_eq!((rows.len(), tally.refused()), (2, 1));
 }

@@ -145,11 +145,14 @@ impl Cells {
         matches!(self.cells[at], Cell::Null)
     }
 
-    /// Whether a 32-bit float is so large that it has lost whole units.
-    pub fn has_coarse_float(&self) -> bool {
-        const EXACT_MAX: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
-        let is_coarse = |value: f32| value.is_finite() && value.abs() > EXACT_MAX;
-        self.cells.iter().any(|cell| matches!(*cell, Cell::Float(value) if is_coarse(value)))
+    /// The width of a float that is so large that it may have lost whole units.
+    pub fn coarse_float_bits(&self, at: usize) -> Option<u8> {
+        let (value, digits, bits) = match self.cells[at] {
+            Cell::Float(value) => (value.into(), f32::MANTISSA_DIGITS, 32),
+            Cell::Double(value) => (value, f64::MANTISSA_DIGITS, 64),
+            _ => return None,
+        };
+        (value.is_finite() && value.abs() >= (1u64 << digits) as f64).then_some(bits)
     }
 
     /// A double times `scale`, rounded, unless it is so near a tie that its digits must decide.

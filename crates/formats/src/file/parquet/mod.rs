@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 use self::column::{Cells, Column};
 use super::Table;
+use crate::refusal::{Cause, Fault};
 use crate::row::{Chosen, Field, Fields, Mapping, Rows, heading_cdeg};
 use crate::{Error, ReadOptions, Result};
 
@@ -98,11 +99,6 @@ impl Table for ParquetFile {
         let runs = (0..rayon::current_num_threads())
             .map_while(|_| guarded(|| self.next_run()).transpose());
         let runs = runs.collect::<Result<Vec<Run>>>()?;
-        let mut times = runs.iter().flat_map(|run| &run.cells[Field::Time as usize]);
-        if times.any(Cells::has_coarse_float) {
-            let cause = "its times are 32-bit floats, which have lost their last digits";
-            return Err(Error::Unreadable(cause.into()));
-        }
         Ok(runs.par_iter().map(|run| run.parse(&self.options, &self.mapping)).collect())
     }
 
@@ -133,13 +129,26 @@ impl Run {
                 text.clear();
                 cells.iter().for_each(|cells| cells.write(at, text));
             }
-            match typed {
-                Some((fix, received_ms)) => rows.add_fix(&texts[0], &fix, received_ms),
-                None => rows.add(&Fields::all(|field| &texts[field as usize]), options, unit),
+            match (self.rounded(at, options), typed) {
+                (Some(fault), _) => rows.refuse(fault),
+                (None, Some((fix, received_ms))) => rows.add_fix(&texts[0], &fix, received_ms),
+                (None, None) => {
+                    rows.add(&Fields::all(|field| &texts[field as usize]), options, unit)
+                }
             }
             rows.place += 1;
         }
         rows
+    }
+
+    /// The fault of a row whose ID or time is a float too large to be exact. What a 64-bit float
+    /// loses of a time is under a microsecond.
+    fn rounded(&self, at: usize, options: &ReadOptions) -> Option<Fault> {
+        let received = (!options.allows_rounded_received).then_some(Field::Received);
+        [Field::Vehicle, Field::Time].into_iter().chain(received).find_map(|field| {
+            let bits = self.cells[field as usize].as_ref()?.coarse_float_bits(at)?;
+            (bits == 32 || field == Field::Vehicle).then(|| Cause::CoarseFloat(field, bits).at(b""))
+        })
     }
 
     fn typed(&self, at: usize, options: &ReadOptions) -> Option<(Fix, Millis)> {
