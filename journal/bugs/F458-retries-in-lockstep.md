@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Each repeat waited exactly the second that `Retry-After` asked for.
 
-**Fix.** `client/src/send/nodes.rs`. At a lone URL, each wait is longer by another part of a second.
+**Fix.** `client/src/send/nodes.rs`. At a lone URL, each of a batch's waits from the fifth on is longer by another part of a second. It was every wait at first, which caused [F512](F512-stagger-makes-fixes-late.md).
 
 **Test.** `repeats_at_a_lone_url_do_not_keep_step_with_a_balancer`, in `client/tests/choosing.rs`.
 

@@ -199,12 +199,16 @@ async fn a_paused_node_behind_a_balancer_holds_up_no_export() {
     assert_eq!(timeout(PATIENCE, export).await, Ok(0));
 }
 
+fn one_fix() -> FixBatch {
+    let mut fixes = FixBatch::default();
+    fixes.push(b"a", &Fix::new(1_780_300_800_000, Point::from_degrees(50.0, 10.0))).unwrap();
+    fixes
+}
+
 /// What became of one fix that was sent to a lone URL.
 async fn send_one(router: Router) -> SendTally {
     let sender = Sender::new(cluster([router]).await, SendOptions::default());
-    let mut fixes = FixBatch::default();
-    fixes.push(b"a", &Fix::new(1_780_300_800_000, Point::from_degrees(50.0, 10.0))).unwrap();
-    sender.send(fixes).await.unwrap();
+    sender.send(one_fix()).await.unwrap();
     sender.finish().await.unwrap();
     sender.tally()
 }
@@ -256,10 +260,29 @@ async fn a_node_that_is_slow_to_connect_to_is_used_again_after_a_failure() {
     let client = cluster([far, paused().route("/v1/positions", any(hangs_next))]).await;
     let sender = Sender::new(client, SendOptions::default());
     for _ in 0..2 {
-        let mut fixes = FixBatch::default();
-        fixes.push(b"a", &Fix::new(1_780_300_800_000, Point::from_degrees(50.0, 10.0))).unwrap();
-        sender.send(fixes).await.unwrap();
+        sender.send(one_fix()).await.unwrap();
         sender.finish().await.unwrap();
     }
     assert_eq!(sender.tally().retries, 1, "the second waits out its time limit");
+}
+
+#[tokio::test]
+async fn a_first_repeat_at_a_lone_url_is_not_staggered() {
+    let arrivals = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let seen = arrivals.clone();
+    let every_other = async move || {
+        let mut seen = seen.lock().unwrap();
+        seen.push(std::time::Instant::now());
+        if seen.len() % 2 == 0 { Ok(SAVED) } else { Err(StatusCode::BAD_GATEWAY) }
+    };
+    let client = cluster([living().route("/v1/positions", any(every_other))]).await;
+    let sender = Sender::new(client, SendOptions::default());
+    for _ in 0..9 {
+        sender.send(one_fix()).await.unwrap();
+        sender.finish().await.unwrap();
+    }
+    let mut waits = Vec::from_iter(arrivals.lock().unwrap().chunks(2).map(|it| it[1] - it[0]));
+    waits.sort();
+    // Staggers of up to a second would make the median half a second.
+    assert!(waits[4] < Duration::from_millis(450), "{waits:?}");
 }

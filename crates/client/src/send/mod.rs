@@ -336,7 +336,11 @@ impl Shared {
                     } else {
                         let round = std::mem::take(&mut failures);
                         let asked = round.iter().filter_map(ClientError::retry_after).max();
-                        let wait = pause.max(asked.unwrap_or_default()) + self.nodes.stagger();
+                        let mut wait = pause.max(asked.unwrap_or_default());
+                        // The first repeats may be of fixes with little time left.
+                        if pause == PAUSE_MAX {
+                            wait += self.nodes.stagger();
+                        }
                         (Some(wait), is_partial_outage || round.iter().any(ClientError::is_put_off))
                     }
                 }

@@ -1,0 +1,15 @@
+# F512: the stagger at a lone URL makes timely fixes late
+
+State: fixed
+
+**Found by** an independent tester (a model), on clients: the script `F512-stagger-makes-fixes-late.py`. It was never released.
+
+**How it showed.** `send --now` went through a balancer, and one node of three was cut off for 60 s. Of 72,000 fixes with 10 to 20 s left, 300 to 380 were lost. Before the stagger it was 20 to 40, which is [F293](F293-sender-behind-a-balancer.md).
+
+**Cause.** The fix of [F458](F458-retries-in-lockstep.md) added up to 1 s to every wait, also to a first pause of 50 ms.
+
+**Fix.** `client/src/send/mod.rs`. A batch is staggered only once its pauses have stopped growing, which is from its fifth wait on.
+
+**Test.** `a_first_repeat_at_a_lone_url_is_not_staggered`, in `client/tests/choosing.rs`.
+
+**Cost.** A repeat that keeps step with a balancer does so for about 4 s longer.
