@@ -1,6 +1,6 @@
 # F512: the stagger at a lone URL makes timely fixes late
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on clients: the script `F512-stagger-makes-fixes-late.py`. It was never released.
 
@@ -13,3 +13,7 @@ State: fixed
 **Test.** `a_first_repeat_at_a_lone_url_is_not_staggered`, in `client/tests/choosing.rs`.
 
 **Cost.** A repeat that keeps step with a balancer does so for about 4 s longer.
+
+**What is left.** The script allows 150, and passed in only two runs of six, which lost 80 to 280. Beside them, four runs from before the stagger lost 60 to 160.
+A batch that the balancer gives to the cut-off node four times in a row waits 12 s with no stagger at all. That is F293's case: the sender cannot avoid a node behind a balancer. Whether the gap between the two builds is chance was not settled.
+With the node killed and fixes that had 1 to 11 s left, 20 were lost in place of 360.
