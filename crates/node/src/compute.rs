@@ -10,12 +10,14 @@ use parking_lot::Mutex;
 use rustix::time::ClockId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::threads::Threads;
+
 /// One job counts for no more, since it may have met a pause of the process.
 const STARVED_A_JOB_MAX: Duration = Duration::from_millis(300);
 
 #[derive(Clone)]
 enum Pool {
-    Threads(Arc<rayon::ThreadPool>),
+    Threads(Arc<Threads>),
     /// Gives the time that the next piece of work is to take.
     Inline(Arc<dyn Fn() -> Duration + Send + Sync>),
 }
@@ -38,19 +40,8 @@ impl Compute {
     /// Threads that are `niceness` less urgent than the one that makes them.
     pub fn threads(name: &'static str, count: usize, niceness: i32) -> Self {
         let count = count.max(1);
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(count)
-            .thread_name(move |index| format!("{name}-{index}"))
-            .start_handler(move |_| {
-                // Only Linux has a priority for each thread.
-                if cfg!(target_os = "linux") {
-                    rustix::process::nice(niceness).ok();
-                }
-            })
-            .build()
-            .expect("the system can start threads");
         Self {
-            pool: Pool::Threads(Arc::new(pool)),
+            pool: Pool::Threads(Arc::new(Threads::start(name, count, niceness))),
             turns: Arc::new(Semaphore::new(count)),
             starved: Arc::default(),
         }
@@ -86,7 +77,7 @@ impl Compute {
     /// The whole process's processor time so far, for each of these threads.
     pub(crate) fn cpu_a_thread(&self) -> Duration {
         match &self.pool {
-            Pool::Threads(pool) => cpu(ClockId::ProcessCPUTime) / pool.current_num_threads() as u32,
+            Pool::Threads(pool) => cpu(ClockId::ProcessCPUTime) / pool.count() as u32,
             Pool::Inline(_) => Duration::ZERO,
         }
     }
@@ -94,7 +85,7 @@ impl Compute {
     /// Whether any of its threads is at work.
     pub(crate) fn is_busy(&self) -> bool {
         let idle = self.turns.available_permits();
-        matches!(&self.pool, Pool::Threads(pool) if idle < pool.current_num_threads())
+        matches!(&self.pool, Pool::Threads(pool) if idle < pool.count())
     }
 }
 
@@ -131,4 +122,45 @@ impl Turn {
 fn cpu(clock: ClockId) -> Duration {
     let time = rustix::time::clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const JOBS: u64 = 20;
+
+    /// Linux counts each yield to another thread as an involuntary switch.
+    #[tokio::test]
+    async fn a_thread_without_work_sleeps_and_does_not_yield_to_a_busy_core() {
+        let mut core = CpuSet::new();
+        core.set(sched_getcpu());
+        let pin = move || sched_setaffinity(None, &core).map(|()| gettid()).unwrap();
+        let wanted = Arc::new(());
+        let rival = Arc::downgrade(&wanted);
+        std::thread::spawn(move || {
+            pin();
+            while rival.strong_count() > 0 {}
+        });
+
+        let compute = Compute::threads("test", 1, 0);
+        let path = format!("/proc/self/task/{}/status", compute.run(pin).await.as_raw_nonzero());
+        let field = |name: &str| {
+            let status = std::fs::read_to_string(&path).unwrap();
+            status.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim().to_owned()
+        };
+        let switches = || field("nonvoluntary_ctxt_switches:").parse::<u64>().unwrap();
+        let before = switches();
+        for _ in 0..JOBS {
+            compute.run(|| ()).await;
+            while !field("State:").starts_with('S') {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        let count = switches() - before;
+        assert!(count < 4 * JOBS, "it gave up the core {count} times");
+    }
 }

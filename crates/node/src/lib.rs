@@ -29,6 +29,7 @@ mod rpc;
 mod service;
 mod shard;
 mod slice;
+mod threads;
 
 pub use ballast::tend_ballast;
 pub use compute::Compute;
