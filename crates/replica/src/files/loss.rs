@@ -117,6 +117,10 @@ impl Files {
     pub(super) fn note_lost(&self, blob: &Blob) {
         let (group, sought) = (self.0.caller.group, Instant::now());
         let mut losses = self.0.store.losses.lock();
+        // A search may outlast its copy, and nothing would ever take its note back.
+        if self.is_discarded() {
+            return;
+        }
         let loss = losses.entry((group, blob.clone())).or_insert_with(|| {
             let path = format!("{}/{}", self.0.folder, blob.file_name());
             tracing::error!(group, path, "no replica has a good copy of a file");

@@ -229,6 +229,38 @@ fn a_reader_of_a_discarded_copy_does_not_stop_the_node_when_the_group_returns() 
     });
 }
 
+/// The copy is discarded at each moment of a repair, which finds the file elsewhere or does not.
+#[test]
+fn a_repair_that_outlasts_its_copy_leaves_no_file_and_no_loss() {
+    for (after_ms, is_elsewhere) in
+        (0..30).flat_map(|after_ms| [(after_ms, true), (after_ms, false)])
+    {
+        convoy_replica::sim::run(after_ms, async {
+            let cluster = Cluster::found(after_ms, 3, 3).await;
+            cluster.write(3 * COMMANDS_PER_FILE).await;
+            cluster.assert_whole(&[0, 1, 2]).await;
+            let (files, host) = (cluster.replica(2).files().clone(), cluster.process(2).host);
+            cluster.reconfigure(&[0, 1]).await;
+            for node in if is_elsewhere { 2..3 } else { 0..3 } {
+                cluster.disks[node]
+                    .mount()
+                    .remove(&cluster.path(node, "part-1.").unwrap())
+                    .unwrap();
+            }
+            let discard = async {
+                sleep(ms(after_ms)).await;
+                host.discard(cluster.group).await;
+            };
+            let name = file_name(1);
+            drop(tokio::join!(files.read(&name), discard));
+
+            assert_eq!(cluster.path(2, "group-"), None);
+            assert!(host.store().losses().is_empty(), "{:?}", host.store().losses());
+            assert_eq!(timeout(ms(1_000), host.failed()).await.ok(), None);
+        });
+    }
+}
+
 #[test]
 fn a_new_copy_fetches_no_checkpoint_until_there_is_room_for_it() {
     each_seed(async |seed| {
