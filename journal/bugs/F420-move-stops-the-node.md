@@ -12,6 +12,6 @@ By reading, a log's own folder has the same race, with a checkpoint or a repair.
 **Fix.** Removing a folder begins again if a file has been added meanwhile (`replica/src/disk.rs`), which covers both. The leader's call also ends with the copy (`node/src/history/upkeep.rs`),
 so that it cannot share a draft with the next copy of that log.
 
-**Test.** `a_folder_is_removed_although_files_are_being_put_in_it`, in `replica/src/disk.rs`, fails without the first part. The second has no test of its own. The script passes.
+**Test.** `a_folder_is_removed_although_files_are_being_put_in_it`, in `replica/src/disk.rs`, fails without the first part. `a_call_to_store_a_file_ends_with_the_copy`, in `node/tests/simulation/compaction/moved.rs`, fails without the second. The script passes.
 
 **Cost.** None.

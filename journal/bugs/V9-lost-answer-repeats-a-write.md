@@ -14,6 +14,7 @@ with actions, and only if it does not exist. A request whose receipt exists, bef
 webhook's secret again.
 
 **Test.** `dispatch/browser/colleagues.test.js`: "a mute, a rename and a note whose answers are lost are each made once".
+`an_empty_change_gives_the_secret_whose_answer_was_lost`, in `api/tests/http/webhooks.rs`, shows that the secret can be had after a 208.
 
 **Cost.** One more read for each write from the console. Receipts wait for cluster version 2. During the upgrade, a new page
 cannot write through another node that still runs 0.4.0, which refuses its headers; it tries the next. An import of tags is saved

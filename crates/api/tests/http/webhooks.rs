@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::Json;
 use convoy_core::{Event, GroupChange, GroupEvent, Kind};
-use convoy_service::{RecordChange, Service};
+use convoy_service::{RecordChange, SECOND_VERSION, Service, VersionChange};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -159,4 +159,18 @@ async fn an_alert_that_0_3_0_announced_has_its_end_sent() {
     node.fake.publish(vec![end(0)]);
     reach(&node, FIRST + 1).await;
     assert!(messages.lock().iter().map(|it| &it["type"]).eq([&json!("group.ended")]));
+}
+
+#[tokio::test]
+async fn an_empty_change_gives_the_secret_whose_answer_was_lost() {
+    let node = Node::open().await;
+    let second = VersionChange { from_slice: FIRST, version: SECOND_VERSION };
+    node.fake.script.lock().versions = vec![second];
+    let put = || {
+        let request = node.request(Method::PUT, PAGER).header("idempotency-key", "once");
+        request.json(&json!({ "url": "https://localhost/a" }))
+    };
+    let secret = json(put(), 200).await;
+    assert_eq!(status(put()).await, 208);
+    assert_eq!(json(node.request(Method::PATCH, PAGER).json(&json!({})), 200).await, secret);
 }

@@ -1,6 +1,7 @@
 //! History that is adopted, merged, copied, uploaded and erased, at a pace that a short run can show.
 
 mod lost;
+mod moved;
 mod old_disk;
 mod restored;
 mod room;
