@@ -21,6 +21,8 @@ use crate::rpc::{Result, unavailable};
 
 /// Clocks this close together agree.
 pub const TOLERANCE_MS: Millis = 1_000;
+/// The agreed time steps back by up to the tolerance when it loses a clock, and a reading may be late.
+const STANDSTILL_MS_MAX: Millis = 2 * TOLERANCE_MS;
 const HEARING_TIME_MAX: Duration = Duration::from_secs(3);
 const HEARING_PAUSE: Duration = Duration::from_millis(20);
 
@@ -94,8 +96,35 @@ impl Node {
 
     /// The same on the cluster's clock. Unlike the time that readers get, it never stands still.
     pub(crate) fn guessed_ms(&self) -> Millis {
+        self.on_clusters_clock(self.guessed_wall_ms())
+    }
+
+    /// The same, but it waits out a small step back. So what has ended or closed by it stays so.
+    pub(crate) fn shown_ms(&self) -> Millis {
         let wall_ms = self.guessed_wall_ms();
+        let shown_ms = *self.shown_wall_ms.lock();
+        self.on_clusters_clock(shown_ms.map_or(wall_ms, |shown_ms| shown_ms.max(wall_ms)))
+    }
+
+    /// The time that the leader of these voters can tell, even before its first heartbeat. Its own
+    /// clock comes last.
+    pub(crate) fn coordinators_ms(&self, voters: &Members) -> Millis {
+        let is_told = self.coordinator_clock.lock().is_some();
+        let clocks_ms = if is_told { None } else { self.clocks_ms(voters) };
+        let Some(clocks_ms) = clocks_ms else { return self.guessed_ms() };
+        self.on_clusters_clock(*self.believe(clocks_ms.clone()).unwrap_or(clocks_ms).start())
+    }
+
+    fn on_clusters_clock(&self, wall_ms: Millis) -> Millis {
         self.known_charter().map_or(wall_ms, |charter| charter.clock_ms(wall_ms))
+    }
+
+    /// Takes the coordinator's word for the time.
+    pub(crate) fn take_the_time(&self, reading: Reading) {
+        let (mut clock, mut shown_ms) = (self.coordinator_clock.lock(), self.shown_wall_ms.lock());
+        let is_near = |ms: &Millis| ms - reading.now_ms().start() <= STANDSTILL_MS_MAX;
+        *shown_ms = clock.map(|old| *old.now_ms().start()).max(*shown_ms).filter(is_near);
+        *clock = Some(reading);
     }
 
     /// Waits until the coordinator has told this node the time.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use convoy_core::Millis;
 use convoy_replica::{GroupId, Host, NodeId, Store, Timing};
 use convoy_service::Charter;
 use futures::FutureExt;
@@ -50,6 +51,8 @@ pub struct Node {
     /// Whom to call first for each group.
     pub(crate) leaders: Mutex<BTreeMap<GroupId, NodeId>>,
     pub(crate) coordinator_clock: Mutex<Option<Reading>>,
+    /// The real time that readers had reached before that reading, unless it is far ahead of it.
+    pub(crate) shown_wall_ms: Mutex<Option<Millis>>,
     pub(crate) holdover: Mutex<Holdover>,
     pub(crate) callers: Mutex<invitations::Callers>,
     pub(crate) orders_taken: AtomicU64,
@@ -99,6 +102,7 @@ impl Node {
             detours: Default::default(),
             leaders: Mutex::default(),
             coordinator_clock: Mutex::default(),
+            shown_wall_ms: Mutex::default(),
             holdover: Mutex::default(),
             callers: Mutex::default(),
             orders_taken: AtomicU64::new(0),

@@ -30,7 +30,7 @@ impl Service for Node {
     }
 
     fn now_ms(&self) -> Millis {
-        self.last_believed_ms().unwrap_or_else(|| self.guessed_ms())
+        self.last_believed_ms().unwrap_or_else(|| self.shown_ms())
     }
 
     fn dating_ms(&self) -> Millis {

@@ -205,7 +205,7 @@ pub async fn run(node: Arc<Node>) {
                 }
                 news.topology.inspect(|topology| node.learn(topology));
                 if let Some(reading) = news.wall_ms.and_then(|now| Reading::new(now, asked)) {
-                    *node.coordinator_clock.lock() = Some(reading);
+                    node.take_the_time(reading);
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);
                 if let Some(admission) = node.ingest.admission() {

@@ -236,6 +236,8 @@ impl Call for Command {
         } else if let Some(periods) = Periods::of(&self.order, self.version)? {
             Effect::Retain(periods)
         } else if let Order::Set { values, from_slice } = &self.order {
+            // Until then it has only its own clock, even if it has told other nodes the time.
+            node.hear_the_time().await?;
             reconfigure::set((node, &control), &mut next, values, *from_slice)?;
             Effect::Topology(next)
         } else {

@@ -37,7 +37,8 @@ impl Call for ReadStatus {
         // After a pause, another coordinator may have answered orders.
         control.replica.confirm_lead().await?;
         let (charter, view) = (node.known_charter()?, node.view()?);
-        let (topology, now_ms) = (&view.topology, node.guessed_ms());
+        let topology = &view.topology;
+        let now_ms = node.coordinators_ms(&control.replica.state().voters);
         let reports = node.fresh_reports();
         let (published, retained_from) = {
             let alerts = &control.machine.state.lock().alerts;
@@ -49,7 +50,7 @@ impl Call for ReadStatus {
         };
         let routes = control.machine.state.lock().school.status();
         let nodes = nodes(topology, &reports);
-        let replicas: Vec<_> = (0..topology.groups.len())
+        let mut replicas: Vec<_> = (0..topology.groups.len())
             .map(|group| replica_set(topology, &reports, group as GroupId))
             .collect();
         let lag_slices = (charter.settings.closed_at(now_ms) - published).max(0);
@@ -61,6 +62,7 @@ impl Call for ReadStatus {
         if problems.is_empty() && !topology.groups.iter().all(Placement::is_settled) {
             problems.push("copies are being placed or moved".into());
         }
+        problems.extend(name_the_missed(topology, &reports, &mut replicas));
         problems.extend(relay);
         problems.extend(node.callers.lock().strays());
         if since_close(&charter, published + 1, now_ms) > ALERT_TIME_MAX {
@@ -157,6 +159,29 @@ fn replica_set(topology: &Topology, reports: &Fresh, group: GroupId) -> ReplicaS
         history: history(topology, reports, group),
         vehicles: copies.map(|(.., copy)| copy.vehicles).max().unwrap_or(0),
     }
+}
+
+/// A dead node's copies are wanted elsewhere after a while, but a log with no leader cannot move them.
+/// So such a node is listed as wanted again, and named in a problem.
+fn name_the_missed(
+    topology: &Topology,
+    reports: &Fresh,
+    sets: &mut [ReplicaSetStatus],
+) -> Vec<String> {
+    let mut missed = BTreeMap::<_, Vec<_>>::new();
+    for (group, set) in (0..).zip(sets).filter(|(_, set)| set.leader.is_none()) {
+        for (id, address) in topology.holders(group) {
+            if !reports.contains_key(&id) && !set.wanted.contains(&address) {
+                set.wanted.push(address.clone());
+                missed.entry(address).or_default().push(set.name.clone());
+            }
+        }
+    }
+    let describe = |(address, names): (String, Vec<String>)| {
+        let names = names.join(", ");
+        format!("{address} has copies of logs without a leader, so keep its disk: {names}")
+    };
+    missed.into_iter().map(describe).collect()
 }
 
 fn history(topology: &Topology, reports: &Fresh, group: GroupId) -> HistoryStatus {

@@ -290,3 +290,38 @@ fn a_node_that_returns_with_a_wrong_clock_dates_the_log_by_the_coordinators() {
         assert!((date_ms.unwrap() - cluster.now_ms()).abs() < 10_000);
     });
 }
+
+#[test]
+fn a_coordinator_that_has_just_started_does_not_date_the_log_by_its_own_clock() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        restart(&cluster, 0..3, 0).await;
+        while cluster.coordinator().is_none() {
+            sleep(seconds(0.001)).await;
+        }
+        let coordinator = cluster.coordinator().unwrap();
+        set_clocks(&cluster, coordinator..coordinator + 1, 40 * DAY_MS);
+        let date_ms = cluster.node(coordinator).unwrap().date_entry().await.unwrap();
+        assert!((date_ms - cluster.now_ms()).abs() < 20_000, "{}", date_ms - cluster.now_ms());
+    });
+}
+
+#[test]
+fn the_time_that_readers_get_waits_out_a_small_step_back_and_follows_a_large_one() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(5.0)).await;
+        let times = || Vec::from_iter(cluster.nodes().iter().map(|node| node.now_ms()));
+        let mut before = times();
+        set_clocks(&cluster, 0..3, -900);
+        for _ in 0..300 {
+            sleep(seconds(0.01)).await;
+            assert!(times().iter().zip(&before).all(|(now, before)| now >= before));
+            before = times();
+        }
+        set_clocks(&cluster, 0..3, -20_000);
+        sleep(seconds(3.0)).await;
+        let expected_ms = cluster.now_ms() - 20_000 * Millis::from(CLOCK_SPEED);
+        assert!(times().iter().all(|now_ms| (now_ms - expected_ms).abs() < 1_000));
+    });
+}

@@ -72,3 +72,31 @@ fn no_copy_moves_by_a_placement_that_the_coordinator_cannot_confirm() {
     });
     assert!(outcomes.contains(&Some(false)) && !outcomes.contains(&Some(true)), "{outcomes:?}");
 }
+
+/// Their copies are to be made again elsewhere, which cannot happen until one of them is back.
+#[test]
+fn status_names_the_dead_nodes_that_a_log_without_a_leader_needs() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 6).await;
+        sleep(seconds(60.0)).await;
+        let sets = cluster.heal().await.replicas;
+        let (number, dead) = (1..sets.len())
+            .find_map(|number| {
+                let others = sets[number].wanted.iter().filter(|at| !sets[0].wanted.contains(at));
+                let dead = Vec::from_iter(others.take(2));
+                (dead.len() == 2).then_some((number, dead))
+            })
+            .unwrap();
+        (0..6)
+            .filter(|at| dead.contains(&&cluster.servers[*at].address))
+            .for_each(|at| cluster.crash(at));
+        sleep(seconds(80.0)).await;
+        let status = cluster.until("it answers", |_| true).await;
+        let set = &status.replicas[number];
+        for address in dead {
+            assert!(set.leader.is_none() && set.wanted.contains(address), "{set:?}");
+            let is_it = |it: &String| it.starts_with(address) && it.contains(&set.name);
+            assert!(status.problems.iter().any(is_it), "{:?}", status.problems);
+        }
+    });
+}

@@ -144,6 +144,56 @@ fn an_order_that_its_client_repeats_through_another_node_does_not_undo_a_later_o
     });
 }
 
+/// It does so when a node with a right clock dies, and leaves one that is a little slow.
+#[test]
+fn a_setting_is_kept_by_the_next_order_although_the_time_steps_back() {
+    run_all(0..3, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(30.0)).await;
+        let node = cluster.node(cluster.coordinator().unwrap()).unwrap();
+        let set = async |name: &str, value| {
+            let order = Order::Set { values: [(name.into(), value)].into(), from_slice: None };
+            node.order(order).await.unwrap();
+        };
+        // A slice that is settled would show that it has closed.
+        cluster.servers.iter().for_each(|it| *it.job_delay.lock() = seconds(0.5));
+        let closed = || cluster.charter().settings.closed_at(node.now_ms());
+        let before = closed();
+        while closed() == before {
+            sleep(seconds(0.01)).await;
+        }
+        sleep(seconds(0.03)).await;
+        set("radius_m", 80.0).await;
+        cluster.servers.iter().for_each(|it| it.clock_error_ms.store(-950, Relaxed));
+        sleep(seconds(0.6)).await;
+        set("group_size", 7.0).await;
+        cluster.servers.iter().for_each(|it| *it.job_delay.lock() = seconds(0.0));
+        let settings = cluster.heal().await.charter.at(before + 4).settings;
+        assert_eq!((settings.radius_m, settings.group_size), (80.0, 7));
+    });
+}
+
+#[test]
+fn a_coordinator_that_has_just_started_does_not_date_a_setting_by_its_own_clock() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        for server in 0..3 {
+            cluster.start(server).await;
+        }
+        while cluster.coordinator().is_none() {
+            sleep(seconds(0.001)).await;
+        }
+        let coordinator = cluster.coordinator().unwrap();
+        cluster.servers[coordinator].clock_error_ms.store(3_600_000, Relaxed);
+        let order = Order::Set { values: [("radius_m".into(), 80.0)].into(), from_slice: None };
+        cluster.node(coordinator).unwrap().order(order).await.unwrap();
+        let closed = cluster.charter().settings.closed_at(cluster.now_ms());
+        cluster.servers[coordinator].clock_error_ms.store(0, Relaxed);
+        assert_eq!(cluster.heal().await.charter.at(closed + 3).settings.radius_m, 80.0);
+    });
+}
+
 /// A coordinator that is handed the first call about `truck` only 20 s after it came.
 struct Tardy {
     node: Arc<Node>,
