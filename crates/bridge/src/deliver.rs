@@ -283,6 +283,27 @@ mod tests {
         timeout(Duration::from_secs(20), saved).await.expect("it is sent by itself");
     }
 
+    /// A known issue: on a slow link, the backlog then ends as `late`.
+    #[tokio::test]
+    #[should_panic(expected = "a fresh row goes first")]
+    async fn a_backlog_that_is_being_saved_goes_before_fresh_rows() {
+        let node = async |body: Bytes| {
+            let fixes = body::parse(BodyFormat::Binary, &body, &Default::default()).unwrap().fixes;
+            Json(IngestAnswer { saved: fixes.len(), refused: Vec::new() })
+        };
+        let mut delivery = delivery_to(Router::new().fallback(node)).await;
+        let row = |time_ms| {
+            let fix = Fix::new(time_ms, Point::from_degrees(50.0, 10.0));
+            Row { message: 0, index: 0, vehicle: [b'a'].into(), fix }
+        };
+        delivery.lanes[AGAIN].rows.extend((0..2 * REQUEST_FIXES).map(|_| row(OPEN_MS)));
+        delivery.start();
+        assert!(!delivery.settled().await.unwrap().is_empty());
+        delivery.push(row(OPEN_MS + 35_000));
+        delivery.start();
+        assert_eq!(delivery.lanes[FRESH].under_way, 0, "a fresh row goes first");
+    }
+
     #[tokio::test]
     async fn a_long_buffer_of_late_rows_takes_few_requests() {
         let mut delivery = delivery_to(Router::new().fallback(answer)).await;
