@@ -64,8 +64,8 @@ impl Concerns {
         (crowds.chain(due).map(|(id, it)| Case::suspect(board, trips, id, it)).collect(), patrol)
     }
 
-    pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {
-        self.standings.note_patrol(patrol, tracks);
+    pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks, now_ms: Millis) {
+        self.standings.note_patrol(patrol, tracks, &self.places, now_ms);
     }
 
     /// Raises a suspect that moves. Returns whether it may be a gathering instead. One that lacks
@@ -94,7 +94,14 @@ impl Concerns {
         } else if self.places.is_usual(place, now_ms) {
             group.excuse(settings, slice, usize::MAX);
             return false;
-        } else if !group.find_alone(slice, vehicles) {
+        }
+        let heard = case.members.iter().filter_map(|it| Some(tracks.get(it)?.last()?.point));
+        if group.is_outside(&self.places, &Vec::from_iter(heard), now_ms)
+            && stays(settings, case, place, tracks, now_ms)
+        {
+            group.move_to(slice, place);
+        }
+        if !group.find_alone(slice, vehicles) {
             return false;
         }
         if group.has_moved {

@@ -220,7 +220,7 @@ impl<'a> Triage<'a> {
         let witnesses =
             cases.iter().flat_map(Case::witnesses).chain(patrol.iter().map(|it| it.1.clone()));
         let mut tracks = self.latest(slice, witnesses.collect()).await;
-        concerns.note_patrol(patrol, &tracks);
+        concerns.note_patrol(patrol, &tracks, now_ms);
         let measure = move || {
             for case in &mut cases {
                 case.measure(&settings, &tracks);

@@ -110,6 +110,8 @@ pub struct Standing {
     since: Slice,
     /// Whether it has been seen somewhere else.
     pub has_moved: bool,
+    /// Whether it is a piece of a larger group, and so may have been born on its way.
+    has_split: bool,
     /// Whether the patrol has found one of its members somewhere else.
     may_have_moved: bool,
     /// When it is to be judged. One that has been an alert here is not, until it moves.
@@ -192,6 +194,7 @@ impl Standing {
             place: alerted_at.unwrap_or(first_at),
             since: id.born,
             has_moved: false,
+            has_split: !has_formed_alone(incident),
             may_have_moved: false,
             has_waited: false,
             due: (!incident.is_alert()).then_some(slice),
@@ -228,11 +231,23 @@ impl Standing {
             self.debt = Debt::Settled;
         }
         if let Some(place) = moved_to {
-            (self.place, self.since, self.has_moved) = (place, slice, true);
+            self.move_to(slice, place);
             self.due = Some(self.due.map_or(slice, |due| due.min(slice)));
             self.clear_from = self.clear_from.min(slice + slices(settings, AGAIN_MS));
         }
         self.due.is_some()
+    }
+
+    /// Whether only its place is usual, which it may just have passed, and none of some points is.
+    pub fn is_outside(&self, places: &Places, points: &[Point], now_ms: Millis) -> bool {
+        (self.has_split || self.has_moved)
+            && places.is_usual(self.place, now_ms)
+            && !points.iter().any(|it| places.is_usual(*it, now_ms))
+    }
+
+    /// Takes where it now is. Its wait stays as it is.
+    pub fn move_to(&mut self, slice: Slice, place: Point) {
+        (self.place, self.since, self.has_moved) = (place, slice, true);
     }
 
     /// Whether it may yet be raised with no change around it.
@@ -336,7 +351,7 @@ impl Standings {
                 Standing { visit, ..Standing::new(settings, slice, id, incident) }
             });
             if let Some(&(place, since)) = waits.moved_to.get(id) {
-                (group.place, group.since, group.has_moved) = (place, since, true);
+                group.move_to(since, place);
             }
             if let Some(&clear_from) = waits.clear_from.get(id) {
                 (group.clear_from, group.has_waited) = (clear_from, true);
@@ -433,11 +448,18 @@ impl Standings {
         Stock { departed: std::mem::take(&mut self.departed), undecided, waits }
     }
 
-    pub fn note_patrol(&mut self, patrol: Patrol, tracks: &Tracks) {
+    pub fn note_patrol(
+        &mut self,
+        patrol: Patrol,
+        tracks: &Tracks,
+        places: &Places,
+        now_ms: Millis,
+    ) {
         for (id, member) in patrol {
             let latest = tracks.get(&member).and_then(|track| track.last());
             if let (Some(group), Some(fix)) = (self.get(&id), latest) {
-                group.may_have_moved = fix.point.distance_m(group.place) > AWAY_M;
+                group.may_have_moved = fix.point.distance_m(group.place) > AWAY_M
+                    || group.is_outside(places, &[fix.point], now_ms);
             }
         }
     }

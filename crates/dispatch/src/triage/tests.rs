@@ -856,3 +856,23 @@ async fn a_successor_does_not_raise_a_queue_that_parted_before_its_wait_was_over
         assert!(is_queue_raised(0, leave_s, 240, leave_s / 10 + 3).await, "{leave_s}");
     }
 }
+
+/// Five trucks split from a depot that has been learned, and halt so far out for so long.
+async fn is_raised_by_a_known_depot(way_m: i64, halt_s: i64) -> Option<Point> {
+    let (story, depot, five) = (Story::new(), ("depot", 18), ("five", 32));
+    story.drive(names("depot", 0..12), 0, |_| 0);
+    let way = move |s: i64| (10 * (s - 300)).clamp(0, way_m) + 12 * (s - 345 - halt_s).max(0);
+    story.drive(names("five", 0..5), 0, way);
+    story.run(18, vec![starts(depot, 12, spot(0, 0), None)]).await;
+    story.run(32, vec![starts(five, 5, spot(0, 200), Some(depot))]).await;
+    story.run(if halt_s < 180 { 50 } else { 70 }, Vec::new()).await;
+    story.first_raised_at(five).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn trucks_that_stand_just_outside_a_known_depot_are_raised_there() {
+    let raised_at = is_raised_by_a_known_depot(450, 9_999).await.expect("it is raised");
+    assert!(raised_at.distance_m(spot(0, 450)) < 50.0, "{raised_at:?}");
+    assert_eq!(is_raised_by_a_known_depot(340, 9_999).await, None, "in its squares");
+    assert_eq!(is_raised_by_a_known_depot(450, 110).await, None, "at a light");
+}
