@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A regression of [F430](F430-export-dated-at-the-nodes-stop.md), which takes the date from the coordinator's status. Until its first heartbeat, that gave its own clock.
 
-**Fix.** Until then, status goes by a majority of the control log's clocks (`coordinators_ms`, in `node/src/clock.rs`).
+**Fix.** Until then, status goes by a majority of the control log's clocks (`known_wall_ms`, in `node/src/clock.rs`).
 
 **Test.** `a_coordinator_that_has_just_started_does_not_date_the_log_by_its_own_clock`, in `simulation/clocks.rs`, fails without the fix. The script passes.
 

@@ -17,6 +17,7 @@ use convoy_service::Charter;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
+use crate::cluster::topology::CONTROL;
 use crate::rpc::{Result, unavailable};
 
 /// Clocks this close together agree.
@@ -99,20 +100,27 @@ impl Node {
         self.on_clusters_clock(self.guessed_wall_ms())
     }
 
-    /// The same, but it waits out a small step back. So what has ended or closed by it stays so.
-    pub(crate) fn shown_ms(&self) -> Millis {
-        let wall_ms = self.guessed_wall_ms();
-        let shown_ms = *self.shown_wall_ms.lock();
-        self.on_clusters_clock(shown_ms.map_or(wall_ms, |shown_ms| shown_ms.max(wall_ms)))
+    /// The real time for uses that last. A node that has not been told it yet, such as a new
+    /// coordinator, goes by a majority of the control log's clocks before its own.
+    pub(crate) fn known_wall_ms(&self) -> Millis {
+        let by_majority = || {
+            let clocks_ms = self.clocks_ms(&self.replica(CONTROL)?.state().voters)?;
+            Some(*self.believe(clocks_ms.clone()).unwrap_or(clocks_ms).start())
+        };
+        let told_ms = self.coordinator_clock.lock().map(|reading| *reading.now_ms().start());
+        told_ms.or_else(by_majority).unwrap_or_else(|| self.wall_ms())
     }
 
-    /// The time that the leader of these voters can tell, even before its first heartbeat. Its own
-    /// clock comes last.
-    pub(crate) fn coordinators_ms(&self, voters: &Members) -> Millis {
-        let is_told = self.coordinator_clock.lock().is_some();
-        let clocks_ms = if is_told { None } else { self.clocks_ms(voters) };
-        let Some(clocks_ms) = clocks_ms else { return self.guessed_ms() };
-        self.on_clusters_clock(*self.believe(clocks_ms.clone()).unwrap_or(clocks_ms).start())
+    /// The same on the cluster's clock.
+    pub(crate) fn known_ms(&self) -> Millis {
+        self.on_clusters_clock(self.known_wall_ms())
+    }
+
+    /// The same, but it waits out a small step back. So what has ended or closed by it stays so.
+    pub(crate) fn shown_ms(&self) -> Millis {
+        let wall_ms = self.known_wall_ms();
+        let shown_ms = *self.shown_wall_ms.lock();
+        self.on_clusters_clock(shown_ms.map_or(wall_ms, |shown_ms| shown_ms.max(wall_ms)))
     }
 
     fn on_clusters_clock(&self, wall_ms: Millis) -> Millis {

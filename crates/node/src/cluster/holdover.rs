@@ -142,7 +142,7 @@ impl Node {
         let origin_ms = charter.clock_origin_ms;
         let real_ms = origin_ms + (until_ms - origin_ms) / Millis::from(charter.clock_speed);
         let ran_ms = self.noted_ms().or((published != 0).then_some(real_ms))?;
-        (!is_credible(ran_ms, self.wall_ms())).then(|| charter.clock_ms(ran_ms).max(until_ms))
+        (!is_credible(ran_ms, self.known_wall_ms())).then(|| charter.clock_ms(ran_ms).max(until_ms))
     }
 
     fn noted_ms(&self) -> Option<Millis> {

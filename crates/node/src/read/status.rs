@@ -37,8 +37,7 @@ impl Call for ReadStatus {
         // After a pause, another coordinator may have answered orders.
         control.replica.confirm_lead().await?;
         let (charter, view) = (node.known_charter()?, node.view()?);
-        let topology = &view.topology;
-        let now_ms = node.coordinators_ms(&control.replica.state().voters);
+        let (topology, now_ms) = (&view.topology, node.known_ms());
         let reports = node.fresh_reports();
         let (published, retained_from) = {
             let alerts = &control.machine.state.lock().alerts;

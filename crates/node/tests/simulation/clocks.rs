@@ -306,6 +306,22 @@ fn a_coordinator_that_has_just_started_does_not_date_the_log_by_its_own_clock() 
     });
 }
 
+/// Its first duties, such as triage and the sweep of receipts, store what they make of that time.
+#[test]
+fn a_coordinator_that_has_just_started_gives_readers_the_time_of_most_clocks() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        restart(&cluster, 0..3, 0).await;
+        while cluster.coordinator().is_none() {
+            sleep(seconds(0.001)).await;
+        }
+        let coordinator = cluster.coordinator().unwrap();
+        set_clocks(&cluster, coordinator..coordinator + 1, 3_600_000);
+        let off_ms = cluster.node(coordinator).unwrap().now_ms() - cluster.now_ms();
+        assert!(off_ms.abs() < 1_000, "{off_ms}");
+    });
+}
+
 #[test]
 fn the_time_that_readers_get_waits_out_a_small_step_back_and_follows_a_large_one() {
     run_all(0..2, async |seed| {

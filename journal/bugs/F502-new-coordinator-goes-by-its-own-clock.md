@@ -1,0 +1,18 @@
+# F502, F505 and F506: a new coordinator's first duties go by its own wrong clock
+
+State: fixed
+
+**Found by** an independent tester (a model), on the core, with the scripts `F502-wrong-clock-sweeps-receipts.py`, `F505-silence-ends-in-the-future.py` and `F506-wrong-clock-cancels-the-grace.py`.
+
+**How it showed.** All nodes restarted, one with a clock an hour fast, and that one was elected. It swept every receipt, so a repeated write was stored twice (F502). A silence was ended an hour ahead (F505).
+Triage's grace was dated an hour ahead, so the next outage raised every watched truck as silent (F506).
+
+**Cause.** A node went by its own clock until a heartbeat had told it the time, and a coordinator's duties begin before that.
+
+**Fix.** Until it is told, a node with a copy of the control log goes by a majority of that log's clocks (`known_wall_ms`, in `node/src/clock.rs`). A time that cannot follow its last run is doubted as before.
+
+**Test.** `a_coordinator_that_has_just_started_gives_readers_the_time_of_most_clocks`, in `simulation/clocks.rs`. The three scripts pass.
+
+**Cost.** None.
+
+**What remains.** By reading, a coordinator still goes by its own clock if no majority of clocks has agreed since its start, as when only two nodes are back and one is wrong.
