@@ -11,7 +11,7 @@ Triage's grace was dated an hour ahead, so the next outage raised every watched 
 
 **Fix.** Until it is told, a node with a copy of the control log goes by a majority of that log's clocks (`known_wall_ms`, in `node/src/clock.rs`). A time that cannot follow its last run is doubted as before.
 
-**Test.** `a_coordinator_that_has_just_started_gives_readers_the_time_of_most_clocks`, in `simulation/clocks.rs`. The three scripts pass.
+**Test.** `a_coordinator_that_has_just_started_gives_readers_the_time_of_most_clocks`, in `simulation/clocks.rs`, fails without the fix. The three scripts pass.
 
 **Cost.** None.
 

@@ -26,6 +26,7 @@ pub const PIECE_BYTES: u64 = 2 << 20;
 pub struct Folder {
     disk: Arc<dyn Disk>,
     group: GroupId,
+    naming: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// A folder has one draft for each purpose.
@@ -50,7 +51,23 @@ pub async fn paths(node: &Node) -> io::Result<Vec<String>> {
 
 impl Folder {
     pub fn new(node: &Node, group: GroupId) -> Self {
-        Self { disk: node.env.disk.clone(), group }
+        let naming = node.histories.naming.lock().entry(group).or_default().clone();
+        Self { disk: node.env.disk.clone(), group, naming }
+    }
+
+    /// Runs work that makes or renames a draft. Such work outlasts a caller that is cancelled, and keeps
+    /// its turn, or it would give its name to the next caller's draft.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let turn = self.naming.clone().lock_owned().await;
+        self.disk
+            .run(move |disk| {
+                let _turn = turn;
+                work(disk)
+            })
+            .await
     }
 
     /// The folder's own, for an empty name.
@@ -147,21 +164,20 @@ impl Folder {
     /// Gives a file that was written whole the segment's name as well. That is durable after [`Self::sync`].
     pub async fn link(&self, from: String, segment: &Segment) -> io::Result<()> {
         let (draft, path) = (self.path(&draft_name("link")), self.path(&segment.file_name()));
-        self.disk
-            .run(move |disk| {
-                disk.remove(&draft)?;
-                disk.link(&from, &draft)?;
-                disk.rename(&draft, &path)?;
-                // A rename between two names of one file does nothing.
-                disk.remove(&draft)
-            })
-            .await
+        self.in_turn(move |disk| {
+            disk.remove(&draft)?;
+            disk.link(&from, &draft)?;
+            disk.rename(&draft, &path)?;
+            // A rename between two names of one file does nothing.
+            disk.remove(&draft)
+        })
+        .await
     }
 
     pub(super) async fn draft(&self, purpose: &str, room: Claim) -> io::Result<Draft> {
         let path = self.path(&draft_name(purpose));
         let created = path.clone();
-        let file = self.disk.run(move |disk| disk.create(&created)).await?;
+        let file = self.in_turn(move |disk| disk.create(&created)).await?;
         Ok(Draft { folder: self.clone(), path, file, room, length: 0, checksum: Xxh3::new() })
     }
 }
@@ -194,6 +210,44 @@ impl Draft {
         let end = move |disk: &dyn Disk| {
             if is_it { disk.rename(&draft, &path) } else { disk.remove(&draft) }
         };
-        self.folder.disk.run(end).await.map(|()| is_it)
+        self.folder.in_turn(end).await.map(|()| is_it)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_history::Kind;
+    use convoy_replica::RealDisk;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_outlasts_its_caller_does_not_name_the_next_callers_draft() {
+        let root = tempfile::tempdir().unwrap();
+        let folder =
+            Folder { disk: Arc::new(RealDisk::new(root.path())), group: 1, naming: Arc::default() };
+        folder.open().await.unwrap();
+        let names = ["first", "second"];
+        names.iter().for_each(|name| std::fs::write(root.path().join(name), name).unwrap());
+        for round in 0..2_000 {
+            let segment = |name: &str| Segment {
+                kind: Kind::Fixes,
+                name: name.into(),
+                length: 0,
+                checksum: 0,
+                born: round,
+                span_ms: (0, 0),
+                level: 0,
+                index: None,
+                remote: None,
+            };
+            drop(folder.link(names[0].into(), &segment(names[0])).now_or_never());
+            folder.link(names[1].into(), &segment(names[1])).await.unwrap();
+        }
+        for file in folder.list().await.unwrap() {
+            let content = std::fs::read_to_string(root.path().join(folder.path(&file))).unwrap();
+            assert!(file.starts_with(&content), "{file} holds {content}");
+        }
     }
 }

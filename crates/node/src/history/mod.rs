@@ -56,6 +56,8 @@ pub struct Histories {
     /// When the bytes that have been let through so far are paid for.
     paced_until: Mutex<Option<Instant>>,
     merging: tokio::sync::Mutex<()>,
+    /// Each log's turn to name files, which passes from one copy to the next.
+    naming: Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>,
     /// What the files that are being written have yet to take of the disk.
     claimed_bytes: AtomicU64,
     /// When there was last no room for a new copy of a log. Its leader asks again and again.
