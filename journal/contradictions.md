@@ -24,3 +24,6 @@ An independent reader (a model) listed them. Where the stronger statement could 
 | 18 | 4 million against 8 million vehicles | words | Those machines differed in speed, and the rows do not compare. |
 | 19 | erasure and inherited objects | both | An erasure copies what its shard has inherited, so that the operator can delete the originals. [History](../docs/history.md) says what remains. |
 | 20 | when revoking ends a read | words | On each node, as it reloads the file. |
+
+An independent tester (a model) then checked all twenty against the manual, and found 2, 3, 5, 7, 14, 18 and 19 settled on one page but not on another. The worst was a sentence that called a restored cluster's
+inherited objects "yours to delete", though they are its only copy of that history. Those pages are corrected too.
