@@ -113,10 +113,13 @@ pub async fn get(
     let filter =
         Filter { warnings: query.warnings == Some(true) || types.is_some(), types, kinds, vehicle };
     let first_step = async {
-        let cursor = match start {
-            None => None,
-            Some("now") => Some(Cursor::after_slice(api.service.published().await?)),
-            Some(cursor) => Some(cursor.parse().map_err(ApiError::bad_request)?),
+        let (cursor, known_published) = match start {
+            None => (None, None),
+            Some("now") => {
+                let published = api.service.published().await?;
+                (Some(Cursor::after_slice(published)), Some(published))
+            }
+            Some(cursor) => (Some(cursor.parse().map_err(ApiError::bad_request)?), None),
         };
         let mut reader = Reader {
             source: api.feed.source.clone(),
@@ -125,6 +128,7 @@ pub async fn get(
             filter,
             limit: page_limit(query.limit, 10_000, 100_000)?,
             cursor,
+            known_published,
             unsent: VecDeque::new(),
             stopping,
             _place: api.feed.followers.take(1)?,

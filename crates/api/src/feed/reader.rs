@@ -45,6 +45,8 @@ pub struct Reader {
     pub limit: usize,
     /// `None` is before the oldest slice retained.
     pub cursor: Option<Cursor>,
+    /// A slice that the cluster has published, which this node's own feed may still lack.
+    pub known_published: Option<Slice>,
     /// What is left of the last step.
     pub unsent: VecDeque<Span>,
     pub stopping: Stopping,
@@ -75,8 +77,9 @@ impl Reader {
         let ahead = self.cursor.filter(|cursor| cursor.through() >= page.through);
         let next = stop.or(ahead).unwrap_or(Cursor::after_slice(page.through));
         self.cursor = Some(next);
-        let published_slice_end = rfc3339(self.settings.end_of(page.published));
-        Ok(Progress { next, published: page.published, published_slice_end })
+        let published = self.known_published.unwrap_or(page.published).max(page.published);
+        let published_slice_end = rfc3339(self.settings.end_of(published));
+        Ok(Progress { next, published, published_slice_end })
     }
 
     async fn next_page(&self, wait: Duration) -> Result<Page> {

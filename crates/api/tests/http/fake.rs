@@ -29,6 +29,8 @@ pub struct Script {
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
+    /// By how many slices the node's own feed trails the cluster's.
+    pub feed_lag: Slice,
     pub feed_outlasts_groups: bool,
     pub feed_calls: usize,
     pub slices: BTreeMap<Slice, Arc<SliceEvents>>,
@@ -234,7 +236,7 @@ impl Service for Fake {
         }
         let mut news = self.published.subscribe();
         _ = tokio::time::timeout(wait, news.wait_for(|&slice| slice > after)).await;
-        let published = *news.borrow();
+        let published = *news.borrow() - self.script.lock().feed_lag;
         let through = published.min(after.max(oldest - 1) + 3);
         let script = self.script.lock();
         let slices = script.slices.range(after + 1..).take_while(|(slice, _)| **slice <= through);

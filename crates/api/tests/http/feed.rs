@@ -195,6 +195,16 @@ async fn an_empty_slice_wakes_all_waiting_polls_with_one_call() {
 }
 
 #[tokio::test]
+async fn a_reader_from_now_has_caught_up_even_on_a_node_that_is_behind() {
+    let node = Node::open().await;
+    story(&node);
+    node.fake.script.lock().feed_lag = 3;
+    let page = json(node.get("/v1/alerts?after=now"), 200).await;
+    assert_eq!(page["next"], (FIRST + 7).to_string());
+    assert_eq!(page["published"], FIRST + 7);
+}
+
+#[tokio::test]
 async fn a_node_that_is_behind_leaves_the_cursor_alone() {
     let node = Node::open().await;
     for cursor in [format!("{FIRST}.2"), format!("{}", FIRST + 5), format!("{}.0", FIRST + 5)] {
