@@ -15,4 +15,4 @@ Triage's grace was dated an hour ahead, so the next outage raised every watched 
 
 **Cost.** None.
 
-**What remains.** By reading, a coordinator still goes by its own clock if no majority of clocks has agreed since its start, as when only two nodes are back and one is wrong.
+**What remained.** A start with no majority of clocks: [F542](F542-coordinator-with-no-majority-of-clocks.md).

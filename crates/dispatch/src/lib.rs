@@ -197,6 +197,21 @@ impl Dispatch {
         tokio::join!(board::follow(self.clone()), self.coordinate(), triage::report_use(&self));
     }
 
+    /// Waits until this node has more than its own clock to go by, or slices close all the same.
+    /// The shards have other clocks than the control log, and their alerts cannot wait for it.
+    async fn wait_for_the_time(&self) {
+        let mut first = None;
+        while self.service.learn_time().await.is_err() {
+            // One slice may have been sealed before the cluster stopped.
+            if let Ok(published) = self.service.published().await
+                && published > *first.get_or_insert(published) + 1
+            {
+                return;
+            }
+            tokio::time::sleep(ROLE_GAP).await;
+        }
+    }
+
     /// Does the coordinator's duties, whenever this node is that.
     async fn coordinate(self: &Arc<Self>) {
         let until = async |coordinating: bool| {
@@ -206,10 +221,14 @@ impl Dispatch {
         };
         loop {
             until(true).await;
+            let triage = async {
+                self.wait_for_the_time().await;
+                triage::run(self).await;
+            };
             tokio::select! {
                 () = until(false) => {}
                 () = webhooks::run_endpoints(self) => {}
-                () = triage::run(self) => {}
+                () = triage => {}
                 () = console::writes::sweep_for_ever(&*self.service) => {}
                 () = tags::former::sweep_for_ever(&*self.service) => {}
                 () = actions::pins::sweep_for_ever(&*self.service) => {}

@@ -7,6 +7,7 @@ mod dispatch;
 mod fake;
 mod feed;
 mod ingest;
+mod own_clock;
 mod reading;
 mod triage;
 mod webhooks;

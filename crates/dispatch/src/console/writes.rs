@@ -120,9 +120,12 @@ pub async fn sweep_for_ever(service: &dyn Service) {
 }
 
 async fn sweep(service: &dyn Service) -> Result<()> {
-    let kept_ms = KEPT.as_millis() as Millis * Millis::from(service.charter()?.clock_speed);
+    let (charter, published) = (service.charter()?, service.published().await?);
+    let kept_ms = KEPT.as_millis() as Millis * Millis::from(charter.clock_speed);
+    // This node may have only its own clock, but no one clock can close a slice early.
+    let now_ms = service.now_ms().min(charter.settings.close_of(published));
     let mut receipts = store::all::<Millis>(service, PREFIX).await?;
-    receipts.retain(|receipt| receipt.value < service.now_ms() - kept_ms);
+    receipts.retain(|receipt| receipt.value < now_ms - kept_ms);
     for old in receipts.chunks(REMOVALS_A_CHANGE) {
         let removals = old.iter().map(|it| store::remove(format!("{PREFIX}{}", it.name)));
         service.change_records(removals.collect()).await?;

@@ -1,0 +1,91 @@
+//! The duties of a coordinator that has only its own clock.
+
+use std::time::Duration;
+
+use convoy_service::{SECOND_VERSION, VersionChange};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::fake::{FIRST, Node};
+use crate::{json, status, until};
+
+const HOUR_MS: i64 = 3_600_000;
+
+impl Node {
+    /// Elects it anew, with a clock that is this far off and that no other confirms.
+    async fn elect_alone(&self, error_ms: i64) {
+        self.depose().await;
+        self.fake.script.lock().lacks_the_time = true;
+        self.fake.script.lock().elapsed_ms += error_ms;
+        self.elect();
+        settle().await;
+    }
+
+    fn tell_the_time(&self, error_ms: i64) {
+        let mut script = self.fake.script.lock();
+        script.elapsed_ms -= error_ms;
+        script.lacks_the_time = false;
+    }
+
+    fn has_receipts(&self) -> bool {
+        self.fake.script.lock().records.keys().any(|key| key.starts_with("receipt/"))
+    }
+}
+
+/// Lets the duties do all that they would in ten seconds.
+async fn settle() {
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    tokio::time::resume();
+}
+
+async fn with_triage() -> Node {
+    let node = Node::open().await;
+    node.watch("truck", true).await;
+    node.step_to(3).await;
+    settle().await;
+    node
+}
+
+#[tokio::test]
+async fn receipts_age_by_the_slices_that_are_published() {
+    let node = Node::open().await;
+    let second = VersionChange { from_slice: FIRST, version: SECOND_VERSION };
+    node.fake.script.lock().versions = vec![second];
+    let mute = json!({"vehicles": ["a"], "duration_s": 60});
+    let post =
+        || node.request(Method::POST, "/v1/mutes").header("idempotency-key", "once").json(&mute);
+    json(post(), 200).await;
+    node.elect_alone(HOUR_MS).await;
+    node.tell_the_time(HOUR_MS);
+    assert_eq!(status(post()).await, 208);
+
+    for _ in 0..60 {
+        node.close(Vec::new()).await;
+    }
+    node.elect_alone(0).await;
+    assert!(!node.has_receipts());
+}
+
+#[tokio::test]
+async fn triage_waits_for_the_time_while_no_slice_closes() {
+    let node = with_triage().await;
+    let before = node.rounds();
+    node.elect_alone(HOUR_MS).await;
+    // It was sealed before the cluster stopped.
+    node.fake.publish(Vec::new());
+    settle().await;
+    assert_eq!(node.rounds(), before);
+    node.tell_the_time(HOUR_MS);
+    until(|| node.rounds() > before).await;
+}
+
+#[tokio::test]
+async fn triage_goes_on_without_the_time_while_slices_are_published() {
+    let node = with_triage().await;
+    node.elect_alone(0).await;
+    node.close(Vec::new()).await;
+    for _ in 0..3 {
+        node.step(Vec::new()).await;
+    }
+}

@@ -1,0 +1,30 @@
+# F542: with no majority of clocks since its start, a coordinator goes by its own
+
+State: fixed, but for the two cases at the end
+
+**Found by** a developer (a model), by reading, as the rest of [F502](F502-new-coordinator-goes-by-its-own-clock.md).
+
+**How it showed.** Three nodes stopped, and two came back, one with a clock an hour fast. The third followed 5 s later.
+In 4 of 8 such restarts of the real programs, a write that was repeated under its `Idempotency-Key` was stored twice.
+Triage also ran its rounds by that clock, which is the cause of F505 and F506.
+
+**Cause.** A coordinator's duties began whether or not a majority of clocks had agreed. Two restarted nodes elect nobody until they have heard the third,
+so in that story the election presumably came before the first reading of its clock. The state lasts if all three clocks differ.
+
+**Fix.** The sweep counts a receipt's age only up to the close of the last published slice (`dispatch/src/console/writes.rs`), so it waits for nothing.
+Triage begins once the node has learnt the time, or once two more slices have been published (`wait_for_the_time`, in `dispatch/src/lib.rs`).
+One would not do, since it may have been sealed before the stop. The other two sweeps use no clock.
+
+**What failed.** The first proposal held triage and all sweeps back until the node had learnt the time. But the shards have other clocks than the control log, so a
+larger cluster can publish while its coordinator never learns it. That would have stopped triage for as long.
+
+**Test.** In `api/tests/http/own_clock.rs`, `receipts_age_by_the_slices_that_are_published` and `triage_waits_for_the_time_while_no_slice_closes` fail without the fix.
+`triage_goes_on_without_the_time_while_slices_are_published` fails with the first proposal.
+
+**Cost.** After a start, triage begins about a heartbeat later. In a cluster that publishes while its coordinator has never learnt the time, it begins two slices and up to 6 s later.
+While the clocks are doubted after a long stop, it does not run, so a slice that it had not reached waits too.
+
+**What remains.** Both are known only by reading.
+
+- If slices are published although the coordinator has never learnt the time, triage goes by its clock.
+- An export in that state is still logged by the coordinator's clock ([F503](F503-export-dated-by-the-coordinators-wrong-clock.md)).
