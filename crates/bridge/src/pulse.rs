@@ -3,14 +3,20 @@
 //! A ping's answer queues behind the messages, and on a slow link one of those can take longer than
 //! that. The MQTT client shows neither its socket nor a packet that is still arriving. But its timer
 //! and its requests each end in an event, so if it wakes and has none, the socket has moved.
+//!
+//! While a write is blocked the client sends no ping, so it must also wake now and then.
 
 use std::future::poll_fn;
+use std::io;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rumqttc::Outgoing;
 use rumqttc::v5::{ConnectionError, Event, EventLoop, StateError};
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
 #[derive(Default)]
 pub(crate) struct Pulse {
@@ -20,7 +26,11 @@ pub(crate) struct Pulse {
 
 impl Pulse {
     pub async fn next_event(&mut self, events: &mut EventLoop) -> Result<Event, ConnectionError> {
-        let (event, wakes) = counting_wakes(events.poll()).await;
+        // As long as a broker waits for a silent client.
+        let sleep_max = events.options.keep_alive() * 3 / 2;
+        let (event, wakes) = counting_wakes(events.poll(), sleep_max)
+            .await
+            .ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, "it takes no bytes"))?;
         let event = event?;
         self.is_heard |= wakes > 1 || matches!(event, Event::Incoming(_));
         if matches!(event, Event::Outgoing(Outgoing::PingReq)) {
@@ -33,14 +43,68 @@ impl Pulse {
     }
 }
 
-/// Also says how often the future was woken, apart from all else in its task.
-async fn counting_wakes<T>(future: impl Future<Output = T>) -> (T, u64) {
-    let (mut future, mut polls) = (pin!(future), 0);
+/// Also says how often the future was woken, apart from all else in its task. Gives it up once it
+/// has not been for `sleep_max`.
+async fn counting_wakes<T>(
+    future: impl Future<Output = T>,
+    sleep_max: Duration,
+) -> Option<(T, u64)> {
+    let (mut future, mut polls, polled) = (pin!(future), 0, Notify::new());
     let counted = poll_fn(|context| {
         polls += 1;
+        polled.notify_one();
         future.as_mut().poll(context)
     });
     // It gives its member a waker of its own, and polls it only when that is woken.
-    let output = FuturesUnordered::from_iter([counted]).next().await;
-    (output.expect("it has a member"), polls - 1)
+    let mut apart = FuturesUnordered::from_iter([counted]);
+    let output = loop {
+        tokio::select! {
+            biased;
+            output = apart.next() => break output.expect("it has a member"),
+            () = polled.notified() => {}
+            () = sleep(sleep_max) => return None,
+        }
+    };
+    drop(apart);
+    Some((output, polls - 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use rumqttc::v5::mqttbytes::QoS;
+    use rumqttc::v5::{AsyncClient, MqttOptions};
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_write_goes_on_while_it_moves() {
+        let write = async {
+            for _ in 0..10 {
+                sleep(Duration::from_secs(14)).await;
+            }
+        };
+        assert_eq!(counting_wakes(write, Duration::from_secs(15)).await, Some(((), 10)));
+    }
+
+    /// One large message fills the socket, as thousands of acknowledgements do.
+    #[tokio::test]
+    async fn a_link_that_takes_no_bytes_is_given_up() {
+        let broker = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let options = MqttOptions::new("a", "127.0.0.1", broker.local_addr().unwrap().port());
+        let (client, mut events) = AsyncClient::new(options, 1);
+        client.try_publish("t", QoS::AtMostOnce, false, vec![0; 64 << 20]).unwrap();
+        tokio::spawn(async move {
+            let (mut stream, _) = broker.accept().await.unwrap();
+            // It accepts the connection, and asks for a ping each second.
+            stream.write_all(&[0x20, 6, 0, 0, 3, 0x13, 0, 1]).await.unwrap();
+            std::future::pending::<()>().await;
+        });
+        let mut pulse = Pulse::default();
+        pulse.next_event(&mut events).await.expect("it connects");
+        let ended = async { while pulse.next_event(&mut events).await.is_ok() {} };
+        timeout(Duration::from_secs(20), ended).await.expect("it is given up");
+    }
 }
