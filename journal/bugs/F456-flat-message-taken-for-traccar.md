@@ -8,6 +8,7 @@ State: fixed
 
 **Cause.** The keys alone chose the format.
 
-**Fix.** `bridge/src/payload.rs`. Both must hold objects.
+**Fix.** `bridge/src/payload.rs`. Both must hold objects, with a `uniqueId` in `device` or a `fixTime` in `position`. The first fix asked only for objects, and so still refused a flat fix that had two.
+Either key is enough, so that a damaged message of Traccar's is refused, and not saved under another ID.
 
 **Test.** `json_in_each_shape`, in the same file.

@@ -23,10 +23,17 @@ pub struct PayloadOptions {
 }
 
 #[derive(serde::Deserialize)]
-#[expect(dead_code, reason = "only the shape matters")]
 struct Forwarded {
     position: BTreeMap<String, IgnoredAny>,
     device: BTreeMap<String, IgnoredAny>,
+}
+
+/// Whether a message has Traccar's two objects, and a key of Traccar's in one of them.
+fn is_forwarded(payload: &[u8]) -> bool {
+    payload.trim_ascii().starts_with(b"{")
+        && serde_json::from_slice(payload).is_ok_and(|Forwarded { position, device }| {
+            device.contains_key("uniqueId") || position.contains_key("fixTime")
+        })
 }
 
 /// A message that is refused whole.
@@ -53,9 +60,7 @@ impl PayloadOptions {
                 let options = ReadOptions { vehicle: Some(vehicle), ..self.read.clone() };
                 body::parse(BodyFormat::JsonArray, payload, &options)
             }
-            _ if payload.trim_ascii().starts_with(b"{")
-                && serde_json::from_slice::<Forwarded>(payload).is_ok() =>
-            {
+            _ if is_forwarded(payload) => {
                 Ok(Parsed::from_iter([trackers::traccar(payload, &self.read)]))
             }
             _ => body::parse(BodyFormat::JsonArray, payload, &self.read),
@@ -86,6 +91,9 @@ mod tests {
         assert_eq!(read(0, forwarded).0, ["b"]);
         let described = flat.replace(r#""id""#, r#""device":"x","position":"y","vehicle""#);
         assert_eq!(read(0, &described).0, ["a"]);
+        let described = described.replace(r#""x""#, r#"{"model":"x"}"#).replace(r#""y""#, "{}");
+        assert_eq!(read(0, &described).0, ["a"]);
+        assert!(read(0, &forwarded.replace("uniqueId", "id")).0.is_empty());
         assert_eq!(read(2, flat).0, ["t7"]);
         assert_eq!(read(4, flat).1, ["the topic has no level 4"]);
     }
