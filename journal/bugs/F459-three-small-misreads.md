@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** A word says nothing in metres, and `inf` counted as one. The empty time had the better name. The last ID counts.
 
-**Fix.** `formats/src/row/mod.rs` reads `inf` and `infinity` as a poor accuracy. `trackers.rs` leaves out empty times before it chooses one.
+**Fix.** `formats/src/row/mod.rs` reads `inf` and `infinity` as a poor accuracy, also after a plus, which the first fix missed. `trackers.rs` leaves out empty times before it chooses one.
 
 **Tests.** `an_endless_accuracy_is_a_poor_one` and `an_empty_time_hides_no_other`, in `formats/tests/formats/trackers.rs`.
 

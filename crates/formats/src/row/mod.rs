@@ -95,7 +95,8 @@ impl<'a> Fields<'a> {
             [number @ .., b'm' | b'M'] => (number.trim_ascii(), 2),
             number => (number, 2),
         };
-        if [&b"inf"[..], b"infinity"].iter().any(|word| number.eq_ignore_ascii_case(word)) {
+        let unsigned = number.strip_prefix(b"+").unwrap_or(number);
+        if [&b"inf"[..], b"infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
             return Some(i64::MAX);
         }
         // In a row that has decimal points, a comma before three digits marks thousands.

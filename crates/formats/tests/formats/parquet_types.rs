@@ -26,7 +26,11 @@ fn integer_ids_local_times_decimals_and_nulls() {
 
 /// A file whose rows are a vehicle, a time and a received time, as floats of one type.
 fn floats(kind: &str, rows: &[[f64; 3]]) -> Vec<u8> {
-    let names = ["vehicle", "time", "received", "lat", "lon"];
+    floats_with("received", kind, rows)
+}
+
+fn floats_with(third: &str, kind: &str, rows: &[[f64; 3]]) -> Vec<u8> {
+    let names = ["vehicle", "time", third, "lat", "lon"];
     let columns = names.map(|name| format!("required {kind} {name};")).concat();
     let schema = parse_message_type(&format!("message fixes {{ {columns} }}")).unwrap().into();
     let mut file = Vec::new();
@@ -66,6 +70,17 @@ fn ids_and_received_times_that_floats_have_rounded_are_not_read() {
     ] {
         assert!(read_with(kind, row).expect_err(cause).to_string().contains(cause));
     }
+}
+
+#[test]
+fn a_date_that_32_bit_floats_have_rounded_is_not_read_where_it_counts() {
+    let options = ReadOptions { time_zone: Some(jiff::tz::TimeZone::UTC), ..Default::default() };
+    let file = |kind| floats_with("date", kind, &[[7.0, 120_000.0, 20_260_613.0]]);
+    assert_eq!(read(file("double"), &options).unwrap().0[0].1.time_ms, 1_781_352_000_000);
+    assert!(read(file("float"), &options).unwrap_err().to_string().contains("date is a 32-bit"));
+
+    let options = ReadOptions { time_format: "s".parse().ok(), ..options };
+    assert_eq!(read(file("float"), &options).unwrap().0[0].1.time_ms, 120_000_000);
 }
 
 #[test]

@@ -183,7 +183,7 @@ fn an_outer_accuracy_does_not_hide_the_positions_own() {
 
 #[test]
 fn an_endless_accuracy_is_a_poor_one() {
-    for word in ["inf", "Infinity"] {
+    for word in ["inf", "Infinity", "+inf", "%2Binf", "%2BInfinity"] {
         assert!(
             reason(&osmand(&format!("id=a&lat=1&lon=2&accuracy={word}"), "")).contains("accuracy")
         );

@@ -133,7 +133,11 @@ impl Run {
                 (Some(fault), _) => rows.refuse(fault),
                 (None, Some((fix, received_ms))) => rows.add_fix(&texts[0], &fix, received_ms),
                 (None, None) => {
-                    rows.add(&Fields::all(|field| &texts[field as usize]), options, unit)
+                    let fields = Fields::all(|field| &texts[field as usize]);
+                    match self.rounded_date(at, &fields, options) {
+                        Some(fault) => rows.refuse(fault),
+                        None => rows.add(&fields, options, unit),
+                    }
                 }
             }
             rows.place += 1;
@@ -149,6 +153,17 @@ impl Run {
             let bits = self.cells[field as usize].as_ref()?.coarse_float_bits(at)?;
             (bits == 32 || field == Field::Vehicle).then(|| Cause::CoarseFloat(field, bits).at(b""))
         })
+    }
+
+    /// The same for a date, which counts only beside a time that has none of its own.
+    fn rounded_date(&self, at: usize, fields: &Fields, options: &ReadOptions) -> Option<Fault> {
+        let dates = [Field::Date, Field::SpareDate];
+        let field = dates.into_iter().find(|&field| fields.get(field).is_some())?;
+        let bits = self.cells[field as usize].as_ref()?.coarse_float_bits(at)?;
+        let mut undated = *fields;
+        dates.into_iter().for_each(|field| undated.set(field, b""));
+        let counts = fields.fix_time(options).ok() != undated.fix_time(options).ok();
+        counts.then(|| Cause::CoarseFloat(Field::Date, bits).at(b""))
     }
 
     fn typed(&self, at: usize, options: &ReadOptions) -> Option<(Fix, Millis)> {
