@@ -11,7 +11,7 @@ State: fixed
 **Second cause.** The first pieces end wherever their trucks then were, and each counted as a trip to a place of its own. Some 20 of them kept the origin from having habits until it had had 60 whole trips, and so its lost trips were not kept.
 The tester's script is lost. Rebuilt, its story missed the detour in 12 runs of 12 with 30 to 60 trips of history, and in none of 16 with 80 or more.
 
-**Fix,** from cluster version 2. A piece says that its trip goes on, and the model marks its start (`kind::UNFINISHED`). A lost trip is also kept if the whole trips from its origin have habits (`Model::has_usual_ends`). [F520](F520-far-customer-is-no-call.md) and [F521](F521-new-customer-is-no-call.md) are faults in this fix.
+**Fix,** from cluster version 2. A piece says that its trip goes on, and the model marks its start (`kind::UNFINISHED`). A lost trip is also kept if the whole trips from its origin have habits (`Model::has_usual_ends`), and only those are searched for a call. [F520](F520-far-customer-is-no-call.md) and [F521](F521-new-customer-is-no-call.md) are open faults in this fix.
 
 **Test.** `first_trips_that_were_learned_in_pieces_hide_no_detour` in `routes/tests/routes/silence.rs`.
 

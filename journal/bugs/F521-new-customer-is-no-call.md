@@ -1,15 +1,16 @@
 # F521: reported trips count as pieces, so a new customer is no usual call
 
-State: fixed
+State: open
 
-**Found by** an independent tester (a model), on dispatch, with the script `F521-new-customer-is-no-call.py`. It was a regression from the fix of [F351](F351-pieces-count-as-customers.md), and was never released.
+**Found by** an independent tester (a model), on dispatch, with the script `F521-new-customer-is-no-call.py`. It was a regression from the fix of [F351](F351-pieces-count-as-customers.md), and 0.4.0 does not have that fix.
 
 **How it showed.** Four trucks had stood at a new customer's, and had been reported. The next switched off there, woke two minutes into its next trip, and got a detour, in 8 runs of 8.
 
-**Cause.** Reported trips and first pieces leave the same mark at their origin, and both were left out of the search for a call.
+**Cause.** Reported trips and first pieces leave the same mark at their origin, and both are left out of the search for a call.
 
-**Fix,** from cluster version 2. The search takes every habit of the origin again, as it did before F351. The fix of [F354](F354-jammed-trucks-excuse-each-other.md) keeps a piece's end from excusing a street that nobody drives.
+**What failed.** Commit e54ee0f searched every habit of the origin again, as before F351. The ends of pieces then excused trucks that came back on a known street, which is [F581](F581-pieces-are-customers-again.md).
+A lost alert is worse than a false one, so that was undone. Its code is in [more-calls-excuse-a-silence.patch](../experiments/more-calls-excuse-a-silence.patch).
 
-**Test.** `a_call_at_a_new_customer_whose_first_trips_were_reported_is_no_detour` in `routes/tests/routes/silence.rs`.
+**Not tried.** A mark for reported trips that differs from that of pieces. It would change what the model stores.
 
-**Cost.** Three pieces that end at one place can excuse a truck that comes back on a known street. [F560](F560-switched-off-trucks-make-no-call.md) has the figures.
+**Test.** The expected failure is `a_call_at_a_new_customer_whose_first_trips_were_reported_is_no_detour` in `routes/tests/routes/silence.rs`.

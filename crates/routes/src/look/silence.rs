@@ -13,7 +13,7 @@ use convoy_core::{Millis, Point};
 use super::pace::DRIVER_FACTOR;
 use super::{Look, MOVE_M, PAUSE_S, SILENCE_S};
 use crate::conditions::{Stretch, Votes};
-use crate::model::{Flow, HABIT_TRIPS, STRETCH_M, flows_max, kind};
+use crate::model::{Flow, HABIT_TRIPS, STRETCH_M, kind};
 use crate::trips::state::{State, flag, note};
 
 /// A lost trip is kept for so long.
@@ -39,7 +39,8 @@ impl Look<'_> {
     pub(super) fn lost_trip(&self) -> Option<State> {
         let (mut state, scene) = (self.state, self.scene);
         let may_be_kept = !scene.rules.are_first() && state.has(flag::SCORED) && self.has_company();
-        let has_habits = || state.is(note::HABITUAL) || self.is_bound_for_a_usual_end();
+        let has_habits =
+            || state.is(note::HABITUAL) || scene.model.has_usual_ends(state.origin, scene.rules);
         if !may_be_kept || scene.has_outage || self.is_near_declared() || !has_habits() {
             return None;
         }
@@ -90,36 +91,18 @@ impl Look<'_> {
         !self.may_have_called(to, gap_s - f64::from(PAUSE_S))
     }
 
-    /// Whether the whole trips from its origin keep to habits, and it was last on the road of one. Where
-    /// trips that were learned in pieces call is not known.
-    fn is_bound_for_a_usual_end(&self) -> bool {
-        let (model, state) = (self.scene.model, &self.state);
-        let last = if state.streak == 0 { state.anchor() } else { state.fork().0 };
-        let drove_there = |flow| model.find(flow, HABIT_TRIPS, last, kind::DRIVING).is_some();
-        model.has_usual_ends(state.origin, self.scene.rules) && self.whole_flows().any(drove_there)
-    }
-
     /// Whether trips from its origin have the habit of ending where it was lost.
     fn was_lost_at_a_stop(&self) -> bool {
         let (model, ends) = (self.scene.model, 1 << kind::STAY | 1 << kind::FADE);
         let ends_there = |flow| model.find(flow, HABIT_TRIPS, self.state.anchor(), ends).is_some();
-        self.whole_flows().any(ends_there)
+        self.usual_flows().into_iter().any(ends_there)
     }
 
-    /// The habits of the whole trips from its origin.
-    fn whole_flows(&self) -> impl Iterator<Item = Flow> {
+    /// The habits of its origin.
+    fn usual_flows(&self) -> Vec<Flow> {
         let mut flows = Vec::new();
         self.scene.model.whole_trips(self.state.origin, self.scene.rules, |flow, trips| {
             flows.extend((trips >= HABIT_TRIPS).then_some(flow));
-        });
-        flows.into_iter()
-    }
-
-    /// All the habits of its origin. Trips that were reported cannot be told from pieces.
-    fn usual_flows(&self) -> Vec<Flow> {
-        let (mut flows, most) = (Vec::new(), flows_max(self.scene.rules));
-        self.scene.model.postings(self.state.origin, 1 << kind::START, most, |it| {
-            flows.extend((it.trips() >= HABIT_TRIPS).then_some(it.flow()));
         });
         flows.sort_unstable();
         flows.dedup();
@@ -144,8 +127,7 @@ impl Look<'_> {
         let by_way_of = |point: Point| from.distance_m(point) + point.distance_m(to);
         // The walks start behind it, since it may have been reckoned on past its stop.
         let (behind, mut cells) = (self.state.passed()[1], 0);
-        let flows = self.usual_flows();
-        flows.iter().any(|&flow| {
+        self.usual_flows().into_iter().any(|flow| {
             let (mut stop, mut mps) = (None, least_mps);
             for point in model.walk(flow, behind, 1.0) {
                 (cells, mps) = (cells + 1, mps.max(self.quick_mps(point).unwrap_or(0.0)));
@@ -158,27 +140,14 @@ impl Look<'_> {
                 stop = Some(point);
             }
             // A street that nobody drives needs a better excuse: a sure call, at a place without habits.
-            stop.is_some_and(|stop| {
-                let is_call = is_on_street || !self.only_fades(flow, stop);
-                if from.distance_m(stop) < NEAR_M {
-                    return is_call || !flows.iter().any(|&it| self.drives_past(it, behind, stop));
-                }
+            stop.filter(|&stop| is_on_street || !self.only_fades(flow, stop)).is_some_and(|stop| {
                 let was_passed = behind.distance_m(stop) + NEAR_M < behind.distance_m(fork);
-                is_call
-                    && !was_passed
-                    && by_way_of(stop) <= mps * driven_s
-                    && (is_on_street || !model.has_habits(stop, rules))
+                from.distance_m(stop) < NEAR_M
+                    || !was_passed
+                        && by_way_of(stop) <= mps * driven_s
+                        && (is_on_street || !model.has_habits(stop, rules))
             })
         })
-    }
-
-    /// Whether a flow comes near a point, and goes on. If none does, trips that fade there were not cut
-    /// off from the rest.
-    fn drives_past(&self, flow: Flow, from: Point, point: Point) -> bool {
-        let reach_m = from.distance_m(point) + 2.0 * NEAR_M;
-        let gaps_m = self.scene.model.walk(flow, from, 1.0).map(|it| it.distance_m(point));
-        let mut since = gaps_m.take_while(|it| *it < reach_m).skip_while(|it| *it > NEAR_M);
-        since.any(|it| it > NEAR_M)
     }
 
     /// Whether a flow ends at a point with no sign of a call, as pieces of trips and jammed trucks do.
