@@ -200,6 +200,20 @@ async fn a_batch_that_is_refused_whole_makes_way() {
     timeout(PATIENCE, all).await.expect("the last is saved");
 }
 
+/// Repeats that fill a link make every refusal slow.
+#[tokio::test]
+async fn repeats_that_are_put_off_are_braked_however_slow_the_link() {
+    let (client, _) = cluster(&[Temper::SlowlyFull]).await;
+    let sender = Sender::new(client, SendOptions { in_flight: 40, ..SendOptions::default() });
+    for _ in 0..40 {
+        sender.send(fixes_at(1..2)).await.unwrap();
+    }
+    // Time for three tries of each. The second narrows the window to 8.
+    sleep(Duration::from_secs(14)).await;
+    let retries = sender.tally().retries;
+    assert!(retries <= 2 * 40 + 16, "they are not braked: {retries} retries");
+}
+
 #[tokio::test]
 async fn a_dead_node_does_not_keep_a_refused_batch_in_its_place() {
     let (live, _) = cluster(&[Temper::Full; 2]).await;

@@ -388,8 +388,9 @@ impl Shared {
                 if !may_be_unread(&answer, asked.elapsed()) {
                     self.link.carried(fixes.len(), asked.elapsed());
                 }
-                // A slow refusal has waited for a leader, and needs no brake.
-                if rest.is_some_and(|rest| asked.elapsed() < rest) {
+                // A slow refusal in an outage has waited for a leader, and needs no brake.
+                let is_no_outage = answer.as_ref().is_err_and(ClientError::is_put_off);
+                if rest.is_some_and(|rest| is_no_outage || asked.elapsed() < rest) {
                     window.refused(place, rest);
                 }
             }
