@@ -15,4 +15,4 @@ It still waits for `duration_ms`, so that no more lights are raised ([F199](F199
 
 **Cost.** On three nodes with three failovers, 25 minutes of `sim --vehicles 20000 --jam 1000 --hot-spot 1000 --light-share 0.3 --seed 3` gave 44 gatherings for 43, among 390 standing groups. That is one run of each, and includes the fix of [F481](F481-halt-is-over-before-the-successor.md).
 
-**Limit.** The wait of one minute needs 300 m from where a group split off, which can be 550 m from its yard. Nearer than that, a halt of under `duration_ms` is not raised.
+**Limit.** The wait of one minute needs 300 m from where a group split off, which can be 550 m from its yard. Nearer than that, a halt of under `duration_ms` is not raised, nor one that is somewhat longer ([F583](F583-four-minutes-outside-a-known-yard.md)).

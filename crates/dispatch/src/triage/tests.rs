@@ -384,6 +384,38 @@ async fn a_halt_from_which_trucks_are_back_in_their_depot_before_there_is_a_coor
     assert!(story.first_raised_at(five).await.is_some(), "the halt is lost");
 }
 
+/// Five trucks halt 400 m from their depot and drive on. From some second, the cluster is out for
+/// two minutes, and the fixes that are late by then are refused.
+async fn is_raised_after_an_outage(halt_s: i64, out_s: i64) -> bool {
+    let (mut story, five) = halt_near_a_depot(halt_s).await;
+    story.run(((out_s - 45) / 10).max(32), Vec::new()).await;
+    let zero_ms = Settings::default().end_of(FIRST);
+    for vehicle in names("five", 0..5) {
+        let mut stored = story.cluster.stored.lock();
+        let way = stored.ways.remove(&vehicle).unwrap();
+        let saved = (0..900).step_by(5).filter(|s| !(out_s..out_s + 75).contains(s));
+        stored.fixes.insert(vehicle, saved.map(|s| Fix::new(zero_ms + 1000 * s, way(s))).collect());
+    }
+    story.break_until((out_s + 75) / 10, Vec::new()).await;
+    story.run((out_s + 75) / 10 + 3, Vec::new()).await;
+    story.first_raised_at(five).await.is_some_and(|it| it.distance_m(spot(0, 400)) < 50.0)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "raised at the light")]
+async fn an_outage_makes_no_halt_of_a_short_stop() {
+    for out_s in (360..440).step_by(5) {
+        assert!(!is_raised_after_an_outage(30, out_s).await, "raised at the light: {out_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_that_ends_while_fixes_are_refused_is_raised() {
+    for out_s in (370..420).step_by(5) {
+        assert!(is_raised_after_an_outage(80, out_s).await, "{out_s}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
     let (story, five) = (Story::new(), ("five", 18));
@@ -865,7 +897,7 @@ async fn is_raised_by_a_known_depot(way_m: i64, halt_s: i64) -> Option<Point> {
     story.drive(names("five", 0..5), 0, way);
     story.run(18, vec![starts(depot, 12, spot(0, 0), None)]).await;
     story.run(32, vec![starts(five, 5, spot(0, 200), Some(depot))]).await;
-    story.run(if halt_s < 180 { 50 } else { 70 }, Vec::new()).await;
+    story.run(((345 + halt_s) / 10 + 5).min(70), Vec::new()).await;
     story.first_raised_at(five).await
 }
 
@@ -875,4 +907,10 @@ async fn trucks_that_stand_just_outside_a_known_depot_are_raised_there() {
     assert!(raised_at.distance_m(spot(0, 450)) < 50.0, "{raised_at:?}");
     assert_eq!(is_raised_by_a_known_depot(340, 9_999).await, None, "in its squares");
     assert_eq!(is_raised_by_a_known_depot(450, 110).await, None, "at a light");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the halt is lost")]
+async fn a_halt_of_under_four_minutes_just_outside_a_known_depot_is_raised() {
+    assert!(is_raised_by_a_known_depot(450, 225).await.is_some(), "the halt is lost");
 }
