@@ -1,8 +1,8 @@
-# F542: with no majority of clocks since its start, a coordinator goes by its own
+# F542 and F590: with no majority of clocks since its start, a coordinator goes by its own
 
 State: fixed, but for the two cases at the end
 
-**Found by** a developer (a model), by reading, as the rest of [F502](F502-new-coordinator-goes-by-its-own-clock.md).
+**Found by** a developer (a model), by reading, as the rest of [F502](F502-new-coordinator-goes-by-its-own-clock.md). An independent tester (a model), on the core, then saw the script of F502 fail in 1 of 36 restarts (F590).
 
 **How it showed.** Three nodes stopped, and two came back, one with a clock an hour fast. The third followed 5 s later.
 In 4 of 8 such restarts of the real programs, a write that was repeated under its `Idempotency-Key` was stored twice.
@@ -20,6 +20,7 @@ larger cluster can publish while its coordinator never learns it. That would hav
 
 **Test.** In `api/tests/http/own_clock.rs`, `receipts_age_by_the_slices_that_are_published` and `triage_waits_for_the_time_while_no_slice_closes` fail without the fix.
 `triage_goes_on_without_the_time_while_slices_are_published` fails with the first proposal.
+`nodes_whose_clocks_all_differ_elect_a_coordinator_that_neither_learns_the_time_nor_publishes`, in `simulation/clocks.rs`, shows that real nodes get into that state.
 
 **Cost.** After a start, triage begins about a heartbeat later. In a cluster that publishes while its coordinator has never learnt the time, it begins two slices and up to 6 s later.
 While the clocks are doubted after a long stop, it does not run, so a slice that it had not reached waits too.

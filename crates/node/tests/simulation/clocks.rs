@@ -322,6 +322,27 @@ fn a_coordinator_that_has_just_started_gives_readers_the_time_of_most_clocks() {
     });
 }
 
+/// That is why triage waits for the time, and the sweep of receipts goes by what is published.
+#[test]
+fn nodes_whose_clocks_all_differ_elect_a_coordinator_that_neither_learns_the_time_nor_publishes() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        crate::stories::until_close(&cluster, 1_000).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        for (server, error_ms) in [0, 3_600_000, -3_600_000].into_iter().enumerate() {
+            restart(&cluster, server..server + 1, error_ms).await;
+        }
+        sleep(seconds(5.0)).await;
+        let node = cluster.node(cluster.coordinator().unwrap()).unwrap();
+        let published = node.published().await.unwrap();
+        sleep(seconds(20.0)).await;
+        assert!(node.learn_time().await.is_err());
+        assert_eq!(node.published().await.unwrap(), published);
+        set_clocks(&cluster, 2..3, 0);
+        node.learn_time().await.unwrap();
+    });
+}
+
 #[test]
 fn the_time_that_readers_get_waits_out_a_small_step_back_and_follows_a_large_one() {
     run_all(0..2, async |seed| {
