@@ -815,3 +815,20 @@ async fn a_takeover_outside_an_endpoints_zones_is_not_sent_in_place_of_the_held_
     pager.catch_up().await;
     assert_eq!(pager.heard(), ["group.started a0"]);
 }
+
+#[tokio::test]
+async fn two_changes_of_a_zone_in_one_instant_keep_the_outline_that_held_until_then() {
+    let node = open().await;
+    node.draw("port", square(true)).await;
+    let pager = Endpoint::new(&node, "pager", &json!({ "zones": ["port"] }), usize::MAX).await;
+    node.depose().await;
+    node.close(vec![start(0, "a")]).await;
+    node.close(Vec::new()).await;
+    node.draw("port", square(false)).await;
+    let far = json!({"type": "Polygon", "coordinates": [[[1, 1], [2, 1], [2, 2], [1, 1]]]});
+    node.draw("port", far).await;
+    node.elect();
+    node.step_to(5).await;
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started a0"]);
+}

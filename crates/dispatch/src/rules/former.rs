@@ -5,6 +5,7 @@
 //! a zone would bring back all the alerts that it had silenced, and a webhook that is behind would miss
 //! those that were in it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use convoy_core::Millis;
@@ -47,6 +48,10 @@ pub fn keep<'a>(
         let is_needed = !muted.is_empty() || rules.webhook_zones.contains_key(&name);
         is_needed.then_some(Former { name, shape, muted, until_ms })
     };
+    // The time can stand still. Of the outlines that end in one instant, only the first ever held.
+    let kept = rules.former.iter().filter(|former| former.until_ms == until_ms);
+    let kept = BTreeSet::from_iter(kept.map(|former| &former.name));
+    let zones = zones.filter(|zone| !kept.contains(&zone.name));
     let added: Vec<Former> = zones.filter_map(past).collect();
     let mut points: usize = added.iter().map(|former| former.shape.points()).sum();
     let forgotten = rules.former.iter().rev().filter(|former| {
