@@ -26,6 +26,8 @@ pub struct Script {
     pub saved: ReceivedBatch,
     pub senders: Vec<String>,
     pub lacks_the_time: bool,
+    /// How far its time is off until it has next learnt it.
+    pub untold_error_ms: Millis,
     pub export_breaks: bool,
     pub export_hangs: bool,
     pub feed_hangs: bool,
@@ -167,14 +169,17 @@ impl Service for Fake {
     }
 
     fn now_ms(&self) -> Millis {
-        NOW_MS + self.script.lock().elapsed_ms
+        let script = self.script.lock();
+        NOW_MS + script.elapsed_ms + script.untold_error_ms
     }
 
     async fn learn_time(&self) -> Result<()> {
-        match self.script.lock().lacks_the_time {
-            true => Err(ServiceError::Unavailable("no time".into())),
-            false => Ok(()),
+        let mut script = self.script.lock();
+        if script.lacks_the_time {
+            return Err(ServiceError::Unavailable("no time".into()));
         }
+        script.untold_error_ms = 0;
+        Ok(())
     }
 
     fn health(&self) -> Health {

@@ -1,4 +1,4 @@
-//! The duties of a coordinator that has only its own clock.
+//! What a node does while it has only its own clock.
 
 use std::time::Duration;
 
@@ -88,4 +88,17 @@ async fn triage_goes_on_without_the_time_while_slices_are_published() {
     for _ in 0..3 {
         node.step(Vec::new()).await;
     }
+}
+
+#[tokio::test]
+async fn a_vehicles_last_fix_is_sought_by_the_clusters_time() {
+    let node = Node::open().await;
+    node.drive("truck", -20..=0);
+    let last_fix = async || json(node.get("/v1/vehicles/truck"), 200).await["last_fix"].take();
+    let expected = last_fix().await;
+    node.depose().await;
+    node.fake.script.lock().untold_error_ms = -150_000;
+    assert_eq!(last_fix().await, expected);
+    node.fake.script.lock().lacks_the_time = true;
+    assert_eq!(last_fix().await, expected);
 }

@@ -46,8 +46,10 @@ pub enum LastSeen {
 }
 
 pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, ApiError> {
-    let (service, began) = (&*dispatch.service, Instant::now());
-    let (now_ms, charter) = (service.now_ms(), service.charter()?);
+    let service = &*dispatch.service;
+    // A slow clock would hide the latest fixes. But a cluster that has no time can still be read.
+    service.learn_time().await.ok();
+    let (now_ms, charter, began) = (service.now_ms(), service.charter()?, Instant::now());
     let read = async |from_ms, until_ms| {
         let read = service.tracks(vec![vehicle.clone()], from_ms, until_ms);
         let mut tracks = Tracks::from_iter(dispatch.history.in_turn(read).await?);
