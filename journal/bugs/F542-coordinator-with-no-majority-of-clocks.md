@@ -22,6 +22,8 @@ larger cluster can publish while its coordinator never learns it. That would hav
 `triage_goes_on_without_the_time_while_slices_are_published` fails with the first proposal.
 `nodes_whose_clocks_all_differ_elect_a_coordinator_that_neither_learns_the_time_nor_publishes`, in `simulation/clocks.rs`, shows that real nodes get into that state.
 
+The two-node story then stored no write twice in 8 restarts, and the tester's script for F590 none in 80. The scripts of F505 and F506 pass.
+
 **Cost.** After a start, triage begins about a heartbeat later. In a cluster that publishes while its coordinator has never learnt the time, it begins two slices and up to 6 s later.
 While the clocks are doubted after a long stop, it does not run, so a slice that it had not reached waits too.
 
