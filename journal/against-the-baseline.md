@@ -2,7 +2,58 @@
 
 ## 0.5.0 against 0.4.0
 
-**Old** is release 0.4.0, commit `f244cfc`. **New** is commit `45a2a81`. Later fixes in 0.5.0 were not timed, among them `f97112f`, to the sender.
+Two commits of 0.5.0 were timed by one method, each in turn with 0.4.0. The later one comes first.
+
+### At `0555802`
+
+**Old** is release 0.4.0, commit `f244cfc`. **New** is commit `0555802`, which has the thread pool of [F540](bugs/F540-idle-threads-yield-their-turn.md). Later fixes were not timed.
+The commands, load and order were [those below](#at-45a2a81), on a fresh virtual machine with 32 AMD EPYC cores. Nothing was tuned. These are all the runs of this pair.
+
+No median of new's is worse than old's worst run, but **the medians favour new: the host was busy in two runs of old, and in one of new.**
+**In the quiet runs, new did 5 to 10% fewer points/s a core. It also had the slowest alert of all, 521 ms,** in its busy run.
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 | medians |
+|---|---|---|---|---|---|---|---|
+| seconds that all cores waited for their host | 38.9 | 77.1 | 0.5 | 28.4 | 0.3 | 0.4 | |
+| **slowest close to alert with a failure, ms** | 425 | 386 | 419 | 521 | 366 | 392 | 419 to 392 |
+| paused 62 to 65 ms after the close | 425 | 386 | 419 | 521 | 366 | 392 | 419 to 392 |
+| the next close, on two nodes | 245 | 233 | 164 | 262 | 181 | 233 | 233 to 233 |
+| the close after its return | 245 | 154 | 135 | 198 | 151 | 197 | 154 to 197 |
+| paused 33 to 35 ms after the close | 418 | 329 | 328 | 392 | 362 | 383 | 329 to 383 |
+| the next close, if the run reached it | | 208 | 200 | 224 | | 225 | |
+| healthy closes, ms | 119, 182, 194 | 187, 182, 200 | 148, 136, 147 | 257, 197, 182 | 165, 149, 158 | 180, 160, 177 | 182 to 177 |
+| points/s a core, healthy | 211,955 | 205,145 | 254,978 | 189,710 | 241,785 | 229,599 | 8% more |
+| points/s a core, all 75 s | 214,146 | 226,269 | 268,654 | 200,684 | 255,779 | 239,561 | 6% more |
+| ack p50, ms | 13 | 12 | 11 | 13 | 11 | 11 | 12 to 11 |
+| ack p99, ms | 44 | 35 | 31 | 39 | 31 | 43 | 35 to 39 |
+| ack max, ms | 343 | 402 | 403 | 362 | 342 | 336 | 402 to 342 |
+| longest stall, ms | 339 | 355 | 362 | 341 | 345 | 333 | 355 to 341 |
+| largest node's memory, MiB | 1,479 | 1,504 | 1,472 | 1,431 | 1,446 | 1,447 | 1,479 to 1,446 |
+| fixes refused as late, of 18.85M | 0 | 1 | 0 | 1 | 1 | 0 | |
+| planted convoys, each reported once | 27 | 27 | 28 | 27 | 27 | 27 | |
+| near misses, none reported | 16 | 16 | 16 | 16 | 16 | 16 | |
+| `scan` on 1 thread, s | 67.2 | 57.9 | 52.1 | 67.9 | 52.0 | 55.0 | 57.9 to 55.0 |
+| `scan` on 8 threads, s | 10.62 | 9.49 | 9.86 | 10.21 | 8.64 | 10.65 | 9.86 to 10.21 |
+
+**Against `45a2a81`.** The two commits did not run in turn, and old itself was slower this time: its quiet run did 255,000 points/s a core, against 275,000.
+So each is set against the quiet run of old on its own machine. That rests on five runs, and shows no clear change.
+
+| quiet runs only | `45a2a81`, one run | `0555802`, two runs |
+|---|---|---|
+| points/s a core, healthy | 3% fewer | 5% and 10% fewer |
+| points/s a core, all 75 s | 13% fewer | 5% and 11% fewer |
+| median healthy close, ms | 150 against 146 | 158 and 177 against 147 |
+| slowest close to alert with a failure, ms | 416 against 389 | 366 and 392 against 419 |
+| `scan` on 1 thread | 14% longer | the same, and 5% longer |
+
+The 14% by which `45a2a81`'s slowest alert came later did not show again: old's own median went from 363 to 419 ms.
+
+**What was checked.** No fix was unsent, retried, invalid or in conflict. Old's six scans gave the same count and checksum as before.
+New's gave 134,289 events, whose SHA-256 began with `6003da5f1130`. We compared nothing with the reference. What the runs below do not show, these do not either.
+
+### At `45a2a81`
+
+**Old** is release 0.4.0, commit `f244cfc`. **New** is commit `45a2a81`. It lacks the later fixes of 0.5.0, among them `f97112f`, to the sender.
 This release only fixes faults, and nothing was tuned for these runs. **New's slowest alert after a failure comes 14% later: 414 ms against 363.**
 Its healthy alerts, CPU and `scan` on one thread are 3 to 8% worse, which three runs cannot tell from noise.
 

@@ -23,6 +23,9 @@ We ran `convoy-faults run slow-jitter` on two cores, once each way, with 14 busy
 
 **Test.** `a_thread_without_work_sleeps_and_does_not_yield_to_a_busy_core`, in `node/src/compute.rs`. With rayon's pool, the thread gave up its core 471 times in 20 jobs.
 
-**Cost.** A job that comes just after another now has to wake its thread. We did not measure that on a quiet machine.
+**Cost.** A job that comes just after another now has to wake its thread. [Runs at the full load](../against-the-baseline.md#at-0555802) show no clear cost, but cannot rule out one of several percent.
+Where the host was quiet, a healthy core did 5% and 10% fewer points/s than 0.4.0 with this fix (`0555802`, two runs), and 3% fewer before it (`45a2a81`, one run).
+With the pauses counted, that is 5% and 11%, against 13%. Healthy alerts came 11 and 30 ms later than 0.4.0's, against 4 ms.
+The two commits ran on different machines, and other fixes lie between them. This fix was not timed alone.
 
 **What remains.** The [known fault](../../docs/guarantees.md#known-fault) of shared cores stands where the work does not fit. Whether this was also the cause of F221 is not known.
