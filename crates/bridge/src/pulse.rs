@@ -73,7 +73,7 @@ async fn counting_wakes<T>(
 mod tests {
     use rumqttc::v5::mqttbytes::QoS;
     use rumqttc::v5::{AsyncClient, MqttOptions};
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
     use tokio::time::timeout;
 
@@ -89,9 +89,9 @@ mod tests {
         assert_eq!(counting_wakes(write, Duration::from_secs(15)).await, Some(((), 10)));
     }
 
+    /// Whether the link is given up in this time, if its broker reads so many bytes ten times a second.
     /// One large message fills the socket, as thousands of acknowledgements do.
-    #[tokio::test]
-    async fn a_link_that_takes_no_bytes_is_given_up() {
+    async fn is_given_up(within: Duration, read_bytes: usize) -> bool {
         let broker = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let options = MqttOptions::new("a", "127.0.0.1", broker.local_addr().unwrap().port());
         let (client, mut events) = AsyncClient::new(options, 1);
@@ -100,11 +100,25 @@ mod tests {
             let (mut stream, _) = broker.accept().await.unwrap();
             // It accepts the connection, and asks for a ping each second.
             stream.write_all(&[0x20, 6, 0, 0, 3, 0x13, 0, 1]).await.unwrap();
-            std::future::pending::<()>().await;
+            while stream.read_exact(&mut vec![0; read_bytes]).await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
         });
         let mut pulse = Pulse::default();
         pulse.next_event(&mut events).await.expect("it connects");
         let ended = async { while pulse.next_event(&mut events).await.is_ok() {} };
-        timeout(Duration::from_secs(20), ended).await.expect("it is given up");
+        timeout(within, ended).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_link_that_takes_no_bytes_is_given_up() {
+        assert!(is_given_up(Duration::from_secs(20), 0).await);
+    }
+
+    /// A known issue: a writer is woken only once much of the socket's buffer is free.
+    #[tokio::test]
+    #[should_panic(expected = "a living link is given up")]
+    async fn a_link_that_takes_few_bytes_is_kept() {
+        assert!(!is_given_up(Duration::from_secs(20), 500).await, "a living link is given up");
     }
 }

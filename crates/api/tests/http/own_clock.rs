@@ -102,3 +102,20 @@ async fn a_vehicles_last_fix_is_sought_by_the_clusters_time() {
     node.fake.script.lock().lacks_the_time = true;
     assert_eq!(last_fix().await, expected);
 }
+
+/// A known issue: the step back stands for a second node, whose time trails the first one's.
+#[tokio::test]
+#[should_panic(expected = "the ended mute is listed")]
+async fn a_mute_that_one_node_has_ended_is_over_on_a_node_whose_time_trails() {
+    let node = Node::open().await;
+    let mute = json!({"vehicles": ["a"], "duration_s": 60});
+    let made = json(node.request(Method::POST, "/v1/mutes").json(&mute), 200).await;
+    node.fake.script.lock().elapsed_ms += 10_000;
+    let path = format!("/v1/mutes/{}", made["id"].as_str().unwrap());
+    assert_eq!(status(node.request(Method::DELETE, &path)).await, 204);
+    assert_eq!(json(node.get("/v1/mutes"), 200).await["mutes"], json!([]));
+
+    node.fake.script.lock().elapsed_ms -= 500;
+    let listed = json(node.get("/v1/mutes"), 200).await;
+    assert_eq!(listed["mutes"], json!([]), "the ended mute is listed");
+}
