@@ -111,6 +111,7 @@ found it, its cause, the fix and what that cost.
 | [fault-testing](fault-testing.md) | The fault runner, its checker, and each audit of the promises. |
 | [fault-results-0.3.0](fault-results-0.3.0.md) | The fault runs and hand checks that release 0.3.0 reported. |
 | [final-check](final-check.md) | Each promise of release 0.4.0, checked at the full load while machines failed. |
+| [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
 | [slowness-in-the-fault-runner](slowness-in-the-fault-runner.md) | Faults that slow a machine without stopping it. |
 | [traffic-generator](traffic-generator.md) | Computing positions instead of simulating them. |
 | [measuring](measuring.md) | How the benchmark measures, and how its sender retries. |

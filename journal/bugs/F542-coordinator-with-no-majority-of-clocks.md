@@ -1,6 +1,6 @@
 # F542 and F590: with no majority of clocks since its start, a coordinator goes by its own
 
-State: fixed, but for the two cases at the end
+State: partly fixed
 
 **Found by** a developer (a model), by reading, as the rest of [F502](F502-new-coordinator-goes-by-its-own-clock.md). An independent tester (a model), on the core, then saw the script of F502 fail in 1 of 36 restarts (F590).
 
