@@ -14,6 +14,7 @@ mod roster;
 mod route_input;
 mod segment;
 mod settings;
+mod shard_map;
 pub mod time;
 mod trip_event;
 
@@ -30,6 +31,10 @@ pub use route_input::{PAST_TRIP_POINTS_MAX, RouteInput, RouteInputLine};
 pub use segment::Segment;
 pub use settings::{
     ROUTE_MEMORY_MIB_USUAL, SettingError, Settings, SettingsChange, WARNING_SLICES_MAX,
+};
+pub use shard_map::{
+    BadMove, Handover, HashRange, Move, PREFIX_HASHES, RangeSet, SHARDS_MAX, ShardMap, ShardMaps,
+    hash_prefix, shard_of, vehicle_hash,
 };
 pub use time::{Millis, Slice};
 pub use trip_event::{TripEvent, TripEventType};

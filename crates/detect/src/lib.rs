@@ -20,7 +20,6 @@ pub mod local;
 mod shard;
 pub mod track;
 
+pub use convoy_core::{SHARDS_MAX, shard_of};
 pub use deferred::Deferred;
-pub use shard::{
-    Backlog, Capture, Draft, LoadError, PackedFixes, SHARDS_MAX, Segments, Shard, shard_of,
-};
+pub use shard::{Backlog, Capture, Draft, LoadError, PackedFixes, Parcel, Segments, Shard};

@@ -8,13 +8,14 @@ use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 use convoy_core::{
-    Fix, Millis, ReceivedBatch, Roster, Settings, SettingsChange, Slice, SliceEvents, Verdict,
+    Fix, Millis, Move, ReceivedBatch, Roster, Settings, SettingsChange, ShardMap, Slice,
+    SliceEvents, Verdict,
 };
 use rayon::prelude::*;
 
 use crate::cells::{self, Label, Plan};
 use crate::chain::{Reducer, Scope, Wanted};
-use crate::{SHARDS_MAX, Segments, Shard, shard_of};
+use crate::{SHARDS_MAX, Segments, Shard};
 use convoy_core::prefetch::prefetch;
 
 /// How many positions a plan is balanced on.
@@ -58,10 +59,17 @@ struct Lane {
     latest_saved_ms: Option<Millis>,
 }
 
+impl Lane {
+    fn new(shard: Shard) -> Self {
+        Self { shard, verdicts: Verdicts::default(), latest_saved_ms: None }
+    }
+}
+
 /// A whole fleet's shards.
 pub struct Local {
     /// For digests. No result depends on it.
     key: u64,
+    map: ShardMap,
     lanes: Vec<Lane>,
     /// The rows being ingested, by thread and shard. It is kept for its memory.
     dealt: Vec<Vec<ReceivedBatch>>,
@@ -70,14 +78,11 @@ pub struct Local {
 impl Local {
     /// `first` is the earliest slice that is open.
     pub fn new(settings: Settings, shards: usize, first: Slice) -> Self {
-        let lane = |shard| Lane {
-            shard: Shard::new(settings, shard, shards, first),
-            verdicts: Verdicts::default(),
-            latest_saved_ms: None,
-        };
+        let lane = |shard| Lane::new(Shard::new(settings, shard, shards, first));
         Self {
             #[allow(clippy::disallowed_methods, reason = "no input may be able to foresee it")]
             key: RandomState::new().hash_one(()),
+            map: ShardMap::equal(shards),
             lanes: (0..shards).map(lane).collect(),
             dealt: Vec::new(),
         }
@@ -101,6 +106,28 @@ impl Local {
     pub fn schedule(&mut self, changes: &[SettingsChange]) {
         let key = self.key;
         self.shards_mut().for_each(|shard| shard.schedule(changes, |_| Some(key)));
+    }
+
+    pub fn map(&self) -> &ShardMap {
+        &self.map
+    }
+
+    /// Moves ranges between shards, and adds any that a move names, as a cluster does between two slices.
+    ///
+    /// # Panics
+    /// If the map does not allow the moves.
+    pub fn move_ranges(&mut self, moves: &[Move]) {
+        self.map = self.map.after(moves).expect("the caller has checked the moves");
+        self.dealt.clear();
+        for shard in self.lanes.len()..self.map.shards() {
+            self.lanes.push(Lane::new(self.lanes[0].shard.empty_sibling(shard)));
+        }
+        self.lanes.iter_mut().for_each(|lane| lane.shard.follow(&self.map));
+        let release = |it: &Move| self.lanes[it.from].shard.release(&[it.range]);
+        let parcels = Vec::from_iter(moves.iter().flat_map(release));
+        for (it, parcel) in moves.iter().zip(parcels) {
+            self.lanes[it.to].shard.adopt(parcel);
+        }
     }
 
     /// Those of slice [`Self::next`].
@@ -173,7 +200,7 @@ impl Local {
             }
             for batch in run {
                 for (vehicle, fix, received_ms) in batch.iter() {
-                    let hand = &mut hands[shard_of(vehicle, shards)];
+                    let hand = &mut hands[self.map.shard_of(vehicle)];
                     hand.push(vehicle, &fix, received_ms).expect("the fix comes from a batch");
                     // The processor cannot follow so many streams by itself.
                     prefetch(hand.fixes.as_bytes().as_ptr_range().end.wrapping_add(64));
@@ -248,7 +275,7 @@ impl Local {
             .unzip();
         done(Stage::Nominate);
         let mut reducers: Vec<_> =
-            (0..parts).map(|_| Reducer::new(settings, slice, segments.len())).collect();
+            (0..parts).map(|_| Reducer::under(settings, slice, self.map.clone())).collect();
         let mut reduce = |nominations| -> (Vec<_>, Vec<_>) {
             let inputs = (&mut reducers, exchange(nominations)).into_par_iter();
             inputs.map(|(reducer, inputs)| reducer.reduce(&inputs).expect(NO_COLLISION)).unzip()

@@ -8,6 +8,7 @@ use convoy_core::{
     Event, Fix, Millis, Point, ReceivedBatch, Roster, Settings, SettingsChange, Slice, SliceEvents,
     Verdict,
 };
+use convoy_detect::Shard;
 use convoy_detect::cells::Plan;
 use convoy_detect::local::Local;
 use convoy_reference::{Reference, Report};
@@ -16,6 +17,8 @@ use rand::prelude::*;
 use rayon::prelude::*;
 
 mod common;
+#[path = "../../detect/tests/common/moves.rs"]
+mod moves;
 use common::{moved, random_origin, seeds};
 
 const START_MS: Millis = 1_780_300_800_000;
@@ -180,6 +183,12 @@ impl Case {
 
     /// The same from shards and cells, with a fresh plan for each slice and detection lagging.
     fn partitioned(&self, halo_factor: f64) -> (Vec<SliceEvents>, u64) {
+        self.with_moves(halo_factor, 0.0)
+    }
+
+    /// Before that share of the slices, ranges move, and before as many a shard restarts.
+    fn with_moves(&self, halo_factor: f64, share: f64) -> (Vec<SliceEvents>, u64) {
+        let (mut archives, upsets) = (Vec::new(), &mut StdRng::seed_from_u64(self.seed));
         let (settings, rng) = (&self.settings, &mut StdRng::seed_from_u64(!self.seed));
         let mut local = Local::new(*settings, *[1, 2, 5, 12].choose(rng).unwrap(), self.first);
         local.schedule(&self.changes);
@@ -195,6 +204,20 @@ impl Case {
         for (epoch, batch) in epochs {
             local.seal(epoch);
             while local.next() <= epoch.min(self.last) && (epoch == end || !rng.random_bool(lag)) {
+                if upsets.random_bool(share) {
+                    let moves = moves::random_moves(local.map(), upsets);
+                    local.move_ranges(&moves);
+                    scorer.move_ranges(&moves);
+                    assert!(
+                        local.shards().all(|it| it.map_version() == Some(local.map().version()))
+                    );
+                }
+                if upsets.random_bool(share)
+                    && let Some((shard, archive)) = local.shards_mut().zip(&archives).choose(upsets)
+                {
+                    restart(shard, archive);
+                    local.schedule(&self.changes);
+                }
                 let count = rng.random_range(0..40);
                 let sample: Vec<Point> =
                     self.rows.choose_multiple(rng, count).map(|row| row.2.point).collect();
@@ -210,7 +233,10 @@ impl Case {
                     local.skip_idle(epoch + 1);
                 }
             }
-            local.ingest(&[batch]);
+            archives.resize(local.shards().len(), Archive::new());
+            local.ingest_with(&[batch], &mut archives, |archive, vehicle, fix, at_ms| {
+                archive.entry(vehicle.to_vec()).or_default().push((*fix, at_ms));
+            });
         }
         (slices, local.verdicts().count(Verdict::Saved))
     }
@@ -227,6 +253,15 @@ impl Case {
             assert_eq!(found.get(at), expected.get(at), "seed {}, {:?}", self.seed, self.settings);
         }
     }
+}
+
+/// What one shard has saved of each vehicle.
+type Archive = BTreeMap<Vec<u8>, Vec<(Fix, Millis)>>;
+
+fn restart(shard: &mut Shard, archive: &Archive) {
+    *shard = Shard::load(&shard.capture().save()).unwrap();
+    shard.reload(archive.iter().map(|(vehicle, track)| (&vehicle[..], &track[..])));
+    shard.tidy();
 }
 
 /// Spoils the one report in `reports`, or adds a spoilt copy.
@@ -248,6 +283,15 @@ fn soil(rng: &mut StdRng, settings: &Settings, reports: &mut Vec<(Millis, Fix)>)
 
 #[test]
 fn shards_and_cells_give_the_references_events() {
+    compare_with_the_reference(0.0);
+}
+
+#[test]
+fn moving_ranges_changes_no_event() {
+    compare_with_the_reference(0.4);
+}
+
+fn compare_with_the_reference(moves_share: f64) {
     const MARKS: [&str; 9] = [
         "changed",
         "merged",
@@ -262,7 +306,7 @@ fn shards_and_cells_give_the_references_events() {
     let run = |seed| {
         let case = Case::new(seed);
         let (expected, expected_saved) = case.reference(case.first, Roster::default());
-        let (found, saved) = case.partitioned(1.0);
+        let (found, saved) = case.with_moves(1.0, moves_share);
         case.assert_same(&found, &expected);
         assert_eq!(saved, expected_saved, "seed {seed}");
         let text = case.lines(&expected).concat();

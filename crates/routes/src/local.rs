@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 
-use convoy_core::{ReceivedBatch, RouteInput, Settings, Slice, TripEvent};
+use convoy_core::{Move, ReceivedBatch, RouteInput, Settings, ShardMap, Slice, TripEvent};
 use convoy_detect::local::Local;
-use convoy_detect::{Segments, Shard, shard_of};
+use convoy_detect::{Segments, Shard};
 use rayon::prelude::*;
 
 use crate::legacy::Rules;
 use crate::{Fleet, Knowledge, Lesson, ShardFleet, Trips, merge_events};
 
 pub struct Scorer {
+    map: ShardMap,
     pub shards: Vec<Trips>,
     pub knowledge: Knowledge,
     /// How many looks were at a trip that could be scored, and how many at any trip.
@@ -21,8 +22,14 @@ pub struct Scorer {
 
 impl Scorer {
     pub fn new(settings: Settings, shards: usize) -> Self {
-        let shards = vec![Trips::new(settings); shards];
-        Self { shards, knowledge: Knowledge::new(settings), looks: [0; 2], inputs: VecDeque::new() }
+        let (map, shards) = (ShardMap::equal(shards), vec![Trips::new(settings); shards]);
+        Self {
+            map,
+            shards,
+            knowledge: Knowledge::new(settings),
+            looks: [0; 2],
+            inputs: VecDeque::new(),
+        }
     }
 
     /// Takes an input that applies from a slice yet to be scored. Those for one slice keep their order.
@@ -40,7 +47,7 @@ impl Scorer {
         while let Some((from, input)) = self.inputs.pop_front_if(|(from, _)| *from <= slice) {
             match &input {
                 RouteInput::Destination { vehicle, to } => {
-                    let shard = shard_of(vehicle.as_bytes(), self.shards.len());
+                    let shard = self.map.shard_of(vehicle.as_bytes());
                     self.shards[shard].declare(vehicle.as_bytes(), *to, from);
                 }
                 RouteInput::PastTrip(points) => {
@@ -48,6 +55,14 @@ impl Scorer {
                 }
             }
         }
+    }
+
+    /// The trips' side of [`Local::move_ranges`].
+    pub fn move_ranges(&mut self, moves: &[Move]) {
+        self.map = self.map.after(moves).expect("the caller has checked the moves");
+        self.shards.resize(self.map.shards(), Trips::new(self.shards[0].settings));
+        let parcels = Vec::from_iter(moves.iter().map(|it| self.shards[it.from].release(it.range)));
+        moves.iter().zip(parcels).for_each(|(it, trips)| self.shards[it.to].absorb(trips));
     }
 
     /// Whether slices without segments may be skipped.
@@ -130,6 +145,13 @@ impl<'a, T, F: FnMut(&mut Scorer, Slice, &[ShardFleet]) -> Vec<T>> Replayer<'a, 
         }
         local.ingest(batches);
         results
+    }
+
+    /// Moves the ranges that `choose` picks.
+    pub fn move_ranges(&mut self, choose: impl FnOnce(&ShardMap) -> Vec<Move>) {
+        let moves = choose(self.local.map());
+        self.local.move_ranges(&moves);
+        self.scorer.move_ranges(&moves);
     }
 
     /// Lets every trip end in silence.

@@ -41,7 +41,8 @@ impl<'a> Old<'a> {
 
     /// How it ends without an heir, unless it lingers. All its members have been heard.
     fn fade(&self, out: &mut Reducer) -> Option<Ending> {
-        let tag = spread(self.members().find_map(|member| member.number).expect("it has a bearer"));
+        let key = self.members().find_map(|member| member.number).expect("it has a bearer");
+        let tag = spread(&out.map, key);
         let mut linger = self.linger.unwrap_or(Linger { tag, since: out.slice, is_silent: false });
         let present = self.members().filter(|member| member.place.is_some()).count();
         linger.is_silent |= out.settings.is_silent(self.banner.size as usize, present);

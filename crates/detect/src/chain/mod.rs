@@ -23,9 +23,8 @@ mod wanted;
 mod wire;
 
 use bytes::Bytes;
-use convoy_core::{Event, GroupEvent, Kind, Settings, Slice, Warning};
+use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Warning};
 
-use crate::shard_of;
 pub(crate) use forming::Prospect;
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
@@ -63,10 +62,10 @@ pub(crate) fn reducer_of(name: u64, reducers: usize) -> usize {
     ((name >> 32) as usize * reducers) >> 32
 }
 
-/// Spreads numbers evenly over 64 bits. No two meet.
+/// Spreads the keys of every version of the shard map evenly over 64 bits. No two meet.
 #[inline]
-fn spread(number: u32) -> u64 {
-    u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+fn spread(map: &ShardMap, key: u32) -> u64 {
+    (u64::from(map.version()) << 32 | u64::from(key)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 /// The kind of a group whose members were moving in `moving` of their segments.
@@ -84,6 +83,7 @@ fn kind(settings: &Settings, size: usize, moving: usize) -> Kind {
 pub struct Reducer {
     settings: Settings,
     slice: Slice,
+    map: ShardMap,
     /// Those of the round in hand.
     events: Vec<GroupEvent>,
     warnings: Vec<Warning>,
@@ -94,11 +94,17 @@ pub struct Reducer {
 }
 
 impl Reducer {
+    /// Under version 0 of a map of so many shards.
     pub fn new(settings: Settings, slice: Slice, shards: usize) -> Self {
-        let assignments = vec![Vec::new(); shards];
+        Self::under(settings, slice, ShardMap::equal(shards))
+    }
+
+    pub fn under(settings: Settings, slice: Slice, map: ShardMap) -> Self {
+        let assignments = vec![Vec::new(); map.shards()];
         Self {
             settings,
             slice,
+            map,
             events: Vec::new(),
             warnings: Vec::new(),
             assignments,
@@ -147,7 +153,7 @@ impl Reducer {
     }
 
     fn order(&mut self, order: &Order) {
-        let shard = shard_of(order.vehicle().as_bytes(), self.assignments.len());
+        let shard = self.map.shard_of(order.vehicle().as_bytes());
         order.append_to(&mut self.assignments[shard]);
     }
 

@@ -8,7 +8,7 @@
 //! when room is needed. And the fix is tested against its neighbours once, so that a track known to
 //! be *smooth* (all legs, no excess) gives its segment with no cleaning.
 
-use convoy_core::{Fix, Millis, Point, Segment, Settings};
+use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
 
 use super::form::{Form, Stamped};
 use super::lanes::Lanes;
@@ -256,6 +256,19 @@ impl<'a> Fixes<'a> {
         (self.count_before(from_ms)..self.len).map(move |at| self.fix(at))
     }
 
+    /// The same, each with the first slice whose view has it.
+    pub fn seen_since(self, from_ms: Millis) -> impl Iterator<Item = (Fix, Slice)> {
+        (self.count_before(from_ms)..self.len).map(move |at| {
+            let fix = self.fix(at);
+            (fix, self.rule.settings.slice_of(fix.time_ms) - self.lead(at))
+        })
+    }
+
+    #[inline]
+    fn lead(&self, at: usize) -> Slice {
+        (self.form.read(self.words, at).stamp & ((1 << self.rule.lead_bits) - 1)).into()
+    }
+
     /// Tests the step, and the three fixes, that end at an index. Returns when the one that is not
     /// smooth starts.
     #[inline(always)]
@@ -288,9 +301,7 @@ impl<'a> Fixes<'a> {
     /// Whether a fix was received after the slice's close.
     #[inline]
     fn is_hidden(&self, at: usize, window: &Window) -> bool {
-        let lead = self.form.read(self.words, at).stamp & ((1 << self.rule.lead_bits) - 1);
-        let lead_ms = Millis::from(lead) * self.rule.settings.slice_ms;
-        self.fix(at).time_ms - lead_ms >= window.seen_end_ms
+        self.fix(at).time_ms - self.lead(at) * self.rule.settings.slice_ms >= window.seen_end_ms
     }
 
     /// The view, if it is smooth.

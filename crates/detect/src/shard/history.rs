@@ -10,6 +10,7 @@
 
 mod keyed;
 mod legacy;
+mod table;
 
 use std::collections::VecDeque;
 use std::iter::repeat_n;
@@ -17,6 +18,7 @@ use std::iter::repeat_n;
 use serde::{Deserialize, Serialize};
 
 pub use self::keyed::Digests;
+pub use self::table::Table;
 use crate::cells::{Label, NO_LABEL};
 use bytes::Bytes;
 use convoy_core::{Settings, Slice};

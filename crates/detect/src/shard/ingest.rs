@@ -140,6 +140,9 @@ impl Shard {
     fn judge(&mut self, epoch: &Epoch, slot: &mut Option<Slot>, row: &Row) -> Verdict {
         let (vehicle, fix, received_ms) = row;
         let rule = &self.rule;
+        if slot.is_none() && !self.holding.ranges.has(vehicle) {
+            return Verdict::Retry;
+        }
         if fix.time_ms > received_ms + rule.settings.ahead_ms_max {
             return Verdict::Ahead;
         }
@@ -209,10 +212,20 @@ impl Shard {
             let guesses = self.fleet.guess(run.iter().map(|track| track.0));
             self.fleet.load_shelves(guesses.iter().flatten().map(|&slot| (slot, floor_ms)));
             for (&(vehicle, track), guess) in run.iter().zip(guesses) {
-                let slot = self.fleet.confirm(guess, vehicle);
-                let slot = slot.expect("a vehicle with a recent fix has a slot");
+                let Some(slot) = self.fleet.confirm(guess, vehicle) else {
+                    assert!(self.holding.renumbered_at.is_some(), "a recent fix has no vehicle");
+                    continue;
+                };
+                // A range that has come back brings the fixes that were saved here before it left.
+                let is_new = |(fix, _): &&(Fix, Millis)| {
+                    self.holding.adopted.is_empty()
+                        || self.fleet.fixes(slot, rule).at(fix.time_ms).is_none()
+                };
                 stamped.clear();
-                stamped.extend(track.iter().filter(is_recent).map(stamp));
+                stamped.extend(track.iter().filter(is_recent).filter(is_new).map(stamp));
+                if stamped.is_empty() {
+                    continue;
+                }
                 self.fleet.store_track(slot, rule, &stamped, floor_ms);
                 let (_, middle_ms) = track[track.len() - stamped.len().div_ceil(2)];
                 *self.arrived.entry(rule.settings.closed_at(middle_ms) + 1).or_default() +=

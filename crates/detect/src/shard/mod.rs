@@ -11,6 +11,7 @@ mod change;
 mod fixes;
 mod fleet;
 mod form;
+mod handover;
 mod history;
 mod index;
 mod ingest;
@@ -28,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use convoy_core::{Fix, Millis, Point, Settings, SettingsChange, Slice};
+use convoy_core::{Fix, Millis, Point, SHARDS_MAX, Settings, SettingsChange, Slice};
 
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
@@ -36,21 +37,16 @@ use crate::track::{Instants, Judgement};
 pub use backlog::Backlog;
 use fixes::{Rule, Window};
 use fleet::{Fleet, Slot};
+use handover::Holding;
+pub use handover::Parcel;
 use history::{History, Judgements};
 pub use outcome::Draft;
 pub use packed::PackedFixes;
 pub use segments::Segments;
 pub use snapshot::{Capture, LoadError};
 
-pub const SHARDS_MAX: usize = 1024;
 /// How long after its slice's close a fix is still known when it is sent again.
 const REPEAT_MS: Millis = 60_000;
-
-/// The shard that holds a vehicle. Stored data depends on this, so it never changes.
-#[inline]
-pub fn shard_of(vehicle: &[u8], shards: usize) -> usize {
-    ((u128::from(xxhash_rust::xxh3::xxh3_64(vehicle)) * shards as u128) >> 64) as usize
-}
 
 fn allocated<T>(items: &Vec<T>) -> usize {
     items.capacity() * size_of::<T>()
@@ -63,7 +59,9 @@ pub struct Shard {
     /// Each with its key.
     coming: VecDeque<(SettingsChange, Option<u64>)>,
     shard: u32,
+    /// The spacing of its keys, which is above every shard's number.
     shards: u32,
+    holding: Holding,
     sealed: Slice,
     next: Slice,
     /// Fixes before this have expired. It moves only with `next`.
@@ -91,19 +89,21 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// An empty shard, for which `first` is the earliest slice that is open.
+    /// An empty shard, for which `first` is the earliest slice that is open. It has its range in
+    /// version 0 of a map of so many shards, if it is one of them.
     ///
     /// # Panics
     /// If the settings or the shard's number are out of range.
     pub fn new(settings: Settings, shard: usize, shards: usize, first: Slice) -> Self {
         settings.check().expect("the caller has checked the settings");
-        assert!(shard < shards && shards <= SHARDS_MAX, "no shard {shard} of {shards}");
+        assert!(shard < SHARDS_MAX && shards <= SHARDS_MAX, "no shard {shard} of {shards}");
         let mut new = Self {
             rule: Rule::new(settings),
             legacy: None,
             coming: VecDeque::new(),
             shard: shard as u32,
-            shards: shards as u32,
+            shards: shards.max(shard + 1) as u32,
+            holding: Holding::new(shard, shards),
             sealed: first - 1,
             next: first,
             floor_ms: 0,
@@ -245,6 +245,7 @@ impl Shard {
                 || self.jumped.contains_key(&slot)
         };
         self.fleet.evict(&self.rule, floor_ms, is_needed);
+        self.holding.expire(floor_ms);
         self.arrivals.retain(|_, latest_ms| *latest_ms >= floor_ms);
         self.arrived.retain(|slice, _| self.arrivals.contains_key(slice));
         self.touched = Vec::new();

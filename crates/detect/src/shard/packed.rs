@@ -119,7 +119,10 @@ impl Shard {
     /// applied. It also says which rows stay named, for [`PackedFixes::reorder`].
     pub fn pack(&self, batch: &[u8]) -> (Vec<u8>, Vec<usize>) {
         let kept_from_ms = self.repeats_from_ms() + self.seals_max() * self.settings().slice_ms;
-        let is_kept = |slot: &Slot| self.fleet.records[*slot as usize].shelf.reaches(kept_from_ms);
+        let is_stable = !self.is_renumbered_since(self.sealed);
+        let is_kept = |slot: &Slot| {
+            is_stable && self.fleet.records[*slot as usize].shelf.reaches(kept_from_ms)
+        };
         let mut packer = Packer {
             columns: [[0; BLOCK_LEN]; COLUMNS],
             len: 0,
@@ -175,6 +178,11 @@ impl Shard {
         verdicts
     }
 
+    /// Whether a release may have changed the slots since a slice was the latest sealed.
+    fn is_renumbered_since(&self, sealed: Slice) -> bool {
+        Some(sealed) <= self.holding.renumbered_at
+    }
+
     /// How many slices may be sealed between an entry's packing and its turn.
     fn seals_max(&self) -> Slice {
         (REPEAT_MS / 2 / self.settings().slice_ms).max(1)
@@ -191,7 +199,7 @@ impl Shard {
     #[inline]
     pub(super) fn unpack(&self, fixes: &PackedFixes, mut visit: impl FnMut(SlotRow)) {
         let Header { sealed, len, .. } = fixes.header;
-        if self.sealed > sealed + self.seals_max() {
+        if self.sealed > sealed + self.seals_max() || self.is_renumbered_since(sealed) {
             return;
         }
         let (settings, mut bytes) = (self.settings(), &fixes.columns[..]);

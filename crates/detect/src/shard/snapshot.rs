@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use super::change::{Legacy, rule};
 use super::fleet::{Fleet, Slot};
+use super::handover::Holding;
 use super::history::{History, Judgements, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
 
 const SNAPSHOT_VERSION: u8 = 5;
-/// Releases up to 0.5.0 wrote no jumps.
+/// Releases up to 0.5.0 wrote no jumps and no [`Holding`].
 const SNAPSHOT_VERSION_NO_JUMPS: u8 = 4;
 /// Releases up to 0.3.0 wrote no [`Addendum`].
 const SNAPSHOT_VERSION_BARE: u8 = 3;
@@ -56,19 +57,19 @@ struct Addendum {
 }
 
 /// The parts of a snapshot, in their order.
-type Snapshot = ((Head, SavedHistory, Tail), (SavedFirsts, Addendum), Jumped);
+type Snapshot = ((Head, SavedHistory, Tail), (SavedFirsts, Addendum), Jumped, Option<Holding>);
 type Jumped = BTreeMap<Slot, Slice>;
 
 /// A shard as it was, with the slow part of saving it still to do.
-pub struct Capture(Head, Deferred<History>, Tail, Addendum, Jumped);
+pub struct Capture(Head, Deferred<History>, Tail, Addendum, Jumped, Holding);
 
 impl Capture {
     /// Everything but the fixes. Replicas at the same log entry give the same bytes.
     pub fn save(&self) -> Vec<u8> {
         let out = Vec::with_capacity(self.0.vehicles.len() * 3);
-        let Self(head, history, tail, addendum, jumped) = self;
+        let Self(head, history, tail, addendum, jumped, holding) = self;
         let (finals, firsts) = history.save();
-        postcard::to_extend(&(head, finals, tail, firsts, addendum, jumped), out)
+        postcard::to_extend(&(head, finals, tail, firsts, addendum, jumped, Some(holding)), out)
             .expect("a snapshot is plain data")
     }
 }
@@ -106,6 +107,7 @@ impl Shard {
                 legacy: self.legacy,
             },
             self.jumped.clone(),
+            self.holding.clone(),
         )
     }
 
@@ -115,19 +117,21 @@ impl Shard {
         let saved = match bytes.first() {
             Some(&SNAPSHOT_VERSION) | None => postcard::from_bytes(bytes),
             Some(&SNAPSHOT_VERSION_NO_JUMPS) => {
-                postcard::from_bytes(bytes).map(|(bare, more)| (bare, more, Jumped::new()))
+                postcard::from_bytes(bytes).map(|(bare, more)| (bare, more, Jumped::new(), None))
             }
-            Some(&SNAPSHOT_VERSION_BARE) => {
-                postcard::from_bytes(bytes).map(|bare| (bare, Default::default(), Jumped::new()))
-            }
+            Some(&SNAPSHOT_VERSION_BARE) => postcard::from_bytes(bytes)
+                .map(|bare| (bare, Default::default(), Jumped::new(), None)),
             Some(&other) => return Err(LoadError::Version(other)),
         };
         let mut shard = saved.ok().and_then(Self::restore).ok_or(LoadError::Damaged)?;
         shard.shrink(&Judgements::default());
+        shard.reload_adopted();
         Ok(shard)
     }
 
-    fn restore(((saved, finals, tail), (firsts, addendum), jumped): Snapshot) -> Option<Self> {
+    fn restore(
+        ((saved, finals, tail), (firsts, addendum), jumped, holding): Snapshot,
+    ) -> Option<Self> {
         let Head { settings, shard, shards, sealed, next, .. } = saved;
         settings.check().ok()?;
         let slices = -TIME_END_MS..TIME_END_MS / settings.slice_ms;
@@ -160,6 +164,7 @@ impl Shard {
             jumped,
             legacy,
             rule: rule(settings, legacy),
+            holding: holding.unwrap_or_else(|| Holding::new(shard as usize, shards as usize)),
             ..Self::new(settings, shard as usize, shards as usize, next)
         })
     }

@@ -6,7 +6,10 @@
 
 mod places;
 
+use std::collections::BTreeMap;
+
 use bytemuck::Zeroable;
+use convoy_core::{Point, Slice};
 use serde::{Deserialize, Serialize};
 
 pub use self::places::Format2Knowledge;
@@ -17,7 +20,7 @@ use crate::model::{Model, Pairs, Part, Share, Tiles};
 use crate::novelty::Novelty;
 use crate::relay::{Baton, Relay};
 use crate::trips::state::State;
-use crate::trips::{Batch, Entry, Trips};
+use crate::trips::{Batch, Declared, Entry, Trips};
 
 /// The formats of the knowledge in releases 0.3.0, 0.4.0 and 0.5.0.
 const PLACES: u8 = 3;
@@ -26,6 +29,8 @@ const PAIRED_TILES: u8 = 5;
 /// The format of the trips until release 0.3.0, and how many lanes its states had.
 pub(crate) const SHORT_TRIPS: u8 = 2;
 const SHORT_LANES: usize = 22;
+/// Their format until release 0.5.0.
+pub(crate) const TRIPS_WITHOUT_PREFIXES: u8 = 3;
 
 /// The rules that a lesson was made by, and is learned by.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,8 +128,32 @@ pub(crate) fn load_trips(bytes: &[u8]) -> Result<Trips, FormatError> {
         states: states.into_iter().map(widen).collect(),
         trails,
         episodes,
-        declared,
+        declared: without_prefixes(declared),
     };
     let (settings, batches): (_, Vec<_>) = format::decode(SHORT_TRIPS, bytes)?;
+    Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
+}
+
+fn without_prefixes(declared: BTreeMap<u64, (Point, Slice)>) -> BTreeMap<u64, Declared> {
+    declared
+        .into_iter()
+        .map(|(hash, (to, from))| (hash, Declared { to, from, prefix: 0 }))
+        .collect()
+}
+
+pub(crate) fn load_trips_without_prefixes(bytes: &[u8]) -> Result<Trips, FormatError> {
+    const ENTRY_BYTES: usize = 68;
+    let widen = |saved: &[u8; ENTRY_BYTES]| {
+        let mut entry = Entry::zeroed();
+        bytemuck::bytes_of_mut(&mut entry)[..ENTRY_BYTES].copy_from_slice(saved);
+        entry
+    };
+    let batch = |(states, trails, episodes, declared): (bytes::Bytes, _, _, _)| Batch {
+        states: states.as_chunks().0.iter().map(widen).collect(),
+        trails,
+        episodes,
+        declared: without_prefixes(declared),
+    };
+    let (settings, batches): (_, Vec<_>) = format::decode(TRIPS_WITHOUT_PREFIXES, bytes)?;
     Ok(Trips { settings, batches: batches.into_iter().map(batch).collect() })
 }

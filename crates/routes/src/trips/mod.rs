@@ -6,12 +6,13 @@
 //! the source does that. It writes down what changed, and every copy applies that without a model.
 
 mod assessment;
+mod handover;
 pub(crate) mod state;
 
 use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
-use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle};
+use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle, hash_prefix};
 use convoy_detect::{Segments, Shard};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -114,6 +115,16 @@ struct Outcome {
     notes: Vec<(u32, Note)>,
 }
 
+/// A declared destination.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Declared {
+    pub to: Point,
+    /// The first slice that it applied to.
+    pub from: Slice,
+    /// As [`State::prefix`].
+    pub prefix: u32,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch {
     /// In order of hash.
@@ -121,8 +132,7 @@ pub(crate) struct Batch {
     pub states: Vec<Entry>,
     pub trails: rustc_hash::FxHashMap<u64, Trail>,
     pub episodes: BTreeMap<u64, Episodes>,
-    /// Each declared destination, with the first slice that it applied to.
-    pub declared: BTreeMap<u64, (Point, Slice)>,
+    pub declared: BTreeMap<u64, Declared>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,7 +162,7 @@ impl Trips {
         let (hash, batch) = deal(vehicle, self.batches.len());
         let declared = &mut self.batches[batch].declared;
         match destination {
-            Some(to) => declared.insert(hash, (to, from)),
+            Some(to) => declared.insert(hash, Declared { to, from, prefix: hash_prefix(vehicle) }),
             None => declared.remove(&hash),
         };
     }
@@ -197,18 +207,7 @@ impl Trips {
             // Two sorted runs, which the stable sort merges in one pass.
             batch.states.sort_by_key(|entry| entry.0);
         }
-        batch.declared.retain(|_, (_, from)| !has_lapsed(&self.settings, *from, outcome.slice));
-    }
-
-    /// Takes in another shard's vehicles.
-    pub(crate) fn absorb(&mut self, other: Self) {
-        for (batch, mut more) in self.batches.iter_mut().zip(other.batches) {
-            batch.states.append(&mut more.states);
-            batch.states.sort_by_key(|entry| entry.0);
-            batch.trails.extend(more.trails);
-            batch.episodes.append(&mut more.episodes);
-            batch.declared.append(&mut more.declared);
-        }
+        batch.declared.retain(|_, it| !has_lapsed(&self.settings, it.from, outcome.slice));
     }
 
     pub fn save(&self) -> Vec<u8> {
@@ -218,6 +217,7 @@ impl Trips {
     pub fn load(bytes: &[u8]) -> Result<Self, FormatError> {
         match bytes.first() {
             Some(&legacy::SHORT_TRIPS) => legacy::load_trips(bytes),
+            Some(&legacy::TRIPS_WITHOUT_PREFIXES) => legacy::load_trips_without_prefixes(bytes),
             _ => format::decode(format::TRIPS, bytes),
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct State {
     pub run: Run,
     /// Two points of its way so far, the later first.
     passed: [Nearby; 2],
+    /// Its vehicle's [`convoy_core::hash_prefix`], or 0 if only an earlier release has seen that.
+    pub prefix: u32,
 }
 
 /// The bits of [`State::flags`]. The lowest two are the heading.
@@ -143,6 +145,11 @@ impl State {
             state.headings = 1 << self.heading();
         }
         state
+    }
+
+    #[inline]
+    pub fn with_prefix(self, prefix: u32) -> Self {
+        Self { prefix, ..self }
     }
 
     /// Keeps the trip of a vehicle that has had no position for a while.

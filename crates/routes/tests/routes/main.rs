@@ -5,6 +5,7 @@ mod conversion;
 mod crowds;
 mod dirty;
 mod learning;
+mod moves;
 mod replication;
 mod returns;
 mod run;

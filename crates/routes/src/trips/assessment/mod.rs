@@ -11,10 +11,10 @@ mod brief;
 
 use bytemuck::Zeroable;
 use convoy_core::prefetch::prefetch_slice;
-use convoy_core::{Point, Slice, TripEvent};
+use convoy_core::{Slice, TripEvent, hash_prefix};
 
 use super::state::{State, flag, note, write_number};
-use super::{Batch, Entry, Fleet, Note, Outcome, Trips, deal, has_lapsed};
+use super::{Batch, Declared, Entry, Fleet, Note, Outcome, Trips, deal, has_lapsed};
 use crate::conditions::{Stretch, Votes};
 use crate::format;
 use crate::knowledge::Knowledge;
@@ -80,6 +80,7 @@ pub struct Assessment {
 struct Pass<'a> {
     trips: &'a Trips,
     batch: &'a Batch,
+    fleet: &'a dyn Fleet,
     scene: Scene<'a>,
     report: Report,
     notes: Vec<Note>,
@@ -89,7 +90,7 @@ impl<'a> Pass<'a> {
     fn new(trips: &'a Trips, slice: Slice, fleet: &'a dyn Fleet, knowledge: &'a Knowledge) -> Self {
         let batch = &trips.batches[trips.batch_of(slice)];
         let scene = Scene::new(&trips.settings, slice, fleet, knowledge, batch);
-        Self { trips, batch, scene, report: Report::default(), notes: Vec::new() }
+        Self { trips, batch, fleet, scene, report: Report::default(), notes: Vec::new() }
     }
 }
 
@@ -306,7 +307,9 @@ impl Assessment {
     }
 
     fn welcome(&mut self, pass: &Pass, due: &mut Due) {
-        self.newcomers.push((due.hash, pass.scene.first_state(due.at as usize, due.end.point)));
+        let state = pass.scene.first_state(due.at as usize, due.end.point);
+        let prefix = hash_prefix(pass.fleet.vehicle(due.at as usize));
+        self.newcomers.push((due.hash, state.with_prefix(prefix)));
         due.viewed = pass.scene.take_viewed();
     }
 
@@ -316,15 +319,19 @@ impl Assessment {
         pass: &mut Pass,
         index: usize,
         due: Option<&mut Due>,
-        declared: Option<&(Point, Slice)>,
+        declared: Option<&Declared>,
     ) {
         let Entry(hash, old) = pass.batch.states[index];
-        let standing =
-            declared.filter(|(_, from)| !has_lapsed(&pass.trips.settings, *from, self.slice));
+        let standing = declared.filter(|it| !has_lapsed(&pass.trips.settings, it.from, self.slice));
         let (seen, to) =
-            (due.as_ref().map(|due| (due.at as usize, due.end)), standing.map(|(to, _)| *to));
+            (due.as_ref().map(|due| (due.at as usize, due.end)), standing.map(|it| it.to));
+        let prefix = match seen {
+            Some((at, _)) if old.prefix == 0 => hash_prefix(pass.fleet.vehicle(at)),
+            _ => old.prefix,
+        };
         let Pass { scene, report, notes, .. } = pass;
         let state = Look::new(scene, hash, old, seen, to, report, notes).run();
+        let state = state.map(|state| state.with_prefix(prefix));
         let viewed = scene.take_viewed();
         let records = std::mem::take(&mut report.records)
             && state.is_some_and(|state| state.has(flag::RECORDING));
