@@ -11,16 +11,17 @@ to one fate alone, in company and in any order. What remains is to choose which 
 | default keys | F75 with a trip | F75 with `imei` | F215 | senders of 0.5.0 that are refused |
 |---|---|---|---|---|
 | all of 0.5.0's | wrong ID | wrong ID | read | none |
-| **all but trips and tracks** | refused | wrong ID | read | those with only `trip_id` or `track_id` |
+| all but trips and tracks | refused | wrong ID | read | those with only `trip_id` or `track_id` |
 | clear names only | refused | refused | refused until declared | also those with only `id`, `imei`, `plate` or `vin` |
+| **exactly one clear name** | refused | refused | refused until declared | also those with `vehicle` beside `device_id` or the like |
 | one ID-like key to a row | refused for a row with two | the same | refused until declared | all that send two IDs, such as `id` and `vehicle_id` |
 
-We took the second. A trip is never a vehicle, while an IMEI or plate is one for many senders, and the manual offers `id`. To refuse those at an upgrade loses
-their positions for good, under a 200. The third option is not airtight either: a row with `vehicle` and `device_id` can still lose the first.
-A list of keys for each token, so that old tokens keep the old list and new ones get a strict one, would allow the third. It is not built.
+We first took the second, since an IMEI or plate is the vehicle for many senders, and to refuse those at an upgrade loses their positions. That was wrong: it left a false ID by default, even in files where 0.5.0 had refused the row.
+We now take the fourth. Unlike the third it is airtight: if a row is read, no subset of its keys is read under another ID. The fifth is too, but refuses the many rows that have a record's `id`.
+A list of keys for each token would spare old senders the step, but would keep the fault for just those.
 
-**What this costs.** Where a few rows of a file lose `vehicle_id` and keep `imei`, 0.5.0 refused them, and now they are read under the IMEI, as they always were in requests of one row.
-The same holds for `ts` without `gps_time`. The input holds no answer. `--vehicle-column` and `--time-column` give one, and a file's summary counts the rows of each key.
+**What this costs.** A sender with only `id` or `imei` must add `?vehicle_column=`. Release 0.5.0 takes that too, so it can be done before the upgrade, and the refusal names it.
+A row that loses `gps_time` and keeps `ts` is still read by `ts`. That is a time of the same report, and OwnTracks has no other. `--time-column` forbids it.
 
 ## Nested keys
 

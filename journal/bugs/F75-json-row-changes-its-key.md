@@ -1,6 +1,6 @@
 # F75: a JSON row without its vehicle is saved under another key
 
-State: fixed for trips and tracks; a stated limit for other keys
+State: fixed
 
 **Found by** an independent tester (a model), on clients: the script `clients/json-row-changes-its-id-key.py`.
 
@@ -39,4 +39,7 @@ By their keys alone, good and bad input look the same. The code is in [refuse-th
 Also ruled out: reading the odd row under the others' key, since its ID would change with the company that it came in; and refusing `trip_id` in all requests, which 0.4.0's manual allows.
 
 **The third fix.** [A row is now judged alone](../a-row-is-judged-alone.md), and the counts are deleted. A trip or track names a vehicle only if it is declared, so the three expected failures are plain tests.
-A row that keeps only a name such as `imei` is read under it, since it is the same bytes as a good row. The manual says so.
+A row that kept only a name such as `imei` was still read under it, since it is the same bytes as a good row.
+
+**The last fix.** Where two rows are the same bytes, only their sources can tell them apart. So `imei`, `id` and the like now name a JSON row's vehicle only if they are declared, and a row with two clear names
+is refused. Test: `no_key_that_a_row_leaves_out_gives_it_another_vehicle`, in `formats/tests/formats/keys.rs`.

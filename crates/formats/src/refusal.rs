@@ -26,11 +26,8 @@ pub(crate) enum Cause {
     NoSuchKey(Field),
     #[error("{0} is an object or an array; name a value in it with --{0}-column")]
     Nested(Field),
-    #[error(
-        "the row names a trip or a track, but no vehicle; if that key stands for the vehicle, \
-         name it with --vehicle-column"
-    )]
-    Trip,
+    #[error("this key may not be the vehicle's; if it is, name it with --vehicle-column")]
+    Undeclared,
     #[error("the request names two vehicles; send one ID, or choose with --vehicle-column")]
     TwoVehicles,
     #[error("{0} is not a number")]
@@ -260,6 +257,6 @@ pub fn explain(verdict: Verdict, fix: &Fix, now_ms: Millis) -> String {
         Verdict::Kept => format!("its slice has closed: the fix is {seconds} s old, and is kept"),
         Verdict::Erased => "its slice has closed, and its vehicle has been erased since".into(),
         Verdict::Deferred => "its slice has closed, and there is no room to keep it yet".into(),
-        Verdict::Retry => "not known to be saved: send it again".into(),
+        _ => "not known to be saved: send it again".into(),
     }
 }

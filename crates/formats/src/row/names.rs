@@ -6,7 +6,8 @@
 //! exception: every column that speaks of it counts.
 //!
 //! A table's header declares its columns for every row. A JSON row has only its own keys, and a
-//! writer may leave out those that are empty. So there a trip's name never counts by itself.
+//! writer may leave out those that are empty. So unless a flag names its vehicle's key, a row must
+//! have exactly one clear name for it. Then no other key can stand in for one that is left out.
 
 use std::fmt;
 
@@ -51,8 +52,6 @@ const LAST_RESORT: usize = 3;
 /// The rank of a name inside a position's object, such as `position.accuracy`.
 const NESTED: usize = 5;
 
-/// Names for the vehicle that change while it stays the same.
-const TRIPS: [&str; 5] = ["trip", "tripid", "trackid", "trajectoryid", "trajid"];
 /// The usual names of an object that describes a position.
 const POSITIONS: [&str; 6] = ["position", "location", "gps", "gnss", "fix", "coords"];
 
@@ -219,6 +218,17 @@ fn flagged_names(options: &ReadOptions) -> impl Iterator<Item = &str> {
 
 fn is_flagged(name: &str, options: &ReadOptions) -> bool {
     flagged_names(options).any(|flag| flag == name)
+}
+
+/// Why the key at this place, which fits best, cannot name a JSON row's vehicle without a flag.
+fn undeclared(at: usize, names: &[impl AsRef<str>], options: &ReadOptions) -> Option<Fault> {
+    let is_clear = |name: &str| Field::Vehicle.fit(name, options).is_some_and(|rank| rank < VAGUE);
+    let best = names[at].as_ref();
+    if !is_clear(best) {
+        return Some(Cause::Undeclared.at(best.as_bytes()));
+    }
+    let other = names.iter().map(AsRef::as_ref).find(|&name| name != best && is_clear(name))?;
+    Some(Cause::Rivals(Field::Vehicle).at(format!("{best} and {other}").as_bytes()))
 }
 
 /// Whether this is the path of an object that describes the position.
@@ -403,9 +413,8 @@ impl Mapping {
             }
             (None, None) => Field::REQUIRED.contains(&field).then(|| Cause::NoKey(field).at(b"")),
             (Some(at), flag) => self.ambiguity_of(field, names).or_else(|| {
-                let name = names[at].as_ref();
-                (field == Field::Vehicle && flag.is_none() && TRIPS.contains(&&*simplify(name)))
-                    .then(|| Cause::Trip.at(name.as_bytes()))
+                (field == Field::Vehicle && flag.is_none())
+                    .then(|| undeclared(at, names, options))?
             }),
         };
         Field::ALL.into_iter().filter(|&field| is_needed(field)).find_map(fault)

@@ -288,7 +288,8 @@ impl<'a> Parser<'a> {
         };
         let keys = || nested::list(self.object.members().take(own_keys));
         if let Some(fault) = fault {
-            let is_known = !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Trip);
+            let is_known =
+                !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);
             let vehicle = vehicle.ok().filter(|_| is_known).unwrap_or_default();
             self.rows.refuse_of(vehicle.as_bytes(), fault.clone().among(keys()));
             return Ok(());
@@ -414,10 +415,10 @@ mod tests {
     use super::*;
 
     const ROWS: [&str; 5] = [
-        r#"{"id":1,"ts":1780315200,"lat":1,"lon":2,"valid":true,"gps_valid":1,"satellites":10,"alarm":0}"#,
+        r#"{"unit_id":1,"ts":1780315200,"lat":1,"lon":2,"valid":true,"gps_valid":1,"satellites":10,"alarm":0}"#,
         r#"{"vehicle":"a-1","time":1780315200.25,"lat":52.52,"lon":-0.1234567891}"#,
         r#"{"vehicle":10,"time":1780315200250,"lat":-5,"lon":13.4,"speed":0.5,"heading":null}"#,
-        r#" { "id" : "żuk", "time": "2026-06-01T08:00:00Z", "lat": 0.5, "lon": 100, "x": true } "#,
+        r#" { "vehicle" : "żuk", "time": "2026-06-01T08:00:00Z", "lat": 0.5, "lon": 100, "x": true } "#,
         r#"{"n":123456789012,"m":-1.5,"s":"","vehicle":"b","ts":"1780315200","lat":1,"lon":2,"received":1780315201}"#,
     ];
 

@@ -25,7 +25,8 @@ fn a_column_or_key_may_say_in_many_ways_that_there_is_none() {
     let (usual, expected) = (ReadOptions::default(), ["", "", "", "", "sos", "other"]);
     let csv = ["", "0", "0.0", "\\N", "SOS", "1"].map(|it| format!("a,1780315200,1,2,{it}\n"));
     assert_eq!(alarms(&format!("vehicle,time,lat,lon,alarm\n{}", csv.concat()), &usual), expected);
-    let row = |alarm: &str| format!("{{\"id\":1,\"ts\":1780315200,\"lat\":1,\"lon\":2{alarm}}}\n");
+    let row =
+        |alarm: &str| format!("{{\"vehicle\":1,\"ts\":1780315200,\"lat\":1,\"lon\":2{alarm}}}\n");
     let json = ["null", "false", "0.0", "[]", r#"["sos"]"#, "true"];
     assert_eq!(alarms(&json.map(|it| row(&format!(",\"alarm\":{it}"))).concat(), &usual), expected);
     let named = ReadOptions { alarm_column: Some("io.event".into()), ..usual };

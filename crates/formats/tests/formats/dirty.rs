@@ -214,7 +214,7 @@ fn a_body_cannot_set_its_received_time() {
 fn a_body_whose_lines_curl_has_joined_is_refused_whole() {
     let parse = |format, text: &str| body::parse(format, text.as_bytes(), &ReadOptions::default());
     let csv = include_str!("../../../../tests/inputs/curl-d.csv");
-    let lines = "{\"id\":1,\"time\":1780315200,\"lat\":1,\"lon\":2}\n".repeat(2);
+    let lines = "{\"vehicle\":1,\"time\":1780315200,\"lat\":1,\"lon\":2}\n".repeat(2);
     for (format, text) in [
         (BodyFormat::Csv, csv),
         (BodyFormat::Csv, "vehicle,time,lat,lon\na,1780315200,1,2\n"),
@@ -230,7 +230,7 @@ fn a_body_whose_lines_curl_has_joined_is_refused_whole() {
 #[test]
 fn accuracy_counts_on_the_fast_paths_too() {
     let row = |metres| {
-        format!("{{\"id\":1,\"time\":1780315200,\"lat\":1,\"lon\":2,\"accuracy\":{metres}}}\n")
+        format!("{{\"vehicle\":1,\"time\":1780315200,\"lat\":1,\"lon\":2,\"accuracy\":{metres}}}\n")
     };
     let (rows, tally) = read([5, 200, 201, 5].map(row).concat(), &ReadOptions::default()).unwrap();
     assert_eq!((rows.len(), tally.refused()), (3, 1));

@@ -31,8 +31,8 @@ fn other_spellings_give_the_same_rows() {
          1,13.25,52.5,\"two\nlines\",a,6/1/2026,8:00:00 AM,36\n2,2,-1,,b,6/1/2026,8:00:01.5 AM,n/a".into(),
         CLEAN.replace("1780315200", "01-JUN-2026 08:00").replace("1780315201.5", "1 June 2026 8:00:01.5"),
         CLEAN.replace("1780315200", "\"Jun 1, 2026, 8:00 AM\""),
-        r#"[ {"Lat": 52.5, "lng": "13.25", "id": "a", "ts": 1.7803152e9, "speed": 10, "x": {"y": "},"}},
-             {"id": "b", "ts": 1780315201500, "lat": -1, "lng": 2, "speed": -1} ]"#.into(),
+        r#"[ {"Lat": 52.5, "lng": "13.25", "unit_id": "a", "ts": 1.7803152e9, "speed": 10, "x": {"y": "},"}},
+             {"unit_id": "b", "ts": 1780315201500, "lat": -1, "lng": 2, "speed": -1} ]"#.into(),
     ];
     let files = texts.map(String::into_bytes).into_iter();
     let clean = read(CLEAN, &options).unwrap().0;

@@ -101,6 +101,22 @@ proptest! {
         }
     }
 
+    /// F75.
+    #[test]
+    fn no_key_that_a_row_leaves_out_gives_it_another_vehicle(
+        keys in subsequence(vec!["vehicle", "vehicle_id", "device_id", "imei", "id", "trip_id"], 2..=3),
+        lost in 0..2usize,
+    ) {
+        let vehicle = |keys: &[&str]| {
+            let ids = String::from_iter(keys.iter().map(|key| format!(r#""{key}":"{key}","#)));
+            fate(&format!(r#"{{{ids}"time":1780315200,"lat":1,"lon":2}}"#), "").map(|(id, _)| id)
+        };
+        let rest = [&keys[..lost], &keys[lost + 1..]].concat();
+        if let (Ok(whole), Ok(part)) = (vehicle(&keys), vehicle(&rest)) {
+            prop_assert_eq!(whole, part);
+        }
+    }
+
     #[test]
     fn a_csv_row_has_the_same_fate_alone_and_in_any_company(rows in company(any_line())) {
         let fates = |rows: &[String]| {
@@ -129,7 +145,10 @@ fn only_the_named_keys_name_the_vehicle_and_in_their_order() {
 fn the_summary_tells_of_rows_with_other_keys() {
     let row = |ids| format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n");
     let text = row(r#""vehicle_id":"a","imei":"i""#).repeat(30_000) + &row(r#""imei":"i""#);
-    let said = read(text, &options("--speed-column velocity")).unwrap().1.to_string();
+    let said = read(text, &options("--speed-column velocity --vehicle-column vehicle_id,imei"))
+        .unwrap()
+        .1
+        .to_string();
     assert!(said.contains(r#"different keys: {"imei": 1, "vehicle_id": 30000}"#), "{said}");
     assert!(said.contains(r#"no row has the key "velocity""#), "{said}");
 }

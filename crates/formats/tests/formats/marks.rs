@@ -47,7 +47,8 @@ fn parquet(members: &Members) -> Vec<u8> {
 
 /// Whether a row with these marks is saved from JSON, CSV and Parquet.
 fn is_saved(marks: &Members) -> [bool; 3] {
-    let row = [&[("id", "7"), ("time", "1780315200"), ("lat", "50"), ("lon", "8")], marks].concat();
+    let row =
+        [&[("vehicle", "7"), ("time", "1780315200"), ("lat", "50"), ("lon", "8")], marks].concat();
     [json(&row).into(), csv(&row).into(), parquet(&row)].map(|file: Vec<u8>| {
         let fault = read(file, &ReadOptions::default()).err().map(|it| it.to_string());
         assert!(fault.as_ref().is_none_or(|it| it.contains("read 1 rows, refused 1")), "{fault:?}");

@@ -86,13 +86,16 @@ fn the_vehicles_key_holds_through_a_file_in_which_one_row_has_it() {
 #[test]
 fn an_odd_row_costs_no_other() {
     let good = r#""device_id":"a","ts":1780315200"#;
-    for bad in [r#""vehicle":null"#, r#""vehicle":{"make":"MAN"}"#, r#""time":null"#] {
+    for bad in [
+        r#""vehicle":null"#,
+        r#""vehicle":{"make":"MAN"}"#,
+        r#""time":null"#,
+        r#""vehicle":"Volvo FH""#,
+    ] {
         let bad = format!("{good},{bad}");
         assert_eq!(objects(&[&bad, &bad, good]).0, ["a"], "{bad}");
     }
-    for extra in [r#""vehicle":"Volvo FH""#, r#""timestamp":1780315200"#] {
-        assert_eq!(objects(&[&format!("{good},{extra}"), good, good]).1, "", "{extra}");
-    }
+    assert_eq!(objects(&[&format!(r#"{good},"timestamp":1780315200"#), good, good]).1, "");
 }
 
 #[test]
@@ -100,36 +103,27 @@ fn sources_with_different_keys_may_be_mixed() {
     let rows = [
         r#""vehicle":"a","timestamp":1780315200"#,
         r#""device_id":"b","ts":1780315200"#,
-        r#""id":"c","tst":1780315200"#,
+        r#""unit_id":"c","tst":1780315200"#,
     ];
     assert_eq!(objects(&rows).0, ["a", "b", "c"]);
 }
 
+/// F215, F249 and F250 with the keys declared, and F75 without.
 #[test]
-fn a_source_that_numbers_its_rows_costs_no_other_its_ids() {
-    let [named, numbered] = [r#""id":"a""#, r#""id":7,"vehicle_id":"b""#]
-        .map(|ids| format!(r#"{ids},"time":1780315200"#));
-    assert_eq!(objects(&[&named, &named, &numbered]).0, ["a", "a", "b"]);
-    assert_eq!(objects(&[&named, &numbered, &numbered]).0, ["a", "b", "b"]);
-}
-
-#[test]
-fn an_odd_row_costs_no_later_source() {
+fn sources_that_share_a_lesser_key_may_be_mixed_once_it_is_declared() {
     let rows = |ids: &str, count| {
         format!("{{{ids},\"time\":1780315200,\"lat\":1,\"lon\":2}}\n").repeat(count)
     };
-    let text = rows(r#""vehicle":"a","imei":"x""#, 1)
+    let text = rows(r#""vehicle":"a","imei":"x","id":7"#, 2)
+        + &rows(r#""id":"c""#, 1)
         + &rows(r#""vehicle":"a""#, 12_000)
         + &rows(r#""imei":"j""#, 30_000);
-    let (_, tally) = read(text, &ReadOptions::default()).unwrap();
-    assert_eq!(tally.refused(), 0, "a source is refused");
-}
-
-#[test]
-fn sources_that_share_a_lesser_key_may_be_mixed() {
-    let first = r#""vehicle_id":"a","imei":"i","time":1780315200"#;
-    let vehicles = objects(&[first, first, r#""imei":"j","time":1780315200"#]).0;
-    assert_eq!(vehicles, ["a", "a", "j"], "a source is refused");
+    let counts = |vehicle_column| {
+        let (rows, _) = read(&text, &ReadOptions { vehicle_column, ..Default::default() }).unwrap();
+        ["a", "c", "j"].map(|id| rows.iter().filter(|row| row.0 == id).count())
+    };
+    assert_eq!(counts(Some("vehicle,imei,id".into())), [12_002, 1, 30_000]);
+    assert_eq!(counts(None), [12_002, 0, 0]);
 }
 
 #[test]
@@ -142,7 +136,7 @@ fn no_key_stands_in_for_one_that_most_rows_leave_out() {
 #[test]
 fn owntracks_messages() {
     let message = |kind, acc| {
-        objects(&[&*format!(r#""_type":"{kind}","id":"a","tst":1780315200,"acc":{acc}"#); 2])
+        objects(&[&*format!(r#""_type":"{kind}","vehicle":"a","tst":1780315200,"acc":{acc}"#); 2])
     };
     assert_eq!(message("location", 20).0, ["a", "a"]);
     for (kind, acc, cause) in
@@ -181,9 +175,11 @@ fn an_unreadable_speed_or_heading_costs_no_position() {
 
 #[test]
 fn pythons_bare_words_are_read_outside_strings_only() {
-    let row = r#""id":"\\\"NaN\\","time":1780315200,"speed":NaN,"heading":-Infinity"#;
+    let row = r#""vehicle":"\\\"NaN\\","time":1780315200,"speed":NaN,"heading":-Infinity"#;
     assert_eq!(objects(&[row]), (vec![r#"\"NaN\"#.into()], String::new()));
-    assert!(objects(&[r#""id":1,"time":1780315200,"accuracy":Infinity"#]).1.contains("too poor"));
+    assert!(
+        objects(&[r#""vehicle":1,"time":1780315200,"accuracy":Infinity"#]).1.contains("too poor")
+    );
 }
 
 #[test]
@@ -207,7 +203,7 @@ fn a_time_of_day_finds_its_day() {
 
 #[test]
 fn utf_16_needs_only_its_mark() {
-    let row = r#"{"id":"a","time":1780315200,"lat":52.5,"lon":13.4}"#;
+    let row = r#"{"vehicle":"a","time":1780315200,"lat":52.5,"lon":13.4}"#;
     let csv = "id,time,lat,lon\r\na,1780315200,52.5,13.4\r\n";
     for (format, text) in
         [(BodyFormat::Csv, csv), (BodyFormat::JsonLines, row), (BodyFormat::JsonArray, row)]
