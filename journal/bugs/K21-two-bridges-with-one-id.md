@@ -1,8 +1,17 @@
 # K21: two bridges with the default client ID evict each other
 
-State: fixed for the default ID, but for the first seconds
+State: fixed
 
-**Fix.** [One sender](../one-sender.md) replaced the code that the rest of this file describes. After two quick evictions, a bridge with the default ID also opens a session for its own URLs, so each cluster gets every message from then on. The script is now in `tests/known-bugs/bridge/fixed`. Test: `evictions_add_a_session_for_this_cluster_until_they_end`, in `bridge/src/tests.rs`.
+**Fix.** The harm was the newcomer's acknowledgements, so it now gives none until it has held a session that it found for 3 s (`bridge/src/claim.rs`). The holder is back within 1 s.
+After three such evictions the newcomer stops with an error, and the holder has had every message. Tests: the last two in `bridge/src/tests.rs`, and `tests/known-bugs/bridge/fixed/window-and-rivals.py`.
+
+This replaces a second session under an ID made from the URLs, which served only the default ID and left both clusters a gap of 4 s. We had ruled out stopping, lest a bad network stop a lone bridge.
+But that takes three closes in a row, each within 3 s of a successful login, at the very start, and the session keeps its messages meanwhile.
+
+**What cannot be known.** A bridge that starts while the holder is stopped or cut off looks to the broker, and to itself, like the holder's restart. It gets the session. If the other returns, one stops after 20 evictions.
+A newcomer's filters also stay in the session, and the holder records their messages as unwanted.
+
+The rest of this file describes earlier code.
 
 **Found by** the developers (models), in use with Mosquitto. [The bridge's entry](../mqtt-bridge.md) has the earlier reasoning.
 

@@ -17,8 +17,6 @@ use url::Url;
 
 use crate::session::{Fault, KEEP_ALIVE_S, WINDOW};
 
-pub(crate) const DEFAULT_ID: &str = "convoy-bridge";
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "Broker")]
 pub struct BrokerOptions {
@@ -26,7 +24,7 @@ pub struct BrokerOptions {
     #[arg(long, value_name = "URL")]
     pub broker: Url,
     /// Names the session in which the broker keeps messages. Each bridge needs its own
-    #[arg(long, value_name = "ID", default_value = DEFAULT_ID)]
+    #[arg(long, value_name = "ID", default_value = "convoy-bridge")]
     pub client_id: String,
     /// How long the broker keeps the session while the bridge is away
     #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
@@ -96,7 +94,7 @@ impl BrokerOptions {
         Ok(Arc::new(config).into())
     }
 
-    pub(crate) fn login(&self, client_id: &str) -> Packet {
+    pub(crate) fn login(&self) -> Packet {
         // It names no largest packet, since the broker would drop larger messages in silence.
         let properties = Some(ConnectProperties {
             session_expiry_interval: Some(self.session_s),
@@ -106,7 +104,7 @@ impl BrokerOptions {
         let (user, password) = (self.broker_user.as_deref(), self.broker_password.as_deref());
         let login =
             user.or(password).map(|_| Login::new(user.unwrap_or(""), password.unwrap_or("")));
-        let (keep_alive, client_id) = (KEEP_ALIVE_S, client_id.into());
+        let (keep_alive, client_id) = (KEEP_ALIVE_S, self.client_id.clone());
         Packet::Connect(
             Connect { keep_alive, client_id, clean_start: false, properties },
             None,

@@ -5,6 +5,7 @@
 //! the bridge or its connection dies, the rest comes again, and sending a fix twice is harmless.
 
 mod broker;
+mod claim;
 mod intake;
 mod payload;
 mod record;
@@ -13,22 +14,22 @@ mod spool;
 mod topics;
 mod window;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 pub use broker::BrokerOptions;
 use convoy_client::{Receipt, SendOptions, Sender, Transport};
 pub use payload::PayloadOptions;
 pub use spool::SpoolOptions;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 pub use topics::TopicOptions;
-use xxhash_rust::xxh3::xxh3_64;
 
+use self::claim::Claim;
 use self::intake::Intake;
 use self::record::Recorder;
 use self::session::Fault;
@@ -36,11 +37,6 @@ use self::session::Fault;
 const TICK: Duration = Duration::from_millis(50);
 const DIAL_TIME_MAX: Duration = Duration::from_secs(10);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
-/// Bridges that keep evicting each other each get this long, which is enough to acknowledge past
-/// the other's messages.
-const RIVALS_TURN: Duration = window::WAIT_MAX.saturating_mul(2);
-/// With no eviction for so long, the rival has gone.
-const RIVALRY: Duration = Duration::from_secs(60);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
@@ -60,32 +56,21 @@ pub struct BridgeOptions {
 
 pub struct Bridge {
     options: BridgeOptions,
-    /// For a session that only bridges to the same URLs share.
-    second_id: String,
     intake: RefCell<Intake>,
     receipts: tokio::sync::Mutex<mpsc::UnboundedReceiver<Receipt>>,
-    has_connected: Cell<bool>,
 }
 
 impl Bridge {
     pub fn new(options: BridgeOptions, cluster: impl Transport) -> Result<Self> {
         options.topics.check()?;
-        let (recorder, mut urls) = (Recorder::open(options.refusals.as_deref())?, cluster.urls());
-        urls.sort();
+        let (recorder, urls) = (Recorder::open(options.refusals.as_deref())?, cluster.urls());
         let BrokerOptions { broker, client_id, .. } = &options.broker;
-        let second_id = format!("{client_id}-{:08x}", xxh3_64(urls.join(" ").as_bytes()) as u32);
         let spool = options.spool.open(&format!("{broker} {client_id}"), urls);
         let (answered, receipts) = mpsc::unbounded_channel();
         let sender =
             Sender::observed(cluster, SendOptions::default(), move |it| _ = answered.send(it));
         let intake = Intake::new(sender, options.payload.clone(), recorder, spool).into();
-        Ok(Self {
-            options,
-            second_id,
-            intake,
-            receipts: receipts.into(),
-            has_connected: false.into(),
-        })
+        Ok(Self { options, intake, receipts: receipts.into() })
     }
 
     pub fn summary(&self) -> String {
@@ -111,12 +96,10 @@ impl Bridge {
         dial: impl AsyncFn() -> Result<S, Fault>,
     ) -> Result<Infallible> {
         self.intake.borrow_mut().resume()?;
-        let (id, contested) = (&self.options.broker.client_id, watch::Sender::new(()));
         tokio::select! {
             biased;
             ended = self.settle() => ended,
-            ended = self.attend(id, &dial, &contested) => ended,
-            ended = self.stand_by(&dial, contested.subscribe()), if id == broker::DEFAULT_ID => ended,
+            ended = self.attend(dial) => ended,
         }
     }
 
@@ -141,67 +124,39 @@ impl Bridge {
         }
     }
 
-    /// Keeps connecting to a session. It tells `contested` of each eviction that follows another.
+    /// Keeps connecting to the session.
     async fn attend<S: AsyncRead + AsyncWrite>(
         &self,
-        id: &str,
         dial: impl AsyncFn() -> Result<S, Fault>,
-        contested: &watch::Sender<()>,
     ) -> Result<Infallible> {
-        let (mut last_cause, mut evictions) = (String::new(), 0);
+        let (mut last_cause, mut claim) = (String::new(), Claim::default());
+        let mut has_ever_connected = false;
         loop {
-            let mut has_connected = false;
             let Err(fault) = match timeout(DIAL_TIME_MAX, dial()).await {
                 Ok(Ok(socket)) => {
-                    session::run(socket, (&self.options, id), &self.intake, &mut has_connected)
-                        .await
+                    session::run(socket, &self.options, &self.intake, &mut claim).await
                 }
                 Ok(Err(fault)) => Err(fault),
                 Err(_) => Err(Fault::Passing("it does not answer".into())),
             };
-            self.has_connected.update(|before| before || has_connected);
-            evictions = if matches!(fault, Fault::Evicted(_)) { evictions + 1 } else { 0 };
+            let has_connected = claim.is_connected();
+            has_ever_connected |= has_connected;
+            ensure!(
+                claim.outlasts(matches!(fault, Fault::Closed(_)), Instant::now()),
+                "the broker keeps closing the connection at once, as it does when another client is \
+                 connected as {:?}; give each bridge its own --client-id",
+                self.options.broker.client_id
+            );
             let cause = match fault {
-                Fault::Passing(cause) | Fault::Evicted(cause) => cause,
-                Fault::Certificate(error) if self.has_connected.get() => error.to_string(),
+                Fault::Passing(cause) | Fault::Closed(cause) => cause,
+                Fault::Certificate(error) if has_ever_connected => error.to_string(),
                 Fault::Certificate(error) | Fault::Final(error) => return Err(error),
             };
             if has_connected || cause != last_cause {
                 eprintln!("no connection to the broker ({cause}); retrying");
             }
             last_cause = cause;
-            if evictions > 0 {
-                eprintln!("is another bridge connected as {id:?}? Each needs its own --client-id");
-            }
-            if evictions > 1 {
-                contested.send_replace(());
-            }
-            sleep(if evictions > 1 { RIVALS_TURN } else { RECONNECT_PAUSE }).await;
-        }
-    }
-
-    /// Bridges that take turns at the default session each get a part of its messages. So they also
-    /// take every message in a session of their own. A bad network looks like a rival, which is why
-    /// the first session is never left, and none is ever cleared.
-    async fn stand_by<S: AsyncRead + AsyncWrite>(
-        &self,
-        dial: impl AsyncFn() -> Result<S, Fault>,
-        mut contested: watch::Receiver<()>,
-    ) -> Result<Infallible> {
-        loop {
-            contested.changed().await?;
-            eprintln!("also connecting as {:?}, until the evictions end", self.second_id);
-            let own = watch::Sender::new(());
-            let mut also_contested = own.subscribe();
-            tokio::select! {
-                biased;
-                Err(error) = self.attend(&self.second_id, &dial, &own) => eprintln!("{error}"),
-                // The broker may give all the bridge's connections one ID.
-                _ = also_contested.changed() => {}
-                () = async { while timeout(RIVALRY, contested.changed()).await.is_ok() {} } => continue,
-            }
-            sleep(RIVALRY).await;
-            contested.mark_unchanged();
+            sleep(RECONNECT_PAUSE).await;
         }
     }
 }

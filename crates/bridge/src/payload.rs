@@ -84,12 +84,12 @@ mod tests {
 
     #[test]
     fn json_in_each_shape() {
-        let flat = r#"{"id":"a","time":1780300800,"lat":52,"lon":13}"#;
+        let flat = r#"{"vehicle":"a","time":1780300800,"lat":52,"lon":13}"#;
         let forwarded = r#"{"device":{"uniqueId":"b"},"position":{"fixTime":"2026-06-01T08:00:00Z","latitude":52,"longitude":13}}"#;
         assert_eq!(read(0, flat).0, ["a"]);
         assert_eq!(read(0, &format!("[{flat},{flat}]")).0, ["a", "a"]);
         assert_eq!(read(0, forwarded).0, ["b"]);
-        let described = flat.replace(r#""id""#, r#""device":"x","position":"y","vehicle""#);
+        let described = flat.replace(r#""vehicle""#, r#""device":"x","position":"y","vehicle""#);
         assert_eq!(read(0, &described).0, ["a"]);
         let described = described.replace(r#""x""#, r#"{"model":"x"}"#).replace(r#""y""#, "{}");
         assert_eq!(read(0, &described).0, ["a"]);

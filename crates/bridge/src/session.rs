@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
+use crate::claim::Claim;
 use crate::intake::Intake;
 use crate::window::Window;
 use crate::{BridgeOptions, TICK};
@@ -34,7 +35,7 @@ pub(crate) const PROBATION: Duration = Duration::from_secs(10);
 pub(crate) enum Fault {
     Passing(String),
     /// The broker closed it in a way that fits another client taking its ID.
-    Evicted(String),
+    Closed(String),
     /// Final, unless the bridge has been connected before.
     Certificate(anyhow::Error),
     Final(anyhow::Error),
@@ -46,12 +47,12 @@ impl From<io::Error> for Fault {
     }
 }
 
-/// Runs a connection until it fails. Sets `has_connected` once the broker has accepted it.
+/// Runs a connection until it fails.
 pub(crate) async fn run(
     socket: impl AsyncRead + AsyncWrite,
-    (options, client_id): (&BridgeOptions, &str),
+    options: &BridgeOptions,
     intake: &RefCell<Intake>,
-    has_connected: &mut bool,
+    claim: &mut Claim,
 ) -> Result<Infallible, Fault> {
     let ((inlet, outlet), (packets, queue)) = (tokio::io::split(socket), mpsc::unbounded_channel());
     let mut session = Session {
@@ -60,17 +61,15 @@ pub(crate) async fn run(
         packets,
         window: Window::default(),
         keep_alive: Duration::from_secs(KEEP_ALIVE_S.into()),
-        accepted_at: None,
+        claim,
         has_warned: false,
     };
-    session.send(options.broker.login(client_id));
-    let ended = tokio::select! {
+    session.send(options.broker.login());
+    tokio::select! {
         biased;
         ended = session.read(inlet) => ended,
         never = write(outlet, queue) => match never {},
-    };
-    *has_connected |= session.accepted_at.is_some();
-    ended
+    }
 }
 
 async fn write(
@@ -100,7 +99,7 @@ struct Session<'a> {
     packets: mpsc::UnboundedSender<Packet>,
     window: Window,
     keep_alive: Duration,
-    accepted_at: Option<Instant>,
+    claim: &'a mut Claim,
     has_warned: bool,
 }
 
@@ -128,36 +127,32 @@ impl Session<'_> {
                 _ = settled.changed() => false,
                 read = timeout(silence_left, inlet.read_buf(&mut bytes)), if has_room => {
                     match read.map_err(|_| Fault::Passing("the broker is silent".into()))? {
-                        Ok(0) => return Err(self.closed("the broker has closed it".into())),
-                        Err(error) => return Err(self.closed(error.to_string())),
+                        Ok(0) => return Err(Fault::Closed("the broker has closed it".into())),
+                        Err(error) => return Err(Fault::Closed(error.to_string())),
                         Ok(_) => heard_at = Instant::now(),
                     }
                     self.take_all(&mut bytes)?;
                     false
                 }
             };
-            if self.accepted_at.is_some() && pinged_at.elapsed() >= self.keep_alive / 2 {
+            if self.claim.is_connected() && pinged_at.elapsed() >= self.keep_alive / 2 {
                 pinged_at = Instant::now();
                 self.send(Packet::PingReq(PingReq));
             }
-            let (intake, is_sure) = (&mut *self.intake.borrow_mut(), !self.is_on_probation());
+            let intake = &mut *self.intake.borrow_mut();
+            if !self.claim.is_held(Instant::now()) {
+                intake.flush().map_err(Fault::Final)?;
+                continue;
+            }
+            let is_sure = self.claim.has_lasted(PROBATION, Instant::now());
             let released = self.window.release(intake, is_tick, is_sure).map_err(Fault::Final)?;
             released.into_iter().for_each(|it| self.send(Packet::PubAck(PubAck::new(it, None))));
         }
     }
 
-    fn is_on_probation(&self) -> bool {
-        self.accepted_at.is_some_and(|at| at.elapsed() < PROBATION)
-    }
-
-    /// Mosquitto 2.0.11 gives no reason, but a rival bridge comes back within a second or so.
-    fn closed(&self, cause: String) -> Fault {
-        if self.is_on_probation() { Fault::Evicted(cause) } else { Fault::Passing(cause) }
-    }
-
     fn take_all(&mut self, bytes: &mut BytesMut) -> Result<(), Fault> {
         // A CONNACK with no properties is that of an older protocol.
-        if self.accepted_at.is_none() && bytes.starts_with(&[0x20, 2]) {
+        if !self.claim.is_connected() && bytes.starts_with(&[0x20, 2]) {
             return Err(Fault::Final(anyhow!("the broker does not speak MQTT 5")));
         }
         loop {
@@ -195,7 +190,7 @@ impl Session<'_> {
             Packet::Disconnect(notice) => {
                 let cause = format!("the broker has closed it: {:?}", notice.reason_code);
                 let is_evicted = notice.reason_code == DisconnectReasonCode::SessionTakenOver;
-                return Err(if is_evicted { Fault::Evicted(cause) } else { Fault::Passing(cause) });
+                return Err(if is_evicted { Fault::Closed(cause) } else { Fault::Passing(cause) });
             }
             _ => {}
         }
@@ -209,7 +204,7 @@ impl Session<'_> {
         use ConnectReturnCode::*;
         let refusal = format!("the broker refused the connection: {code:?}");
         match code {
-            Success => self.accepted_at = Some(Instant::now()),
+            Success => self.claim.connect(!session_present, Instant::now()),
             BadUserNamePassword
             | NotAuthorized
             | Banned

@@ -18,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use super::*;
 
 const ACCEPTED: &[u8] = &[0x20, 3, 0, 0, 0];
+const RESUMED: &[u8] = &[0x20, 3, 1, 0, 0];
 
 #[derive(Parser)]
 struct Flags {
@@ -69,7 +70,6 @@ impl Transport for Cluster {
 struct Peer {
     socket: DuplexStream,
     bytes: BytesMut,
-    client_id: String,
 }
 
 impl Peer {
@@ -120,11 +120,11 @@ struct Listener(mpsc::UnboundedReceiver<DuplexStream>);
 impl Listener {
     async fn accept(&mut self, answer: &[u8]) -> Peer {
         let socket = self.0.recv().await.unwrap();
-        let mut peer = Peer { socket, bytes: BytesMut::new(), client_id: String::new() };
+        let mut peer = Peer { socket, bytes: BytesMut::new() };
         let Some(Packet::Connect(connect, ..)) = peer.next().await else { panic!("no CONNECT") };
         assert!(!connect.clean_start);
         peer.socket.write_all(answer).await.unwrap();
-        Peer { client_id: connect.client_id, ..peer }
+        peer
     }
 }
 
@@ -264,26 +264,32 @@ async fn a_broker_may_need_no_pings_but_must_speak_mqtt_5() {
     assert!(error.to_string().contains("MQTT 5"), "{error}");
 }
 
-/// K21, F213.
+/// K21.
 #[tokio::test(start_paused = true)]
-async fn evictions_add_a_session_for_this_cluster_until_they_end() {
-    let mut ids = BTreeSet::new();
-    for urls in [&["a"], &["b"]] {
-        let script = async |mut listener: Listener| {
-            for _ in 0..2 {
-                assert_eq!(listener.accept(ACCEPTED).await.client_id, broker::DEFAULT_ID);
-            }
-            let mut own = listener.accept(ACCEPTED).await;
-            let mut shared = listener.accept(ACCEPTED).await;
-            assert_eq!(shared.client_id, broker::DEFAULT_ID);
-            own.publish([1], "a").await;
-            let calm = [&mut own, &mut shared].map(|it| it.acknowledged(50, Duration::ZERO));
-            assert_eq!(futures::future::join_all(calm).await, [vec![1], vec![]]);
-            shared.acknowledged(7, Duration::ZERO).await;
-            while timeout(TICK, own.next()).await.expect("it is closed").is_some() {}
-            ids.insert(own.client_id);
-        };
-        run(urls, None, script).await.unwrap();
-    }
-    assert!(ids.len() == 2 && !ids.contains(broker::DEFAULT_ID));
+async fn a_newcomer_to_a_session_in_use_takes_no_message_from_it_and_stops() {
+    let script = async |mut listener: Listener| {
+        loop {
+            let mut peer = listener.accept(RESUMED).await;
+            peer.publish([1], "a").await;
+            assert!(peer.acknowledged(2, Duration::ZERO).await.is_empty());
+        }
+    };
+    let error = run(&["sound"], None, script).await.unwrap_err();
+    assert!(error.to_string().contains("--client-id"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_holder_of_a_session_takes_it_back_before_a_newcomer_may_acknowledge() {
+    let script = async |mut listener: Listener| {
+        let mut peer = listener.accept(RESUMED).await;
+        peer.publish([1], "a").await;
+        assert_eq!(peer.acknowledged(4, Duration::ZERO).await, [1]);
+        for number in 2..10 {
+            drop(peer);
+            peer = timeout(2 * RECONNECT_PAUSE, listener.accept(RESUMED)).await.unwrap();
+            peer.publish([number], "a").await;
+            assert_eq!(peer.acknowledged(1, Duration::ZERO).await, [number]);
+        }
+    };
+    assert_eq!(run(&["sound"], None, script).await.unwrap(), 9);
 }

@@ -217,13 +217,14 @@ fn bridges_that_evict_each_other_name_the_cause() {
 
 #[test]
 #[ignore = "needs mosquitto and mosquitto_pub"]
-fn bridges_with_one_id_do_not_refuse_each_others_messages() {
+fn a_second_bridge_with_one_id_stops_and_refuses_none_of_the_others_messages() {
     let site = Site::new();
     let (nodes, _broker) = (site.up("--nodes 1 --lateness-ms 300000"), start_broker(&site));
-    let _bridges = ["vans", "buses"]
+    let [_vans, mut buses] = ["vans", "buses"]
         .map(|name| start_named(&site, &nodes, &format!("{name}.log"), &format!("--topic {name}")));
-    publish_with(&site, "-t vans", &positions(0..10));
-    publish_with(&site, "-t buses", &positions(10..20));
+    publish_with(&site, "-t vans", &positions(0..20));
+    eventually("the second fails", || buses.0.try_wait().unwrap().is_some_and(|it| !it.success()));
+    assert!(site.read("buses.log").contains("--client-id"));
     await_saved(&site, &nodes, 20);
     assert_eq!(site.read("refusals.jsonl"), "");
 }

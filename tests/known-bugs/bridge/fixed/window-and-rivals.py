@@ -2,7 +2,8 @@
 """The MQTT bridge, against Mosquitto and stand-in nodes.
 
 1. More messages wait for a retry than the broker sends ahead. A later fix must still be saved (F71).
-2. Two bridges with the default client ID feed different clusters. Each must get every message (K21).
+2. Two bridges with the default client ID feed different clusters. The first must get every
+   message, even of the first seconds, and the second must fail (K21).
 """
 
 import atexit
@@ -28,12 +29,11 @@ os.environ["XDG_STATE_HOME"] = FOLDER.name
 def spawn(*words):
     child = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     atexit.register(child.kill)
-    time.sleep(2)
     return child
 
 
 def bridge(port, *flags):
-    """A bridge to a node that takes every vehicle but `stuck`. Gives the bodies that it has saved."""
+    """A bridge to a node that takes every vehicle but `stuck`. Gives the saved bodies, and it."""
     saved = []
 
     class Node(BaseHTTPRequestHandler):
@@ -51,8 +51,8 @@ def bridge(port, *flags):
     server = ThreadingHTTPServer(("127.0.0.1", port), Node)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     broker, url = f"mqtt://127.0.0.1:{PORT}", f"http://127.0.0.1:{port}"
-    spawn(os.environ["CONVOY"], "bridge", "--broker", broker, "--url", url, *flags)
-    return saved
+    words = [os.environ["CONVOY"], "bridge", "--broker", broker, "--url", url, *flags]
+    return saved, spawn(*words)
 
 
 def publish(topic, vehicle, count=1):
@@ -66,14 +66,20 @@ with open(f"{FOLDER.name}/conf", "w") as conf:
     conf.write(f"listener {PORT} 127.0.0.1\nallow_anonymous true\n")
     conf.write("max_queued_messages 1000000\n")
 spawn(BROKER, "-c", conf.name)
+time.sleep(2)
 
-alone = bridge(PORT + 1, "--topic", "a", "--client-id", "alone")
-rivals = [bridge(PORT + step, "--topic", "b") for step in (2, 3)]
+alone, _ = bridge(PORT + 1, "--topic", "a", "--client-id", "alone")
+held, holder = bridge(PORT + 2, "--topic", "b")
+time.sleep(2)
+_, newcomer = bridge(PORT + 3, "--topic", "b")
+vehicles = [f"truck{number:03}" for number in range(100)]
+for vehicle in vehicles:
+    publish("b", vehicle)
 publish("a", "stuck", 17_000)
 time.sleep(3)
 publish("a", "truck")
-publish("b", "truck")
 time.sleep(12)
-served = sum(map(bool, rivals))
-print(f"past a full window: {len(alone)} of 1 saved; clusters served: {served} of 2")
-sys.exit(int(not alone or served < 2))
+served = sum(vehicle.encode() in b"".join(held) for vehicle in vehicles)
+exits = (holder.poll(), newcomer.poll())
+print(f"past a full window: {len(alone)} of 1; the holder: {served} of 100; {exits=}")
+sys.exit(int(not alone or served < 100 or exits != (None, 1)))
