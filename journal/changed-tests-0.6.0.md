@@ -13,11 +13,11 @@ against the diff and a list of the test names that had gone. Only triage's tests
 |---|---|---|---|
 | `limits_delay_a_first_days_gatherings…` | 44 slices became 50 | A gathering's hold began only when its turn came, at 64 a slice. | **Mended.** The wait now counts towards the hold. It failed at 44 before, and passes. |
 | 21 stories in `dispatch/src/triage/tests.rs` | deleted | Triage no longer has handovers. | **20 are back**, in `tests/halts_and_queues.rs`. 13 are unchanged, F582's sweep among them. Four have a new set-up: a jam has fixes, two wait in another way, and F583's shares a helper (it also passed with the old one). The rest follow below. |
-| `a_halt_that_ends_while_fixes_are_refused…`; `a_short_halt_of_trucks_whose_alert_has_lapsed…` | the halt of 80 s is deleted; 110 s became 120 s | A halt needs 105 s between fixes, against lights (F199). With a fix every 10 s, 110 s can show as 100 s. | **Open.** 0.5.0 raised both. The corpus's recall as a whole [has risen](triage-as-a-function.md). |
+| `a_halt_that_ends_while_fixes_are_refused…`; `a_short_halt_of_trucks_whose_alert_has_lapsed…` | the halt of 80 s is deleted; 110 s became 120 s | A halt needs 105 s between fixes, against lights (F199). With a fix every 10 s, 110 s can show as 100 s. | [No answer in the input](triage-as-a-function.md#tests-of-050-that-contradict-each-other). 0.5.0 raised both, and the lights too. The corpus's recall as a whole [has risen](triage-as-a-function.md). |
 | `…wait_at_a_light_are_no_gathering` (F199) | 110 s became 90 s | Other tests demand an alert for the very same 110 s. | A stated limit. F199's own input is still raised. |
-| `…a_meeting_that_ended_in_its_wait…` | lost the place where another vehicle comes to stand after the end | A group's end now ends its hold. | **Open.** On the first day, that depot is now a false gathering. |
+| `…a_meeting_that_ended_in_its_wait…` | lost the place where another vehicle comes to stand after the end | A group's end now ends its hold. | [No answer in the input](triage-as-a-function.md#tests-of-050-that-contradict-each-other). The place is back in the test, as a meeting with a latecomer. |
 | the corpus's `generated_traffic_raises_few` | its bound rose from 20 to 25 false gatherings | There are 24, where 0.5.0 has 14. They were traced to the same cause. | **Mended.** [There are 2](triage-as-a-function.md#turnover-on-the-first-day), and the bound is 15. |
-| `trucks_that_stand_just_outside_a_known_depot…` | the trucks arrive after the depot is learned | A depot is not learned while others stand around it. | **Open.** With the old input, a halt 340 m from it is now raised. |
+| `trucks_that_stand_just_outside_a_known_depot…` | the trucks arrive after the depot is learned | A depot is not learned while others stand around it. | [No answer in the input](triage-as-a-function.md#tests-of-050-that-contradict-each-other). The old input is now a test of its own, and is raised. |
 | `an_outage_leaves_no_trips_to_search_for` | checks alerts, and no longer bytes | Lost trips are kept (F480). | Asked for, but **no test** has the new bound of 2M trips. |
 
 ## The others

@@ -13,8 +13,20 @@ and three layers made up for looks that it had missed. Seven open bugs came from
 - Publishing never waits for it. Webhooks do, so that what they send does not depend on who is ahead.
 - `scan --triage`, `verify --triage` and the corpus run the same machine on `Local` evidence.
 
-**One input is not in the log:** whether the cluster was refusing positions. The coordinator tells that from the nodes' counts (`intake.rs`).
-It bears only on silences. To make that exact, shards would have to write their refusals into the log.
+## The ledger of inputs
+
+Two inputs were at first kept nowhere: whether the cluster was taking positions, which the coordinator tells from the nodes' counts (`intake.rs`), and the slice from which a change of the rules held.
+So `verify --triage` failed after a stop, a mute or a change of tags ([K38](bugs/K38-verify-triage-after-a-stop.md)).
+
+| option | verdict |
+|---|---|
+| Tell an outage from the fixes. | Impossible: a slice without fixes is also the silence of a fleet's only truck. |
+| Shards log their refusals. | A shard with a full disk or no leader can log nothing, and a gateway refuses before any shard hears of it. |
+| Replay the dispatchers' log. | It is in words, abridges long lists, and has the time of a change but not the slice that first saw it. |
+| The driver enters what it gives the machine. | Chosen (`inputs.rs`). |
+
+The rules are a set of records, so the driver enters the records that differ from those entered last, and each change of the intake. It does so before it commits the slices, and under the same swap of the head, so a deposed coordinator cannot.
+A steady cluster enters nothing. A successor enters all rules anew only if they have changed since its predecessor's last entry. A new kind of rule is logged by adding its prefix to one list.
 
 **Tests.** `the_same_alerts_are_raised_with_and_without_failovers` compares a simulated cluster's assessments under faults with a replay.
 `a_machine_that_is_loaded_anew_after_every_slice_finds_the_same` guards the checkpoints.
@@ -62,7 +74,8 @@ The 139th alert is no gain of the rules. The story that stops and goes began wit
 
 The stories all have a watched member, so none was ever held. Six more now try that, each 24 times (`stories::held`). Without the look at the end, all 48 depots among them are raised; with it none, and all 96 meetings still are.
 They also showed that five who drive off in five directions can have a median velocity of 3 km/h, and were raised as creeping. A group most of whose members drive no longer creeps.
-With seed 1, three of the 24 meetings that are switched off are raised as creeping, at 3 or 4 km/h, probably from the noise of their last few fixes. Seeds 2 and 3 get one and two wrong there too. That is not mended.
+With seed 1, three of the 24 meetings that are switched off are raised as creeping, at 3 or 4 km/h, probably from the noise of their last few fixes. Seeds 2 and 3 got one and two wrong there too.
+Once the trackers are off, the fixes in view span ever less time, until noise is a speed. Creeping now needs fixes that span 20 s.
 
 ## What the input cannot answer
 
@@ -70,3 +83,19 @@ With seed 1, three of the 24 meetings that are switched off are raised as creepi
   the shortest halt (120 s) of the stories. A halt of 80 s is no longer raised.
 - **A halt that ends in an outage.** Only the time that fixes bear witness to counts. Trucks that left 1 s or 70 s into a gap can be next heard at the same spot.
 - **A U-turn between two fixes.** Without `speed`, a parked truck with one bad fix sends the very same ([F246](bugs/F246-silence-after-a-u-turn.md)).
+
+## Tests of 0.5.0 that contradict each other
+
+[The review of changed tests](changed-tests-0.6.0.md) left three of triage's open. In each, another test demands the opposite for the same fixes.
+
+| 0.5.0 demanded | but also |
+|---|---|
+| an alert for five trucks that stop 450 m from their company for 110 s, and for 80 s across an outage | none for the same 450 m and 110 s "at a light". F199 is that waits of 60 and 90 s were raised. |
+| no alert for a meeting at whose place a sixth vehicle stops 40 s after it | that is also a latecomer, or one who fetches the goods. The corpus demands an alert when two stand on there (`the visitors leave`). |
+| no alert for a halt 340 m from a depot of 12 that the trucks had stood in | it is over 300 m from their company, and is raised beside a depot of 20. Only the grid of usual places, into which small depots alone were entered, made the difference. |
+
+The second and third are choices between two readings of one input, and we take the one that loses no alert.
+
+Two ways to win back short halts were [tried](experiments/short-halt-and-back.patch). With 100 s in place of 105 s, the halt of 110 s was raised, and so was the light of 110 s in the other test.
+Raising a halt of 60 s from which the trucks drive back passed a test with scripted groups, and fired in 0 of 8 runs behind real detection: the way out and back has made them a convoy by then, which is an alert anyway.
+So a short halt loses its place, and seldom its alert. `trucks_whose_halt_is_as_short_as_a_light…` holds that for trucks that drive on, drive back or are switched off. Those that part at once are not raised, like trucks at a junction.

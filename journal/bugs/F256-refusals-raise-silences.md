@@ -18,3 +18,4 @@ Counting any refusal, or a majority of them, was set aside: one refused flood wo
 **Cost.** The coordinator reads the status once a slice, if any vehicle is watched.
 
 **Since [triage became a function of the input](../triage-as-a-function.md).** The code and tests that are named above are gone. While the cluster refuses positions, a shard that saves none raises no silence for up to five minutes. If it saves others, the silence is raised, marked as refused, and ranks lower. The tests are in `crates/triage/tests/corpus/silences.rs`.
+Those spells, and the vehicles whose shards saved nothing, are in the [ledger of inputs](../triage-as-a-function.md#the-ledger-of-inputs), so a replay finds the same.

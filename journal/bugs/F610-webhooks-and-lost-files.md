@@ -15,7 +15,7 @@ which is an upper bound. The feed names the slice of the next entry. Lost groups
 so nothing is lost. Where that cannot be done, they count as expired: the endpoint skips to the next groups, and counts the slices.
 
 **Not chosen.** The boards' `losses::groups` guesses an empty roster if the oldest groups are lost. An endpoint would then send ends without members,
-and `Roster::apply` panics at a change of a group that it lacks. By reading, a board can still meet that panic; it has not been tried.
+and `Roster::apply` panics at a change of a group that it lacks. A board could meet that panic too. It now works such groups out backwards, from the next that can be read (`a_group_that_is_older_than_the_oldest_file…`).
 
 **Limit.** If no entry follows the lost file, the feed names triage's latest slice, and only that node remembers that the file ends before it.
 Another node refuses once more, with a later cursor.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Error, Result};
 use convoy_core::{Fix, Millis, Settings, SettingsChange, Slice, SliceEvents};
 use convoy_dispatch::RuleFiles;
-use convoy_triage::{Local, Rules};
+use convoy_triage::{Conditions, Local, Rules};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Triage")]
@@ -69,6 +69,16 @@ impl Triage {
 
     /// Takes a slice, and any empty ones before it. Gives the JSON Lines of each that has some.
     pub fn take(&mut self, events: &SliceEvents) -> BTreeMap<Slice, Vec<u8>> {
+        let conditions = Conditions::open(self.rules.clone());
+        self.take_under(|_| conditions.clone(), events)
+    }
+
+    /// The same, with each slice's own conditions in place of the rules.
+    pub fn take_under(
+        &mut self,
+        conditions: impl FnMut(Slice) -> Conditions,
+        events: &SliceEvents,
+    ) -> BTreeMap<Slice, Vec<u8>> {
         let settings = self.settings.at(&self.changes, events.slice).settings;
         let render = |(slice, entries): (Slice, Vec<_>)| {
             let (mut text, after) =
@@ -79,6 +89,6 @@ impl Triage {
             }
             (slice, text)
         };
-        self.local.reach(settings, &self.rules, events).into_iter().map(render).collect()
+        self.local.reach(settings, conditions, events).into_iter().map(render).collect()
     }
 }

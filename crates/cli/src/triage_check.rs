@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, bail, ensure};
 use convoy_client::{AlertQuery, Client, Method};
 use convoy_core::{ReceivedBatch, Slice, SliceEvents};
-use convoy_dispatch::RuleFiles;
+use convoy_dispatch::{RuleFiles, TriageInputs};
 use convoy_service::Charter;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -20,6 +20,7 @@ pub struct TriageCheck<'a> {
     client: &'a Client,
     runtime: &'a Runtime,
     triage: Triage,
+    inputs: TriageInputs,
     query: AlertQuery,
     /// The cluster's events that have been read up to a slice, but not yet matched.
     unmatched: VecDeque<Value>,
@@ -27,28 +28,30 @@ pub struct TriageCheck<'a> {
     pub matched: u64,
 }
 
-/// Without what mutes and the route events decide.
+/// Without what the route events decide.
 fn comparable(line: &str) -> Result<Value> {
     let mut event: serde_json::Map<String, Value> = serde_json::from_str(line)?;
-    event.retain(|name, _| name != "muted" && name != "index");
+    event.remove("index");
     Ok(event.into())
 }
 
+fn get(client: &Client, runtime: &Runtime, path: &str) -> Result<Vec<u8>> {
+    runtime.block_on(async {
+        Ok(client.request(Method::GET, path, |it| it).await?.bytes().await?.into())
+    })
+}
+
 impl<'a> TriageCheck<'a> {
-    /// For a check that begins at a slice, by the cluster's present tags, zones and priorities.
+    /// For a check that begins at a slice.
     pub fn new(
         client: &'a Client,
         runtime: &'a Runtime,
         charter: &Charter,
         first: Slice,
     ) -> Result<Self> {
-        let get = |path| {
-            let read = async {
-                Ok::<_, Error>(client.request(Method::GET, path, |it| it).await?.bytes().await?)
-            };
-            runtime.block_on(read)
-        };
-        let began = serde_json::from_slice::<Value>(&get("/v1/triage")?)?["first_slice"].as_i64();
+        let began =
+            serde_json::from_slice::<Value>(&get(client, runtime, "/v1/triage")?)?["first_slice"]
+                .as_i64();
         let whole = "triage depends on all that it has seen";
         ensure!(
             began == Some(charter.first_slice),
@@ -58,16 +61,12 @@ impl<'a> TriageCheck<'a> {
             first == charter.first_slice,
             "{whole}, so --triage must check from the cluster's first slice"
         );
-        let (mut rules, zones) = (RuleFiles::default(), get("/v1/zones")?);
-        rules.add_tags(&get("/v1/tags")?).map_err(Error::msg)?;
-        if !serde_json::from_slice::<Value>(&zones)?["features"][0].is_null() {
-            rules.add_zones(&zones).map_err(Error::msg)?;
-        }
-        rules.add_priorities(&get("/v1/priorities")?).map_err(Error::msg)?;
+        let rules = RuleFiles::default();
         Ok(Self {
             client,
             runtime,
             triage: Triage::new(charter.settings, charter.changes.clone(), rules.finish(), first),
+            inputs: TriageInputs::default(),
             query: AlertQuery { triage: true, ..AlertQuery::after_slice(first - 1) },
             unmatched: VecDeque::new(),
             through: first - 1,
@@ -83,8 +82,9 @@ impl<'a> TriageCheck<'a> {
 
     /// Takes a slice of the reference, and fails at the first difference up to there.
     pub fn expect(&mut self, events: &SliceEvents) -> Result<()> {
-        let text = String::from_utf8(self.triage.take(events).into_values().flatten().collect())?;
         self.read_through(events.slice)?;
+        let text = self.triage.take_under(|slice| self.inputs.of(slice), events);
+        let text = String::from_utf8(text.into_values().flatten().collect())?;
         let mut lines = text.lines();
         loop {
             let expected = lines.next().map(comparable).transpose()?;
@@ -94,8 +94,7 @@ impl<'a> TriageCheck<'a> {
                 let [found, expected] = [found, expected]
                     .map(|it| it.map_or("(no more events)".into(), |it| it.to_string()));
                 bail!(
-                    "triage differs by slice {}, after {} equal events. That is to be expected only if \
-                     tags, zones or priorities have changed since, or positions were refused for long\n  \
+                    "triage differs by slice {}, after {} equal events\n  \
                      cluster:   {found}\n  reference: {expected}",
                     events.slice,
                     self.matched
@@ -119,7 +118,17 @@ impl<'a> TriageCheck<'a> {
                     .extend(Some(comparable(line)?).filter(|it| it.get("priority").is_some()));
             }
             self.through = page.next.through();
+            self.read_inputs()?;
         }
         Ok(())
+    }
+
+    fn read_inputs(&mut self) -> Result<()> {
+        loop {
+            let path = format!("/v1/triage/inputs/{}", self.inputs.after());
+            if !self.inputs.add(&get(self.client, self.runtime, &path)?).map_err(Error::msg)? {
+                return Ok(());
+            }
+        }
     }
 }

@@ -38,6 +38,7 @@ use convoy_service::Service;
 use utoipa::OpenApi;
 
 pub use self::rules::files::RuleFiles;
+pub use self::triage::inputs::TriageInputs;
 
 /// Replays that may run or wait at once.
 const REPLAYS_MAX: usize = 64;
@@ -94,6 +95,7 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     tags::endpoints::get,
     tags::endpoints::post,
     triage::feed::get,
+    triage::inputs::get,
     triage::weights::get,
     triage::weights::put,
     vehicles::search,
@@ -175,6 +177,7 @@ impl Dispatch {
             .route("/v1/webhooks/{name}/test", post(change::test))
             .route("/v1/search", get(incidents::search::get))
             .route("/v1/triage", get(triage::feed::get))
+            .route("/v1/triage/inputs/{after}", get(triage::inputs::get))
             .route("/v1/priorities", get(triage::weights::get).put(triage::weights::put))
             .route(
                 "/v1/tags",

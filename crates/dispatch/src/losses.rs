@@ -7,8 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_core::{Ending, Event, Group, GroupChange, GroupEvent, Roster, Slice, SliceEvents};
+use convoy_core::{
+    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Roster, Slice, SliceEvents,
+    Vehicle,
+};
 use convoy_service::{FeedPage, Result, Service, ServiceError};
+use convoy_triage::change_members;
 
 use crate::Dispatch;
 use crate::ledger::hour_of;
@@ -41,13 +45,52 @@ pub async fn groups(dispatch: &Dispatch, slice: Slice) -> Result<Arc<Roster>> {
         return Ok(roster);
     }
     let (mut reached, mut roster) = last_groups(service, slice).await?;
+    // If the oldest groups are lost, the events tell only of those that were born since.
+    let is_guess = roster.groups.is_empty();
     reached = reached.max(service.status().await?.retained_from - 1);
     while reached < slice {
         let page = feed(dispatch, reached, Duration::from_secs(1)).await?;
         for events in page.slices.iter().filter(|it| it.slice <= slice) {
-            Arc::make_mut(&mut roster).apply(&events.events);
+            for event in &events.events {
+                if change_of(event).is_none_or(|it| roster.groups.contains_key(it.0)) {
+                    Arc::make_mut(&mut roster).apply(std::slice::from_ref(event));
+                }
+            }
         }
         reached = page.through;
+    }
+    if is_guess {
+        let mut older = from_later_groups(dispatch, slice).await?;
+        older.groups.append(&mut Arc::make_mut(&mut roster).groups);
+        return Ok(Arc::new(older));
+    }
+    Ok(roster)
+}
+
+/// The group that an event changes, those that join and leave it, and its kind before.
+fn change_of(event: &Event) -> Option<(&GroupId, &[Vehicle], &[Vehicle], Kind)> {
+    let Event::Group(GroupEvent { id, change, .. }) = event else { return None };
+    let GroupChange::Changed { joined, left, was } = change else { return None };
+    Some((id, joined, left, *was))
+}
+
+/// Those groups of a slice that live until the next whose groups can be read.
+async fn from_later_groups(dispatch: &Dispatch, slice: Slice) -> Result<Roster> {
+    let next = next_with_groups(&*dispatch.service, slice).await?;
+    let mut roster = Arc::unwrap_or_clone(dispatch.service.groups(Some(next)).await?.1);
+    roster.groups.retain(|id, _| id.born <= slice);
+    let (mut reached, mut since) = (slice, Vec::new());
+    while reached < next {
+        let page = feed(dispatch, reached, Duration::from_secs(1)).await?;
+        since.extend(page.slices.into_iter().filter(|it| it.slice <= next));
+        reached = page.through;
+    }
+    let changes = since.iter().flat_map(|it| &it.events).filter_map(change_of);
+    for (id, joined, left, was) in changes.rev() {
+        if let Some(group) = roster.groups.get_mut(id) {
+            group.kind = was;
+            change_members(&mut group.vehicles, left, joined);
+        }
     }
     Ok(roster)
 }

@@ -84,6 +84,19 @@ pub async fn all<T: DeserializeOwned>(
     list(service, prefix, "", usize::MAX).await
 }
 
+/// The values of all records under a prefix as they are stored, by their whole keys.
+pub async fn raw(service: &dyn Service, prefix: &str) -> Result<Vec<(String, bytes::Bytes)>> {
+    let mut found = Vec::<(String, _)>::new();
+    loop {
+        let page = service.records(prefix, found.last().map(|it| &*it.0), PAGE_RECORDS).await?;
+        let is_last = page.len() < PAGE_RECORDS;
+        found.extend(page.into_iter().map(|it| (it.key, it.value)));
+        if is_last {
+            return Ok(found);
+        }
+    }
+}
+
 pub fn put(key: impl Into<String>, value: &impl Serialize) -> RecordChange {
     RecordChange { key: key.into(), if_version: None, value: Some(to_bytes(value).into()) }
 }

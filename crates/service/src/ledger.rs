@@ -18,6 +18,8 @@ pub enum Ledger {
     Assessments,
     /// The members of each alert.
     Meetings,
+    /// The rules under which triage took each slice, and whether the cluster was taking fixes.
+    Inputs,
 }
 
 /// An entry is found again by its number, or by its hour and key.

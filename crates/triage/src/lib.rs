@@ -34,7 +34,7 @@ pub use case::RENEW_SLICES;
 pub use incident::{IncidentId, IncidentKind, Subject, change_members, is_end};
 pub use life::Life;
 pub use lines::{Line, lines};
-pub use local::Local;
+pub use local::{Conditions, Local};
 pub use look::{AWAY_M, medoid, middle_of_most};
 pub use machine::{Earlier, Input, Machine, Step, Turn};
 pub use motion::{Motion, motion};

@@ -1,10 +1,10 @@
 //! Triage in one process, on fixes that it keeps itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use convoy_core::evidence::Recording;
-use convoy_core::{Event, Millis, Settings, Slice, SliceEvents};
+use convoy_core::evidence::{Evidence, Recording};
+use convoy_core::{Event, Millis, Settings, Slice, SliceEvents, Vehicle};
 
 use crate::first_day::REACH_MS;
 use crate::{Entry, Input, Intake, Machine, Rules, Seed};
@@ -13,6 +13,22 @@ use crate::{Entry, Input, Intake, Machine, Rules, Seed};
 const FORGET_SLICES: Slice = 60;
 /// Only on the first day do questions reach further back than this.
 const KEPT_MS: Millis = 1_200_000;
+
+/// What a slice depends on besides the fixes and the events.
+#[derive(Clone)]
+pub struct Conditions {
+    pub rules: Arc<dyn Rules>,
+    pub intake: Intake,
+    /// The vehicles whose shards saved nothing, while the cluster refused some fixes and saved others.
+    pub unreached: BTreeSet<Vehicle>,
+}
+
+impl Conditions {
+    /// Those of a file, or of a cluster that takes every fix.
+    pub fn open(rules: Arc<dyn Rules>) -> Self {
+        Self { rules, intake: Intake::Open, unreached: BTreeSet::new() }
+    }
+}
 
 pub struct Local {
     /// Add every timely fix that was received before a slice's close, and then have it take the slice.
@@ -36,33 +52,49 @@ impl Local {
     pub fn reach(
         &mut self,
         settings: Settings,
-        rules: &Arc<dyn Rules>,
+        mut conditions: impl FnMut(Slice) -> Conditions,
         events: &SliceEvents,
     ) -> BTreeMap<Slice, Vec<Entry>> {
         let mut found = BTreeMap::new();
         while self.machine().slice() < events.slice - 1 && !self.machine().is_idle() {
-            found.insert(self.machine().slice() + 1, self.take(settings, rules.clone(), &[]));
+            let slice = self.machine().slice() + 1;
+            found.insert(slice, self.take_under(settings, conditions(slice), &[]));
         }
         if self.machine().slice() < events.slice - 1 {
             self.machine().skip_to(&settings, events.slice - 1, Default::default());
         }
         if self.machine().slice() < events.slice {
-            found.insert(events.slice, self.take(settings, rules.clone(), &events.events));
+            found.insert(
+                events.slice,
+                self.take_under(settings, conditions(events.slice), &events.events),
+            );
         }
         found.retain(|_, entries| !entries.is_empty());
         found
     }
 
-    /// Takes the next slice.
+    /// Takes the next slice, in which no fix was refused.
     pub fn take(
         &mut self,
         settings: Settings,
         rules: Arc<dyn Rules>,
         events: &[Event],
     ) -> Vec<Entry> {
-        let input = Input { events, settings, rules, intake: Intake::Open };
+        self.take_under(settings, Conditions::open(rules), events)
+    }
+
+    pub fn take_under(
+        &mut self,
+        settings: Settings,
+        Conditions { rules, intake, unreached }: Conditions,
+        events: &[Event],
+    ) -> Vec<Entry> {
+        let input = Input { events, settings, rules, intake };
         let machine = self.machine.take().expect("it is back after each slice");
-        let (machine, entries) = machine.run(input, |ask| self.fixes.answer(&settings, ask));
+        let (machine, entries) = machine.run(input, |ask| Evidence {
+            unreached: unreached.clone(),
+            ..self.fixes.answer(&settings, ask)
+        });
         let (slice, now_ms) = (machine.slice(), settings.end_of(machine.slice()));
         if slice % FORGET_SLICES == 0 {
             let first_day_ms = REACH_MS + settings.duration_ms;

@@ -13,6 +13,8 @@ pub const AWAY_M: f64 = AROUND_M;
 pub const CREEPING_KMH: RangeInclusive<u32> = 3..=12;
 /// How far noise can take the fixes of a vehicle that stands.
 const STILL_M: f64 = 40.0;
+/// Over less time than this, noise alone gives a standing group the speed of one that creeps.
+const CREEPING_MS_MIN: Millis = 20_000;
 /// So many members of a group are looked up.
 const SAMPLE_MAX: usize = 50;
 
@@ -68,6 +70,8 @@ pub struct Look {
     pub latest_kmh: u32,
     /// Whether most members were last seen driving. If each takes its own way, the group has no speed.
     most_drive: bool,
+    /// How much time most members' fixes span. It shrinks once their trackers are off.
+    span_ms: Millis,
     /// The first and the last fix that shows its members where they are.
     pub here_ms: [Millis; 2],
     /// How many of its members are not known to be elsewhere.
@@ -91,7 +95,9 @@ impl Look {
         };
         let latest = heard.iter().filter_map(|(track, _)| Course::of(track, Millis::MAX));
         let driving = latest.filter(|it| it.speed_kmh() >= CRAWLING_KMH_MAX).count();
+        let spans_ms = heard.iter().map(|(it, _)| it[it.len() - 1].time_ms - it[0].time_ms);
         Some(Self {
+            span_ms: median(spans_ms.collect()),
             most_drive: 2 * driving > members.len(),
             place,
             earlier_place: medoid(&earlier)?,
@@ -113,6 +119,7 @@ impl Look {
 
     pub fn creeps(&self) -> bool {
         !self.most_drive
+            && self.span_ms >= CREEPING_MS_MIN
             && [self.motion.speed_kmh, self.latest_kmh].iter().all(|it| CREEPING_KMH.contains(it))
     }
 }

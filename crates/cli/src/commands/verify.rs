@@ -51,7 +51,7 @@ pub struct Args {
     /// Leave out route and pace events, whose check reads every fix since the cluster's first slice
     #[arg(long)]
     no_routes: bool,
-    /// Also check the events of triage, by the present tags, zones and priorities. It needs the cluster's
+    /// Also check the events of triage, by the rules that held in each slice. It needs the cluster's
     /// whole life, and keeps up to 70 minutes of fixes in memory
     #[arg(long, conflicts_with_all = ["from", "no_routes", "starting_points"])]
     triage: bool,

@@ -7,6 +7,7 @@ pub mod files;
 mod former;
 pub mod import;
 pub mod mutes;
+mod records;
 pub mod shape;
 pub mod zones;
 
@@ -16,16 +17,16 @@ use std::sync::Arc;
 
 use convoy_api::{Change, Lane};
 use convoy_core::{Millis, Point, Vehicle};
-use convoy_service::{RecordChange, Result, Service};
+use convoy_service::{RecordChange, Result, Service, ServiceError};
 use rstar::RTree;
 use rstar::primitives::{GeomWithData, Rectangle};
 
 use self::former::Former;
 use self::mutes::Mute;
+use self::records::{PREFIXES, Records};
 use self::shape::Shape;
 use crate::tags::former::Past;
 use crate::tags::{Tag, Tags};
-use crate::triage::weights;
 use crate::{Dispatch, board, store, webhooks};
 use convoy_triage::Weights;
 
@@ -67,6 +68,8 @@ pub struct Rules {
     former_bounds: Bounds,
     muted_vehicles: HashMap<Vehicle, Spans>,
     muted_tags: Vec<(Tag, Range<Millis>)>,
+    /// What all but the tags were read from.
+    records: Arc<Records>,
 }
 
 /// Finds shapes by their place in a list.
@@ -252,22 +255,21 @@ impl Cache {
             Arc::make_mut(&mut kept).tags = Arc::new(tags);
         }
         while kept.version < version {
-            let zones = store::all(service, zones::PREFIX).await?.into_iter();
-            let mutes = store::all(service, mutes::PREFIX).await?.into_iter();
+            let mut records = Records::new();
+            for prefix in PREFIXES {
+                records.extend(store::raw(service, prefix).await?);
+            }
             let webhook_zones = webhooks::endpoints::by_zone(service).await?;
-            let rules = Rules::new(
-                version,
-                zones.map(|zone| (zone.name, zone.value)).collect(),
-                mutes.map(|mute| mute.value).collect(),
-            );
-            let former = store::all(service, former::PREFIX).await?.into_iter();
-            let rules = rules.with_former(former.map(|former| former.value).collect());
-            let (_, weights) = store::get_or_default(service, weights::KEY).await?;
+            let (rules, unreadable) = Rules::from_records(version, records);
+            if let Some(key) = unreadable {
+                let why = format!("this version cannot read the record {key}");
+                return Err(ServiceError::Unavailable(why));
+            }
             // After a change between these reads, they would mix the old rules with the new.
             (version, ()) = store::get_or_default(service, HEAD_KEY).await?;
             if version == rules.version {
                 let tags = kept.tags.clone();
-                *kept = Arc::new(Rules { webhook_zones, weights, tags, ..rules });
+                *kept = Arc::new(Rules { webhook_zones, tags, ..rules });
             }
         }
         Ok(kept.clone())

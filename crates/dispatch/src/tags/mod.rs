@@ -103,7 +103,7 @@ impl Tagged<'_> {
 }
 
 /// A table by columns, in the order of the vehicles.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Bucket {
     vehicles: Vec<Vehicle>,
     /// Places in `words`.
@@ -203,9 +203,19 @@ impl Tags {
     /// Takes an earlier value of the record of a bucket, by the name that follows [`PREFIX`].
     pub fn put_back(&mut self, bucket: &str, record: Option<&[u8]>) {
         let packed = record.and_then(store::from_bytes::<bytes::Bytes>);
+        self.buckets.resize(BUCKETS, Default::default());
         if let Some(slot) = bucket.parse().ok().and_then(|it: usize| self.buckets.get_mut(it)) {
             slot.1 = Arc::new(packed.and_then(|it| Bucket::unpack(&it)).unwrap_or_default());
         }
+    }
+
+    /// The records of the buckets that differ from those of other tags.
+    pub fn changes_since(&self, old: &Self) -> impl Iterator<Item = RecordChange> {
+        (0..BUCKETS).filter_map(move |number| {
+            let [old, new] =
+                [old, self].map(|it| it.buckets.get(number).cloned().unwrap_or_default().1);
+            (!Arc::ptr_eq(&old, &new) && old != new).then(|| new.record(number))
+        })
     }
 
     fn count(&self) -> usize {

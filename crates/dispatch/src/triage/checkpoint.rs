@@ -13,6 +13,7 @@ use convoy_service::{Append, Ledger, LedgerEntry, RecordChange, Result, Service,
 use convoy_triage::{Changes, Machine};
 use serde::{Deserialize, Serialize};
 
+use super::inputs::Revision;
 use crate::store;
 
 pub const HEAD_KEY: &str = "triage";
@@ -39,6 +40,8 @@ struct Head {
     bytes: [usize; 2],
     /// Entries that are still to be appended.
     outbox: VecDeque<Part>,
+    /// That of the rules with which the ledger of inputs ends, unless it ends amid a change.
+    revision: Option<Revision>,
 }
 
 pub struct Checkpoint {
@@ -104,6 +107,26 @@ impl Checkpoint {
         self.head.slice
     }
 
+    pub fn revision(&self) -> Option<Revision> {
+        self.head.revision
+    }
+
+    /// Enters the inputs of the slices that are to be committed next. A deposed coordinator cannot.
+    pub async fn enter(
+        &mut self,
+        service: &dyn Service,
+        inputs: Vec<LedgerEntry>,
+        revision: Option<Revision>,
+    ) -> Result<()> {
+        let mut runs = runs(inputs).into_iter();
+        while let Some(run) = runs.next() {
+            self.head.revision = revision.filter(|_| runs.as_slice().is_empty());
+            self.swap_with(service, Vec::new(), Ledger::Inputs, run).await?;
+        }
+        self.head.revision = revision;
+        Ok(())
+    }
+
     /// Whether the next save should be of the whole state.
     pub fn wants_whole(&self) -> bool {
         let [whole, since] = self.head.bytes;
@@ -160,13 +183,21 @@ impl Checkpoint {
     async fn swap(
         &mut self,
         service: &dyn Service,
+        changes: Vec<RecordChange>,
+        entries: Vec<LedgerEntry>,
+    ) -> Result<()> {
+        self.swap_with(service, changes, Ledger::Assessments, entries).await
+    }
+
+    async fn swap_with(
+        &mut self,
+        service: &dyn Service,
         mut changes: Vec<RecordChange>,
+        ledger: Ledger,
         entries: Vec<LedgerEntry>,
     ) -> Result<()> {
         changes.push(store::swap(HEAD_KEY, self.version, &self.head));
-        service
-            .append(changes, Append { ledger: Ledger::Assessments, if_last: None, entries })
-            .await?;
+        service.append(changes, Append { ledger, if_last: None, entries }).await?;
         // The store does not say which version it gave, and a successor may have written since.
         let stored =
             store::get::<Head>(service, HEAD_KEY).await?.filter(|it| it.value == self.head);

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::evidence::{Ask, Evidence};
-use convoy_core::{Millis, Roster, Slice, SliceEvents};
+use convoy_core::{Millis, Roster, Settings, Slice, SliceEvents};
 use convoy_service::{Append, Charter, Ledger, LedgerEntry, RecordChange, Result, ServiceError};
-use convoy_triage::{Entry, IncidentId, Input, Machine, Seed, Step, Turn};
+use convoy_triage::{Entry, IncidentId, Input, Intake, Machine, Seed, Step, Turn};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::checkpoint::{self, Checkpoint, Save};
+use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
 use super::pins::Pins;
@@ -34,6 +35,7 @@ pub struct Driver {
     dispatch: Arc<Dispatch>,
     checkpoint: Checkpoint,
     witness: Witness,
+    inputs: Recorder,
     meetings: Arc<Mutex<Meetings>>,
     _recalling: JoinSet<()>,
     /// The meetings that have yet to be entered in their ledger.
@@ -82,8 +84,17 @@ impl Driver {
         timeout(MEETINGS_WAIT, recalling.join_next()).await.ok();
         let (slice, (witness, met, empty_through)) = (checkpoint.slice(), Default::default());
         let (dispatch, _recalling) = (dispatch.clone(), recalling);
-        let mut driver =
-            Self { dispatch, checkpoint, witness, meetings, _recalling, met, empty_through };
+        let inputs = Recorder::after(checkpoint.revision());
+        let mut driver = Self {
+            dispatch,
+            checkpoint,
+            witness,
+            inputs,
+            meetings,
+            _recalling,
+            met,
+            empty_through,
+        };
         if saves.is_empty() {
             let (machine, changes) = begin(&driver.dispatch).await?;
             let machine = driver.commit(machine, Vec::new(), changes).await?;
@@ -122,8 +133,7 @@ impl Driver {
         self.witness.see(&status);
         let pins = Arc::new(Pins::load(service).await?);
         let through = page.through.min(pins.hold_through(after + 1));
-        let pinned = pins.clone();
-        let rules = dispatch.ranking.run(move || pinned.rules_of(after + 1, rules)).await;
+        let rules = self.rules_from(charter.settings, after + 1, rules, pins.clone()).await;
 
         let (mut slices, mut found) = (page.slices.into_iter().peekable(), Vec::new());
         let watches = rules.tags.watched().next().is_some();
@@ -158,6 +168,26 @@ impl Driver {
         Ok(machine)
     }
 
+    /// The rules of a slice, which it notes for the ledger of inputs.
+    async fn rules_from(
+        &mut self,
+        settings: Settings,
+        slice: Slice,
+        today: Arc<Rules>,
+        pins: Arc<Pins>,
+    ) -> Arc<Rules> {
+        let mut inputs = std::mem::take(&mut self.inputs);
+        let work = move || {
+            let revision = (today.version, today.tags.version, pins.hold_through(slice));
+            let rules = pins.rules_of(slice, today);
+            inputs.rules(&settings, slice, rules.clone(), revision);
+            (inputs, rules)
+        };
+        let rules;
+        (self.inputs, rules) = self.dispatch.ranking.run(work).await;
+        rules
+    }
+
     async fn take(
         &mut self,
         machine: Machine,
@@ -169,8 +199,11 @@ impl Driver {
         let (settings, intake) = (charter.at(slice).settings, self.witness.intake(slice));
         let begin = move || machine.take(Input { events: &events.events, settings, rules, intake });
         let mut turn = Box::new(self.dispatch.ranking.run(begin).await);
+        let mut evidence = self.evidence(turn.ask()).await?;
+        // Which shard a vehicle was on is not in the saved fixes, and counts only in this case.
+        evidence.unreached.retain(|_| intake == Intake::Refusing && evidence.has_saved);
+        self.inputs.intake(&settings, slice, (intake, evidence.unreached.clone()));
         loop {
-            let evidence = self.evidence(turn.ask()).await?;
             let (meetings, met) = (self.meetings.clone(), self.met.clone());
             let mut earlier = move |id: &IncidentId, raised, members: &[_]| {
                 let (meeting, mut meetings) =
@@ -195,6 +228,7 @@ impl Driver {
                 Step::Asks(next) => turn = next,
                 Step::Done(machine, entries) => return Ok((*machine, entries)),
             }
+            evidence = self.evidence(turn.ask()).await?;
         }
     }
 
@@ -218,6 +252,8 @@ impl Driver {
     ) -> Result<Machine> {
         let (service, is_whole) = (&*self.dispatch.service, self.checkpoint.wants_whole());
         let settings = service.charter()?.settings;
+        let inputs = std::mem::take(&mut self.inputs.entries);
+        self.checkpoint.enter(service, inputs, self.inputs.revision).await?;
         // A meeting that is entered twice does no harm.
         let met = std::mem::take(&mut *self.met.lock());
         for entries in checkpoint::runs(met) {

@@ -9,6 +9,7 @@ mod checkpoint;
 mod driver;
 pub mod entries;
 pub mod feed;
+pub mod inputs;
 mod intake;
 mod legacy;
 mod meetings;

@@ -3,7 +3,6 @@
 //! A change that is made while published slices wait for triage first pins the record as it was.
 //! Usually none waits, and nothing is pinned. Mutes and zones keep their own past.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -65,15 +64,8 @@ impl Pins {
 
     pub fn rules_of(&self, slice: Slice, today: Arc<Rules>) -> Arc<Rules> {
         let later = self.0.iter().rev().filter(|it| it.through >= slice);
-        let mut rules = today;
-        for (key, value) in BTreeMap::from_iter(later.map(|it| (&it.key, it.value.as_deref()))) {
-            let rules = Arc::make_mut(&mut rules);
-            match key.strip_prefix(tags::PREFIX) {
-                Some(bucket) => Arc::make_mut(&mut rules.tags).put_back(bucket, value),
-                None => rules.weights = value.and_then(store::from_bytes).unwrap_or_default(),
-            }
-        }
-        rules
+        let edits = Vec::from_iter(later.map(|it| (it.key.clone(), it.value.clone())));
+        if edits.is_empty() { today } else { Arc::new(today.changed(edits)) }
     }
 
     /// The changes that remove those which no slice after this one needs.

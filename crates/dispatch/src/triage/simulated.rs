@@ -15,8 +15,11 @@ use rand::prelude::*;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::inputs;
+use crate::input::stamp;
+use crate::rules::mutes::Mute;
 use crate::tags::Tags;
-use crate::{Dispatch, RuleFiles};
+use crate::{Dispatch, TriageInputs, rules, store};
 
 const TAGS: &str = "vehicle,watched\nlone,true\nroad-0,true\n";
 const LENGTH_S: i64 = 600;
@@ -82,9 +85,9 @@ async fn inflict(cluster: &Cluster, duties: &mut [JoinSet<()>], seed: u64) {
 
 /// What one process makes of a cluster's saved fixes and events.
 async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
-    let (charter, mut rules) = (service.charter().unwrap(), RuleFiles::default());
-    rules.add_tags(TAGS.as_bytes()).unwrap();
-    let (settings, rules) = (charter.settings, rules.finish());
+    let (charter, mut told) = (service.charter().unwrap(), TriageInputs::default());
+    while told.add(&inputs::page(service, told.after()).await.unwrap()).unwrap() {}
+    let settings = charter.settings;
     let mut triage = Local::new(&settings, charter.first_slice - 1);
     let export = service.export(0, settings.close_of(last)).await.unwrap();
     for batch in export.try_collect::<Vec<_>>().await.unwrap() {
@@ -95,7 +98,7 @@ async fn replay(service: &dyn Service, last: Slice) -> Vec<Entry> {
         let page = service.feed(Some(slice - 1), Duration::ZERO).await.unwrap();
         let events: Arc<SliceEvents> =
             page.slices.into_iter().find(|it| it.slice == slice).unwrap_or_default();
-        entries.extend(triage.take(settings, rules.clone(), &events.events));
+        entries.extend(triage.take_under(settings, told.of(slice), &events.events));
     }
     entries
 }
@@ -138,4 +141,54 @@ fn the_same_alerts_are_raised_with_and_without_failovers() {
     for (seed, alerts) in outcomes.iter().enumerate() {
         assert_eq!(*alerts, outcomes[0], "seed {seed}");
     }
+}
+
+/// K38. Nothing but `lone` drives, so only the ledger of inputs tells the stop from its silence.
+async fn stop_and_mute(seed: u64) {
+    let cluster = Cluster::found(seed, 3).await;
+    let node = || cluster.node(0).unwrap();
+    node().change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+    let drive = async |span_s: u64| {
+        for step in 0..span_s / 5 {
+            let (mut batch, time_ms) = (FixBatch::default(), cluster.now_ms());
+            let point = Point::from_degrees(0.0, (time_ms % 100_000_000) as f64 * 2e-7);
+            batch.push(b"lone", &Fix::new(time_ms, point)).unwrap();
+            traffic::deliver(cluster.clone(), Arc::default(), batch, step).await;
+            pass(&cluster, 5).await;
+        }
+    };
+    let start = || Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
+    let duties = start();
+    drive(120).await;
+    drop(duties);
+    (0..3).for_each(|index| cluster.crash(index));
+    pass(&cluster, 200).await;
+    futures::future::join_all((0..3).map(|index| cluster.start(index))).await;
+    let _duties = start();
+    drive(120).await;
+    let (from, until) = (stamp(cluster.now_ms()), stamp(cluster.now_ms() + 900_000));
+    let mute = Mute { vehicles: vec!["lone".into()], from, until, ..Mute::default() };
+    let muting = vec![store::put(mute.key(), &mute), store::put(rules::HEAD_KEY, &())];
+    node().change_records(muting).await.unwrap();
+    pass(&cluster, 200).await;
+
+    let (first, last) = (cluster.charter().first_slice, node().published().await.unwrap() - 2);
+    let (found, _) = Dispatch::new(node()).page(first - 1, last).await.unwrap();
+    let found = Vec::from_iter(found.into_values().flatten());
+    let raised = found.iter().filter(|it| it.raised.is_some());
+    let muted = raised.map(|it| it.assessment.ruling.as_ref().unwrap().muted);
+    assert_eq!(Vec::from_iter(muted), [true]);
+    assert_eq!(found, replay(&*node(), last).await);
+}
+
+async fn pass(cluster: &Cluster, span_s: i64) {
+    let until_ms = cluster.now_ms() + 1_000 * span_s;
+    while cluster.now_ms() < until_ms {
+        sleep(seconds(0.05)).await;
+    }
+}
+
+#[test]
+fn a_replay_finds_the_same_after_a_stop_of_all_nodes_and_with_a_mute() {
+    runner::run_all(0..2, stop_and_mute);
 }

@@ -61,6 +61,7 @@ fn file_name(ledger: Ledger, (last, filed): (u64, Slice)) -> String {
         Ledger::Actions => "actions",
         Ledger::Assessments => "assessments",
         Ledger::Meetings => "meetings",
+        Ledger::Inputs => "inputs",
     };
     format!("ledger-{name}-{last}-{filed}")
 }

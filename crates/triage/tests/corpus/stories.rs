@@ -132,6 +132,16 @@ pub fn held() -> Vec<Story> {
     stories.into_iter().map(|(name, owed, ways)| Story { name, owed, ways }).collect()
 }
 
+/// Halts that are too short to tell from a light (F199). What the trucks do next raises them.
+pub fn short_halts() -> Vec<Story> {
+    let stories = [
+        ("80 s, and on", outing(15, 450.0, 80.0, ONWARDS)),
+        ("80 s, and back", outing(15, 600.0, 80.0, &[(60.0, -600.0)])),
+        ("80 s, and switched off", mute(outing(15, 450.0, 900.0, &[]), 5, 425.0..NEVER)),
+    ];
+    stories.into_iter().map(|(name, ways)| Story { name, owed: Owed::Nothing, ways }).collect()
+}
+
 pub fn all() -> Vec<Story> {
     let gathering = |east_m| Owed::Concern(&[Gathering], Some(east_m));
     let (creeping, crowd) = (Owed::Concern(&[Creeping], None), Owed::Concern(&[MovingCrowd], None));

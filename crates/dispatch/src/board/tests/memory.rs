@@ -27,7 +27,7 @@ pub struct Stored {
     /// How long a call for tracks takes.
     pub round_trip: Duration,
     pub settings_changes: Vec<SettingsChange>,
-    slices: BTreeMap<Slice, Arc<SliceEvents>>,
+    pub slices: BTreeMap<Slice, Arc<SliceEvents>>,
     rosters: BTreeMap<Slice, Arc<Roster>>,
     ledgers: BTreeMap<Ledger, Vec<LedgerEntry>>,
     pub records: BTreeMap<String, Record>,
@@ -194,7 +194,9 @@ impl Service for Memory {
 
     async fn groups(&self, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
         let (slice, stored) = (slice.unwrap_or(self.latest()), self.stored.lock());
-        if stored.lost_groups.contains(&slice) {
+        if slice < FIRST && stored.lost_groups.contains(&FIRST) {
+            return Err(ServiceError::NotFound("that slice is not retained".into()));
+        } else if stored.lost_groups.contains(&slice) {
             return Err(ServiceError::Rejected("a file of alerts is lost".into()));
         }
         let roster = stored.rosters.range(..=slice).next_back().map(|(_, it)| it.clone());

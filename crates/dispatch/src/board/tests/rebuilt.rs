@@ -437,3 +437,24 @@ async fn a_ledger_is_read_past_its_lost_files() {
     let found = crate::ledger::read::<u64>(&*cluster, LedgerQuery::after(ledger, 0)).await;
     assert_eq!(found.unwrap().entries, [1, 10, 11, 39, 40]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_older_than_the_oldest_file_of_groups_outlasts_its_loss() {
+    use convoy_core::{GroupChange, GroupEvent};
+    use convoy_service::Service;
+    let cluster = Memory::new();
+    let Event::Group(start) = starts("a", Kind::Convoy, ROAD) else { unreachable!() };
+    cluster.tell(1, Event::Group(start.clone()));
+    for (slice, name) in [(5, "x"), (15, "y")] {
+        let (joined, left, was) = (vec![name.into()], Vec::new(), Kind::Convoy);
+        let change = GroupChange::Changed { joined, left, was };
+        cluster.tell(slice, Event::Group(GroupEvent { change, ..start.clone() }));
+    }
+    cluster.publish(FIRST + 30, Vec::new());
+    let (_, expected) = cluster.groups(Some(FIRST + 10)).await.unwrap();
+    // Retention has deleted its start.
+    cluster.stored.lock().slices.remove(&(FIRST + 1));
+    cluster.stored.lock().lost_groups = FIRST..FIRST + 20;
+    let found = crate::losses::groups(&cluster.node(false).dispatch, FIRST + 10).await;
+    assert_eq!(found, Ok(expected));
+}

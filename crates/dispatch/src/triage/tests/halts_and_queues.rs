@@ -201,6 +201,8 @@ async fn a_successor_raises_a_meeting_that_ended_in_its_wait_but_no_queue() {
         born.push(starts((name, 18), 5, spot(road, 0), None));
         ended.push(ends((name, 18), 5, spot(road, 0)));
     }
+    // A latecomer must not undo the alert.
+    story.drive(names("next", 0..1), 7, arrives(300));
     // Only the predecessor saw the vehicles behind it.
     story.drive(names("queue", 0..5), 40, arrives(0));
     story.drive(names("tail", 0..4), 40, |s| arrives(0)(s) - 180 - 15 * (s - 300).max(0));
@@ -331,4 +333,24 @@ async fn trucks_that_stand_just_outside_a_known_depot_are_raised_there() {
 #[tokio::test(start_paused = true)]
 async fn a_halt_of_under_four_minutes_just_outside_a_known_depot_is_raised() {
     assert!(is_raised_by_a_known_depot(450, 225).await.is_some(), "the halt is lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_beside_a_depot_is_judged_alike_whatever_the_depots_size() {
+    for size in [12, 20] {
+        let (story, depot, five) = (Story::new(), ("depot", 18), ("five", 32));
+        story.drive(names("depot", 0..size), 0, |_| 0);
+        story.drive(names("five", 0..5), 0, |s| (10 * (s - 300)).clamp(0, 340));
+        story.run(18, vec![starts(depot, size, spot(0, 0), None)]).await;
+        story.run(32, vec![starts(five, 5, spot(0, 200), Some(depot))]).await;
+        story.run(70, Vec::new()).await;
+        assert_eq!(story.concern(five).await, Some(Gathering), "{size}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_that_ends_while_fixes_are_refused_is_raised_if_it_had_outlasted_a_light() {
+    for out_s in (445..495).step_by(5) {
+        assert!(is_raised_after_an_outage(155, out_s).await, "{out_s}");
+    }
 }

@@ -1,0 +1,160 @@
+//! The ledger of all that triage is told besides fixes and events, and the replay of it.
+//!
+//! Before it commits some slices, the driver enters how their rules and their intake differ from those
+//! entered last. So the saved fixes and this ledger decide every alert, and `verify` can check them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use axum::extract::Path;
+use bytes::Bytes;
+use convoy_api::{Allowed, ApiError, Change, scope};
+use convoy_core::{Settings, Slice, Vehicle};
+use convoy_service::{Ledger, LedgerEntry, LedgerQuery};
+use convoy_triage::{Conditions, Intake};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{self, hour_of};
+use crate::rules::Rules;
+use crate::{Shared, store};
+
+const PAGE_ENTRIES: usize = 256;
+
+/// Rules with the same revision are the same: the versions of the rules and of the tags, and the last
+/// slice for which they are pinned.
+pub type Revision = (u64, u64, Slice);
+
+/// An intake, and the watched vehicles whose shards saved nothing while others did.
+type Hearing = (Intake, BTreeSet<Vehicle>);
+
+#[derive(Serialize, Deserialize)]
+enum Input {
+    /// It also replaces those for later slices, which a coordinator entered and never committed.
+    Intake(Hearing),
+    /// Removes all rules. A whole set follows.
+    Reset,
+    /// A record of the rules, or its removal.
+    Record(String, Option<Bytes>),
+}
+
+/// Finds what is to be entered.
+#[derive(Default)]
+pub struct Recorder {
+    rules: Option<Arc<Rules>>,
+    hearing: Option<Hearing>,
+    pub revision: Option<Revision>,
+    pub entries: Vec<LedgerEntry>,
+}
+
+impl Recorder {
+    /// One that goes on from a ledger which ends with the rules of this revision, if that is known.
+    pub fn after(revision: Option<Revision>) -> Self {
+        Self { revision, ..Self::default() }
+    }
+
+    fn enter(&mut self, settings: &Settings, from: Slice, input: Input) {
+        self.entries.push(ledger::entry(hour_of(settings, from), String::new(), &(from, input)));
+    }
+
+    pub fn rules(&mut self, settings: &Settings, from: Slice, rules: Arc<Rules>, of: Revision) {
+        let before = self.rules.replace(rules.clone());
+        if self.revision.replace(of) == Some(of) {
+            return;
+        } else if before.is_none() {
+            self.enter(settings, from, Input::Reset);
+        }
+        for (key, value) in rules.changes_since(&before.unwrap_or_default()) {
+            self.enter(settings, from, Input::Record(key, value));
+        }
+    }
+
+    pub fn intake(&mut self, settings: &Settings, slice: Slice, hearing: Hearing) {
+        if self.hearing.as_ref() != Some(&hearing) {
+            self.enter(settings, slice, Input::Intake(hearing.clone()));
+            self.hearing = Some(hearing);
+        }
+    }
+}
+
+/// Read what triage was told besides the positions
+///
+/// It is for `convoy verify --triage` of the same release, and its form may change.
+#[utoipa::path(get, path = "/v1/triage/inputs/{after}", operation_id = "triage_inputs",
+    tag = "incidents", params(("after" = u64, Path, description = "0, or where a page ended")),
+    responses((status = 200, description = "A page", content_type = "application/octet-stream")))]
+pub async fn get(
+    caller: Allowed<scope::Read>,
+    dispatch: Shared,
+    Path(after): Path<String>,
+) -> Result<Vec<u8>, ApiError> {
+    let after = after.parse().map_err(|_| ApiError::bad_request("after must be a number"))?;
+    let service = &*dispatch.service;
+    if after == 0 {
+        let logged = Change::new(caller.name, service.stamp_ms().await?, "tags.exported", "");
+        service.append(Vec::new(), logged.append()).await?;
+    }
+    Ok(page(service, after).await?)
+}
+
+pub async fn page(
+    service: &dyn convoy_service::Service,
+    after: u64,
+) -> convoy_service::Result<Vec<u8>> {
+    let query = LedgerQuery { limit: PAGE_ENTRIES, ..LedgerQuery::after(Ledger::Inputs, after) };
+    let found = ledger::scan(service, query, |_, it| Some(it.value.clone())).await?;
+    Ok(store::to_bytes(&(found.expired, found.through, found.entries)))
+}
+
+/// Gives the conditions under which a cluster took each slice.
+#[derive(Default)]
+pub struct TriageInputs {
+    after: u64,
+    waiting: VecDeque<(Slice, Input)>,
+    hearings: BTreeMap<Slice, Hearing>,
+    rules: Arc<Rules>,
+}
+
+impl TriageInputs {
+    /// Where the next page begins.
+    pub fn after(&self) -> u64 {
+        self.after
+    }
+
+    /// Takes the next page, and returns whether more may follow.
+    pub fn add(&mut self, page: &[u8]) -> Result<bool, &'static str> {
+        const UNREADABLE: &str = "this version cannot read triage's inputs";
+        let (expired, through, entries): (u64, u64, Vec<Bytes>) =
+            store::from_bytes(page).ok_or(UNREADABLE)?;
+        if expired > self.after {
+            return Err("retention has deleted triage's first inputs");
+        }
+        for entry in &entries {
+            match store::from_bytes(entry).ok_or(UNREADABLE)? {
+                (from, Input::Intake(hearing)) => {
+                    self.hearings.split_off(&from);
+                    self.hearings.insert(from, hearing);
+                }
+                change => self.waiting.push_back(change),
+            }
+        }
+        self.after = through;
+        Ok(entries.len() == PAGE_ENTRIES)
+    }
+
+    /// Ask in order, and only for slices that triage had committed before the last page was read.
+    pub fn of(&mut self, slice: Slice) -> Conditions {
+        let mut changes = Vec::new();
+        while let Some((_, input)) = self.waiting.pop_front_if(|it| it.0 <= slice) {
+            match input {
+                Input::Record(key, value) => changes.push((key, value)),
+                _ => (self.rules, changes) = Default::default(),
+            }
+        }
+        if !changes.is_empty() {
+            self.rules = Arc::new(self.rules.changed(changes));
+        }
+        let hearing = self.hearings.range(..=slice).next_back();
+        let (intake, unreached) = hearing.map(|it| it.1.clone()).unwrap_or_default();
+        Conditions { rules: self.rules.clone(), intake, unreached }
+    }
+}
