@@ -75,7 +75,7 @@ The 139th alert is no gain of the rules. The story that stops and goes began wit
 The stories all have a watched member, so none was ever held. Six more now try that, each 24 times (`stories::held`). Without the look at the end, all 48 depots among them are raised; with it none, and all 96 meetings still are.
 They also showed that five who drive off in five directions can have a median velocity of 3 km/h, and were raised as creeping. A group most of whose members drive no longer creeps.
 With seed 1, three of the 24 meetings that are switched off are raised as creeping, at 3 or 4 km/h, probably from the noise of their last few fixes. Seeds 2 and 3 got one and two wrong there too.
-Once the trackers are off, the fixes in view span ever less time, until noise is a speed. Creeping now needs fixes that span 20 s.
+Once the trackers are off, the fixes in view span ever less time, until noise is a speed. Creeping now needs fixes that span 20 s. Seeds 0 to 5 then raise none as creeping, and one yard of 432 as a gathering.
 
 ## What the input cannot answer
 

@@ -351,6 +351,7 @@ async fn a_halt_beside_a_depot_is_judged_alike_whatever_the_depots_size() {
 #[tokio::test(start_paused = true)]
 async fn a_halt_that_ends_while_fixes_are_refused_is_raised_if_it_had_outlasted_a_light() {
     for out_s in (445..495).step_by(5) {
-        assert!(is_raised_after_an_outage(155, out_s).await, "{out_s}");
+        // It begins at 340 s, and the last fix before the outage must show 105 s of it.
+        assert_eq!(is_raised_after_an_outage(155, out_s).await, out_s >= 450, "{out_s}");
     }
 }
