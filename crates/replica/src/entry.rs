@@ -121,6 +121,14 @@ impl Membership {
         voters
     }
 
+    /// Whether every majority of the voters has two nodes that `count`.
+    pub fn meets_every_majority_twice(&self, counts: impl Fn(&NodeId) -> bool) -> bool {
+        let meets = |voters: &BTreeSet<NodeId>| {
+            voters.iter().filter(|node| !counts(node)).count() < voters.len() / 2
+        };
+        self.configs.iter().all(meets)
+    }
+
     /// Whether the nodes that `count` can decide for the group.
     pub fn is_quorum(&self, counts: impl Fn(NodeId) -> bool) -> bool {
         let is_majority = |voters: &BTreeSet<NodeId>| {

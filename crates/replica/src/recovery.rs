@@ -6,8 +6,9 @@
 //!
 //! - a leader that a majority has just confirmed, necessarily without this replica;
 //! - a recovered member of a recorded [pair](crate::entry::Pair), which every decision has needed;
-//! - both members of such a pair, if it is in the newest membership that any of them knows; or
-//! - every voter of that membership.
+//! - both members of such a pair, if it is in the newest membership that any of them knows;
+//! - every voter of that membership; or
+//! - all but one of four or five voters, once they are behind a [`Fence`].
 //!
 //! Whatever it voted for or acknowledged, the candidate or leader knows too. So it adopts the
 //! greatest term reported, and from then on backs no log shorter than the longest that a voter
@@ -66,6 +67,19 @@ impl Callers {
     }
 }
 
+/// Lets a replica recover without one voter of five.
+///
+/// Every majority has two of the other four, so one that has not forgotten. They therefore know each
+/// term that had a leader before this replica started. But the absent voter may still lead, and count
+/// an acknowledgement that this replica has forgotten towards a commit that is yet to come. So the four
+/// first move to a later term, in which they take no entry from it, and only then report their logs.
+#[derive(Clone, Copy)]
+struct Fence {
+    term: u64,
+    /// It would upset an election, so the others first get the time to finish one.
+    due: Instant,
+}
+
 /// A survey that lacks some answers.
 #[derive(Debug, Default)]
 struct Unfinished {
@@ -73,11 +87,17 @@ struct Unfinished {
     /// What the others show. A disk that is trusted goes by it, so that it costs only what none of
     /// them has.
     floor: Floor,
+    /// Whether those that have answered would be enough behind a fence.
+    may_fence: bool,
 }
 
 /// The floor that the reports establish. `witnesses` must answer, whether or not they are known to be
 /// voters.
-fn conclude(reports: &BTreeMap<NodeId, Report>, witnesses: &Members) -> Result<Floor, Unfinished> {
+fn conclude(
+    reports: &BTreeMap<NodeId, Report>,
+    witnesses: &Members,
+    fence_term: Option<u64>,
+) -> Result<Floor, Unfinished> {
     let mut floor = Floor::default();
     let (mut longest, mut newest) = (LogId::default(), None);
     for (node, report) in reports {
@@ -99,13 +119,15 @@ fn conclude(reports: &BTreeMap<NodeId, Report>, witnesses: &Members) -> Result<F
         Some(pair) if pair.is_recorded => pair.nodes.iter().all(knows),
         _ => membership.configs.iter().flatten().all(knows),
     };
-    if is_complete && witnesses.keys().all(knows) {
+    let is_fenced = |node: &NodeId| matches!(&reports[node], Report::Knows(known) if fence_term.is_some_and(|term| known.term >= term));
+    let is_enough = membership.meets_every_majority_twice(|node| knows(node) && is_fenced(node));
+    if (is_complete || is_enough) && witnesses.keys().all(knows) {
         return Ok(floor);
     }
     let mut awaited = membership.voters();
     awaited.extend(witnesses.clone());
     awaited.retain(|node, _| !knows(node));
-    Err(Unfinished { awaited, floor })
+    Err(Unfinished { awaited, floor, may_fence: membership.meets_every_majority_twice(knows) })
 }
 
 impl Replica {
@@ -131,9 +153,9 @@ impl Replica {
             // even if it must first be elected.
             sleep(3 * context.timing.silence).await;
         }
-        let mut complain_at = Instant::now() + COMPLAIN_AFTER;
+        let (mut complain_at, mut fence) = (Instant::now() + COMPLAIN_AFTER, None);
         let floor = loop {
-            match self.survey().await {
+            match self.survey(&mut fence).await {
                 Ok(floor) => break floor,
                 Err(it) if context.is_trusted() => break it.floor,
                 Err(Unfinished { awaited, .. })
@@ -148,17 +170,17 @@ impl Replica {
         };
         self.group.lock().recover(floor, Instant::now());
         context.wake.notify_one();
-        self.keep_floor_in_reach(floor).await;
+        self.keep_floor_in_reach(floor, fence).await;
     }
 
     /// The longest log may itself be lost before this replica has it. Asking again is as safe as
     /// restarting.
-    async fn keep_floor_in_reach(&self, mut floor: Floor) {
+    async fn keep_floor_in_reach(&self, mut floor: Floor, mut fence: Option<Fence>) {
         let context = &self.context;
         while context.store.knowledge(context.group).last < floor.last {
             sleep(2 * context.timing.silence).await;
             if self.state().leader.is_none() {
-                match self.survey().await {
+                match self.survey(&mut fence).await {
                     Ok(found) => floor.last = floor.last.min(found.last),
                     Err(it) if context.is_trusted() => floor.last = floor.last.min(it.floor.last),
                     Err(_) => (),
@@ -168,11 +190,33 @@ impl Replica {
         }
     }
 
-    /// Asks everyone once, and fails as [`conclude`] does.
-    async fn survey(&self) -> Result<Floor, Unfinished> {
+    /// Asks everyone once, and fails as [`conclude`] does. It plans a fence if that would help.
+    async fn survey(&self, fence: &mut Option<Fence>) -> Result<Floor, Unfinished> {
+        let term = fence.filter(|it| it.due <= Instant::now()).map(|it| it.term);
+        self.ask_everyone(term).await.inspect_err(|unfinished| {
+            if unfinished.may_fence {
+                let due = Instant::now() + 2 * self.context.timing.silence;
+                fence.get_or_insert(Fence { term: unfinished.floor.term + 1, due });
+            }
+        })
+    }
+
+    /// Leaves every term before this one.
+    pub(crate) fn fence(&self, term: u64) {
+        let mut group = self.group.lock();
+        // Under the lock, since a replica's log may be deleted as soon as it has stopped.
+        if !self.context.stop.is_cancelled() {
+            group.enter_term(term, Instant::now());
+            self.context.wake.notify_one();
+        }
+    }
+
+    async fn ask_everyone(&self, fence_term: Option<u64>) -> Result<Floor, Unfinished> {
         let caller = &self.context.caller;
+        fence_term.inspect(|term| self.fence(*term));
         let ask = |node, address: Address| async move {
-            Some((node, caller.ask((node, &address), Request::Survey).await.ok()?))
+            let request = fence_term.map_or(Request::Survey, Request::FencedSurvey);
+            Some((node, caller.ask((node, &address), request).await.ok()?))
         };
         let own = self.context.store.knowledge(caller.group);
         let mut witnesses = Members::new();
@@ -187,7 +231,7 @@ impl Replica {
             answers.push(ask(node, address));
         }
         loop {
-            let unfinished = match conclude(&reports, &witnesses) {
+            let unfinished = match conclude(&reports, &witnesses, fence_term) {
                 // Being the only voter proves nothing while a caller may know better.
                 Ok(_) if reports.len() == 1 && !answers.is_empty() => Unfinished::default(),
                 Ok(floor) => return Ok(floor),
@@ -230,6 +274,6 @@ mod tests {
         };
         let mut reports = BTreeMap::from([(0, report(8, &[[1, 2, 3]]))]);
         reports.extend((1..4).map(|node| (node, report(7, &[[0, 1, 2], [1, 2, 3]]))));
-        assert_eq!(conclude(&reports, &Members::new()).unwrap().last.index, 7);
+        assert_eq!(conclude(&reports, &Members::new(), None).unwrap().last.index, 7);
     }
 }

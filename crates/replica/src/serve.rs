@@ -89,6 +89,10 @@ impl Host {
             }
             Request::Identify => answer((self.store.node_id(), &self.address)),
             Request::Survey => answer(self.report(group, &from).await?),
+            Request::FencedSurvey(term) => {
+                self.replica(group).inspect(|replica| replica.fence(term));
+                answer(self.report(group, &from).await?)
+            }
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),
             request => {
                 let replica = self.replica(group).ok_or(Refusal::NotRunning)?;
@@ -147,7 +151,11 @@ impl Replica {
                 self.installs.send(install).await.map_err(|_| Refusal::NotRunning)?;
                 answer(installed.await.map_err(|_| Refusal::NotRunning)?)
             }
-            Request::Messages(..) | Request::Survey | Request::Chunk(..) | Request::Identify => {
+            Request::Messages(..)
+            | Request::Survey
+            | Request::FencedSurvey(_)
+            | Request::Chunk(..)
+            | Request::Identify => {
                 unreachable!("the host answers these")
             }
         }

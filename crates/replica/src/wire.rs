@@ -45,6 +45,8 @@ pub(crate) enum Request {
     Chunk(Blob, u64),
     /// Answered by whichever node gets it, with its ID and its address.
     Identify,
+    /// Like `Survey`, after a running replica has left every term before this one.
+    FencedSurvey(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,22 +5,30 @@
 //! stands, each after the other in an order that all agree on. The order turns with the group, so a
 //! dead node's groups spread over the survivors. Standing begins with a pre-vote, which changes
 //! nothing unless a majority has lost the leader too.
+//!
+//! A candidate that needs several votes counts them twice. Otherwise one voter could forget its vote on
+//! an old disk, and recover from the old leader, before the next voter has left that leader. A vote that
+//! is confirmed after a majority has voted can be forgotten only when no old leader has a majority.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::StateRole;
-use raft::eraftpb::MessageType;
+use raft::eraftpb::{self, MessageType};
 use tokio::time::Instant;
 
 use super::Group;
 use super::message::local;
-use super::storage::node_id;
+use super::storage::{node_id, raft_id};
 use crate::{NodeId, Timing};
 
 /// Lets the loyalty run out on peers that heard the leader's last word a moment later.
 const MARGIN: Duration = Duration::from_millis(5);
 /// Each election that fails doubles the time given to the next, this many times at most.
 const DOUBLINGS_MAX: u32 = 4;
+/// The context of a request to confirm a vote, and of its answer.
+const RECOUNT: &[u8] = b"recount";
 
 pub(super) struct Election {
     /// The leader that was last followed, and until when.
@@ -33,12 +41,22 @@ pub(super) struct Election {
     failures: u32,
     /// When it last gave up a pre-vote for a rival's.
     yielded_at: Option<Instant>,
+    /// Who has voted for it in this term, by the first count.
+    backers: BTreeSet<NodeId>,
 }
 
 impl Election {
     pub fn new(now: Instant) -> Self {
-        let (followed, voted_at, yielded_at) = (None, None, None);
-        Self { followed, loyal_until: now, vacant_at: now, voted_at, failures: 0, yielded_at }
+        let (followed, voted_at, yielded_at, backers) = Default::default();
+        Self {
+            followed,
+            loyal_until: now,
+            vacant_at: now,
+            voted_at,
+            failures: 0,
+            yielded_at,
+            backers,
+        }
     }
 
     pub fn follow(&mut self, leader: NodeId, now: Instant, timing: Timing) {
@@ -56,6 +74,7 @@ impl Election {
     /// Takes note of a new term or vote. Whoever stands gets time to win.
     pub fn note_vote(&mut self, has_voted: bool, now: Instant, timing: Timing) {
         self.loyal_until = now;
+        self.backers.clear();
         self.voted_at = has_voted.then_some(now);
         self.vacant_at = self.vacant_at.max(now + timing.stagger);
     }
@@ -129,6 +148,54 @@ impl Group {
         // The only voter wins at once, and the library wants a leader's whole log on disk.
         if self.voters.len() > 1 || self.raft.raft_log.persisted == self.last().index {
             self.step(local(MessageType::MsgHup, None), now);
+        }
+    }
+
+    /// Sees to the second count of votes. Returns whether Raft is to get the message.
+    pub(super) fn recount(
+        &mut self,
+        from: NodeId,
+        message: &eraftpb::Message,
+        now: Instant,
+    ) -> bool {
+        let (term, is_recount) = (self.raft.term, message.context == RECOUNT);
+        let recount = |msg_type, to| {
+            let context = Bytes::from_static(RECOUNT);
+            eraftpb::Message { msg_type, to: raft_id(to), term, context, ..Default::default() }
+        };
+        match message.msg_type {
+            MessageType::MsgRequestVote if is_recount => {
+                if (term, self.raft.vote) == (message.term, message.from) {
+                    self.raft.msgs.push(recount(MessageType::MsgRequestVoteResponse, from));
+                }
+                false
+            }
+            MessageType::MsgRequestVoteResponse
+                if !is_recount
+                    && !message.reject
+                    && (term, self.raft.state) == (message.term, StateRole::Candidate)
+                    && !self.membership.is_quorum(|node| node == self.node || node == from) =>
+            {
+                self.election.backers.extend([self.node, from]);
+                if self.membership.is_quorum(|node| self.election.backers.contains(&node)) {
+                    let others = self.election.backers.iter().filter(|node| **node != self.node);
+                    self.raft
+                        .msgs
+                        .extend(others.map(|to| recount(MessageType::MsgRequestVote, *to)));
+                    self.election.vacant_at =
+                        self.election.vacant_at.max(now + self.timing.silence);
+                }
+                false
+            }
+            _ => true,
+        }
+    }
+
+    /// Moves on to a term, unless it is there or further already.
+    pub fn enter_term(&mut self, term: u64, now: Instant) {
+        if term > self.raft.term {
+            self.raft.become_follower(term, raft::INVALID_ID);
+            self.stage(now);
         }
     }
 

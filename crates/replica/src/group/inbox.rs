@@ -40,6 +40,9 @@ impl Group {
             return;
         }
         self.meet(from, address);
+        if !self.recount(from, &message, now) {
+            return;
+        }
         let (kind, term) = (message.msg_type, message.term);
         let senders_last = LogId { term: message.log_term, index: message.index };
         match kind {

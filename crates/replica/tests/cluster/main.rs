@@ -3,6 +3,7 @@
 mod crowded_faults;
 mod disks;
 mod elections;
+mod five_voters;
 mod harness;
 mod ledger;
 mod members;
