@@ -6,7 +6,6 @@ All were seen on a machine whose load was 80 to 180 on 32 cores.
 
 | lead | how it was seen | next step |
 |---|---|---|
-| With one link between two machines cut, all ingest stalled for 78 s. | Once in five runs of a tester's script. Release 0.5.0 failed that script twice in three runs under the same load. | Repeat it on a quiet machine. |
 | `verify` says "nothing to verify" for about six minutes after an erasure. | A tester. | Say when it can begin. |
 | A webhook that catches up after an upgrade gets other priorities for the time before it, and once missed a released message. | A tester. | Repeat it with a control. |
 | With a retention of 20 minutes, up to 191 rows were gone within 15 minutes of being answered `kept`. | A tester. Their own times were past the retention, and they were probably repeats. | Send unique rows. |

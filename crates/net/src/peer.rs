@@ -8,6 +8,9 @@
 //! probe makes fresh connections until one is greeted. Fresh ones, because TCP waits ever longer
 //! between its own retries, and would notice a healed network seconds late. Once TCP has connected,
 //! the probe waits for that one handshake: more would only bury a peer that is busy or paused.
+//!
+//! The probe's connection is kept, as the quick lane. A handshake takes a busy peer far longer than an
+//! answer to a ping, so a second one might be taken for silence, and so might each after it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -103,26 +106,33 @@ impl Peer {
     }
 
     async fn run(self: Arc<Self>, link: Arc<Link>) {
-        let end = tokio::select! {
-            end = self.connect_and_carry(&link) => end,
-            end = self.watch(&link) => end,
-            () = link.closed.cancelled() => End::Closed("this node is stopping".into()),
-        };
-        match end {
-            End::Closed(cause) => link.close(&cause),
-            // The link was closed a moment ago, and its news is stale.
-            End::Down(cause) if link.closed.is_cancelled() => link.close(&cause),
-            End::Down(cause) => {
-                if self.mark_down(cause) {
-                    self.shared.stopped.run_until_cancelled(self.probe()).await;
+        let mut next = Some((link, None));
+        while let Some((link, stream)) = next.take() {
+            let end = tokio::select! {
+                end = self.connect_and_carry(&link, stream) => end,
+                end = self.watch(&link) => end,
+                () = link.closed.cancelled() => End::Closed("this node is stopping".into()),
+            };
+            match end {
+                End::Closed(cause) => link.close(&cause),
+                // The link was closed a moment ago, and its news is stale.
+                End::Down(cause) if link.closed.is_cancelled() => link.close(&cause),
+                End::Down(cause) => {
+                    if self.mark_down(cause) {
+                        let found = self.shared.stopped.run_until_cancelled(self.probe()).await;
+                        next = found.flatten().map(|(link, stream)| (link, Some(stream)));
+                    }
                 }
             }
         }
     }
 
-    async fn connect_and_carry(&self, link: &Link) -> End {
+    async fn connect_and_carry(&self, link: &Link, opened: Option<Stream>) -> End {
         let places = self.state.lock().places.clone();
         let connect = async {
+            if let Some(stream) = opened {
+                return Ok(stream);
+            }
             let dialled = self.dial(places).await?;
             // A sign of life, without which a handshake would need two round trips within the silence.
             link.meter.reads.fetch_add(1, Relaxed);
@@ -217,7 +227,8 @@ impl Peer {
                 return Some(End::Closed("the connection is stuck".into()));
             }
             if own_ticks > 0 && own_ticks.is_multiple_of(TICKS_PER_PING) {
-                link.outbox.ping();
+                // This one may still be in its handshake.
+                self.state.lock().links.iter().flatten().for_each(|link| link.outbox.ping());
             }
         }
         None
@@ -238,8 +249,8 @@ impl Peer {
         true
     }
 
-    /// Clears the peer's mark once it is back, or once nobody cares.
-    async fn probe(&self) {
+    /// Clears the peer's mark once it is back, or once nobody cares. Gives the connection that found it.
+    async fn probe(&self) -> Option<(Arc<Link>, Stream)> {
         let tick = self.shared.timing.tick();
         let mut attempts = FuturesUnordered::new();
         let mut starts = interval(self.shared.timing.probe_gap.max(tick * TICKS_PER_PROBE));
@@ -254,11 +265,15 @@ impl Peer {
                     if dialled.is_ok() {
                         attempts.clear();
                     }
-                    let greeted = async { self.open(dialled?, Arc::default()).await };
+                    let link = Arc::new(Link::new(self.shared.stopped.child_token()));
+                    let greeted = async { self.open(dialled?, link.meter.clone()).await };
                     match timeout(tick * PROBE_TICKS_MAX, greeted).await {
-                        Ok(Ok(_)) => {
+                        Ok(Ok(stream)) => {
                             tracing::info!(peer = self.address, "peer is up");
-                            break;
+                            let state = &mut *self.state.lock();
+                            state.links[Lane::Quick as usize] = Some(link.clone());
+                            state.down = None;
+                            return Some((link, stream));
                         }
                         Ok(Err(error)) => self.revise_cause(error.to_string()),
                         Err(_) => {}
@@ -267,6 +282,7 @@ impl Peer {
             }
         }
         self.state.lock().down = None;
+        None
     }
 
     fn revise_cause(&self, cause: String) {

@@ -144,6 +144,17 @@ async fn a_cut_in_either_direction_fails_calls_until_it_heals() {
 }
 
 #[tokio::test]
+async fn a_peer_whose_handshakes_outlast_the_silence_is_reached_on_every_lane() {
+    let ((a, _), (b, _)) = (node(None, Timing::default()), node(None, Timing::default()));
+    let proxy = Proxy::to(b.address()).await;
+    proxy.setup_ms.store(600, SeqCst);
+    eventually(async || ask(&a, &proxy.address, "").await.is_ok()).await;
+    for lane in [Lane::Slice, Lane::Bulk] {
+        a.call(&proxy.address, lane, "".into(), "".into()).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_member_of_a_crowd_seldom_probes() {
     let probe_gap = Timing::for_cluster(1_000_000).probe_gap;
     let (a, _) = node(None, Timing { probe_gap, ..Timing::default() });

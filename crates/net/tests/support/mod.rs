@@ -115,6 +115,8 @@ pub struct Proxy {
     pub forth: Arc<Flow>,
     pub back: Arc<Flow>,
     pub connections: AtomicUsize,
+    /// How long a new connection waits before it carries anything.
+    pub setup_ms: AtomicUsize,
 }
 
 impl Proxy {
@@ -131,7 +133,9 @@ impl Proxy {
                     socket.set_nodelay(true).unwrap();
                     socket.into_split()
                 });
-                tokio::spawn(this.forth.clone().carry(near.0, far.1));
+                let setup = sleep(Duration::from_millis(this.setup_ms.load(SeqCst) as u64));
+                let forth = this.forth.clone().carry(near.0, far.1);
+                tokio::spawn(futures::FutureExt::then(setup, |()| forth));
                 tokio::spawn(this.back.clone().carry(far.0, near.1));
             }
         });
