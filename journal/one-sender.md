@@ -57,9 +57,23 @@ Its figures in the third row were poor, and we tried three changes:
 | and size the window by the bytes that were confirmed meanwhile, not by those that were sent before | 1,404, 33,118, 21,322 |
 | and aim at 2.5 s on the link, not 4 s (not kept) | 365, 8,078, 21,838 |
 
-None cured it, so **this is open**: by POST on a slow link, the sender does no better after such an outage than 0.5.0, and often worse. In one run, 27,000 rows were sent again within 5 s, after requests had run out of time. That is 18 s of the link.
-We infer that each of the three windows had grown to the whole link. One window for all POSTs was not tried.
+None cured it. In one run, 27,000 rows were sent again within 5 s, after requests had run out of time. That is 18 s of the link.
+We inferred that each of the three windows had grown to the whole link.
 The first two changes are kept, since each removes a false sign of a fast link: a 503 can come before its body has crossed, and a small request can pass large ones. On a stream the two counts of bytes are equal.
+
+**So connections that POST now have equal shares of one window.** Each is sized by its share of what all have had answered. They do not draw on a common pool, which a paused node would soak up.
+The model has POSTs too, whose packets take turns on the link. In the third story it gives:
+
+| URLs | late rows, and rows that crossed: a window each | one window |
+|---|---|---|
+| one balancer | 0, 78,637 | 0, 74,369 |
+| three | 29, 112,859 | 0, 87,732 |
+| nine | 1,118, 118,476 | 0, 92,599 |
+
+If no node is paused and all refuse for 35 s, the late rows fall only from 1,395, 1,679 and 1,071 to 558, 1,116 and 897: a POST is confirmed by its answer alone, so up to 4 s of rows wait on the link, out of order.
+
+On real nodes the third story then left no fix late in seven runs, and 0.5.0 left 5,320 and 1,063. **But nor did the sender with a window each, in six runs.** We could not bring back its losses in the table above, and do not know why.
+So only the model shows this change's gain. The other stories gave 0.6 s, 10.4 s and 15,859, one run each.
 
 Through [Mosquitto and the bridge](experiments/sender-through-a-broker.sh), one run each: the third story left 7,915 fixes late with 0.5.0 and 0 now, and the fourth 15,954 and 13,864.
 

@@ -3,6 +3,9 @@
 //! The node confirms each frame when it has read and admitted it. The window holds what gets that far
 //! in a round trip and a quarter of a second. So the link is full, but a backlog waits in the sender,
 //! where it can still be put in order. An overloaded node confirms late, which narrows the window too.
+//!
+//! Connections that POST have equal shares of one window. Each by itself would find that it may fill
+//! the link for seconds, and together they would keep requests on it past their time limit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,12 +36,12 @@ pub struct Frame {
     sent_at: Instant,
     /// Until it is confirmed: the bytes that were on their way once it had been sent.
     bytes_ahead: Option<usize>,
-    /// The connection's confirmed bytes when it was sent.
-    confirmed_before: usize,
+    /// [`Connection::carried_bytes`] when it was sent.
+    carried_before: usize,
 }
 
 impl Frame {
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.rows.bytes() + HEADER_BYTES
     }
 }
@@ -66,7 +69,8 @@ pub struct Connection {
     schedule: Option<(Schedule, Instant)>,
     sent: u64,
     confirmed: u64,
-    confirmed_bytes: usize,
+    /// What has been confirmed on a stream. With POSTs, an equal share of what has been answered.
+    pub carried_bytes: usize,
     unconfirmed_bytes: usize,
     window_bytes: usize,
     /// How long the latest confirmation took.
@@ -86,7 +90,7 @@ impl Connection {
             schedule: None,
             sent: 0,
             confirmed: 0,
-            confirmed_bytes: 0,
+            carried_bytes: 0,
             unconfirmed_bytes: 0,
             window_bytes: WINDOW_BYTES_MIN,
             transit: Duration::ZERO,
@@ -138,6 +142,10 @@ impl Connection {
             .then_some(FRAME_BYTES_MAX.min(self.window_bytes / 2))
     }
 
+    pub fn posts(&self) -> bool {
+        self.queue_time == Some(POST_QUEUE_TIME)
+    }
+
     pub fn send(&mut self, rows: Arc<Rows>, cause: Option<Cause>, now: Instant) {
         if self.frames.is_empty() {
             self.progress_at = now;
@@ -147,7 +155,7 @@ impl Connection {
             cause,
             sent_at: now,
             bytes_ahead: None,
-            confirmed_before: self.confirmed_bytes,
+            carried_before: self.carried_bytes,
         };
         self.unconfirmed_bytes += frame.bytes();
         frame.bytes_ahead = Some(self.unconfirmed_bytes);
@@ -164,16 +172,17 @@ impl Connection {
     }
 
     pub fn confirm(&mut self, number: u64, round_trip: &mut Duration, now: Instant) {
+        let is_stream = !self.posts();
         let Some(frame) = self.frames.get_mut(&number) else { return };
         self.progress_at = now;
         let Some(bytes_ahead) = frame.bytes_ahead.take() else { return };
         self.unconfirmed_bytes -= frame.bytes();
-        self.confirmed_bytes += frame.bytes();
+        self.carried_bytes += frame.bytes() * usize::from(is_stream);
         self.transit = now - frame.sent_at;
         *round_trip = self.transit.min(*round_trip);
         let aim = *round_trip + self.queue_time.unwrap_or_default();
         // Requests can pass each other, so these may be fewer than the bytes that were ahead of it.
-        let carried = (self.confirmed_bytes - frame.confirmed_before) as f64;
+        let carried = (self.carried_bytes - frame.carried_before) as f64;
         let shown =
             ((carried * aim.div_duration_f64(self.transit)) as usize).min(GROWTH_MAX * bytes_ahead);
         // A quick frame shows what the link carries at least, and a slow one what it carries at most.

@@ -150,7 +150,19 @@ impl Outbox {
         self.rivals.hold(rivals);
     }
 
+    /// Credits an answered POST to all the connections that share its window.
+    fn share_out(&mut self, id: u64, frame: u64) -> Option<()> {
+        let bytes = self.connections.get(&id).filter(|it| it.posts())?.frames.get(&frame)?.bytes();
+        let sharers = Vec::from_iter(self.connections.values_mut().filter(|it| it.posts()));
+        let share = bytes / sharers.len();
+        sharers.into_iter().for_each(|it| it.carried_bytes += share);
+        Some(())
+    }
+
     pub fn handle(&mut self, id: u64, event: Event, now: Instant) {
+        if let Event::Notice(Notice::Answer(answer)) = &event {
+            self.share_out(id, answer.frame);
+        }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let url = &mut self.urls[connection.node];
         let notice = match event {

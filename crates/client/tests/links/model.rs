@@ -13,12 +13,14 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, interval, sleep, sleep_until};
+use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
 const FIRST_MS: Millis = 1_780_300_800_000;
 pub const ROW_BYTES: f64 = 24.0;
 const HEADER_BYTES: usize = 90;
 const HANDSHAKE_BYTES: usize = 1_000;
+const PACKET_BYTES: usize = 1_400;
+const POST_TIME_MAX: Duration = Duration::from_secs(10);
 pub const SHARDS: u32 = 12;
 
 /// Seconds from the start.
@@ -31,6 +33,8 @@ pub struct Story {
     pub nodes: usize,
     /// One URL, which gives each connection to the node that this names, by the connection's number.
     pub balancer: Option<fn(usize) -> usize>,
+    /// No WebSocket gets through, so each frame is a request, which a balancer deals out by itself.
+    pub posts: bool,
     /// Nothing crosses the link, in either direction.
     pub cut: Span,
     pub paused: fn(node: usize, at_s: f64) -> bool,
@@ -54,6 +58,7 @@ impl Default for Story {
             delay_s: 0.02,
             nodes: 3,
             balancer: None,
+            posts: false,
             cut: 0.0..0.0,
             paused: |_, _| false,
             dead: |_, _| false,
@@ -206,6 +211,29 @@ impl World {
         Notice::Answer(Answer::new(frame, answer, |index| rows.tags()[index] as u32 % SHARDS))
     }
 
+    /// Requests have a socket each, so their packets take turns on the link.
+    async fn post(&self, node: usize, frame: u64, rows: Arc<Rows>) -> Notice {
+        let node = self.story.balancer.map_or(node, |choose| choose(node + frame as usize));
+        self.seen.lock().rows_carried += rows.len();
+        let (world, bytes) = (self.clone(), rows.fixes().as_bytes().len() + 3 * HEADER_BYTES);
+        let crossing = tokio::spawn(async move {
+            for sent in (0..bytes).step_by(PACKET_BYTES) {
+                let arrival_s = world.arrival_s(PACKET_BYTES.min(bytes - sent));
+                world.until_s((arrival_s - 2.0 * world.story.delay_s).max(0.0)).await;
+            }
+        });
+        let answered = async {
+            crossing.await.unwrap();
+            self.way_back(node).await;
+            let answer = self.answer(node, frame, &rows).await;
+            self.way_back(node).await;
+            answer
+        };
+        let (error, retry_after_ms) = ("no answer in time".into(), Some(200));
+        let timed_out = Notice::TurnedAway { frame, error, retry_after_ms };
+        timeout(POST_TIME_MAX, answered).await.unwrap_or(timed_out)
+    }
+
     async fn connect(self, node: usize, Line { mut frames, report }: Line) -> ClientError {
         for bytes in [HEADER_BYTES, HANDSHAKE_BYTES / 2, HANDSHAKE_BYTES / 2] {
             self.until_s(self.arrival_s(bytes)).await;
@@ -213,9 +241,10 @@ impl World {
         }
         let is_dead = || (self.story.dead)(node, self.now_s());
         if !is_dead() {
-            report(Event::Opened { is_stream: true, state: self.state(node) });
+            report(Event::Opened { is_stream: !self.story.posts, state: self.state(node) });
         }
         let (mut work, mut beats, mut sent) = (FuturesUnordered::new(), interval(BEAT), 0);
+        let (mut requests, mut made_up_beats) = (FuturesUnordered::new(), interval(BEAT));
         let (world, report) = (&self, &report);
         let say = move |notice| async move {
             world.way_back(node).await;
@@ -225,7 +254,14 @@ impl World {
             tokio::select! {
                 biased;
                 Some(()) = work.next() => {}
+                Some(notice) = requests.next() => report(Event::Notice(notice)),
+                _ = made_up_beats.tick(), if self.story.posts => report(Event::Notice(Notice::Received(0))),
                 Some(rows) = frames.recv() => {
+                    if self.story.posts {
+                        requests.push(world.post(node, sent, rows));
+                        sent += 1;
+                        continue;
+                    }
                     let arrival_s = world.arrival_s(rows.fixes().as_bytes().len() + HEADER_BYTES);
                     world.seen.lock().rows_carried += rows.len();
                     work.push(async move {
