@@ -14,21 +14,21 @@ const FOLDER: &str = "data/drawer";
 impl Node {
     /// What this process's names begin with.
     fn drawer_prefix(&self) -> String {
-        format!("{:016x}-", self.env.fresh_id)
+        format!("{:016x}-", self.base.env.fresh_id)
     }
 }
 
 #[async_trait]
 impl Drawer for Node {
     async fn put(&self, value: Bytes) -> io::Result<String> {
-        let name = format!("{}{:020}", self.drawer_prefix(), self.token().2);
+        let name = format!("{}{:020}", self.drawer_prefix(), self.base.token().2);
         let write = move |disk: &dyn Disk| {
             disk.create_folder(FOLDER)?;
             let file = disk.create(&format!("{FOLDER}/{name}"))?;
             file.write_at(0, &value).and_then(|()| file.sync())?;
             disk.sync_folder(FOLDER).map(|()| name)
         };
-        self.env.disk.run(write).await
+        self.base.env.disk.run(write).await
     }
 
     async fn left_over(&self) -> io::Result<Vec<(String, Bytes)>> {
@@ -40,13 +40,13 @@ impl Drawer for Node {
             };
             disk.list(FOLDER)?.into_iter().filter(|it| !it.starts_with(&own)).map(read).collect()
         };
-        self.env.disk.run(read_all).await
+        self.base.env.disk.run(read_all).await
     }
 
     async fn remove(&self, name: String) -> io::Result<()> {
         let remove = move |disk: &dyn Disk| {
             disk.remove(&format!("{FOLDER}/{name}")).and_then(|()| disk.sync_folder(FOLDER))
         };
-        self.env.disk.run(remove).await
+        self.base.env.disk.run(remove).await
     }
 }

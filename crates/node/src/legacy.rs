@@ -10,10 +10,10 @@ use convoy_replica::GroupId;
 use convoy_routes::{Format2Knowledge, Knowledge};
 use serde::de::{Error, SeqAccess, Visitor};
 
-use crate::cluster::topology::{Fields, Placement, STORED_MARK, Topology};
 use crate::codec::{decode, decode_stored, split_entry};
 use crate::control::State;
 use crate::shard::archive::{Bounds, FileList};
+use crate::topology::{Fields, Placement, STORED_MARK, Topology};
 
 /// The control log's checkpoint in release 0.2.0, which has the whole route model in it.
 const WHOLE_STATE_VERSION: u8 = 4;

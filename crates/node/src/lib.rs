@@ -1,42 +1,44 @@
-//! One node of the cluster. Every node can play every role:
+//! One node of the cluster. Every node can play every role. Its parts, of which each uses only earlier
+//! ones (`tests/layers.rs`):
 //!
-//! - [`ingest`]: takes fixes from clients and gets them into their shards' logs.
+//! - [`base`]: options, the view of the cluster, the time, peers, and calls to them.
+//! - [`history`]: keeps each log's older files.
 //! - [`shard`]: holds copies of vehicle shards, where all per-vehicle state lives.
-//! - [`mod@slice`]: turns each closed slice into events, in stages spread over the nodes.
-//! - [`routes`]: scores trips with each slice, and keeps the route model.
-//! - [`control`]: holds a copy of the topology, the alert log and the records.
+//! - [`control`]: holds a copy of the topology, the alert log, the records and the route model.
+//! - [`ingest`]: takes fixes from clients and gets them into their shards' logs.
+//! - [`routes`]: scores trips with each slice.
 //! - [`cluster`]: founds and joins the cluster, and keeps copies where they belong.
+//! - [`mod@slice`]: turns each closed slice into events, in stages spread over the nodes.
 //! - [`read`]: serves the feed, groups, exports, tracks and status.
 //!
+//! Each part has a struct, such as `IngestNode`, with its own state and the parts that it needs.
 //! The world reaches a node only through its [`Env`], so a whole cluster can run in a simulation.
 
 mod ballast;
-mod chunks;
-mod clock;
+mod base;
 mod cluster;
 mod codec;
 mod compute;
-mod config;
 mod control;
 mod drawer;
-mod health;
 mod history;
 mod ingest;
 mod legacy;
 mod node;
 mod read;
 mod routes;
-mod rpc;
 mod service;
 mod shard;
 mod slice;
 mod threads;
+#[path = "cluster/topology.rs"]
+mod topology;
 
 pub use ballast::tend_ballast;
+use base::{chunks, clock, config, health, rpc};
 pub use clock::machine::MachineClock;
+pub use cluster::route_memory::memory_needed;
 pub use compute::Compute;
-pub use config::{Env, Founding, Gauges, NodeConfig};
+pub use config::{Env, Founding, Gauges, NodeConfig, RemoteStore};
 pub use convoy_history::Limits as HistoryLimits;
-pub use history::remote::RemoteStore;
 pub use node::Node;
-pub use routes::memory::memory_needed;

@@ -16,78 +16,80 @@ use convoy_service::{
 };
 use futures::stream::BoxStream;
 
-use crate::cluster::topology::{CONTROL, Standing};
 use crate::cluster::{backup, init, lost_logs, steward};
+use crate::control::inputs::{AddInputs, ReadInputs};
 use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::control::stamps::AskStamp;
-use crate::routes::ReadPaths;
-use crate::routes::inputs::{AddInputs, ReadInputs};
+use crate::read::paths::ReadPaths;
+use crate::topology::{CONTROL, Standing};
 use crate::{Node, ingest, read};
 
 #[async_trait]
 impl Service for Node {
     fn charter(&self) -> Result<Arc<Charter>> {
-        Ok(self.known_charter()?)
+        Ok(self.base.known_charter()?)
     }
 
     fn now_ms(&self) -> Millis {
-        self.readers_ms()
+        self.base.readers_ms()
     }
 
     async fn stamp_ms(&self) -> Result<Millis> {
-        Ok(self.ask(CONTROL, &AskStamp { told_wall_ms: self.told_wall_ms() }).await?)
+        Ok(self.base.ask(CONTROL, &AskStamp { told_wall_ms: self.base.told_wall_ms() }).await?)
     }
 
     async fn learn_time(&self) -> Result<()> {
-        Ok(self.hear_the_time().await?)
+        Ok(self.base.hear_the_time().await?)
     }
 
     fn health(&self) -> Health {
-        self.own_health()
+        self.cluster.own_health()
     }
 
     fn report(&self, report: Report) {
         match report {
-            Report::Webhooks(webhooks) => *self.meters.webhooks.lock() = webhooks,
-            Report::TriageStopped(cause) => *self.meters.triage_stopped.lock() = cause,
-            Report::CertificateExpiry(ms) => *self.meters.certificate_expiry_ms.lock() = Some(ms),
+            Report::Webhooks(webhooks) => *self.base.meters.webhooks.lock() = webhooks,
+            Report::TriageStopped(cause) => *self.base.meters.triage_stopped.lock() = cause,
+            Report::CertificateExpiry(ms) => {
+                *self.base.meters.certificate_expiry_ms.lock() = Some(ms)
+            }
         }
     }
 
     fn is_coordinator(&self) -> bool {
-        self.leading_control().is_ok()
+        self.control.leading().is_ok()
     }
 
     fn members(&self) -> Vec<(String, String)> {
-        let Ok(view) = self.view() else { return Vec::new() };
+        let Ok(view) = self.base.view() else { return Vec::new() };
         let present = view.topology.nodes.values().filter(|it| it.standing != Standing::Replaced);
         present.map(|it| (it.address.to_string(), it.url.clone())).collect()
     }
 
     async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
-        ingest::gateway::admit(self, source, fixes).await
+        ingest::gateway::admit(&self.ingest, source, fixes).await
     }
 
     async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested {
-        ingest::gateway::save(self, ticket, fixes).await
+        ingest::gateway::save(&self.ingest, ticket, fixes).await
     }
 
     fn shard_of(&self, vehicle: &[u8]) -> u32 {
         let shard = |count| convoy_detect::shard_of(vehicle, count) as u32;
-        self.view().map_or(0, |view| shard(view.topology.shard_count()))
+        self.base.view().map_or(0, |view| shard(view.topology.shard_count()))
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
-        Ok(read::feed::page(self, after, wait).await?)
+        Ok(read::feed::page(&self.reads, after, wait).await?)
     }
 
     async fn published(&self) -> Result<Slice> {
-        Ok(self.ask(CONTROL, &read::published::ReadPublished).await?)
+        Ok(self.base.ask(CONTROL, &read::published::ReadPublished).await?)
     }
 
     async fn groups(&self, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
-        Ok(read::groups::at(self, slice).await?)
+        Ok(read::groups::at(&self.reads, slice).await?)
     }
 
     async fn export(
@@ -95,7 +97,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
-        Ok(read::export::stream(self.shared(), from_ms..until_ms, None, Kind::Fixes).await?)
+        Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, None, Kind::Fixes).await?)
     }
 
     async fn export_vehicle(
@@ -104,7 +106,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
-        Ok(read::export::stream(self.shared(), from_ms..until_ms, Some(vehicle), Kind::Fixes)
+        Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, Some(vehicle), Kind::Fixes)
             .await?)
     }
 
@@ -114,7 +116,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
-        Ok(read::export::stream(self.shared(), from_ms..until_ms, vehicle, Kind::Late).await?)
+        Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, vehicle, Kind::Late).await?)
     }
 
     async fn whole_tracks(
@@ -123,7 +125,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        Ok(read::tracks::gather(self, vehicles, from_ms..until_ms, true).await?)
+        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, true).await?)
     }
 
     async fn tracks(
@@ -132,24 +134,24 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        Ok(read::tracks::gather(self, vehicles, from_ms..until_ms, false).await?)
+        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, false).await?)
     }
 
     async fn sight(&self, area: Area, limit: usize) -> Result<Sighting> {
-        Ok(read::sight::gather(self, area, limit).await?)
+        Ok(read::sight::gather(&self.reads, area, limit).await?)
     }
 
     async fn evidence(&self, ask: Ask) -> Result<Evidence> {
-        Ok(read::evidence::gather(self, ask).await?)
+        Ok(read::evidence::gather(&self.reads, ask).await?)
     }
 
     async fn vehicles_named(&self, phrase: Phrase) -> Result<Sighting> {
-        Ok(read::find::gather(self, phrase).await?)
+        Ok(read::find::gather(&self.reads, phrase).await?)
     }
 
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {
-        let call = AppendEntries::new(ChangeRecords::new(self, changes)?, append)?;
-        Ok(self.ask(CONTROL, &call).await?)
+        let call = AppendEntries::new(ChangeRecords::new(&self.control, changes)?, append)?;
+        Ok(self.base.ask(CONTROL, &call).await?)
     }
 
     fn drawer(&self) -> Option<&dyn convoy_service::Drawer> {
@@ -157,7 +159,7 @@ impl Service for Node {
     }
 
     async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
-        Ok(self.ask(CONTROL, &ReadLedger(query)).await?)
+        Ok(self.base.ask(CONTROL, &ReadLedger(query)).await?)
     }
 
     async fn records(
@@ -167,35 +169,35 @@ impl Service for Node {
         limit: usize,
     ) -> Result<Vec<Record>> {
         let call = ReadRecords { prefix: prefix.into(), after: after.map(String::from), limit };
-        Ok(self.ask(CONTROL, &call).await?)
+        Ok(self.base.ask(CONTROL, &call).await?)
     }
 
     async fn change_records(&self, changes: Vec<RecordChange>) -> Result<()> {
-        Ok(self.ask(CONTROL, &ChangeRecords::new(self, changes)?).await?)
+        Ok(self.base.ask(CONTROL, &ChangeRecords::new(&self.control, changes)?).await?)
     }
 
     async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()> {
-        Ok(AddInputs::send(self, &inputs).await?)
+        Ok(AddInputs::send(&self.control, &inputs).await?)
     }
 
     async fn route_inputs(&self, from: Slice) -> Result<RouteInputsPage> {
-        Ok(self.ask(CONTROL, &ReadInputs(from)).await?)
+        Ok(self.base.ask(CONTROL, &ReadInputs(from)).await?)
     }
 
     async fn route_checkpoint(&self, part: usize) -> Result<bytes::Bytes> {
-        Ok(crate::routes::checkpoint::ReadCheckpoint(part).send(self).await?)
+        Ok(crate::routes::checkpoint::ReadCheckpoint(part).send(&self.routes).await?)
     }
 
     async fn normal_paths(&self, origin: Point) -> Result<Vec<Vec<Point>>> {
-        Ok(self.shared().ask_nearest(CONTROL, ReadPaths(origin)).await?)
+        Ok(self.reads.ask_nearest(CONTROL, ReadPaths(origin)).await?)
     }
 
     fn timeline(&self) -> Result<String> {
-        Ok(format!("{:016x}", self.view()?.cluster))
+        Ok(format!("{:016x}", self.base.view()?.cluster))
     }
 
     async fn status(&self) -> Result<ClusterStatus> {
-        Ok(read::status::fetch(self).await?)
+        Ok(read::status::fetch(&self.reads).await?)
     }
 
     async fn order(&self, order: Order) -> Result<()> {
@@ -206,24 +208,24 @@ impl Service for Node {
         match order {
             Order::TrustDisk => {
                 tracing::warn!("trusting this disk on the operator's order");
-                self.host.trust_disk();
+                self.base.host.trust_disk();
                 Ok(())
             }
             Order::Erase { vehicle } => {
                 let (vehicle, began_ms) = (Vehicle::from(vehicle), self.now_ms());
-                crate::history::erasure::erase(self, vehicle.clone()).await?;
-                if read::late::may_have_slipped_in(self, vehicle.clone(), began_ms).await {
-                    crate::history::erasure::erase(self, vehicle).await?;
+                crate::shard::erasure::erase(&self.shards, vehicle.clone()).await?;
+                if read::late::may_have_slipped_in(&self.reads, vehicle.clone(), began_ms).await {
+                    crate::shard::erasure::erase(&self.shards, vehicle).await?;
                 }
                 Ok(())
             }
-            Order::Init => Ok(init::order(self).await?),
-            Order::StartEmpty { logs } => Ok(lost_logs::start_empty(self, &logs).await?),
+            Order::Init => Ok(init::order(&self.cluster).await?),
+            Order::StartEmpty { logs } => Ok(lost_logs::start_empty(&self.cluster, &logs).await?),
             Order::TakeOver { without_lease } => {
-                Ok(crate::history::takeover::take_over(self, without_lease).await?)
+                Ok(crate::history::takeover::take_over(&self.histories, without_lease).await?)
             }
-            Order::Backup { name } => Ok(backup::take(self, name).await?),
-            order => Ok(steward::give_order(self, order, key).await?),
+            Order::Backup { name } => Ok(backup::take(&self.cluster, name).await?),
+            order => Ok(steward::give_order(&self.cluster, order, key).await?),
         }
     }
 }

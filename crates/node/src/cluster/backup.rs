@@ -20,12 +20,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::ClusterNode;
 use super::restore::{self, Backup};
-use super::topology::{CONTROL, Placement};
-use crate::Node;
 use crate::codec::encode;
 use crate::control::{Command, annex};
 use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::topology::{CONTROL, Placement};
 
 const NAME_BYTES_MAX: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ const KEEP_CUT: Duration = Duration::from_secs(30);
 pub type Held = Mutex<Option<(u64, Cut)>>;
 
 /// Has every node write `backups/NAME` in its folder.
-pub async fn take(node: &Node, name: String) -> Result<()> {
+pub async fn take(node: &ClusterNode, name: String) -> Result<()> {
     check_name(&name)?;
     let logs = 0..node.view()?.topology.groups.len() as GroupId;
     super::lost_logs::require_leaders(node, logs.collect()).await?;
@@ -61,7 +61,7 @@ pub async fn take(node: &Node, name: String) -> Result<()> {
 }
 
 /// The attempt's number and the nodes that hold its cuts, unless it missed the lull.
-async fn cut_all(node: &Node, name: &str) -> Result<Option<(u64, Vec<Address>)>> {
+async fn cut_all(node: &ClusterNode, name: &str) -> Result<Option<(u64, Vec<Address>)>> {
     let Some(lull) = node.ask(CONTROL, &FindLull).await? else { return Ok(None) };
     let id = xxh3_64(&encode(&(node.token(), lull.settled)));
     let cut = TakeCut(Backup { id, name: name.into(), holders: lull.holders.clone() });
@@ -98,8 +98,8 @@ impl Call for FindLull {
     /// Nothing, while a slice is stored or published but not settled.
     type Reply = Option<Lull>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<Lull>> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Option<Lull>> {
+        let control = node.control.leading()?;
         // An entry that is not applied yet may be in a cut already.
         control.propose(&Command::Barrier, &[]).await?;
         let (view, up) = (node.view()?, node.fresh_reports());
@@ -114,7 +114,7 @@ impl Call for FindLull {
             nodes.extend((holds || up.contains_key(id)).then(|| member.address.clone()));
         }
         // An annex must not hold a slice that a restored cluster would work out anew.
-        let stored = node.tell_annexes(annex::Command::Barrier, |_| Bytes::new()).await?;
+        let stored = node.control.tell_annexes(annex::Command::Barrier, |_| Bytes::new()).await?;
         let alerts = &control.machine.state.lock().alerts;
         let latest = stored.into_iter().fold(alerts.published, Slice::max);
         let lull =
@@ -129,7 +129,7 @@ pub struct TakeCut(Backup);
 impl Call for TakeCut {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
         let Self(backup) = self;
         check_name(&backup.name)?;
         // A copy that is still catching up may lack what this node once acknowledged.
@@ -141,7 +141,7 @@ impl Call for TakeCut {
         }
         let cut = node.host.cut(&backup.name).await;
         let mut cut = cut.map_err(|error| rejected(format!("{address}: {error}")))?;
-        crate::history::folder::paths(node)
+        crate::history::folder::paths(&node.histories)
             .await
             .map_err(rejected)?
             .into_iter()
@@ -166,7 +166,7 @@ pub struct SaveCut {
 impl Call for SaveCut {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
         let held = node.backup.lock().take_if(|(attempt, _)| *attempt == self.attempt);
         let (_, cut) = held.ok_or_else(|| rejected("it restarted, or another backup has begun"))?;
         cut.save(self.attempt).await.map_err(rejected)?;

@@ -19,11 +19,13 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::topology::{Member, Standing, Topology, View};
-use super::{init, restore, version};
+use super::ClusterNode;
+use super::{init, restore};
+use crate::base::version;
 use crate::codec::encode;
 use crate::rpc::{Call, Result, unavailable};
-use crate::{Founding, Node, NodeConfig};
+use crate::topology::{Member, Standing, View};
+use crate::{Founding, NodeConfig};
 
 /// The note that holds the view. Its name carries the format's version.
 pub(super) const VIEW_NOTE: &str = "view-2";
@@ -48,7 +50,7 @@ impl Call for Hello {
     const IS_FOR_STRANGERS: bool = true;
     type Reply = Greeting;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Greeting> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Greeting> {
         // Such a node must pass neither for an empty seed nor for one that has a cluster to join.
         if restore::is_pending(node) {
             return Err(unavailable("it is looking for its cluster"));
@@ -99,7 +101,7 @@ pub fn recall(store: &Store, config: &NodeConfig) -> anyhow::Result<Option<View>
     Ok(Some(view))
 }
 
-pub async fn remember(node: &Node, view: &View) -> std::io::Result<()> {
+pub async fn remember(node: &ClusterNode, view: &View) -> std::io::Result<()> {
     node.host.store().set_note(VIEW_NOTE, encode(view)).await
 }
 
@@ -130,7 +132,7 @@ fn check_same_rules(config: &NodeConfig, view: &View) -> anyhow::Result<()> {
 }
 
 /// Returns once the node has a view, and a folder that it may use.
-pub async fn enter(node: Arc<Node>) {
+pub async fn enter(node: Arc<ClusterNode>) {
     let is_recalled = node.view().is_ok();
     while node.view().is_err() {
         match seek(&node).await {
@@ -159,7 +161,7 @@ pub async fn enter(node: Arc<Node>) {
 
 /// Asks each address for its greeting.
 pub(super) async fn greet<'a>(
-    node: &Node,
+    node: &ClusterNode,
     addresses: impl IntoIterator<Item = &'a Address>,
 ) -> Vec<(&'a Address, Option<Greeting>)> {
     let ask = |at: &'a Address| node.call(at, &Hello, Bytes::new()).map(move |it| (at, it.ok()));
@@ -167,7 +169,7 @@ pub(super) async fn greet<'a>(
 }
 
 /// Returns once no seed, member or caller can know of more copies than this node does.
-async fn rule_out_growth(node: &Node) {
+async fn rule_out_growth(node: &ClusterNode) {
     let is_alone = |view: &Arc<View>| view.topology.groups.iter().any(|it| it.holders == [node.id]);
     let mut heard = BTreeSet::from([node.config.address.clone()]);
     while let Some(view) = node.view().ok().filter(is_alone) {
@@ -210,7 +212,7 @@ pub(super) fn common_view(
 }
 
 /// The greetings of the seeds that answer and, if none of them has a cluster, the inviter's.
-pub(super) async fn ask_seeds(node: &Node) -> Vec<Greeting> {
+pub(super) async fn ask_seeds(node: &ClusterNode) -> Vec<Greeting> {
     let answers = greet(node, &node.config.seeds).await.into_iter();
     let mut greetings = Vec::from_iter(answers.filter_map(|(_, greeting)| greeting));
     let inviter = node.inviter.lock().clone();
@@ -222,7 +224,7 @@ pub(super) async fn ask_seeds(node: &Node) -> Vec<Greeting> {
 }
 
 /// Makes a view this node's first, unless it has found one meanwhile.
-pub(super) async fn adopt(node: &Node, view: View) -> std::io::Result<()> {
+pub(super) async fn adopt(node: &ClusterNode, view: View) -> std::io::Result<()> {
     let _turn = node.joining.lock().await;
     if node.view().is_err() {
         remember(node, &view).await?;
@@ -232,7 +234,7 @@ pub(super) async fn adopt(node: &Node, view: View) -> std::io::Result<()> {
 }
 
 /// Joins a cluster, or founds one if that needs no order. Otherwise says what it waits for.
-async fn seek(node: &Node) -> anyhow::Result<Option<String>> {
+async fn seek(node: &ClusterNode) -> anyhow::Result<Option<String>> {
     let (config, greetings) = (&node.config, ask_seeds(node).await);
     match common_view(&greetings) {
         Ok(Some(view)) => {
@@ -251,21 +253,4 @@ async fn seek(node: &Node) -> anyhow::Result<Option<String>> {
         Err(split) => return Ok(Some(format!("waiting for the seeds: {split}"))),
     }
     Ok(None)
-}
-
-impl Node {
-    /// Takes a committed topology, if it is newer than the one known.
-    pub(crate) fn learn(&self, topology: &Topology) {
-        self.view.send_if_modified(|view| match view {
-            // No cluster goes back to one copy: that is a seed which leads alone on an old folder.
-            Some(view)
-                if view.topology.version < topology.version
-                    && (view.topology.has_one_copy() || !topology.has_one_copy()) =>
-            {
-                Arc::make_mut(view).topology = topology.clone();
-                true
-            }
-            _ => false,
-        });
-    }
 }

@@ -13,12 +13,13 @@ use convoy_service::{ClusterVersion, Health};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::ClusterNode;
 use super::founding::Hello;
-use super::topology::{CONTROL, Member, Role, Topology, View};
-use super::version::{self, Versions};
-use crate::Node;
+use crate::base::heartbeat_interval;
+use crate::base::version::{self, Versions};
 use crate::clock::{Reading, since_close};
 use crate::rpc::{Call, Result};
+use crate::topology::{CONTROL, Member, Role, Topology, View};
 
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -73,20 +74,15 @@ pub struct News {
 /// The latest heartbeat of each node, and when it came.
 pub type Reports = BTreeMap<NodeId, (Instant, Arc<Heartbeat>)>;
 
-/// Larger clusters beat more slowly, which caps the coordinator's work.
-pub fn interval(view: &View) -> Duration {
-    Duration::from_millis((view.size() as u64).max(200))
-}
-
 fn age_max(view: &View) -> Duration {
-    Duration::from_secs(1) + 2 * interval(view)
+    Duration::from_secs(1) + 2 * heartbeat_interval(view)
 }
 
 impl Call for Heartbeat {
     type Reply = News;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<News> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<News> {
+        let control = node.control.leading()?;
         if node.known_charter().is_err() {
             // The node will take the news for proof that no shard exists yet.
             control.replica.read_barrier().await?;
@@ -123,7 +119,7 @@ impl Call for Heartbeat {
     }
 }
 
-impl Node {
+impl ClusterNode {
     /// The nodes that have lately told the coordinator that they are slow.
     pub(crate) fn slow_nodes(&self) -> BTreeSet<Address> {
         let Ok(view) = self.view() else { return BTreeSet::new() };
@@ -157,7 +153,7 @@ impl Node {
     }
 }
 
-fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
+fn compose(node: &ClusterNode, view: &View, postmark: Option<Postmark>) -> Heartbeat {
     let mut copies = BTreeMap::new();
     for (group, placement) in view.topology.held_by(node.id) {
         let Some(replica) = node.replica(group) else { continue };
@@ -165,7 +161,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
         let in_place = !state.joint && *state.voters == view.topology.members(&placement.wanted);
         let is_confirmed = node.has_confirmed(group, state.term, placement.epoch);
         let shard = match view.topology.role(group) {
-            Some(Role::Shard(shard)) => node.shard_copy(shard).ok(),
+            Some(Role::Shard(shard)) => node.shards.copy(shard).ok(),
             _ => None,
         };
         let progress = shard.map(|shard| *shard.machine.progress.borrow());
@@ -193,7 +189,7 @@ fn compose(node: &Node, view: &View, postmark: Option<Postmark>) -> Heartbeat {
     }
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<ClusterNode>) {
     let (mut postmark, mut is_repeat) = (None, false);
     for round in node.id as u32 as usize.. {
         let Ok(view) = node.view() else { return };
@@ -229,12 +225,12 @@ pub async fn run(node: Arc<Node>) {
                 ask_around(&node, &view, round).await;
             }
         }
-        node.next_tick(interval(&view)).await;
+        node.next_tick(heartbeat_interval(&view)).await;
     }
 }
 
 /// Asks another node for its topology, in case the control log has moved.
-async fn ask_around(node: &Node, view: &View, round: usize) {
+async fn ask_around(node: &ClusterNode, view: &View, round: usize) {
     let members = view.topology.nodes.values().map(|member| &member.address);
     let addresses: Vec<_> = node.config.seeds.iter().chain(members).collect();
     let greeting = node.call(addresses[round % addresses.len()], &Hello, Bytes::new()).await;

@@ -17,22 +17,18 @@ use convoy_service::ServiceError;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::ClusterNode;
 use super::founding::{Greeting, adopt, ask_seeds, common_view};
 use super::placement::COPIES;
-use super::topology::{CONTROL, Placement, Topology, View};
+use crate::NodeConfig;
 use crate::codec::encode;
 use crate::rpc::{Call, Result, unavailable};
-use crate::{Node, NodeConfig};
+use crate::topology::{CONTROL, Placement, Topology, View};
 
 /// How long the node that took the order waits until it has joined too.
 const JOINING_TIME_MAX: Duration = Duration::from_secs(10);
 
 impl NodeConfig {
-    /// Whether it is its own only seed.
-    pub(crate) fn stands_alone(&self) -> bool {
-        self.seeds == std::slice::from_ref(&self.address)
-    }
-
     /// Whether a cluster with one copy may admit a node. That it has grown then shows in its options,
     /// which outlast an empty or old folder.
     pub(crate) fn expects(&self, address: &String) -> bool {
@@ -45,7 +41,7 @@ impl NodeConfig {
 }
 
 /// Returns once this node is in a cluster.
-pub async fn order(node: &Node) -> Result<()> {
+pub async fn order(node: &ClusterNode) -> Result<()> {
     if node.view().is_err() {
         node.call(&node.config.seeds[0], &Init, Bytes::new()).await?;
     }
@@ -62,7 +58,7 @@ impl Call for Init {
     const IS_FOR_STRANGERS: bool = true;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
         let greetings = ask_seeds(node).await;
         if common_view(&greetings).map_err(unavailable)?.is_some() {
             return Ok(());
@@ -91,7 +87,7 @@ pub(super) fn agreeing<'a>(
 }
 
 /// The founding follows from the seeds' IDs, so two orders at once make the same cluster.
-pub(super) async fn found(node: &Node, seeds: &[&Greeting]) -> anyhow::Result<()> {
+pub(super) async fn found(node: &ClusterNode, seeds: &[&Greeting]) -> anyhow::Result<()> {
     for Greeting { member, set_aside, .. } in seeds {
         ensure!(
             set_aside.is_empty(),

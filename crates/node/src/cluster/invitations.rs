@@ -11,9 +11,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::topology::{CONTROL, View};
-use crate::Node;
+use super::ClusterNode;
 use crate::rpc::{Call, Result};
+use crate::topology::{CONTROL, View};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
@@ -25,7 +25,7 @@ impl Call for Invite {
     const IS_FOR_STRANGERS: bool = true;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
         *node.inviter.lock() = Some(self.0);
         Ok(())
     }
@@ -33,7 +33,7 @@ impl Call for Invite {
 
 /// The coordinator calls the members and seeds that it does not hear. While there is none, the control
 /// log's holders call each other and the seeds.
-fn silent(node: &Node, view: &View) -> BTreeSet<Address> {
+fn silent(node: &ClusterNode, view: &View) -> BTreeSet<Address> {
     let topology = &view.topology;
     let control = node.replica(CONTROL).map(|control| control.state()).unwrap_or_default();
     let mut silent = BTreeSet::from_iter(node.config.seeds.iter().cloned());
@@ -51,7 +51,7 @@ fn silent(node: &Node, view: &View) -> BTreeSet<Address> {
     silent
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<ClusterNode>) {
     let invite = Invite(node.config.address.clone());
     while let Ok(view) = node.view() {
         let silent = silent(&node, &view);

@@ -6,34 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_replica::{GroupId, Members, NodeId, Replica};
-use convoy_service::Service;
 use futures::future::join_all;
 
+use super::ClusterNode;
 use super::hosting::{AskEpoch, AskLatestEpoch};
-use super::topology::{CONTROL, Placement, Standing};
-use crate::Node;
 use crate::clock::real_span;
+use crate::topology::{CONTROL, Placement};
 
 const INTERVAL: Duration = Duration::from_millis(200);
 
-impl Node {
-    pub(crate) fn is_fit_to_lead(&self) -> bool {
-        let standing =
-            self.view().ok().and_then(|view| Some(view.topology.nodes.get(&self.id)?.standing));
-        standing == Some(Standing::Active)
-            && !self.leaving.load(Relaxed)
-            && !self.clock_is_wrong()
-            && !self.peers.is_slow()
-            && self.pressure().is_none()
-    }
-
-    /// Whether every copy that this node should hold has caught up. Until then, loading them keeps
-    /// its threads busy.
-    pub(crate) fn has_caught_up(&self) -> bool {
-        let is_current = |group| self.replica(group).is_some_and(|copy| copy.state().current);
-        self.view().is_ok_and(|view| view.topology.held_by(self.id).all(|held| is_current(held.0)))
-    }
-
+impl ClusterNode {
     pub(super) fn has_confirmed(&self, group: GroupId, term: u64, epoch: u64) -> bool {
         self.copies.lock().confirmed.get(&group) == Some(&(term, epoch))
     }
@@ -47,12 +29,12 @@ impl Node {
         let brief = real_span(settings.slice_ms, charter.clock_speed) < 12 * INTERVAL;
         let is_out = self.meters.published.load(Relaxed) >= settings.closed_at(now_ms);
         // Only the coordinator hears of so brief a slice's alerts in time to wait for them.
-        (brief && (is_out || !self.is_coordinator()))
+        (brief && (is_out || self.control.leading().is_err()))
             || (is_out && (6..8).contains(&(10 * since_ms / settings.slice_ms)))
     }
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<ClusterNode>) {
     loop {
         tokio::select! {
          biased;
@@ -64,7 +46,7 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Passes on each lead that another node should have, and counts them.
-pub async fn hand_over_misplaced(node: &Node) -> usize {
+pub async fn hand_over_misplaced(node: &ClusterNode) -> usize {
     let Ok(view) = node.view() else { return 0 };
     let handovers = view.topology.held_by(node.id).filter_map(|(group, placement)| {
         let replica = node.replica(group)?;
@@ -79,7 +61,7 @@ pub async fn hand_over_misplaced(node: &Node) -> usize {
     join_all(handovers).await.len()
 }
 
-fn better_leader(node: &Node, placement: &Placement, replica: &Replica) -> Option<NodeId> {
+fn better_leader(node: &ClusterNode, placement: &Placement, replica: &Replica) -> Option<NodeId> {
     let state = replica.state();
     if !state.leading || state.joint {
         return None;
@@ -102,7 +84,7 @@ fn better_leader(node: &Node, placement: &Placement, replica: &Replica) -> Optio
 /// Whether each newcomer has acted on this placement, and there is no later one.
 /// A node that an earlier placement left out may still run its old copy, and be about to delete it.
 async fn is_agreed(
-    node: &Node,
+    node: &ClusterNode,
     group: GroupId,
     epoch: u64,
     voters: &Members,
@@ -122,7 +104,7 @@ async fn is_agreed(
 }
 
 /// Whenever this replica leads, makes the group's voters the wanted ones.
-pub async fn move_voters(node: Arc<Node>, group: GroupId, replica: Arc<Replica>) {
+pub async fn move_voters(node: Arc<ClusterNode>, group: GroupId, replica: Arc<Replica>) {
     let mut views = node.view.subscribe();
     loop {
         node.next_tick(INTERVAL).await;

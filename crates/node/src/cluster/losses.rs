@@ -11,18 +11,18 @@ use convoy_replica::Loss;
 use convoy_service::{ClusterStatus, LostFile, ServiceError};
 use tokio::time::sleep;
 
-use super::topology::Role;
-use crate::Node;
+use super::ClusterNode;
 use crate::history::read::read_file;
 use crate::rpc::{Fault, Result};
 use crate::shard::archive::kind_of;
+use crate::topology::Role;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Every heartbeat carries the list.
 const LISTED_MAX: usize = 32;
 
 /// Keeps the list in the node's health up to date.
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<ClusterNode>) {
     loop {
         let mut files = Vec::new();
         for loss in node.host.store().losses().iter().take(LISTED_MAX) {
@@ -37,18 +37,18 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Nothing, for a shard whose copy here is not running or no longer lists the file.
-async fn describe(node: &Node, loss: &Loss) -> Option<LostFile> {
+async fn describe(node: &ClusterNode, loss: &Loss) -> Option<LostFile> {
     let view = node.view().ok()?;
     let mut received_ms = None;
     if let Some(Role::Shard(shard)) = view.topology.role(loss.group) {
-        let copy = node.shard_copy(shard).ok()?;
+        let copy = node.shards.copy(shard).ok()?;
         received_ms = Some(copy.machine.peek(|state| state.archive.span_of(&loss.name)).await?);
     }
     Some(LostFile { log: view.topology.name(loss.group), name: loss.file_name(), received_ms })
 }
 
 /// A line for each copy that cannot start.
-pub fn obstacles(node: &Node) -> Vec<String> {
+pub fn obstacles(node: &ClusterNode) -> Vec<String> {
     let explain = |loss: Loss| {
         let (log, holding) = (node.view().ok()?.topology.name(loss.group), loss.needed_for?);
         Some(format!(
@@ -81,9 +81,9 @@ pub fn require_none_in(
 }
 
 /// Reads a file of fixes from this node's copy. Unless it is lost, another copy may do better.
-pub async fn read(node: &Node, shard: usize, name: &str) -> Result<Bytes> {
+pub async fn read(node: &ClusterNode, shard: usize, name: &str) -> Result<Bytes> {
     let log = node.log_of(shard)?;
-    if let Ok(file) = read_file(node, log, name).await {
+    if let Ok(file) = read_file(&node.histories, log, name).await {
         return Ok(file);
     }
     let is_it = |loss: &Loss| loss.group == log && loss.name == name;

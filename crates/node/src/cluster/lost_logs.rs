@@ -10,10 +10,11 @@ use convoy_service::ServiceError;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
-use super::hosting::{AskLatestEpoch, require_leading};
-use super::topology::{CONTROL, Topology};
-use crate::Node;
+use super::ClusterNode;
+use super::hosting::AskLatestEpoch;
+use crate::base::replicas::require_leading;
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
+use crate::topology::{CONTROL, Topology};
 
 /// Outlasts a failover, and the restart of a node.
 const LEADER_TIME_MAX: Duration = Duration::from_secs(10);
@@ -53,13 +54,13 @@ pub struct FindLeader(GroupId);
 impl Call for FindLeader {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
         require_leading(&*node.replica(self.0).ok_or(Fault::Elsewhere(None))?)
     }
 }
 
 /// Fails with the names of those logs that stay without a leader. That is final if one needs an order.
-pub async fn require_leaders(node: &Node, groups: Vec<GroupId>) -> Result<()> {
+pub async fn require_leaders(node: &ClusterNode, groups: Vec<GroupId>) -> Result<()> {
     let topology = &node.view()?.topology;
     let doubtful = groups.into_iter().filter(|group| !node.was_led_within(*group, PATIENCE));
     let searches = doubtful.map(async |group| {
@@ -89,7 +90,7 @@ pub struct StartEmpty {
 impl Call for StartEmpty {
     type Reply = bool;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<bool> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<bool> {
         if self.is_trial {
             return Ok(!node.host.stored_groups().contains(&self.group));
         }
@@ -99,7 +100,7 @@ impl Call for StartEmpty {
 }
 
 /// Begins all of the logs anew, or none if any may still have a copy.
-pub async fn start_empty(node: &Node, names: &[String]) -> Result<()> {
+pub async fn start_empty(node: &ClusterNode, names: &[String]) -> Result<()> {
     let topology = &node.view()?.topology;
     let checks = names.iter().map(|name| check_lost(node, topology, name));
     for group in try_join_all(checks).await? {
@@ -112,7 +113,7 @@ pub async fn start_empty(node: &Node, names: &[String]) -> Result<()> {
 }
 
 /// Every node that may have voted is a holder, so each must be replaced or have nothing.
-async fn check_lost(node: &Node, topology: &Topology, name: &str) -> Result<GroupId> {
+async fn check_lost(node: &ClusterNode, topology: &Topology, name: &str) -> Result<GroupId> {
     let group = (0..topology.groups.len() as GroupId).find(|group| topology.name(*group) == name);
     let group = group.ok_or_else(|| ServiceError::NotFound(format!("no log is named {name}")))?;
     if group == CONTROL {

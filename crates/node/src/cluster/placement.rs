@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use convoy_replica::NodeId;
 
-use super::topology::{CONTROL, Placement, Topology};
+use crate::topology::{CONTROL, Placement, Topology};
 
 pub(super) const COPIES: usize = 3;
 /// By default a shard takes a checkpoint once in this many slices, and its number says in which.
@@ -292,7 +292,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::cluster::topology::{Member, Standing};
+    use crate::topology::{Member, Standing};
 
     fn member(id: NodeId, machine: u64) -> Member {
         Member {

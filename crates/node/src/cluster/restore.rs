@@ -29,11 +29,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::ClusterNode;
 use super::founding::{VIEW_NOTE, common_view, greet, remember};
-use super::topology::{CONTROL, View};
-use crate::Node;
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, Result, unavailable};
+use crate::topology::{CONTROL, View};
 
 /// The note that holds the mark. Its name carries the format's version.
 const NOTE: &str = "backup-1";
@@ -67,12 +67,12 @@ pub fn mark(cut: &mut Cut, backup: Backup, view: &View) {
     cut.set_note(NOTE, encode(&Mark { backup, ticket: None, companions: None }));
 }
 
-fn read_mark(node: &Node) -> Option<Mark> {
+fn read_mark(node: &ClusterNode) -> Option<Mark> {
     node.host.store().note(NOTE).map(|note| decode(&note))
 }
 
 /// Whether the folder has been restored, and has yet to pass the check.
-pub(super) fn is_pending(node: &Node) -> bool {
+pub(super) fn is_pending(node: &ClusterNode) -> bool {
     read_mark(node).is_some_and(|mark| mark.companions.is_none())
 }
 
@@ -101,7 +101,7 @@ impl Call for AskOrigin {
     const IS_FOR_STRANGERS: bool = true;
     type Reply = Origin;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Origin> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Origin> {
         Ok(match read_mark(node) {
             Some(Mark { backup: Backup { id, name, .. }, ticket, companions: None }) => {
                 let ticket = ticket.ok_or_else(|| unavailable("it is starting"))?;
@@ -132,14 +132,14 @@ impl Call for Consent {
     const IS_FOR_STRANGERS: bool = true;
     type Reply = Address;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Address> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Address> {
         Ok(node.consents.lock().entry(self.backup).or_insert(self.to).clone())
     }
 }
 
 /// Asks in turn, so that of two rivals the one that is ahead gets them all.
 async fn win_consent(
-    node: &Node,
+    node: &ClusterNode,
     backup: &Backup,
     voters: &[Address],
 ) -> std::result::Result<(), String> {
@@ -160,7 +160,7 @@ async fn win_consent(
 }
 
 /// Vouches for a holder that was absent, unless the backup is being restored anew without this node.
-async fn admit_latecomer(node: &Node, mark: &Mark, asker: u64) -> Result<bool> {
+async fn admit_latecomer(node: &ClusterNode, mark: &Mark, asker: u64) -> Result<bool> {
     let store = node.host.store();
     let mut absent: Vec<Address> = store.note(ABSENT_NOTE).map_or(Vec::new(), |it| decode(&it));
     let mut seen = mark.companions.clone().unwrap_or_default();
@@ -191,7 +191,7 @@ async fn admit_latecomer(node: &Node, mark: &Mark, asker: u64) -> Result<bool> {
 
 /// Each holder's answer, in their order. It is boxed, since answering may mean asking.
 fn ask_origins<'a>(
-    node: &'a Node,
+    node: &'a ClusterNode,
     backup: &Backup,
     ticket: u64,
 ) -> BoxFuture<'a, Vec<(Result<Origin>, Address)>> {
@@ -202,7 +202,7 @@ fn ask_origins<'a>(
 }
 
 /// Returns at once, unless the folder has just been restored.
-pub async fn check(node: &Node) -> io::Result<()> {
+pub async fn check(node: &ClusterNode) -> io::Result<()> {
     let Some(mut mark) = read_mark(node).filter(|mark| mark.companions.is_none()) else {
         return Ok(());
     };
@@ -228,7 +228,7 @@ pub async fn check(node: &Node) -> io::Result<()> {
 }
 
 /// The ID of the cluster that these nodes are in.
-async fn cluster_of(node: &Node, addresses: &[Address]) -> std::result::Result<u64, String> {
+async fn cluster_of(node: &ClusterNode, addresses: &[Address]) -> std::result::Result<u64, String> {
     let answers = greet(node, addresses).await.into_iter();
     let greetings = Vec::from_iter(answers.filter_map(|(_, greeting)| greeting));
     let silent = || format!("waiting to hear from {}", addresses.join(", "));
@@ -244,7 +244,7 @@ struct Passed {
 
 /// Fails with what is wrong with the other folders. `heard` gathers the holders that have shown theirs.
 async fn ask_holders(
-    node: &Node,
+    node: &ClusterNode,
     backup: &Backup,
     ticket: u64,
     (heard, has_asked): &mut (BTreeSet<Address>, bool),

@@ -13,15 +13,17 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ClusterNode;
 use super::founding::Hello;
-use super::heartbeat::{self, Heartbeat};
-use super::topology::{CONTROL, Standing, Topology, View};
-use super::{placement, reconfigure, version};
-use crate::Node;
+use super::heartbeat::Heartbeat;
+use super::{placement, route_memory};
+use crate::base::heartbeat_interval;
+use crate::base::version;
 use crate::control::receipts::{Effect, OrderNumber};
 use crate::control::retention::Periods;
-use crate::control::{self, ControlCopy};
+use crate::control::{self, ControlCopy, reconfigure};
 use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::topology::{CONTROL, Standing, Topology, View};
 
 /// How long a node may be silent before its copies are made again elsewhere.
 const REPLACE_AFTER: Duration = Duration::from_secs(60);
@@ -32,10 +34,10 @@ const GREETING_TIME_MAX: Duration = Duration::from_secs(2);
 /// When each machine that has a node up came back, or was first heard by this coordinator.
 type Returns = BTreeMap<String, Instant>;
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<ClusterNode>) {
     let (mut in_office_since, mut returns) = (Instant::now(), Returns::new());
     while let Ok(view) = node.view() {
-        match node.leading_control() {
+        match node.control.leading() {
             Err(_) => in_office_since = Instant::now(),
             Ok(control) => {
                 let heirs = find_heirs(&node, &view.topology).await;
@@ -45,13 +47,13 @@ pub async fn run(node: Arc<Node>) {
                 }
             }
         }
-        sleep(heartbeat::interval(&view)).await;
+        sleep(heartbeat_interval(&view)).await;
     }
 }
 
 /// The nodes that give a member's address as theirs, and do answer there. A machine that has been
 /// replaced under its name can still call out, and must not displace its successor.
-async fn find_heirs(node: &Node, topology: &Topology) -> Vec<Arc<Heartbeat>> {
+async fn find_heirs(node: &ClusterNode, topology: &Topology) -> Vec<Arc<Heartbeat>> {
     let members = topology.by_address();
     let mut claims = node.recent_reports();
     claims.retain(|it| members.get(&it.member.address).is_some_and(|id| *id != it.id));
@@ -65,7 +67,7 @@ async fn find_heirs(node: &Node, topology: &Topology) -> Vec<Arc<Heartbeat>> {
 
 /// The topology as it should be now.
 fn review(
-    node: &Node,
+    node: &ClusterNode,
     control: &ControlCopy,
     view: &View,
     heirs: Vec<Arc<Heartbeat>>,
@@ -123,7 +125,7 @@ fn review(
         let common = reports.values().map(|report| report.versions.newest).min();
         next.charter = Some(Arc::new(charter(view, wall_ms, common.unwrap_or(version::OLDEST))));
     }
-    crate::routes::memory::choose(&mut next, &reports, &lost);
+    route_memory::choose(&mut next, &reports, &lost);
     let held: BTreeSet<_> = next.groups.iter().flat_map(|placement| &placement.holders).collect();
     next.nodes.retain(|id, node| node.standing != Standing::Replaced || held.contains(id));
     node.reports
@@ -198,9 +200,9 @@ pub struct Command {
     version: u64,
 }
 
-pub async fn give_order(node: &Node, order: Order, key: &[u8]) -> Result<()> {
+pub async fn give_order(node: &ClusterNode, order: Order, key: &[u8]) -> Result<()> {
     let topology = &node.view()?.topology;
-    let number = node.number_order(&order, key);
+    let number = node.control.number_order(&order, key);
     let removes_member =
         matches!(&order, Order::Remove { node } if topology.node_at(node).is_some());
     let mut command = Command { order, number, version: topology.version };
@@ -219,8 +221,8 @@ impl Call for Command {
     /// The present version, if the order was for another.
     type Reply = Option<u64>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<u64>> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Option<u64>> {
+        let control = node.control.leading()?;
         // In this order, so that a topology which shows the order's effect comes with its receipt.
         let mut next = node.view()?.topology.clone();
         if control.machine.state.lock().has_obeyed(self.number) {
@@ -232,7 +234,7 @@ impl Call for Command {
         next.version += 1;
         let effect = if let Order::TrustClock = self.order {
             node.trust_clocks(&control.replica.state().voters).await?;
-            control.tally(node, Duration::ZERO, true).await?;
+            control.tally(&node.control, Duration::ZERO, true).await?;
             // This changes only the version, so that a late copy of the call is refused.
             Effect::Topology(next)
         } else if let Some(periods) = Periods::of(&self.order, self.version)? {
@@ -240,7 +242,7 @@ impl Call for Command {
         } else if let Order::Set { values, from_slice } = &self.order {
             // Until then it has only its own clock, even if it has told other nodes the time.
             node.hear_the_time().await?;
-            reconfigure::set((node, &control), &mut next, values, *from_slice)?;
+            reconfigure::set((&node.control, &control), &mut next, values, *from_slice)?;
             Effect::Topology(next)
         } else {
             let up = node.fresh_reports().into_keys().collect();

@@ -6,14 +6,20 @@
 
 use std::collections::VecDeque;
 
+use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::{Roster, Slice, SliceEvents};
+use convoy_core::{Millis, Roster, Settings, Slice, SliceEvents};
+use convoy_history::{Kind, Span};
+use convoy_replica::{GroupId, Machine};
 use convoy_service::ServiceError;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::codec::{decode, encode};
-use crate::rpc::Result;
+use crate::codec::{decode, decode_stored, encode};
+use crate::history::HistoryNode;
+use crate::history::logs::{Archivist, date_of};
+use crate::rpc::{Result, unavailable};
 
 /// The first byte of both kinds of file.
 pub const FILE_VERSION: u8 = 1;
@@ -173,6 +179,34 @@ impl AlertLog {
         ];
         (added, expired)
     }
+}
+
+#[async_trait]
+impl<M: Machine + Keeper> Archivist for M {
+    fn kind(&self, _: &str) -> Kind {
+        Kind::Pack
+    }
+
+    async fn finished(&self, on_disk: &[&str], settings: &Settings) -> Vec<(String, Span)> {
+        let dated = |name: &&str| date_of(name, settings).map(|at| (name.to_string(), (at, at)));
+        let mut files: Vec<_> = on_disk.iter().filter_map(dated).collect();
+        files.sort_by_key(|(_, span_ms)| *span_ms);
+        files
+    }
+
+    async fn keep_from_ms(&self, settings: &Settings) -> Millis {
+        settings.start_of(self.retained_from() - 1)
+    }
+}
+
+/// Reads and decodes a file of the control log or of an annex.
+pub async fn read_file<T: DeserializeOwned + Send + 'static>(
+    node: &HistoryNode,
+    group: GroupId,
+    name: &str,
+) -> Result<T> {
+    let file = crate::history::read::read_file(node, group, name).await?;
+    node.copy(file.len(), move || decode_stored(FILE_VERSION, &file)).await.map_err(unavailable)
 }
 
 #[cfg(test)]

@@ -21,13 +21,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::ControlNode;
 use super::alerts::{AlertLog, Keeper, Shelf, pack};
 use super::change_aside;
+use crate::Compute;
+use crate::base::run::Run;
 use crate::chunks::{Proposer, scale_patience};
 use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::rpc::{Call, PATIENCE, Result};
-use crate::slice::mailbox::Run;
-use crate::{Compute, Node};
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
 const STATE_VERSION: u8 = 1;
@@ -106,7 +107,7 @@ pub struct AnnexCopy {
 }
 
 impl AnnexMachine {
-    pub fn new(node: &Node, first: Slice) -> Self {
+    pub fn new(node: &ControlNode, first: Slice) -> Self {
         Self {
             compute: node.env.compute.clone(),
             state: Mutex::new(State::new(first)),
@@ -183,13 +184,13 @@ impl Call for Propose {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = Slice;
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Slice> {
-        let annex = node.annex_copy(self.group)?;
+    async fn serve(self, node: &Arc<ControlNode>, body: Bytes) -> Result<Slice> {
+        let annex = node.annex(self.group)?;
         Ok(decode(&annex.proposer.propose(&self.command, &body).await?))
     }
 }
 
-impl Node {
+impl ControlNode {
     /// Commits a command to every annex, each with its own payload. Returns the replies.
     pub(crate) async fn tell_annexes(
         &self,

@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::Command;
+use super::ControlNode;
 use super::records::{CHANGE_BYTES_MAX, ChangeRecords, Records};
-use crate::Node;
-use crate::cluster::topology::CONTROL;
 use crate::codec::{decode_stored, encode};
 use crate::history::read::read_file;
 use crate::rpc::{Call, Result, unavailable};
+use crate::topology::CONTROL;
 
 /// The first byte of a file.
 const FILE_VERSION: u8 = 1;
@@ -203,8 +203,8 @@ impl AppendEntries {
 impl Call for AppendEntries {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
+        let control = node.leading()?;
         if !control.machine.state.lock().records.is_new(&self.0)? {
             return Ok(());
         }
@@ -237,8 +237,8 @@ impl Call for ReadLedger {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = LedgerPage;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<LedgerPage> {
-        let (control, query) = (node.leading_control()?, Arc::new(self.0));
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<LedgerPage> {
+        let (control, query) = (node.leading()?, Arc::new(self.0));
         control.replica.read_barrier().await?;
         let (mut page, files, open) = {
             let state = control.machine.state.lock();
@@ -253,7 +253,7 @@ impl Call for ReadLedger {
         };
         let deadline = Instant::now() + PAGE_TIME;
         for (place, (name, numbers)) in files.iter().enumerate() {
-            let read = read_file(node, CONTROL, name);
+            let read = read_file(&node.histories, CONTROL, name);
             // If a later file fails, the page that begins with it will say so.
             let file = match place {
                 0 => read.await?,

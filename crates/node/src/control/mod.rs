@@ -3,20 +3,25 @@
 
 pub mod alerts;
 pub mod annex;
+pub mod inputs;
 pub mod ledgers;
+pub mod overtaken;
 pub mod receipts;
+pub mod reconfigure;
 pub mod records;
 pub mod retention;
+pub mod school;
 pub mod stamps;
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
-use convoy_replica::{Applied, Checkpoint, Files, Machine, Replica};
+use convoy_replica::{Applied, Checkpoint, Files, GroupId, Machine, Replica};
 use convoy_routes::Knowledge;
 use convoy_service::ServiceError;
 use futures::FutureExt;
@@ -26,20 +31,24 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::alerts::{AlertLog, Keeper, Shelf};
+use self::annex::AnnexCopy;
 use self::ledgers::{AppendEntries, Ledgers};
 use self::receipts::{Effect, OrderNumber, Receipts};
 use self::records::{ChangeRecords, Records};
 use self::retention::{FixRetention, Periods, Tally, Uptime};
+use self::school::{Learning, School};
+use crate::base::BaseNode;
+use crate::base::replicas::require_leading;
 use crate::chunks::Proposer;
-use crate::cluster::reconfigure;
-use crate::cluster::topology::Topology;
 use crate::codec::{decode, decode_stored, encode, split_entry};
-use crate::routes::school::{self, Learning, School};
-use crate::rpc::Result;
-use crate::{Compute, Node, legacy};
+use crate::history::HistoryNode;
+use crate::rpc::{Fault, Result};
+use crate::topology::CONTROL;
+use crate::topology::Topology;
+use crate::{Compute, legacy};
 
 crate::rpc::calls! {
-    110..140;
+    ControlNode, 110..140;
     110 => annex::Propose,
     111 => records::ReadRecords,
     112 => records::ChangeRecords,
@@ -47,6 +56,64 @@ crate::rpc::calls! {
     114 => ledgers::ReadLedger,
     119 => stamps::AskStamp,
     130 => retention::CountAge,
+    131 => overtaken::TakeTurn,
+    132 => overtaken::AddInTurn,
+    133 => inputs::AddInputs,
+    134 => inputs::ReadInputs,
+    135 => inputs::NewestDigest,
+}
+
+/// A node's copies of the control log and of event partitions.
+pub struct ControlNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
+    histories: Arc<HistoryNode>,
+    pub copy: Mutex<Option<Arc<ControlCopy>>>,
+    pub annexes: Mutex<BTreeMap<GroupId, Arc<AnnexCopy>>>,
+    orders_taken: AtomicU64,
+    declarations: Mutex<overtaken::Declarations>,
+}
+
+crate::base::part!(ControlNode);
+
+impl ControlNode {
+    pub fn new(base: &Arc<BaseNode>, histories: &Arc<HistoryNode>) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            histories: histories.clone(),
+            copy: Default::default(),
+            annexes: Default::default(),
+            orders_taken: Default::default(),
+            declarations: Default::default(),
+        })
+    }
+
+    pub fn copy(&self) -> Result<Arc<ControlCopy>> {
+        self.copy.lock().clone().ok_or(Fault::Elsewhere(None))
+    }
+
+    fn annex(&self, group: GroupId) -> Result<Arc<AnnexCopy>> {
+        self.annexes.lock().get(&group).cloned().ok_or(Fault::Elsewhere(None))
+    }
+
+    /// This node's copy of the control log or of an annex, if it has caught up since it started.
+    pub(crate) fn keeper(&self, group: GroupId) -> Result<(Arc<Replica>, Arc<dyn Keeper>)> {
+        let (replica, keeper): (_, Arc<dyn Keeper>) = if group == CONTROL {
+            let copy = self.copy()?;
+            (copy.replica.clone(), copy.machine.clone())
+        } else {
+            let copy = self.annex(group)?;
+            (copy.replica.clone(), copy.machine.clone())
+        };
+        let state = replica.state();
+        if state.current { Ok((replica, keeper)) } else { Err(Fault::Elsewhere(state.leader)) }
+    }
+
+    pub(crate) fn leading(&self) -> Result<Arc<ControlCopy>> {
+        let control = self.copy()?;
+        require_leading(&control.replica).map(|()| control)
+    }
 }
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
@@ -99,7 +166,7 @@ pub struct State {
 }
 
 pub struct ControlMachine {
-    node: Weak<Node>,
+    node: Weak<BaseNode>,
     compute: Compute,
     pub state: Mutex<State>,
     /// The latest slice published.
@@ -190,7 +257,7 @@ impl State {
 }
 
 impl ControlMachine {
-    pub fn new(node: &Arc<Node>) -> Self {
+    pub fn new(node: &Arc<BaseNode>) -> Self {
         Self {
             node: Arc::downgrade(node),
             compute: node.env.compute.clone(),

@@ -10,11 +10,11 @@ use convoy_service::Order;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::ControlNode;
 use super::State;
 use super::retention::Periods;
-use crate::Node;
-use crate::cluster::topology::Topology;
 use crate::codec::encode;
+use crate::topology::Topology;
 
 /// How many of the latest orders are known again.
 const RECEIPTS_MAX: usize = 1_024;
@@ -54,7 +54,7 @@ impl State {
     }
 }
 
-impl Node {
+impl ControlNode {
     /// A number that no other order has, on any node or in any run. With a client's key, which may be
     /// empty, it is that of the client's other tries.
     pub(crate) fn number_order(&self, order: &Order, key: &[u8]) -> OrderNumber {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use convoy_replica::NodeId;
@@ -11,7 +10,8 @@ use convoy_service::{Record, RecordChange, ServiceError};
 use serde::{Deserialize, Serialize};
 
 use super::Command;
-use crate::Node;
+use super::ControlNode;
+use crate::base::Token;
 use crate::rpc::{Call, Result};
 
 const STORE_BYTES_MAX: usize = 128 << 20;
@@ -19,15 +19,6 @@ pub const CHANGE_BYTES_MAX: usize = 4 << 20;
 const PAGE_RECORDS_MAX: usize = 10_000;
 /// How many changes are remembered, so that a repeat after a failover is not made twice.
 const TOKENS_KEPT: usize = 4096;
-
-/// The node, its start and its count of calls: together they name one request.
-pub type Token = (NodeId, i64, u64);
-
-impl Node {
-    pub(crate) fn token(&self) -> Token {
-        (self.id, self.env.fresh_id as i64, self.meters.calls.fetch_add(1, Relaxed))
-    }
-}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Records {
@@ -131,8 +122,8 @@ impl Call for ReadRecords {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Vec<Record>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vec<Record>> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Vec<Record>> {
+        let control = node.leading()?;
         control.replica.read_barrier().await?;
         let state = control.machine.state.lock();
         let found = state.records.under(&self.prefix, self.after);
@@ -147,7 +138,7 @@ pub struct ChangeRecords {
 }
 
 impl ChangeRecords {
-    pub fn new(node: &Node, changes: Vec<RecordChange>) -> convoy_service::Result<Self> {
+    pub fn new(node: &ControlNode, changes: Vec<RecordChange>) -> convoy_service::Result<Self> {
         if bytes_added(&changes) > CHANGE_BYTES_MAX {
             let limit = CHANGE_BYTES_MAX >> 20;
             return Err(ServiceError::Rejected(format!("one change holds at most {limit} MiB")));
@@ -164,8 +155,8 @@ impl ChangeRecords {
 impl Call for ChangeRecords {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
+        let control = node.leading()?;
         let is_new = control.machine.state.lock().records.is_new(&self)?;
         if is_new { control.propose(&Command::Records(self), &[]).await } else { Ok(()) }
     }

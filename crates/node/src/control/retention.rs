@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
-use convoy_service::{Order, Service, ServiceError};
+use convoy_service::{Order, ServiceError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::ControlNode;
 use super::alerts::SLICES_A_FILE;
 use super::{Command, ControlCopy, State};
-use crate::Node;
 use crate::clock::real_span;
+pub use crate::history::logs::CountAge;
 use crate::rpc::{Call, Result, unavailable};
 
 /// A shorter retention would cut into what a restart or a late reader needs.
@@ -168,7 +169,7 @@ impl State {
 
 impl ControlCopy {
     /// Logs a span of real time for which this copy has led.
-    pub async fn tally(&self, node: &Node, ran: Duration, is_confirmed: bool) -> Result<()> {
+    pub async fn tally(&self, node: &ControlNode, ran: Duration, is_confirmed: bool) -> Result<()> {
         let (charter, voters) = (node.known_charter()?, self.replica.state().voters);
         let wall_ms = node.agreed_wall_ms(&voters);
         let now_ms = charter.clock_ms(wall_ms.ok_or_else(|| unavailable("the time is unknown"))?);
@@ -177,26 +178,18 @@ impl ControlCopy {
     }
 
     /// Must come before any slice is settled, since that may delete.
-    pub async fn begin_tallies(&self, node: &Node) -> Result<()> {
+    pub async fn begin_tallies(&self, node: &ControlNode) -> Result<()> {
         let has_begun = self.machine.state.lock().uptime.has_begun();
         if has_begun { Ok(()) } else { self.tally(node, Duration::ZERO, false).await }
     }
-}
-
-/// Tells the coordinator of a restore that its original's retention has deleted what was older than
-/// `until_ms`. So much of the time since the backup then counts as running time, and no more.
-#[derive(Serialize, Deserialize)]
-pub struct CountAge {
-    pub of_fixes: bool,
-    pub until_ms: Millis,
 }
 
 impl Call for CountAge {
     /// Whether retention will get there. It does not if the original's period was cut after the backup.
     type Reply = bool;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<bool> {
-        let (control, charter) = (node.leading_control()?, node.known_charter()?);
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<bool> {
+        let (control, charter) = (node.leading()?, node.known_charter()?);
         // Each log asks, and each must see what has been counted for the others.
         let _turn = node.histories.ageing.lock().await;
         control.propose(&Command::Barrier, &[]).await?;
@@ -207,7 +200,7 @@ impl Call for CountAge {
             let period_s =
                 if self.of_fixes { state.fixes_retention_s() } else { state.topology.retention_s };
             let period_ms = (period_s as Millis).saturating_mul(1000);
-            if period_ms <= 0 || node.now_ms() - self.until_ms < period_ms {
+            if period_ms <= 0 || node.readers_ms() - self.until_ms < period_ms {
                 return Ok(false);
             }
             let aged_until_ms = state.uptime.aged_until_ms(period_ms);
@@ -221,12 +214,12 @@ impl Call for CountAge {
 }
 
 /// Tallies while this node is the coordinator. A span whose entry may be lost is never offered again.
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<ControlNode>) {
     let mut last: Option<(u64, Instant)> = None;
     loop {
         let speed = node.known_charter().map_or(u32::MAX, |charter| charter.clock_speed);
         sleep(real_span(TALLY_EVERY_MS, speed).max(TALLY_PAUSE_MIN)).await;
-        let Ok(control) = node.leading_control() else { continue };
+        let Ok(control) = node.leading() else { continue };
         let (term, now) = (control.replica.state().term, Instant::now());
         let since = last.replace((term, now)).filter(|(then, _)| *then == term);
         let ran = since.map_or(Duration::ZERO, |(_, since)| now - since);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Command;
-use crate::Node;
+use super::ControlNode;
 use crate::rpc::{Call, Result};
 
 /// A leader that has just started hears the other clocks well within so many waits.
@@ -26,8 +26,8 @@ pub struct AskStamp {
 impl Call for AskStamp {
     type Reply = Millis;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Millis> {
-        let (control, charter) = (node.leading_control()?, node.known_charter()?);
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Millis> {
+        let (control, charter) = (node.leading()?, node.known_charter()?);
         let (voters, told_ms) =
             (control.replica.state().voters, node.told_wall_ms().or(self.told_wall_ms));
         for _ in 0..WAITS_MAX {

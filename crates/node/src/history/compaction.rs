@@ -13,19 +13,19 @@ use convoy_core::{Millis, Vehicle};
 use convoy_formats::archive::decode_block;
 use convoy_history::{Catalog, Edit, Erasure, Filter, Policy, Rewriter, Segment, Task, plan};
 use convoy_replica::{NodeId, Replica};
-use convoy_service::{Charter, Service};
+use convoy_service::Charter;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::HistoryNode;
 use super::folder::PIECE_BYTES;
 use super::machine::commit;
 use super::read::{Reader, runs};
 use super::room::Claim;
 use super::upkeep::{Outcome, Prepare};
 use super::{History, Job, pace};
-use crate::Node;
 use crate::rpc::{PATIENCE, Result, unavailable};
 
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ const MERGING: &str = "merging history";
 const ERASING: &str = "an erasure";
 
 struct Compactor<'a> {
-    node: &'a Node,
+    node: &'a HistoryNode,
     history: &'a History,
     replica: &'a Replica,
     /// The erasures in hand, and the checksums of the segments that have nothing of theirs.
@@ -61,7 +61,7 @@ enum Duty {
     Erase,
 }
 
-pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
+pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let mut compactor =
         Compactor { node, history, replica, clean: Default::default(), unlisted: Vec::new() };
     let mut failures = 0;
@@ -197,7 +197,7 @@ impl Compactor<'_> {
             return Ok(Some(Edit::Replace(places.clone(), Some(made.clone()))));
         }
         // A node's logs come due together, so each looks at the disk only when its turn has come.
-        let _turn = node.histories.merging.lock().await;
+        let _turn = node.merging.lock().await;
         let leaving = self.leaving_bytes(catalog, inputs);
         self.history.note_cramped(job, !node.has_room_for_history(need.saturating_sub(leaving)));
         // What is on its way out takes at most half of the room, however long the job is.
@@ -215,7 +215,7 @@ impl Compactor<'_> {
     /// The files here that have been replaced, and before an object is fetched, those due for upload.
     fn leaving_bytes(&self, catalog: &Catalog, inputs: &[Segment]) -> u64 {
         let store = self.node.env.remote.as_ref().filter(|_| inputs[0].remote.is_some());
-        let before_ms = store.map_or(Millis::MIN, |store| self.node.now_ms() - store.after_ms);
+        let before_ms = store.map_or(Millis::MIN, |store| self.node.readers_ms() - store.after_ms);
         let state = self.history.state.lock();
         let due =
             catalog.segments.iter().filter(|it| it.span_ms.1 < before_ms && !state.is_lost(it));
@@ -230,7 +230,7 @@ impl Compactor<'_> {
             limits: self.node.env.history_limits,
             local_ms: self.node.env.remote.as_ref().map(|store| store.after_ms),
             keep_from_ms: self.history.keep_from_ms(self.node, due_ms),
-            retention_ms: has_expired.then(|| self.node.now_ms() - due_ms),
+            retention_ms: has_expired.then(|| self.node.readers_ms() - due_ms),
         }
     }
 

@@ -13,8 +13,8 @@ use convoy_history::Segment;
 use convoy_replica::{Disk, DiskFile, GroupId, is_damage};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::HistoryNode;
 use super::room::Claim;
-use crate::Node;
 
 /// It is inside `data`, so that it is set aside with a damaged log, and no new cluster deletes it.
 pub const ROOT: &str = "data/history";
@@ -38,20 +38,20 @@ pub fn pieces(length: u64) -> impl Iterator<Item = Range<u64>> {
     (0..length).step_by(PIECE_BYTES as usize).map(move |at| at..length.min(at + PIECE_BYTES))
 }
 
-pub async fn groups(node: &Node) -> io::Result<Vec<GroupId>> {
+pub async fn groups(node: &HistoryNode) -> io::Result<Vec<GroupId>> {
     let names = node.env.disk.run(|disk| disk.list(ROOT)).await?;
     Ok(names.iter().flat_map(|name| name.parse()).collect())
 }
 
 /// The folders that a backup takes in.
-pub async fn paths(node: &Node) -> io::Result<Vec<String>> {
+pub async fn paths(node: &HistoryNode) -> io::Result<Vec<String>> {
     let folders = groups(node).await?.into_iter().map(|group| Folder::new(node, group).path(""));
     Ok([ROOT.to_owned()].into_iter().chain(folders).collect())
 }
 
 impl Folder {
-    pub fn new(node: &Node, group: GroupId) -> Self {
-        let naming = node.histories.naming.lock().entry(group).or_default().clone();
+    pub fn new(node: &HistoryNode, group: GroupId) -> Self {
+        let naming = node.naming.lock().entry(group).or_default().clone();
         Self { disk: node.env.disk.clone(), group, naming }
     }
 

@@ -18,14 +18,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::HistoryNode;
 use super::bucket::{ask, require};
 use super::read::{HEAD_START, holders};
 use super::remote::INTERVAL;
 use super::{History, Job};
-use crate::Node;
-use crate::cluster::topology::CONTROL;
 use crate::codec::{decode_stored, encode};
 use crate::rpc::{Call, Result, unavailable};
+use crate::topology::CONTROL;
 
 const ROOT: &str = "journal";
 const STATEMENT_VERSION: u8 = 1;
@@ -33,16 +33,20 @@ const STATEMENT_VERSION: u8 = 1;
 pub(super) const RENEWAL_PAUSE: Duration = Duration::from_secs(10);
 
 /// The timeline that this node's cluster was founded as, which all its restores know.
-pub(super) fn founded_as(node: &Node) -> Result<Timeline> {
+pub(super) fn founded_as(node: &HistoryNode) -> Result<Timeline> {
     Timeline::from_str_radix(&node.known_charter()?.cluster, 16).map_err(unavailable)
 }
 
 /// It goes by the log's role, since a shard may have had another log at the time of a backup.
-fn folder(node: &Node, group: GroupId) -> Result<String> {
+fn folder(node: &HistoryNode, group: GroupId) -> Result<String> {
     Ok(format!("{ROOT}/{:016x}-{}", founded_as(node)?, node.view()?.topology.name(group)))
 }
 
-async fn write_on_disk(node: &Node, group: GroupId, entries: Vec<JournalEntry>) -> Result<()> {
+async fn write_on_disk(
+    node: &HistoryNode,
+    group: GroupId,
+    entries: Vec<JournalEntry>,
+) -> Result<()> {
     let (folder, own) = (folder(node, group)?, node.view()?.cluster);
     let write = node.env.disk.run(move |disk| {
         [ROOT, &folder].into_iter().try_for_each(|path| disk.create_folder(path))?;
@@ -62,7 +66,7 @@ async fn write_on_disk(node: &Node, group: GroupId, entries: Vec<JournalEntry>) 
 }
 
 /// What each copy of a log does for the journal. Only shards have erasures.
-pub(super) async fn keep(node: &Node, history: &History) {
+pub(super) async fn keep(node: &HistoryNode, history: &History) {
     if history.group == CONTROL {
         renew_lease(node).await;
     } else if history.is_shard(node).is_ok_and(|is_shard| is_shard) {
@@ -71,7 +75,7 @@ pub(super) async fn keep(node: &Node, history: &History) {
 }
 
 /// Keeps the journal on this disk up with the catalog.
-async fn mirror_on_disk(node: &Node, history: &History) {
+async fn mirror_on_disk(node: &HistoryNode, history: &History) {
     let mut written = None;
     loop {
         let catalog = history.catalog();
@@ -93,13 +97,13 @@ pub struct NoteErasure(GroupId, Record);
 impl Call for NoteErasure {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
         write_on_disk(node, self.0, vec![JournalEntry::Erased(self.1)]).await
     }
 }
 
 /// Tells every node, since an old backup may give the shard to any. Most of its holders must answer.
-pub(super) async fn spread(node: &Node, group: GroupId, record: Record) -> Result<()> {
+pub async fn spread(node: &HistoryNode, group: GroupId, record: Record) -> Result<()> {
     let (view, call) = (node.view()?, &NoteErasure(group, record));
     let tell = async |at: &String| {
         let answer = timeout(HEAD_START, node.call(at, call, Bytes::new())).await;
@@ -124,7 +128,7 @@ pub struct ReadJournal(pub(super) GroupId);
 impl Call for ReadJournal {
     type Reply = Journal;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Journal> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Journal> {
         let folder = folder(node, self.0)?;
         let names = node.env.disk.run(move |disk| disk.list(&folder)).await.map_err(unavailable)?;
         Ok(names.iter().filter_map(|name| JournalEntry::parse(name)).collect())
@@ -140,7 +144,7 @@ pub(super) struct Stored<'a> {
 
 impl<'a> Stored<'a> {
     /// `None` on a node without a store.
-    pub(super) fn of(node: &'a Node, group: GroupId) -> Result<Option<Self>> {
+    pub(super) fn of(node: &'a HistoryNode, group: GroupId) -> Result<Option<Self>> {
         let (folder, own) = (folder(node, group)?.into(), node.view()?.cluster);
         Ok(node.env.remote.as_ref().map(|store| Self { objects: &*store.objects, folder, own }))
     }
@@ -204,7 +208,7 @@ pub(super) async fn read_lease(
 }
 
 /// It needs no leader, so a cluster that has lost its majority still counts as running.
-async fn renew_lease(node: &Node) {
+async fn renew_lease(node: &HistoryNode) {
     let (Some(store), Some(own)) = (&node.env.remote, node.cluster_id()) else { return };
     for count in 0_u64.. {
         let lease = format!("{:016x} {count}\n", node.env.fresh_id);

@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::HistoryNode;
 use super::read::{HEAD_START, tell_holders};
 use super::{GRACE, History};
-use crate::Node;
-use crate::control::records::Token;
+use crate::base::Token;
 use crate::rpc::{Call, Result};
 
 const RENEWAL_PAUSE: Duration = Duration::from_secs(2);
@@ -43,14 +43,14 @@ impl Call for Lease {
     /// Fixes from before this instant may be gone.
     type Reply = Millis;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Millis> {
-        let history = node.histories.of(node.log_of(self.shard)?)?;
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Millis> {
+        let history = node.of(node.log_of(self.shard)?)?;
         {
             let (leases, now) = (&mut history.state.lock().leases, Instant::now());
             leases.retain(|export, (_, until)| *export != self.export && *until > now);
             leases.extend(self.from_ms.map(|from_ms| (self.export, (from_ms, now + GRACE))));
         }
-        Ok(node.shard_copy(self.shard)?.machine.peek(|state| state.archive.expired_ms()).await)
+        Ok(history.log.expired_ms().await)
     }
 }
 
@@ -58,7 +58,7 @@ impl History {
     /// How far a shard's leader may log that its fixes expire, if they are due to up to `due_ms`.
     pub async fn expiry_ms(
         &self,
-        node: &Node,
+        node: &HistoryNode,
         replica: &Replica,
         due_ms: Millis,
     ) -> Result<Millis> {
@@ -76,7 +76,7 @@ impl History {
     }
 
     /// How far retention may go now, if it is due to go to `due_ms`.
-    pub(super) fn keep_from_ms(&self, node: &Node, due_ms: Millis) -> Millis {
+    pub(super) fn keep_from_ms(&self, node: &HistoryNode, due_ms: Millis) -> Millis {
         let leased_ms = {
             let state = self.state.lock();
             let running = state.leases.values().filter(|(_, until)| *until > Instant::now());
@@ -100,7 +100,7 @@ impl Leases {
 }
 
 /// Fails if retention may have deleted some of what an export was to have.
-pub fn require_kept(node: &Node, kept: &Range<Millis>, expired_ms: Millis) -> Result<()> {
+pub fn require_kept(node: &HistoryNode, kept: &Range<Millis>, expired_ms: Millis) -> Result<()> {
     let charter = node.known_charter()?;
     let from_ms = kept.start.max(charter.settings.start_of(charter.first_slice));
     if from_ms < expired_ms.min(kept.end) {
@@ -111,7 +111,7 @@ pub fn require_kept(node: &Node, kept: &Range<Millis>, expired_ms: Millis) -> Re
 }
 
 /// Keeps the shards' fixes from an instant on.
-pub async fn take(node: Arc<Node>, shards: Range<usize>, from_ms: Millis) -> Leases {
+pub async fn take(node: Arc<HistoryNode>, shards: Range<usize>, from_ms: Millis) -> Leases {
     let (ended, export, spawner) = (CancellationToken::new(), node.token(), node.clone());
     let expired_ms = Arc::new(AtomicI64::new(Millis::MIN));
     let leases = Leases { expired_ms: expired_ms.clone(), _guard: ended.clone().drop_guard() };

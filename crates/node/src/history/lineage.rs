@@ -15,15 +15,15 @@ use convoy_replica::Replica;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::HistoryNode;
 use super::journal::{ReadJournal, Stored, founded_as};
+use super::logs::CountAge;
 use super::machine::commit;
 use super::read::{HEAD_START, holders};
 use super::remote::{INTERVAL, SWEEP_EVERY, has};
 use super::{History, Job};
-use crate::Node;
-use crate::cluster::topology::CONTROL;
-use crate::control::retention::CountAge;
 use crate::rpc::{Fault, Result, unavailable};
+use crate::topology::CONTROL;
 
 /// How often a drill reads the store's journals. Other timelines seldom find news there.
 const FOLLOW_EVERY: Duration = Duration::from_secs(30);
@@ -32,7 +32,7 @@ pub(super) const FENCED: &str =
 
 impl History {
     /// Fails from a restore until the erasures since its backup are in force again. Callers retry.
-    pub fn require_replayed(&self, node: &Node) -> Result<()> {
+    pub fn require_replayed(&self, node: &HistoryNode) -> Result<()> {
         let replayed_as =
             self.catalog().lineage.restored_as.map_or_else(|| founded_as(node), Ok)?;
         if replayed_as == node.view()?.cluster {
@@ -44,7 +44,7 @@ impl History {
 
 /// What an operator should know of a restored log.
 pub(super) fn warnings(
-    node: &Node,
+    node: &HistoryNode,
     lineage: &Lineage,
 ) -> impl Iterator<Item = &'static str> + use<> {
     let blind = "this restore has found no journal, so vehicles that were erased after its backup \
@@ -63,7 +63,7 @@ pub(super) fn authors(lineage: &Lineage, journal: &Journal, own: Timeline) -> BT
     all.copied().filter(|timeline| *timeline != own).collect()
 }
 
-pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
+pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let mut followed: Option<((usize, usize), Instant)> = None;
     loop {
         let is_replayed = history.require_replayed(node).is_ok();
@@ -90,7 +90,7 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
 
 /// A log's leader.
 pub(super) struct Heir<'a> {
-    pub(super) node: &'a Node,
+    pub(super) node: &'a HistoryNode,
     pub(super) history: &'a History,
     pub(super) replica: &'a Replica,
 }

@@ -12,9 +12,9 @@ use convoy_net::Address;
 use convoy_replica::{GroupId, Replica};
 use tokio::time::{Instant, sleep};
 
+use super::HistoryNode;
 use super::read::{first_to_have, holders, read_from};
 use super::{History, State};
-use crate::Node;
 
 const MARK_PREFIX: &str = "lost-";
 /// How long a copy may take to apply an edit that another has applied.
@@ -27,13 +27,13 @@ pub(super) fn marked(name: &str) -> Option<&str> {
 
 /// Whether those that the node would ask for a file are all who may have it. A node that is back
 /// on an old disk starts with an old topology, whose holders may have let the whole log go.
-pub(super) fn knows_the_holders(node: &Node, group: GroupId, replica: &Replica) -> bool {
+pub(super) fn knows_the_holders(node: &HistoryNode, group: GroupId, replica: &Replica) -> bool {
     let (now, asked) = (replica.state(), holders(node, group).unwrap_or_default());
     now.current && now.voters.values().all(|voter| asked.contains(voter))
 }
 
 /// Whether some holder has the segment's mark. Every holder has then said that it has no good copy.
-pub(super) async fn was_lost(node: &Node, group: GroupId, segment: &Segment) -> bool {
+pub(super) async fn was_lost(node: &HistoryNode, group: GroupId, segment: &Segment) -> bool {
     let mark = &format!("{MARK_PREFIX}{}", segment.file_name());
     let ask = |at: Address| async move { read_from(node, &at, group, mark.clone(), 0..0).await };
     matches!(first_to_have(node, group, ask).await, Ok(Some(_)))

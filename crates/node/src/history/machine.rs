@@ -16,10 +16,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
+use super::HistoryNode;
 use super::{GRACE, History};
+use crate::Compute;
 use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::rpc::Result;
-use crate::{Compute, Node};
 
 const EDIT_TAG: u8 = 126;
 const CATALOG_TAG: u8 = 0;
@@ -31,7 +32,7 @@ pub struct WithHistory {
 }
 
 /// Commits an edit, unless the catalog has left that version. Returns whether it was made.
-pub(super) async fn commit(replica: &Replica, version: u64, edit: Edit) -> Result<bool> {
+pub async fn commit(replica: &Replica, version: u64, edit: Edit) -> Result<bool> {
     Ok(decode(&replica.propose(encode(&(EDIT_TAG, version, edit)).into()).await?))
 }
 
@@ -44,7 +45,7 @@ fn load_catalog(stored: &[u8]) -> io::Result<Catalog> {
 }
 
 impl WithHistory {
-    pub fn new(node: &Node, history: Arc<History>) -> Arc<Self> {
+    pub fn new(node: &HistoryNode, history: Arc<History>) -> Arc<Self> {
         Arc::new(Self { history, compute: node.env.compute.clone() })
     }
 

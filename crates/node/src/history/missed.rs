@@ -17,10 +17,10 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::HistoryNode;
 use super::read::holders;
 use super::remote::{INTERVAL, SWEEP_EVERY, has, is_sound};
 use super::{History, Job, State};
-use crate::Node;
 use crate::rpc::{Call, Fault, Result, unavailable};
 
 /// How soon an object is sought again, if it is absent, and if it must be read in full.
@@ -42,7 +42,7 @@ impl Call for FindObject {
     const LANE: Lane = Lane::Bulk;
     type Reply = bool;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<bool> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<bool> {
         let Self { group, segment, in_full } = &self;
         Ok(has(node, *group, segment).await?
             && (!in_full || is_sound(node, *group, segment).await?))
@@ -64,7 +64,7 @@ impl Doubt {
 
 /// `None` if every other holder says that it misses the object too.
 pub(super) async fn ask_others(
-    node: &Node,
+    node: &HistoryNode,
     group: GroupId,
     segment: &Segment,
     in_full: bool,
@@ -104,7 +104,7 @@ impl State {
 }
 
 /// Looks for one object after a start, since the node's settings may have changed. Says if that is done.
-async fn probe(node: &Node, history: &History, replica: &Replica) -> Result<bool> {
+async fn probe(node: &HistoryNode, history: &History, replica: &Replica) -> Result<bool> {
     let is_current = replica.state().current;
     let newest = {
         let state = history.state.lock();
@@ -124,7 +124,7 @@ async fn probe(node: &Node, history: &History, replica: &Replica) -> Result<bool
 }
 
 /// Finds out whether the objects that a read or a sweep has missed are lost, or have been put back.
-pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
+pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     // By name, those that are in doubt, and when to seek them again: in any case, and if all can be asked.
     let mut doubts = BTreeMap::<String, (Fault, [Instant; 2])>::new();
     loop {

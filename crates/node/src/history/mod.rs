@@ -10,9 +10,8 @@
 
 mod bucket;
 pub mod compaction;
-pub mod erasure;
 pub mod folder;
-mod journal;
+pub mod journal;
 pub mod lease;
 mod lineage;
 pub mod logs;
@@ -27,8 +26,8 @@ pub mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use convoy_core::Millis;
@@ -43,19 +42,17 @@ use tokio_util::sync::CancellationToken;
 
 use self::folder::Folder;
 use self::logs::Archivist;
-use crate::Node;
-use crate::cluster::topology::{Role, Topology};
-use crate::control::records::Token;
+use crate::base::BaseNode;
+use crate::base::Token;
 use crate::rpc::{Fault, Result};
+use crate::topology::{Role, Topology};
 
 crate::rpc::calls! {
-    190..220;
+    HistoryNode, 190..220;
     190 => read::ReadPiece,
     191 => read::Suspect,
     192 => read::Hold,
     193 => upkeep::Prepare,
-    194 => erasure::FindBound,
-    195 => erasure::EraseBefore,
     196 => lease::Lease,
     197 => missed::FindObject,
     198 => journal::NoteErasure,
@@ -71,8 +68,9 @@ const BYTES_PER_S: f64 = (64 << 20) as f64;
 const REFUSAL_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// All the history on a node.
-#[derive(Default)]
-pub struct Histories {
+pub struct HistoryNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
     copies: Mutex<BTreeMap<GroupId, Arc<History>>>,
     /// When the bytes that have been let through so far are paid for.
     paced_until: Mutex<Option<Instant>>,
@@ -228,7 +226,7 @@ impl Report {
 
 impl History {
     pub fn new(
-        node: &Node,
+        node: &HistoryNode,
         group: GroupId,
         log: Arc<dyn Archivist>,
         stop: CancellationToken,
@@ -245,7 +243,7 @@ impl History {
             uploaded: Notify::new(),
             obtaining: tokio::sync::Mutex::default(),
             stop,
-            growth_bytes: node.histories.growth_bytes.clone(),
+            growth_bytes: node.growth_bytes.clone(),
         })
     }
 
@@ -253,7 +251,7 @@ impl History {
         self.state.lock().catalog.clone()
     }
 
-    fn is_shard(&self, node: &Node) -> Result<bool> {
+    fn is_shard(&self, node: &HistoryNode) -> Result<bool> {
         Ok(matches!(node.view()?.topology.role(self.group), Some(Role::Shard(_))))
     }
 
@@ -291,7 +289,7 @@ impl History {
     }
 
     /// Serves this copy for as long as it is polled.
-    pub async fn run(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+    pub async fn run(self: Arc<Self>, node: Arc<HistoryNode>, replica: Arc<Replica>) {
         tokio::join!(
             upkeep::run(&node, &self, &replica),
             upkeep::scrub(&self),
@@ -309,7 +307,25 @@ fn lost_file(topology: &Topology, group: GroupId, segment: &Segment) -> LostFile
     LostFile { log: topology.name(group), name: segment.file_name(), received_ms }
 }
 
-impl Histories {
+crate::base::part!(HistoryNode);
+
+impl HistoryNode {
+    pub fn new(base: &Arc<BaseNode>) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            copies: Default::default(),
+            paced_until: Default::default(),
+            merging: Default::default(),
+            uploading: Default::default(),
+            ageing: Default::default(),
+            naming: Default::default(),
+            claimed_bytes: Default::default(),
+            log_refused: Default::default(),
+            growth_bytes: Default::default(),
+        })
+    }
+
     pub fn of(&self, group: GroupId) -> Result<Arc<History>> {
         self.copies.lock().get(&group).cloned().ok_or(Fault::Elsewhere(None))
     }
@@ -340,7 +356,7 @@ impl Histories {
     }
 
     /// The first thing that is wrong, since a failing disk makes every log say the same.
-    pub fn problem(&self, node: &Node) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         let copies = self.copies.lock().clone();
         let troubles = copies.values().flat_map(|it| it.state.lock().trouble.clone());
         let is_unprobed = |it: &Arc<History>| {
@@ -350,8 +366,8 @@ impl Histories {
         let probing =
             || copies.values().any(is_unprobed).then(|| "checking the object store".into());
         let replaying = || {
-            node.known_charter().ok()?;
-            let is_any = copies.values().any(|it| it.require_replayed(node).is_err());
+            self.known_charter().ok()?;
+            let is_any = copies.values().any(|it| it.require_replayed(self).is_err());
             is_any.then(|| "restored, and still looking for erasures since the backup".into())
         };
         troubles
@@ -362,7 +378,7 @@ impl Histories {
     }
 
     /// Whatever waits for room or for another node, and what a restore has left undone.
-    pub fn warnings(&self, node: &Node) -> Vec<String> {
+    pub fn warnings(&self) -> Vec<String> {
         let copies = self.copies.lock();
         let mut cramped =
             BTreeSet::from_iter(copies.values().flat_map(|it| it.state.lock().cramped.clone()));
@@ -377,14 +393,14 @@ impl Histories {
             )
         };
         let waiting = cramped.iter().map(|job| format!("{job} waits for room on the disk"));
-        let undone = copies.values().flat_map(|it| lineage::warnings(node, &it.catalog().lineage));
+        let undone = copies.values().flat_map(|it| lineage::warnings(self, &it.catalog().lineage));
         let undone = BTreeSet::from_iter(undone).into_iter().map(String::from);
         awaited.into_iter().map(unfound).chain(waiting).chain(undone).collect()
     }
 }
 
 /// Deletes the history of the groups that have left this node.
-pub async fn discard_moved(node: &Node, topology: &Topology) -> io::Result<()> {
+pub async fn discard_moved(node: &HistoryNode, topology: &Topology) -> io::Result<()> {
     for group in folder::groups(node).await? {
         if topology.groups.get(group as usize).is_some_and(|it| !it.holders.contains(&node.id)) {
             Folder::new(node, group).discard().await?;
@@ -394,9 +410,9 @@ pub async fn discard_moved(node: &Node, topology: &Topology) -> io::Result<()> {
 }
 
 /// Waits until the node can afford to write so much history.
-async fn pace(node: &Node, bytes: usize) {
+async fn pace(node: &HistoryNode, bytes: usize) {
     let start = {
-        let mut until = node.histories.paced_until.lock();
+        let mut until = node.paced_until.lock();
         let start = until.map_or(Instant::now(), |until| until.max(Instant::now()));
         *until = Some(start + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S));
         start

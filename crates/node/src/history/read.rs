@@ -15,10 +15,10 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::HistoryNode;
 use super::folder::{Folder, PIECE_BYTES};
 use super::logs::date_of;
 use super::{GRACE, lost_file, missed, remote};
-use crate::Node;
 use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged, unavailable};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -39,14 +39,14 @@ impl Call for ReadPiece {
     /// `None` only if the disk does not have them, since that may end in the file's loss.
     type Reply = Option<Bytes>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<Bytes>> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Option<Bytes>> {
         let Self { group, file_name, bytes } = self;
         match Folder::new(node, group).read(&file_name, bytes).await {
             Ok(piece) => Ok(Some(piece)),
             Err(error) if is_damage(&error) => Ok(None),
             Err(error) => {
                 let cause = format!("{} cannot read {file_name}: {error}", node.config.address);
-                node.histories.of(group)?.suspect(file_name);
+                node.of(group)?.suspect(file_name);
                 Err(unavailable(cause))
             }
         }
@@ -63,8 +63,8 @@ pub struct Suspect {
 impl Call for Suspect {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        node.histories.of(self.group)?.suspect(self.file_name);
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
+        node.of(self.group)?.suspect(self.file_name);
         Ok(())
     }
 }
@@ -80,8 +80,8 @@ pub struct Hold {
 impl Call for Hold {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        let history = node.histories.of(self.group)?;
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
+        let history = node.of(self.group)?;
         let state = &mut *history.state.lock();
         state.held.retain(|_, until| *until > Instant::now());
         state.held.extend(self.names.iter().map(|name| (name.clone(), Instant::now() + GRACE)));
@@ -95,7 +95,7 @@ impl Call for Hold {
 }
 
 /// Keeps files readable for as long as it is polled.
-pub async fn hold(node: Arc<Node>, group: GroupId, mut names: Vec<String>) {
+pub async fn hold(node: Arc<HistoryNode>, group: GroupId, mut names: Vec<String>) {
     names.sort();
     let call = Hold { group, names };
     loop {
@@ -106,7 +106,7 @@ pub async fn hold(node: Arc<Node>, group: GroupId, mut names: Vec<String>) {
 
 /// For a call that can do without any holder.
 pub(super) async fn tell_holders<C: Tagged>(
-    node: &Node,
+    node: &HistoryNode,
     group: GroupId,
     call: &C,
 ) -> Vec<C::Reply> {
@@ -118,7 +118,7 @@ pub(super) async fn tell_holders<C: Tagged>(
 /// Asks the holders in turn until one has what is wanted, which is `None` if all say that they do
 /// not. It gives none up for being slow, but asks the next as well.
 pub async fn first_to_have<T, F: Future<Output = Result<Option<T>>>>(
-    node: &Node,
+    node: &HistoryNode,
     group: GroupId,
     ask: impl Fn(Address) -> F,
 ) -> Result<Option<T>> {
@@ -139,7 +139,7 @@ pub async fn first_to_have<T, F: Future<Output = Result<Option<T>>>>(
 }
 
 /// This node first, if it is one of them, and those that falter last.
-pub(super) fn holders(node: &Node, group: GroupId) -> Result<Vec<Address>> {
+pub(super) fn holders(node: &HistoryNode, group: GroupId) -> Result<Vec<Address>> {
     let mut holders = node.view()?.topology.holders(group);
     holders.sort_by_cached_key(|(id, address)| match *id == node.id {
         true => (node.peers.is_slow(), false),
@@ -149,7 +149,7 @@ pub(super) fn holders(node: &Node, group: GroupId) -> Result<Vec<Address>> {
 }
 
 pub(super) async fn read_from(
-    node: &Node,
+    node: &HistoryNode,
     holder: &str,
     group: GroupId,
     file_name: String,
@@ -165,7 +165,7 @@ pub(super) async fn read_from(
 
 /// A segment whose index has been read.
 pub struct Reader {
-    node: Arc<Node>,
+    node: Arc<HistoryNode>,
     group: GroupId,
     segment: Arc<Segment>,
     /// How long to wait for a holder that does not answer, if no other has the piece.
@@ -177,7 +177,7 @@ pub struct Reader {
 
 impl Reader {
     pub async fn open(
-        node: &Node,
+        node: &HistoryNode,
         group: GroupId,
         segment: Segment,
         patience: Duration,
@@ -303,9 +303,9 @@ pub fn runs(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
 
 /// Reads a file that a log has written, through this node's copy, wherever it is by now. A file of
 /// fixes is found only until it has been merged, and while it is held.
-pub async fn read_file(node: &Node, group: GroupId, name: &str) -> Result<Bytes> {
+pub async fn read_file(node: &HistoryNode, group: GroupId, name: &str) -> Result<Bytes> {
     let replica = node.replica(group).ok_or(Fault::Elsewhere(None))?;
-    let (history, settings) = (node.histories.of(group)?, node.known_charter()?.settings);
+    let (history, settings) = (node.of(group)?, node.known_charter()?.settings);
     let date_ms = date_of(name, &settings);
     let may_hold = |segment: &&Segment| match segment.index {
         None => segment.name == name,

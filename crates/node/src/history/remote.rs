@@ -10,25 +10,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::Millis;
 use convoy_history::{Catalog, Segment};
 use convoy_replica::{GroupId, Replica};
-use convoy_service::Service;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use super::HistoryNode;
 use super::bucket::{Uplink, ask, require};
 use super::folder::pieces;
 use super::takeover::announce_deletion;
 use super::{GRACE, History, Job, pace};
-use crate::Node;
+use crate::RemoteStore;
 use crate::rpc::{Result, unavailable};
 
 /// S3 wants at least 5 MiB in each part but the last.
@@ -37,20 +35,13 @@ pub(super) const INTERVAL: Duration = Duration::from_secs(2);
 /// Listing the objects also shows whether the store still answers.
 pub(super) const SWEEP_EVERY: Duration = Duration::from_secs(600);
 
-#[derive(Clone)]
-pub struct RemoteStore {
-    pub objects: Arc<dyn ObjectStore>,
-    /// How long history stays on the nodes' disks first, on the cluster's clock.
-    pub after_ms: Millis,
-}
-
 fn folder(cluster: u64, group: GroupId) -> Path {
     Path::from(format!("{cluster:016x}/{group}"))
 }
 
 /// The store of this node, and where a remote segment is in it.
 fn locate<'a>(
-    node: &'a Node,
+    node: &'a HistoryNode,
     group: GroupId,
     segment: &Segment,
 ) -> Result<(&'a dyn ObjectStore, Path)> {
@@ -62,7 +53,7 @@ fn locate<'a>(
 
 /// Unchecked bytes of a remote segment. `None` if the store does not have it.
 pub(super) async fn read(
-    node: &Node,
+    node: &HistoryNode,
     group: GroupId,
     segment: &Segment,
     bytes: Range<u64>,
@@ -75,14 +66,18 @@ pub(super) async fn read(
 }
 
 /// Whether this node, with its own settings, finds a remote segment.
-pub(super) async fn has(node: &Node, group: GroupId, segment: &Segment) -> Result<bool> {
+pub(super) async fn has(node: &HistoryNode, group: GroupId, segment: &Segment) -> Result<bool> {
     let (objects, path) = locate(node, group, segment)?;
     let object = ask(objects, &path, objects.head(&path)).await?;
     Ok(object.is_some_and(|object| object.size == segment.length))
 }
 
 /// Whether the store gives back a segment's very bytes.
-pub(super) async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> Result<bool> {
+pub(super) async fn is_sound(
+    node: &HistoryNode,
+    group: GroupId,
+    segment: &Segment,
+) -> Result<bool> {
     let mut checksum = Xxh3::new();
     for bytes in pieces(segment.length) {
         let Some(piece) = read(node, group, segment, bytes).await? else { return Ok(false) };
@@ -92,7 +87,7 @@ pub(super) async fn is_sound(node: &Node, group: GroupId, segment: &Segment) -> 
     Ok(checksum.digest() == segment.checksum)
 }
 
-pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
+pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let Some(store) = &node.env.remote else { return miss_store(node, history).await };
     let (mut swept, mut uplink) = (None::<Instant>, Uplink::default());
     // By then every running export has said again what it holds.
@@ -120,7 +115,7 @@ pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
 }
 
 /// A node without a store can neither read a log's objects nor delete them.
-async fn miss_store(node: &Node, history: &History) {
+async fn miss_store(node: &HistoryNode, history: &History) {
     loop {
         let trouble = "some history is in an object store, but this node has no history_store set";
         let (has_objects, has_probed) = {
@@ -135,7 +130,7 @@ async fn miss_store(node: &Node, history: &History) {
 /// Deletes the objects that no catalog will list again, by the same rule as files on disk, and
 /// misses those that it lists.
 async fn sweep(
-    node: &Node,
+    node: &HistoryNode,
     history: &History,
     store: &RemoteStore,
     heard_at: Instant,
@@ -184,12 +179,12 @@ async fn sweep(
 
 /// Uploads the first segment that is due, and leaves it for compaction to list. Says if one was due.
 async fn upload_next(
-    node: &Node,
+    node: &HistoryNode,
     history: &History,
     store: &RemoteStore,
     uplink: &mut Uplink,
 ) -> Result<bool> {
-    let before_ms = node.now_ms() - store.after_ms;
+    let before_ms = node.readers_ms() - store.after_ms;
     let due = {
         let state = history.state.lock();
         if state.uploaded.is_some() {
@@ -205,7 +200,7 @@ async fn upload_next(
     let name = segment.file_name();
     // Uploads that share a slow link would all end late, or not at all.
     let _turn = match uplink.is_slow() {
-        true => Some(node.histories.uploading.lock().await),
+        true => Some(node.uploading.lock().await),
         false => None,
     };
     if segment.length <= PART_BYTES {
@@ -239,7 +234,7 @@ fn require_checksum(history: &History, segment: &Segment, checksum: u64) -> Resu
 }
 
 async fn put_parts(
-    node: &Node,
+    node: &HistoryNode,
     history: &History,
     segment: &Segment,
     upload: &mut dyn MultipartUpload,

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tokio::time::Instant;
 
+use super::HistoryNode;
+use crate::Gauges;
 use crate::health::disk_pressure;
-use crate::{Gauges, Node};
 
-impl Node {
+impl HistoryNode {
     /// Whether history can take so much more, and leave an eighth more than the disk's reserve.
     pub(super) fn has_room_for_history(&self, bytes: u64) -> bool {
         self.has_room(bytes, |left| left / 9 * 8)
@@ -19,7 +20,7 @@ impl Node {
     pub(super) fn has_room_for_a_log(&self, bytes: u64) -> bool {
         let has_room = self.has_room(bytes, |left| left.saturating_mul(2));
         if !has_room {
-            *self.histories.log_refused.lock() = Some(Instant::now());
+            *self.log_refused.lock() = Some(Instant::now());
         }
         has_room
     }
@@ -30,7 +31,7 @@ impl Node {
 
     /// It reads the gauges afresh, since a small disk fills between two of the node's readings.
     fn has_room(&self, bytes: u64, weigh: fn(u64) -> u64) -> bool {
-        let (gauges, claimed) = ((self.env.gauges)(), self.histories.claimed_bytes.load(Relaxed));
+        let (gauges, claimed) = ((self.env.gauges)(), self.claimed_bytes.load(Relaxed));
         let left = gauges.disk_free_bytes.saturating_sub(claimed.saturating_add(bytes));
         disk_pressure(&Gauges { disk_free_bytes: weigh(left), ..gauges }).is_none()
     }
@@ -38,18 +39,18 @@ impl Node {
 
 /// Room for the rest of a file, so that the logs of one node do not each count on the same.
 pub(super) struct Claim {
-    node: Arc<Node>,
+    node: Arc<HistoryNode>,
     bytes: u64,
 }
 
-fn require(node: &Node, bytes: u64) -> io::Result<()> {
+fn require(node: &HistoryNode, bytes: u64) -> io::Result<()> {
     node.has_room_for_history(bytes).then_some(()).ok_or(io::ErrorKind::StorageFull.into())
 }
 
 impl Claim {
-    pub fn new(node: &Node, bytes: u64) -> io::Result<Self> {
+    pub fn new(node: &HistoryNode, bytes: u64) -> io::Result<Self> {
         require(node, bytes)?;
-        node.histories.claimed_bytes.fetch_add(bytes, Relaxed);
+        node.claimed_bytes.fetch_add(bytes, Relaxed);
         Ok(Self { node: node.shared(), bytes })
     }
 
@@ -62,7 +63,7 @@ impl Claim {
     }
 
     fn total(&self) -> &AtomicU64 {
-        &self.node.histories.claimed_bytes
+        &self.node.claimed_bytes
     }
 }
 

@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::History;
+use super::HistoryNode;
 use super::journal::{RENEWAL_PAUSE, Stored, read_lease};
 use super::lineage::{FENCED, Heir, authors};
-use crate::Node;
 use crate::rpc::{Call, Fault, Result, unavailable};
 
 /// How long a lease must stand still. Up to three nodes would each have renewed it three times.
@@ -28,7 +28,7 @@ const STILL_FOR: Duration = RENEWAL_PAUSE.saturating_mul(3);
 const PATIENCE: Duration = Duration::from_secs(25);
 
 /// `without_lease` is the operator's word that a timeline which has left no lease is gone.
-pub async fn take_over(node: &Node, without_lease: bool) -> Result<()> {
+pub async fn take_over(node: &HistoryNode, without_lease: bool) -> Result<()> {
     let rejected = |why: String| Err(ServiceError::Rejected(why).into());
     let groups = 0..node.view()?.topology.groups.len() as GroupId;
     let find =
@@ -54,7 +54,10 @@ pub async fn take_over(node: &Node, without_lease: bool) -> Result<()> {
     try_join_all(groups.map(take)).await.map(drop)
 }
 
-async fn read_leases(node: &Node, timelines: impl Iterator<Item = Timeline>) -> Result<Leases> {
+async fn read_leases(
+    node: &HistoryNode,
+    timelines: impl Iterator<Item = Timeline>,
+) -> Result<Leases> {
     let mut leases = Leases::new();
     for timeline in Vec::from_iter(timelines) {
         let missing = || unavailable(format!("{} has no history_store set", node.config.address));
@@ -64,7 +67,7 @@ async fn read_leases(node: &Node, timelines: impl Iterator<Item = Timeline>) -> 
     Ok(leases)
 }
 
-async fn find_running(node: &Node, leases: &Leases) -> Result<Option<Timeline>> {
+async fn find_running(node: &HistoryNode, leases: &Leases) -> Result<Option<Timeline>> {
     let now = read_leases(node, leases.clone().into_keys()).await?;
     Ok(leases.iter().find(|(timeline, lease)| now[timeline] != **lease).map(|(it, _)| *it))
 }
@@ -76,8 +79,8 @@ pub struct FindRivals(GroupId);
 impl Call for FindRivals {
     type Reply = Vec<Timeline>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vec<Timeline>> {
-        let history = node.histories.of(self.0)?;
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Vec<Timeline>> {
+        let history = node.of(self.0)?;
         node.replica(self.0).ok_or(Fault::Elsewhere(None))?.read_barrier().await?;
         history.require_replayed(node)?;
         let Some(stored) = Stored::of(node, self.0)? else { return Ok(Vec::new()) };
@@ -93,10 +96,10 @@ pub struct TakeOver(GroupId, Leases);
 impl Call for TakeOver {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
         let Self(group, leases) = self;
         let replica = &*node.replica(group).ok_or(Fault::Elsewhere(None))?;
-        let heir = Heir { node, history: &*node.histories.of(group)?, replica };
+        let heir = Heir { node, history: &*node.of(group)?, replica };
         replica.read_barrier().await?;
         if let Some(stored) = Stored::of(node, group)?.filter(|_| !leases.is_empty()) {
             // What it does not list by then is deleted, rewritten objects too.
@@ -121,7 +124,7 @@ impl Call for TakeOver {
 
 /// Must come before a leader deletes objects that its `catalog` no longer lists.
 pub(super) async fn announce_deletion(
-    node: &Node,
+    node: &HistoryNode,
     history: &History,
     catalog: &Catalog,
 ) -> Result<()> {

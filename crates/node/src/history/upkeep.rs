@@ -12,12 +12,12 @@ use convoy_replica::{GroupId, Replica};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::HistoryNode;
 use super::folder::{draft_name, pieces};
 use super::loss::{knows_the_holders, marked, was_lost};
 use super::read::{holders, read_from};
 use super::room::Claim;
 use super::{History, Job, pace, remote};
-use crate::Node;
 use crate::rpc::{Call, Fault, Result, unavailable};
 
 /// How often the folder is looked at when nothing has changed, and when something is missing.
@@ -54,8 +54,8 @@ impl Call for Prepare {
     const LANE: Lane = Lane::Bulk;
     type Reply = Outcome;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Outcome> {
-        let history = node.histories.of(self.group)?;
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Outcome> {
+        let history = node.of(self.group)?;
         let replica = node.replica(self.group).ok_or(Fault::Elsewhere(None))?;
         let obtain = history.obtain_all(node, &replica, &self.segments);
         let outcome =
@@ -67,7 +67,7 @@ impl Call for Prepare {
     }
 }
 
-pub(super) async fn run(node: &Node, history: &History, replica: &Replica) {
+pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
     let mut is_open = false;
     loop {
         let round = async {
@@ -114,7 +114,7 @@ impl History {
     }
 
     /// One round. Returns how long to wait for the next.
-    async fn tidy(&self, node: &Node, replica: &Replica) -> io::Result<Duration> {
+    async fn tidy(&self, node: &HistoryNode, replica: &Replica) -> io::Result<Duration> {
         let catalog = self.catalog();
         let mut present = self.folder.list().await?;
         let local = catalog.segments.iter().filter(|segment| segment.remote.is_none());
@@ -135,11 +135,9 @@ impl History {
             self.folder.remove(name).await?;
         }
         // Work that broke off leaves a draft, which may hold fixes that are to be erased.
-        for (purpose, work) in [
-            ("copy", &self.obtaining),
-            ("link", &self.obtaining),
-            ("merge", &node.histories.merging),
-        ] {
+        for (purpose, work) in
+            [("copy", &self.obtaining), ("link", &self.obtaining), ("merge", &node.merging)]
+        {
             let name = draft_name(purpose);
             if let (true, Ok(_idle)) = (present.contains(&name), work.try_lock()) {
                 self.folder.remove(&name).await?;
@@ -168,7 +166,7 @@ impl History {
 
     async fn backfill(
         &self,
-        node: &Node,
+        node: &HistoryNode,
         replica: &Replica,
         missing: &[&Segment],
     ) -> io::Result<Duration> {
@@ -204,7 +202,7 @@ impl History {
     /// Stops at the first segment that cannot be had.
     pub(super) async fn obtain_all(
         &self,
-        node: &Node,
+        node: &HistoryNode,
         replica: &Replica,
         segments: &[Segment],
     ) -> io::Result<Outcome> {
@@ -220,7 +218,7 @@ impl History {
     /// Puts a checked copy in the folder, from this disk if it has one. A remote one need only be found.
     async fn obtain(
         &self,
-        node: &Node,
+        node: &HistoryNode,
         replica: &Replica,
         segment: &Segment,
     ) -> io::Result<Outcome> {
@@ -285,7 +283,7 @@ impl History {
         Ok(outcome)
     }
 
-    async fn download(&self, node: &Node, segment: &Segment) -> io::Result<Outcome> {
+    async fn download(&self, node: &HistoryNode, segment: &Segment) -> io::Result<Outcome> {
         let (mut outcome, mut is_any_down) = (Outcome::Lost, false);
         let holders = holders(node, self.group).map_err(io::Error::other)?;
         'holders: for holder in holders.iter().filter(|at| **at != node.config.address) {

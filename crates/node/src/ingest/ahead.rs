@@ -12,10 +12,10 @@ use convoy_service::Charter;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::Node;
+use super::IngestNode;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span};
-use crate::cluster::topology::CONTROL;
 use crate::rpc::{Call, Fault, Result};
+use crate::topology::CONTROL;
 
 /// The verdict of each row that was held back. It is empty if none was.
 #[derive(Default)]
@@ -58,12 +58,12 @@ pub struct AskBounds;
 impl Call for AskBounds {
     type Reply = Bounds;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bounds> {
+    async fn serve(self, node: &Arc<IngestNode>, _: Bytes) -> Result<Bounds> {
         own_bounds_ms(node).ok_or(Fault::Elsewhere(None))
     }
 }
 
-fn own_bounds_ms(node: &Node) -> Option<Bounds> {
+fn own_bounds_ms(node: &IngestNode) -> Option<Bounds> {
     node.replicas().iter().find_map(|(_, replica)| node.wall_bounds_ms(&replica.state().voters))
 }
 
@@ -72,7 +72,7 @@ fn limit_ms(charter: &Charter, wall_ms: Millis) -> Millis {
 }
 
 /// Holds back the fixes that may still be ahead.
-pub async fn screen(node: &Node, fixes: &FixBatch) -> Result<Withheld> {
+pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
     let charter = node.known_charter()?;
     let times_ms = || fixes.iter().map(|(_, fix)| fix.time_ms);
     // One of the two may be a wrong clock's.

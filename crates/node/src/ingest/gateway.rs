@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Append;
+use super::IngestNode;
 use super::interval::{Interval, URGENT};
 use super::late::{self, LateLane};
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
-use crate::Node;
-use crate::cluster::topology::View;
 use crate::rpc::{Call, Fault, Tagged};
+use crate::topology::View;
 
 /// The most fixes that a gateway holds unanswered, for each core.
 const HELD_FIXES_A_CORE: usize = 400_000;
@@ -44,7 +44,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    fn new(node: &Node, view: &View) -> Self {
+    fn new(node: &IngestNode, view: &View) -> Self {
         let bounds = Bounds {
             fixes_per_s_min: FIXES_PER_S_MIN.div_ceil(view.size()),
             fixes_max: HELD_FIXES_A_CORE * node.config.cores,
@@ -59,7 +59,7 @@ impl Gateway {
         }
     }
 
-    fn interval(&self, node: &Node) -> Duration {
+    fn interval(&self, node: &IngestNode) -> Duration {
         let (nodes, is_near) = (node.view().map_or(1, |view| view.size()), node.close_is_near());
         self.interval.lock().length(nodes, is_near)
     }
@@ -68,14 +68,14 @@ impl Gateway {
         self.is_leaderless.len()
     }
 
-    pub(super) fn next_late_wave(&self, node: &Node) -> Instant {
+    pub(super) fn next_late_wave(&self, node: &IngestNode) -> Instant {
         Instant::now() + self.interval(node)
     }
 
     /// Sends batches to the node that leads their shards. Those that it cannot take go on alone.
     async fn send<const IS_LIGHT: bool>(
         &self,
-        node: &Node,
+        node: &IngestNode,
         to: Option<NodeId>,
         batches: Vec<Batch>,
         wait: Duration,
@@ -121,7 +121,7 @@ impl Gateway {
     /// Looks for a shard's leader, after a fault. A call that got no answer may yet be served.
     async fn send_alone<const IS_LIGHT: bool>(
         &self,
-        node: &Node,
+        node: &IngestNode,
         mut batch: Batch,
         after: Fault,
         patience: Duration,
@@ -148,7 +148,7 @@ impl Gateway {
 
 /// The shard's leader, if that is not `than`: by this node's own copy if it has one, and else by the
 /// answers to other calls.
-fn other_leader(node: &Node, group: GroupId, than: Option<NodeId>) -> Option<NodeId> {
+fn other_leader(node: &IngestNode, group: GroupId, than: Option<NodeId>) -> Option<NodeId> {
     let leader = match node.replica(group) {
         Some(copy) => copy.state().leader,
         None => node.leaders.lock().get(&group).copied(),
@@ -158,7 +158,12 @@ fn other_leader(node: &Node, group: GroupId, than: Option<NodeId>) -> Option<Nod
 
 /// Ends once all these batches' shards have some other leader. A slow node hands over long before
 /// the calls that are stuck on its link get their answers.
-async fn leaders_moved(node: &Node, logs: &[GroupId], batches: &[Batch], from: Option<NodeId>) {
+async fn leaders_moved(
+    node: &IngestNode,
+    logs: &[GroupId],
+    batches: &[Batch],
+    from: Option<NodeId>,
+) {
     let has_moved = |batch: &Batch| other_leader(node, logs[batch.shard()], from).is_some();
     loop {
         sleep(LOOK_EVERY).await;
@@ -169,7 +174,7 @@ async fn leaders_moved(node: &Node, logs: &[GroupId], batches: &[Batch], from: O
 }
 
 /// Makes one call for each wave and each node that leads.
-async fn forward<const IS_LIGHT: bool>(node: Arc<Node>, gateway: Arc<Gateway>)
+async fn forward<const IS_LIGHT: bool>(node: Arc<IngestNode>, gateway: Arc<Gateway>)
 where
     Append<IS_LIGHT>: Tagged<Reply = Vec<Outcome>>,
 {
@@ -191,16 +196,16 @@ fn leaving() -> ServiceError {
     ServiceError::Unavailable("this node is shutting down".into())
 }
 
-fn gateway(node: &Node) -> convoy_service::Result<&Gateway> {
+fn gateway(node: &IngestNode) -> convoy_service::Result<&Gateway> {
     if node.leaving.load(Relaxed) {
         return Err(leaving());
     }
-    if let Some(gateway) = node.ingest.gateway.get() {
+    if let Some(gateway) = node.gateway.get() {
         return Ok(gateway);
     }
     node.known_charter()?;
     let view = node.view()?;
-    Ok(node.ingest.gateway.get_or_init(|| {
+    Ok(node.gateway.get_or_init(|| {
         let gateway = Arc::new(Gateway::new(node, &view));
         node.spawn(forward::<false>(node.shared(), gateway.clone()));
         node.spawn(forward::<true>(node.shared(), gateway.clone()));
@@ -210,7 +215,7 @@ fn gateway(node: &Node) -> convoy_service::Result<&Gateway> {
 }
 
 pub async fn admit(
-    node: &Node,
+    node: &IngestNode,
     source: Source<'_>,
     fixes: usize,
 ) -> convoy_service::Result<Ticket> {
@@ -221,7 +226,7 @@ pub async fn admit(
     }
 }
 
-pub async fn save(node: &Node, ticket: Ticket, fixes: FixBatch) -> Ingested {
+pub async fn save(node: &IngestNode, ticket: Ticket, fixes: FixBatch) -> Ingested {
     let count = fixes.len();
     let dealt = async {
         let gateway = gateway(node)?;
@@ -236,7 +241,7 @@ pub async fn save(node: &Node, ticket: Ticket, fixes: FixBatch) -> Ingested {
 }
 
 async fn deal(
-    node: &Node,
+    node: &IngestNode,
     gateway: &Gateway,
     ticket: Ticket,
     fixes: &FixBatch,
@@ -259,7 +264,7 @@ async fn deal(
 type Gathered = (Vec<Verdict>, Option<ServiceError>);
 
 async fn append(
-    node: &Node,
+    node: &IngestNode,
     gateway: &Gateway,
     ticket: Ticket,
     fixes: &FixBatch,

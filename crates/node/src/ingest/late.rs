@@ -17,11 +17,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::IngestNode;
 use super::gateway::{Gateway, PATIENCE, gather, split};
 use super::leader::{pressure, stamp};
 use super::queue::{Batch, Queue, Wave};
-use crate::Node;
-use crate::cluster::hosting::require_leading;
+use crate::base::replicas::require_leading;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::late::LateHeader;
 use crate::shard::{ShardCopy, State};
@@ -92,7 +92,7 @@ fn is_to_keep(fix: &Fix, verdict: Verdict) -> bool {
 }
 
 /// Keeps those of the fixes that have been found late, and gives them their final verdicts.
-pub async fn keep(node: &Node, gateway: &Gateway, fixes: &FixBatch, ingested: &mut Ingested) {
+pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingested: &mut Ingested) {
     let Ingested { verdicts, retry_cause } = ingested;
     if !verdicts.iter().any(|it| matches!(it, Verdict::Late | Verdict::Repeat)) {
         return;
@@ -123,7 +123,7 @@ pub async fn keep(node: &Node, gateway: &Gateway, fixes: &FixBatch, ingested: &m
 }
 
 /// Makes one call for each wave and shard.
-pub async fn forward(node: Arc<Node>, gateway: Arc<Gateway>) {
+pub async fn forward(node: Arc<IngestNode>, gateway: Arc<Gateway>) {
     let send = async |batch: Batch| {
         let (shard, mut body) = (batch.shard(), Vec::with_capacity(batch.bytes()));
         batch.write_to(&mut body);
@@ -145,8 +145,8 @@ impl Call for Keep {
     const LANE: Lane = Lane::Bulk;
     type Reply = Vec<Verdict>;
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Vec<Verdict>> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Vec<Verdict>> {
+        let copy = node.shards.copy(self.shard)?;
         require_leading(&copy.replica)?;
         let fixes = FixBatch::from_bytes(body.into()).map_err(unavailable)?;
         let (mut rows, mut verdicts) = (fixes.iter(), Vec::with_capacity(fixes.len()));
@@ -186,7 +186,7 @@ impl Screen<'_> {
 
 /// Commits one entry with those of the rows that may be kept.
 async fn commit(
-    node: &Node,
+    node: &IngestNode,
     shard: usize,
     copy: &ShardCopy,
     rows: impl Iterator<Item = (&[u8], Fix)>,
@@ -196,7 +196,7 @@ async fn commit(
     let (unfiled_bytes, expired_ms) = copy.machine.glance(look).await;
     let received_ms = *stamp(node, copy).await?.start();
     let history = node.histories.of(node.log_of(shard)?)?;
-    history.require_replayed(node)?;
+    history.require_replayed(&node.histories)?;
     let (charter, catalog) = (&copy.machine.charter, history.catalog());
     let has_expired = expired_ms > charter.settings.start_of(charter.first_slice);
     let screen = Screen {

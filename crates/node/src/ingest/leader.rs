@@ -9,11 +9,11 @@ use convoy_service::ServiceError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::IngestNode;
 use super::newcomers;
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
-use crate::Node;
+use crate::base::replicas::require_leading;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span, until_close};
-use crate::cluster::hosting::require_leading;
 use crate::codec::decode;
 use crate::health::Pressure;
 use crate::rpc::{Fault, Result, unavailable};
@@ -42,7 +42,7 @@ impl Leader {
 }
 
 /// The cluster's time, as a majority of this shard's clocks have it.
-fn agreed_ms(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
+fn agreed_ms(node: &IngestNode, copy: &ShardCopy) -> Result<Bounds> {
     let state = copy.replica.state();
     if !state.leading {
         return Err(Fault::Elsewhere(state.leader));
@@ -53,7 +53,7 @@ fn agreed_ms(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
     Ok(charter.clock_ms(*wall_ms.start())..=charter.clock_ms(*wall_ms.end()))
 }
 
-fn admit(node: &Node, copy: &ShardCopy, is_light: bool) -> Result<()> {
+fn admit(node: &IngestNode, copy: &ShardCopy, is_light: bool) -> Result<()> {
     require_leading(&copy.replica)?;
     let progress = *copy.machine.progress.borrow();
     let lagging = progress.sealed - progress.next >= LAG_SLICES_MAX;
@@ -67,7 +67,7 @@ fn admit(node: &Node, copy: &ShardCopy, is_light: bool) -> Result<()> {
 /// Why a shard should store no more fixes: some copy has no room, and those that do have room,
 /// and answer, are no majority. A single copy counts if this shard's own fixes have taken it far
 /// past its memory, since that passes as they expire. For light tokens there is always memory.
-pub(super) fn pressure(node: &Node, copy: &ShardCopy, is_light: bool) -> Option<Pressure> {
+pub(super) fn pressure(node: &IngestNode, copy: &ShardCopy, is_light: bool) -> Option<Pressure> {
     let (voters, mut known) = (copy.replica.state().voters, Vec::new());
     for (&id, address) in voters.iter() {
         let said = match id == node.id {
@@ -88,7 +88,7 @@ pub(super) fn pressure(node: &Node, copy: &ShardCopy, is_light: bool) -> Option<
 
 /// Commits each batch in its shard's log. They wait for others no longer than `wait_max`.
 pub async fn append(
-    node: &Node,
+    node: &IngestNode,
     batches: Vec<(usize, FixBatch)>,
     wait_max: Duration,
     is_light: bool,
@@ -96,7 +96,7 @@ pub async fn append(
     let shards = Vec::from_iter(batches.iter().map(|(shard, _)| *shard));
     let (mut parts, mut outcomes, mut held_rows) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     for (shard, mut fixes) in batches {
-        match node.shard_copy(shard).and_then(|copy| admit(node, &copy, is_light).map(|()| copy)) {
+        match node.shards.copy(shard).and_then(|copy| admit(node, &copy, is_light).map(|()| copy)) {
             Ok(copy) if node.is_full(&copy) => {
                 let (held, is_held) = newcomers::turn_away(&copy, &fixes).await;
                 held_rows.insert(shard, is_held);
@@ -112,7 +112,7 @@ pub async fn append(
         parts.extend((!fixes.is_empty()).then_some(Part { shard, fixes, ticket: None }));
     }
     if !parts.is_empty() {
-        let leader = &node.ingest.leader;
+        let leader = &node.leader;
         let due = (!wait_max.is_zero()).then(|| leader.due(wait_max));
         outcomes.extend(leader.queue.push(parts, due).await);
     }
@@ -127,8 +127,8 @@ pub async fn append(
 }
 
 /// Proposes each wave's batches together, so that they share a write and a packet to each follower.
-pub async fn commit_fixes(node: Arc<Node>) {
-    let (node, leader) = (&*node, &node.ingest.leader);
+pub async fn commit_fixes(node: Arc<IngestNode>) {
+    let (node, leader) = (&*node, &node.leader);
     let commit_one = |batch: Batch| async move {
         let outcome = commit(node, &batch).await;
         batch.answer(&outcome);
@@ -140,8 +140,8 @@ pub async fn commit_fixes(node: Arc<Node>) {
     leader.queue.run(start).await;
 }
 
-async fn commit(node: &Node, batch: &Batch) -> Outcome {
-    let copy = node.shard_copy(batch.shard())?;
+async fn commit(node: &IngestNode, batch: &Batch) -> Outcome {
+    let copy = node.shards.copy(batch.shard())?;
     let (received_ms, latest_ms) = stamp(node, &copy).await?.into_inner();
     let mut bytes = Vec::with_capacity(batch.bytes());
     batch.write_to(&mut bytes);
@@ -165,7 +165,7 @@ fn excuse_ahead(batch: &Batch, verdicts: &mut [Verdict], allowed_ms: Millis) {
 
 /// The time for fixes that are proposed at once. It never steps back, and every slice that has closed
 /// by then is sealed first, so no fix is dated before it came.
-pub(super) async fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
+pub(super) async fn stamp(node: &IngestNode, copy: &ShardCopy) -> Result<Bounds> {
     loop {
         let now_ms = agreed_ms(node, copy)?;
         let stamp_ms = copy.machine.note_stamp(*now_ms.start());
@@ -180,8 +180,8 @@ pub(super) async fn stamp(node: &Node, copy: &ShardCopy) -> Result<Bounds> {
 /// Returns once every fix that will ever be dated before `until_ms` has been applied. It does nothing
 /// for an instant that is further ahead than clocks may differ. A shard that has no time is waited for
 /// until the instant is so long past that no clocks which agree can be before it.
-pub async fn settle_until(node: &Node, shard: usize, until_ms: Millis) -> Result<()> {
-    let copy = node.shard_copy(shard)?;
+pub async fn settle_until(node: &IngestNode, shard: usize, until_ms: Millis) -> Result<()> {
+    let copy = node.shards.copy(shard)?;
     let charter = &copy.machine.charter;
     while until_ms > charter.settings.close_of(copy.machine.progress.borrow().sealed) {
         let Ok(now_ms) = agreed_ms(node, &copy) else {
@@ -198,7 +198,7 @@ pub async fn settle_until(node: &Node, shard: usize, until_ms: Millis) -> Result
         if left.is_zero() {
             // An empty batch follows all that were stamped earlier, and tells later leaders its stamp.
             let empty = Part { shard, fixes: FixBatch::default(), ticket: None };
-            let outcome = node.ingest.leader.queue.push(vec![empty], None).await.pop();
+            let outcome = node.leader.queue.push(vec![empty], None).await.pop();
             return outcome.ok_or(Fault::Elsewhere(None))?.1.map(drop);
         }
         if left > real_span(TOLERANCE_MS, 1) {
@@ -209,7 +209,7 @@ pub async fn settle_until(node: &Node, shard: usize, until_ms: Millis) -> Result
     require_leading(&copy.replica)
 }
 
-pub async fn seal_slices(node: Arc<Node>, copy: Arc<ShardCopy>) {
+pub async fn seal_slices(node: Arc<IngestNode>, copy: Arc<ShardCopy>) {
     let charter = &copy.machine.charter;
     loop {
         let changed = copy.replica.changed();

@@ -9,7 +9,6 @@
 //! [`ahead`] of the clock is not sent on. One whose slice has closed takes another way ([`late`]).
 
 pub mod ahead;
-pub mod close;
 pub mod gateway;
 mod interval;
 pub mod late;
@@ -17,7 +16,7 @@ pub mod leader;
 pub mod newcomers;
 mod queue;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,11 +26,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::queue::{Batch, Outcome};
-use crate::Node;
-use crate::rpc::{Call, Result, unavailable};
+use crate::base::BaseNode;
+use crate::base::close;
+use crate::history::HistoryNode;
+use crate::rpc::{Call, Result, Served, unavailable};
+use crate::shard::ShardNode;
 
 crate::rpc::calls! {
-    50..70;
+    IngestNode, 50..70;
     50 => Append<false>,
     51 => Append<true>,
     52 => newcomers::AskRoom,
@@ -39,16 +41,38 @@ crate::rpc::calls! {
     54 => late::Keep,
 }
 
-/// A node's part in it.
-#[derive(Default)]
-pub struct Ingest {
+/// A node's part in ingest.
+pub struct IngestNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
+    histories: Arc<HistoryNode>,
+    shards: Arc<ShardNode>,
     gateway: OnceLock<Arc<gateway::Gateway>>,
     leader: leader::Leader,
     overdue: Mutex<close::Overdue>,
     rooms: newcomers::Rooms,
 }
 
-impl Ingest {
+crate::base::part!(IngestNode);
+
+impl IngestNode {
+    pub fn new(
+        base: &Arc<BaseNode>,
+        histories: &Arc<HistoryNode>,
+        shards: &Arc<ShardNode>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            histories: histories.clone(),
+            shards: shards.clone(),
+            gateway: Default::default(),
+            leader: Default::default(),
+            overdue: Default::default(),
+            rooms: Default::default(),
+        })
+    }
+
     /// `None` until this node has been sent fixes.
     pub fn admission(&self) -> Option<&Admission> {
         self.gateway.get().map(|gateway| &gateway.admission)
@@ -81,7 +105,10 @@ impl<const IS_LIGHT: bool> Append<IS_LIGHT> {
     }
 }
 
-impl<const IS_LIGHT: bool> Call for Append<IS_LIGHT> {
+impl<const IS_LIGHT: bool> Call for Append<IS_LIGHT>
+where
+    Self: Served<Server = IngestNode>,
+{
     /// For each batch. A lone batch's fault is the call's, so that its leader can be looked for.
     type Reply = Vec<Outcome>;
 
@@ -92,7 +119,7 @@ impl<const IS_LIGHT: bool> Call for Append<IS_LIGHT> {
         outcomes
     }
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Vec<Outcome>> {
+    async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Vec<Outcome>> {
         let (mut batches, mut start) = (Vec::new(), 0);
         for (shard, end) in self.ends {
             let bytes = body.get(start..end).ok_or_else(|| unavailable("a batch is cut short"))?;

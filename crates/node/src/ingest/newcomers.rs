@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Node;
-use crate::cluster::peers::fellows;
+use super::IngestNode;
+use crate::base::peers::fellows;
 use crate::rpc::{Call, Result};
 use crate::shard::ShardCopy;
 
@@ -39,15 +39,15 @@ pub struct AskRoom;
 impl Call for AskRoom {
     type Reply = usize;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<usize> {
+    async fn serve(self, node: &Arc<IngestNode>, _: Bytes) -> Result<usize> {
         Ok(node.room_a_shard())
     }
 }
 
-pub async fn ask_fellows(node: Arc<Node>) {
+pub async fn ask_fellows(node: Arc<IngestNode>) {
     loop {
         if node.known_charter().is_ok() {
-            let (fellows, rooms) = (fellows(&node), &node.ingest.rooms.0);
+            let (fellows, rooms) = (fellows(&node), &node.rooms.0);
             rooms.lock().retain(|address, _| fellows.contains(address));
             let ask = async |address: Address| {
                 let room = timeout(ASK_EVERY, node.call(&address, &AskRoom, Bytes::new())).await;
@@ -60,15 +60,15 @@ pub async fn ask_fellows(node: Arc<Node>) {
     }
 }
 
-impl Node {
+impl IngestNode {
     fn room_a_shard(&self) -> usize {
         let vehicles = self.config.memory_bytes_max / BYTES_A_VEHICLE;
-        usize::try_from(vehicles).unwrap_or(usize::MAX) / self.shard_copies().len().max(1)
+        usize::try_from(vehicles).unwrap_or(usize::MAX) / self.shards.copies().len().max(1)
     }
 
     /// The share of one shard in the memory of whichever of its copies' nodes has least.
     pub(super) fn least_memory_a_shard(&self, copy: &ShardCopy) -> u64 {
-        let (rooms, voters) = (self.ingest.rooms.0.lock().clone(), copy.replica.state().voters);
+        let (rooms, voters) = (self.rooms.0.lock().clone(), copy.replica.state().voters);
         let known = voters.values().filter_map(|at| rooms.get(at).copied());
         (known.fold(self.room_a_shard(), usize::min) as u64).saturating_mul(BYTES_A_VEHICLE)
     }
@@ -77,7 +77,7 @@ impl Node {
     /// shards that it holds, or of all if it is alone.
     pub(crate) fn fleet_problem(&self, copy: &ShardCopy) -> Option<&'static str> {
         let vehicles = copy.machine.progress.borrow().vehicles;
-        let sources = self.shard_copies().len().div_ceil(copy.replica.state().voters.len().max(1));
+        let sources = self.shards.copies().len().div_ceil(copy.replica.state().voters.len().max(1));
         if vehicles * sources >= self.config.vehicles_max {
             return Some("it has as many vehicles as its cores can detect in time");
         }
@@ -87,7 +87,7 @@ impl Node {
     pub(super) fn overfills(&self, copy: &ShardCopy, holder: &Address) -> bool {
         let room_at = |at: &Address| match *at == self.config.address {
             true => Some(self.room_a_shard()),
-            false => self.ingest.rooms.0.lock().get(at).copied(),
+            false => self.rooms.0.lock().get(at).copied(),
         };
         let (fixes, voters) = (copy.machine.progress.borrow().fixes, copy.replica.state().voters);
         let rooms = Vec::from_iter(voters.values().map(room_at));
@@ -97,8 +97,7 @@ impl Node {
     pub(crate) fn is_full(&self, copy: &ShardCopy) -> bool {
         let (vehicles, voters) =
             (copy.machine.progress.borrow().vehicles, copy.replica.state().voters);
-        let lacks_room =
-            |at| self.ingest.rooms.0.lock().get(at).is_some_and(|room| vehicles >= *room);
+        let lacks_room = |at| self.rooms.0.lock().get(at).is_some_and(|room| vehicles >= *room);
         self.fleet_problem(copy).is_some() || voters.values().any(lacks_room)
     }
 }

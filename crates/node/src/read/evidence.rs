@@ -16,9 +16,9 @@ use convoy_service::ServiceError;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::ReadNode;
 use super::export::Query;
-use crate::Node;
-use crate::cluster::hosting::require_current;
+use crate::base::replicas::require_current;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::{ShardCopy, State};
 
@@ -78,7 +78,7 @@ fn record(
 }
 
 impl ReadEvidence {
-    async fn read_archive(self, node: &Node, copy: &ShardCopy) -> Result<Evidence> {
+    async fn read_archive(self, node: &ReadNode, copy: &ShardCopy) -> Result<Evidence> {
         let (Self { shard, ask }, settings) = (self, copy.machine.charter.settings);
         // Only a question about the past can do without the other vehicles' blocks.
         let is_past = ask.times_ms.end <= settings.end_of(ask.slice) && ask.places.is_empty();
@@ -125,8 +125,8 @@ impl Call for ReadEvidence {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Evidence;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Evidence> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Evidence> {
+        let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let is_sealed = || copy.machine.progress.borrow().sealed >= self.ask.slice;
         if !is_sealed() {
@@ -142,7 +142,7 @@ impl Call for ReadEvidence {
     }
 }
 
-pub async fn gather(node: &Node, ask: Ask) -> Result<Evidence> {
+pub async fn gather(node: &ReadNode, ask: Ask) -> Result<Evidence> {
     let (settings, shards) = (node.known_charter()?.settings, node.view()?.topology.shard_count());
     let mut asks = vec![Ask { vehicles: BTreeSet::new(), ..ask.clone() }; shards];
     for vehicle in &ask.vehicles {

@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::ReadNode;
 use super::late::LateReader;
-use crate::Node;
-use crate::cluster::hosting::require_current;
+use crate::base::replicas::require_current;
 use crate::cluster::{losses, lost_logs};
 use crate::history::History;
 use crate::history::lease::{self, Leases};
@@ -88,15 +88,16 @@ impl Query {
     }
 
     /// The blocks of a source that may have what is asked for. This node must have a copy of the shard.
-    pub async fn blocks(&self, node: &Node, source: Source) -> Result<Vec<Bytes>> {
+    pub async fn blocks(&self, node: &ReadNode, source: Source) -> Result<Vec<Bytes>> {
         let segment = match source {
             Source::History(segment) => segment,
             Source::Recent(name, _) => {
-                require_current(&node.shard_copy(self.shard)?.replica)?;
-                return self.pick(losses::read(node, self.shard, &name).await?);
+                require_current(&node.shards.copy(self.shard)?.replica)?;
+                return self.pick(losses::read(&node.cluster, self.shard, &name).await?);
             }
         };
-        let reader = Reader::open(node, node.log_of(self.shard)?, segment, PATIENCE).await?;
+        let reader =
+            Reader::open(&node.histories, node.log_of(self.shard)?, segment, PATIENCE).await?;
         let mut blocks = Vec::new();
         for run in runs(&reader.index.blocks(&self.window, self.vehicles.as_deref())) {
             blocks.extend(reader.read(run).await?);
@@ -162,12 +163,12 @@ impl Call for ListArchive {
     const LANE: Lane = Lane::Bulk;
     type Reply = Listing;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Listing> {
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Listing> {
         let Self(query) = self;
-        let copy = node.shard_copy(query.shard)?;
+        let copy = node.shards.copy(query.shard)?;
         let history = node.histories.of(node.log_of(query.shard)?)?;
-        history.require_replayed(node)?;
-        crate::ingest::leader::settle_until(node, query.shard, query.window.end).await?;
+        history.require_replayed(&node.histories)?;
+        crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
         let look = copy.machine.peek(|state| {
             let ((sources, erasures), archive) = (query.sources(state, &history), &state.archive);
@@ -204,8 +205,8 @@ impl Call for ReadArchive {
     const LANE: Lane = Lane::Bulk;
     type Reply = Vec<Bytes>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vec<Bytes>> {
-        node.shard_copy(self.0.shard)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Vec<Bytes>> {
+        node.shards.copy(self.0.shard)?;
         self.0.blocks(node, self.1).await
     }
 }
@@ -215,7 +216,7 @@ type Read<T> = BoxFuture<'static, Result<Vec<T>>>;
 type Reads<T> = BoxStream<'static, Result<Read<T>>>;
 
 pub async fn stream(
-    node: Arc<Node>,
+    node: Arc<ReadNode>,
     window: Range<Millis>,
     vehicle: Option<Vehicle>,
     kind: Kind,
@@ -227,7 +228,7 @@ pub async fn stream(
         None => (0..count, READS_IN_FLIGHT),
     };
     let logs = node.view()?.topology.shard_logs[shards.clone()].to_vec();
-    lost_logs::require_leaders(&node, logs).await?;
+    lost_logs::require_leaders(&node.cluster, logs).await?;
     let mut kept = window.clone();
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
         // Files that have expired may go at any moment. The rest is kept for this export.
@@ -237,7 +238,7 @@ pub async fn stream(
         let log = node.view()?.topology.name(node.log_of(shards.start)?);
         losses::require_none_in(&status, &kept, kind, vehicle.as_ref().map(|_| &*log))?;
     }
-    let leases = Arc::new(lease::take(node.clone(), shards.clone(), kept.start).await);
+    let leases = Arc::new(lease::take(node.histories.clone(), shards.clone(), kept.start).await);
     kept.start = kept.start.max(leases.expired_ms());
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
     let list = move |shard| {
@@ -273,21 +274,21 @@ fn ahead<T: Send + 'static>(
 
 /// Lists the files that a query needs, and keeps them readable until the handle is dropped.
 async fn list(
-    node: &Arc<Node>,
+    node: &Arc<ReadNode>,
     query: Query,
     kept: &Range<Millis>,
     leases: &Leases,
 ) -> Result<(Listing, AbortOnDropHandle<()>)> {
     let group = node.log_of(query.shard)?;
     let listing = node.call_group(group, &ListArchive(query), Bytes::new(), PATIENCE).await?;
-    lease::require_kept(node, kept, listing.expired_ms.max(leases.expired_ms()))?;
+    lease::require_kept(&node.histories, kept, listing.expired_ms.max(leases.expired_ms()))?;
     let names = listing.sources.iter().map(Source::name).collect();
-    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.clone(), group, names)))))
+    Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))
 }
 
 /// [`read_shard`] for late fixes. What they may repeat is listed after them, so that none is missed.
 async fn read_late(
-    node: Arc<Node>,
+    node: Arc<ReadNode>,
     query: Query,
     kept: Range<Millis>,
     leases: Arc<Leases>,
@@ -307,7 +308,7 @@ async fn read_late(
 
 /// It reads the files that overlap the `kept` part of the window.
 async fn read_shard(
-    node: Arc<Node>,
+    node: Arc<ReadNode>,
     query: Query,
     kept: Range<Millis>,
     leases: Arc<Leases>,
@@ -342,10 +343,11 @@ async fn read_shard(
     Ok(reads.map_ok(decode).boxed())
 }
 
-async fn read_source(node: Arc<Node>, query: Query, source: Source) -> Result<Reads<Bytes>> {
+async fn read_source(node: Arc<ReadNode>, query: Query, source: Source) -> Result<Reads<Bytes>> {
     let group = node.log_of(query.shard)?;
     if let (Source::History(segment), None) = (&source, &query.vehicles) {
-        let reader = Arc::new(Reader::open(&node, group, segment.clone(), PATIENCE).await?);
+        let reader =
+            Arc::new(Reader::open(&node.histories, group, segment.clone(), PATIENCE).await?);
         let runs =
             Vec::from_iter(runs(&reader.index.blocks(&query.window, None)).map(<[_]>::to_vec));
         let read = move |run: Vec<_>| {
@@ -358,7 +360,7 @@ async fn read_source(node: Arc<Node>, query: Query, source: Source) -> Result<Re
 }
 
 /// Every copy has the same files, and the one here costs the network nothing.
-pub(super) async fn read_on_a_holder(node: Arc<Node>, call: ReadArchive) -> Result<Vec<Bytes>> {
+pub(super) async fn read_on_a_holder(node: Arc<ReadNode>, call: ReadArchive) -> Result<Vec<Bytes>> {
     let (node, call, deadline) = (&node, &call, Instant::now() + PATIENCE);
     let ask = |holder: Address| async move {
         let blocks = match holder == node.config.address {
@@ -372,7 +374,7 @@ pub(super) async fn read_on_a_holder(node: Arc<Node>, call: ReadArchive) -> Resu
         }
     };
     loop {
-        match first_to_have(node, node.log_of(call.0.shard)?, ask).await {
+        match first_to_have(&node.histories, node.log_of(call.0.shard)?, ask).await {
             Ok(Some(blocks)) => return blocks,
             Err(fault) if Instant::now() >= deadline => return Err(fault),
             _ => sleep(RETRY_PAUSE).await,

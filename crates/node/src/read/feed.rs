@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ReadNode;
 use super::pages::{ReadFeed, fetch};
-use crate::Node;
 use crate::control::retention::PERIOD_S_MIN;
 use crate::rpc::{Result, unavailable};
 
@@ -63,7 +63,7 @@ impl Tail {
     }
 }
 
-pub async fn follow(node: Arc<Node>) {
+pub async fn follow(node: Arc<ReadNode>) {
     let tail = &node.tail;
     loop {
         if tail.wanted_until.lock().is_none_or(|until| until < Instant::now()) {
@@ -91,7 +91,7 @@ pub async fn follow(node: Arc<Node>) {
 
 /// The page after a slice, from the tail. `None` if the tail starts later, or if the slice is so old
 /// that only the log knows whether it is retained.
-async fn from_tail(node: &Node, after: Slice, wait: Duration) -> Result<Option<FeedPage>> {
+async fn from_tail(node: &ReadNode, after: Slice, wait: Duration) -> Result<Option<FeedPage>> {
     let (tail, slice_ms) = (&node.tail, node.known_charter()?.settings.slice_ms);
     let first =
         |window: &Window| window.after.max(window.through - PERIOD_S_MIN as i64 * 1000 / slice_ms);
@@ -117,7 +117,7 @@ async fn from_tail(node: &Node, after: Slice, wait: Duration) -> Result<Option<F
     }
 }
 
-pub async fn page(node: &Node, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
+pub async fn page(node: &ReadNode, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {
     node.known_charter()?;
     let call = match after {
         None => ReadFeed::Oldest,
@@ -130,6 +130,6 @@ pub async fn page(node: &Node, after: Option<Slice>, wait: Duration) -> Result<F
 }
 
 /// The latest slice published.
-pub async fn latest(node: &Node) -> Result<Slice> {
+pub async fn latest(node: &ReadNode) -> Result<Slice> {
     Ok(page(node, Some(Slice::MAX), Duration::ZERO).await?.published)
 }

@@ -8,9 +8,9 @@ use convoy_service::{NAMED_MAX, Phrase, Sighting};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::ReadNode;
 use super::sight::Snapshot;
-use crate::Node;
-use crate::cluster::hosting::require_current;
+use crate::base::replicas::require_current;
 use crate::rpc::{Call, Result};
 
 /// The shortest IDs, so that one which is the whole phrase comes first.
@@ -44,15 +44,15 @@ impl Call for Find {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Sighting;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Sighting> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Sighting> {
+        let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let snapshot = Snapshot::of(node, &copy).await;
         Ok(node.env.background.run(move || named(&snapshot, &self.phrase)).await)
     }
 }
 
-pub async fn gather(node: &Node, phrase: Phrase) -> Result<Sighting> {
+pub async fn gather(node: &ReadNode, phrase: Phrase) -> Result<Sighting> {
     node.known_charter()?;
     let calls = (0..node.view()?.topology.shard_count()).map(async |shard| {
         node.ask(node.log_of(shard)?, &Find { shard, phrase: phrase.clone() }).await

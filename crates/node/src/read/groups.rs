@@ -7,22 +7,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Roster, Slice};
 use convoy_replica::GroupId;
-use convoy_service::{ROSTER_AGE_MS_MAX, Service, ServiceError};
+use convoy_service::{ROSTER_AGE_MS_MAX, ServiceError};
 use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use super::ReadNode;
 use super::feed;
-use super::pages::{ReadShare, read_file};
+use super::pages::ReadShare;
 use super::published::ReadPublished;
-use crate::Node;
-use crate::cluster::hosting::require_current;
-use crate::cluster::topology::CONTROL;
+use crate::base::replicas::require_current;
 use crate::codec::decode;
+use crate::control::alerts::read_file;
 use crate::control::alerts::{Shelf, carry, roster_file};
 use crate::rpc::{Call, Fault, Result};
+use crate::topology::CONTROL;
 
 const ROSTERS_KEPT: usize = 3;
 /// A kept roster further back than this is slower to carry forward than a stored one.
@@ -58,8 +59,8 @@ impl Call for ReadRoster {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = (Slice, Bytes);
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
-        let (replica, keeper) = node.keeper(self.group)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Self::Reply> {
+        let (replica, keeper) = node.control.keeper(self.group)?;
         require_current(&replica)?;
         if *keeper.published().borrow() < node.known_charter()?.first_slice - 1 {
             // This copy has yet to apply the founding, and has no roster.
@@ -68,14 +69,14 @@ impl Call for ReadRoster {
         match keeper.shelf(self.slice)? {
             Shelf::Memory(volume) => Ok((volume.after, volume.roster)),
             Shelf::Filed { after, .. } => {
-                Ok((after, read_file(node, self.group, &roster_file(after)).await?))
+                Ok((after, read_file(&node.histories, self.group, &roster_file(after)).await?))
             }
         }
     }
 }
 
 /// One log's share of a slice's groups. Each log stores its rosters at slices of its own.
-async fn rebuild_share(node: &Arc<Node>, group: GroupId, slice: Slice) -> Result<Roster> {
+async fn rebuild_share(node: &Arc<ReadNode>, group: GroupId, slice: Slice) -> Result<Roster> {
     let (mut after, stored) = node.ask_nearest(group, ReadRoster { group, slice }).await?;
     let mut roster: Roster = node.env.background.run(move || decode(&stored)).await;
     while after < slice {
@@ -86,14 +87,14 @@ async fn rebuild_share(node: &Arc<Node>, group: GroupId, slice: Slice) -> Result
     Ok(roster)
 }
 
-async fn rebuild(node: &Arc<Node>, slice: Slice) -> Result<Roster> {
+async fn rebuild(node: &Arc<ReadNode>, slice: Slice) -> Result<Roster> {
     let logs = node.view()?.topology.partition_logs.clone().into_iter().chain([CONTROL]);
     let shares = try_join_all(logs.map(|group| rebuild_share(node, group, slice))).await?;
     let join = move || shares.into_iter().flat_map(|share| share.groups).collect();
     Ok(Roster { groups: node.env.background.run(join).await })
 }
 
-pub async fn at(node: &Node, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
+pub async fn at(node: &ReadNode, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
     let mut latest = feed::latest(node).await?;
     let slice = slice.unwrap_or(latest);
     if slice > latest {
@@ -122,8 +123,8 @@ pub async fn at(node: &Node, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>
     Ok((slice, found.roster.clone()))
 }
 
-async fn fold(node: &Node, slice: Slice, is_old: bool) -> Result<Kept> {
-    let (made_ms, reach) = (node.now_ms(), slice.saturating_sub(CARRY_SLICES_MAX)..slice);
+async fn fold(node: &ReadNode, slice: Slice, is_old: bool) -> Result<Kept> {
+    let (made_ms, reach) = (node.readers_ms(), slice.saturating_sub(CARRY_SLICES_MAX)..slice);
     let near = {
         let kept = node.rosters.kept.lock();
         let is_fresh = |it: &&Kept| (made_ms - it.made_ms).abs() < ROSTER_AGE_MS_MAX;
@@ -146,7 +147,7 @@ async fn fold(node: &Node, slice: Slice, is_old: bool) -> Result<Kept> {
 }
 
 async fn carry_forward(
-    node: &Node,
+    node: &ReadNode,
     mut reached: Slice,
     mut roster: Arc<Roster>,
     slice: Slice,

@@ -11,11 +11,11 @@ use convoy_core::time::TIME_END_MS;
 use convoy_core::{Millis, ReceivedBatch, Vehicle};
 use convoy_formats::archive::{decode_block, last_vehicle};
 use convoy_history::{Entry, Erasure, Filter, Index, Kind, Sieve, Span, overlaps};
-use convoy_service::{Service, ServiceError};
+use convoy_service::ServiceError;
 use futures::TryStreamExt;
 
+use super::ReadNode;
 use super::export::{Listing, PATIENCE, Query, ReadArchive, Source, read_on_a_holder};
-use crate::Node;
 use crate::history::read::{Reader, runs};
 use crate::rpc::{Fault, Result, unavailable};
 
@@ -24,11 +24,19 @@ const SIEVE_ROWS: usize = 400_000;
 
 /// Whether a vehicle that has just been erased has late fixes. A repeat can be kept after an erasure's
 /// bound is found and before its tombstone is in the log. A second erasure takes it, and leaves no such gap.
-pub async fn may_have_slipped_in(node: &Node, vehicle: Vehicle, order_ms: Millis) -> bool {
+pub async fn may_have_slipped_in(node: &ReadNode, vehicle: Vehicle, order_ms: Millis) -> bool {
     /// More than this node's clock and the shard's can differ by.
     const MARGIN_MS: Millis = 60_000;
     let first = async {
-        node.export_late(Some(vehicle), order_ms - MARGIN_MS, TIME_END_MS).await?.try_next().await
+        super::export::stream(
+            node.shared(),
+            order_ms - MARGIN_MS..TIME_END_MS,
+            Some(vehicle),
+            Kind::Late,
+        )
+        .await?
+        .try_next()
+        .await
     };
     !matches!(first.await, Ok(None))
 }
@@ -82,12 +90,13 @@ impl Series {
         Self { query, sources, unfiled, spans_ms }
     }
 
-    async fn open(&self, node: &Arc<Node>, number: usize) -> Result<File> {
+    async fn open(&self, node: &Arc<ReadNode>, number: usize) -> Result<File> {
         let blocks = match (self.sources.get(number), &self.query.vehicles) {
             (None, _) => self.unfiled.clone(),
             (Some(Source::History(segment)), None) => {
                 let group = node.log_of(self.query.shard)?;
-                let reader = Reader::open(node, group, segment.clone(), PATIENCE).await?;
+                let reader =
+                    Reader::open(&node.histories, group, segment.clone(), PATIENCE).await?;
                 return Ok(File::Stored(reader.by_pieces()));
             }
             (Some(source), _) => {
@@ -100,7 +109,7 @@ impl Series {
 }
 
 pub struct LateReader {
-    node: Arc<Node>,
+    node: Arc<ReadNode>,
     /// What is asked for.
     query: Query,
     erasures: Vec<Erasure>,
@@ -116,7 +125,7 @@ impl LateReader {
     /// It reads the files that were received from `kept_from_ms` on. Each listing must have all the
     /// files of its kind until the window's end.
     pub async fn new(
-        node: Arc<Node>,
+        node: Arc<ReadNode>,
         query: Query,
         kept_from_ms: Millis,
         [late, timely]: [Listing; 2],

@@ -8,13 +8,24 @@ pub mod find;
 pub mod groups;
 pub mod late;
 pub mod pages;
+pub mod paths;
 pub mod published;
 pub mod sight;
 pub mod status;
 pub mod tracks;
 
+use std::sync::{Arc, Weak};
+
+use crate::base::BaseNode;
+use crate::cluster::ClusterNode;
+use crate::control::ControlNode;
+use crate::history::HistoryNode;
+use crate::ingest::IngestNode;
+use crate::shard::ShardNode;
+use crate::slice::SliceNode;
+
 crate::rpc::calls! {
-    140..170;
+    ReadNode, 140..170;
     140 => pages::ReadShare,
     141 => pages::ReadFeed,
     142 => groups::ReadRoster,
@@ -25,5 +36,47 @@ crate::rpc::calls! {
     147 => status::ReadStatus,
     148 => published::ReadPublished,
     149 => find::Find,
+    169 => paths::ReadPaths,
     150 => evidence::ReadEvidence,
+}
+
+/// A node's part in serving readers.
+pub struct ReadNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
+    histories: Arc<HistoryNode>,
+    shards: Arc<ShardNode>,
+    control: Arc<ControlNode>,
+    ingest: Arc<IngestNode>,
+    cluster: Arc<ClusterNode>,
+    slices: Arc<SliceNode>,
+    tail: feed::Tail,
+    rosters: groups::RosterCache,
+}
+
+crate::base::part!(ReadNode);
+
+impl ReadNode {
+    pub fn new(
+        base: &Arc<BaseNode>,
+        histories: &Arc<HistoryNode>,
+        shards: &Arc<ShardNode>,
+        control: &Arc<ControlNode>,
+        ingest: &Arc<IngestNode>,
+        cluster: &Arc<ClusterNode>,
+        slices: &Arc<SliceNode>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            histories: histories.clone(),
+            shards: shards.clone(),
+            control: control.clone(),
+            ingest: ingest.clone(),
+            cluster: cluster.clone(),
+            slices: slices.clone(),
+            tail: Default::default(),
+            rosters: Default::default(),
+        })
+    }
 }

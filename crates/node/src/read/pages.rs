@@ -13,16 +13,15 @@ use convoy_core::{Slice, SliceEvents};
 use convoy_replica::GroupId;
 use convoy_service::{FeedPage, ServiceError};
 use futures::future::try_join_all;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::cluster::hosting::require_current;
-use crate::cluster::topology::CONTROL;
-use crate::codec::decode_stored;
-use crate::control::alerts::{FILE_VERSION, Keeper, Packed, Shelf, events_file};
-use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged, unavailable};
-use crate::{Compute, Node};
+use super::ReadNode;
+use crate::Compute;
+use crate::base::replicas::require_current;
+use crate::control::alerts::{Keeper, Packed, Shelf, events_file, read_file};
+use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged};
+use crate::topology::CONTROL;
 
 /// A page ends with the slice that takes it past this.
 const PAGE_BYTES: usize = 4 << 20;
@@ -32,16 +31,6 @@ const POLL: Duration = Duration::from_millis(250);
 const LAG_MAX: Duration = Duration::from_millis(50);
 /// A call that has outlasted this is not made again.
 const PATIENCE_MAX: Duration = Duration::from_secs(90);
-
-/// Reads and decodes a file of the control log or of an annex.
-pub async fn read_file<T: DeserializeOwned + Send + 'static>(
-    node: &Node,
-    group: GroupId,
-    name: &str,
-) -> Result<T> {
-    let file = crate::history::read::read_file(node, group, name).await?;
-    node.copy(file.len(), move || decode_stored(FILE_VERSION, &file)).await.map_err(unavailable)
-}
 
 /// Asks a log for its events in `(after, through]`, all of which are published.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,7 +48,7 @@ pub struct Share {
 }
 
 impl ReadShare {
-    async fn read(self, node: &Node, keeper: &dyn Keeper) -> Result<Share> {
+    async fn read(self, node: &ReadNode, keeper: &dyn Keeper) -> Result<Share> {
         let (stored, mut through) = match keeper.shelf(self.after)? {
             Shelf::Memory(volume) => (volume.slices, self.through),
             Shelf::Filed { after, through } => {
@@ -70,7 +59,7 @@ impl ReadShare {
                     }
                     other => other,
                 };
-                let read = read_file(node, self.group, &events_file(after)).await;
+                let read = read_file(&node.histories, self.group, &events_file(after)).await;
                 (read.map_err(explain)?, through.min(self.through))
             }
         };
@@ -92,8 +81,8 @@ impl Call for ReadShare {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = Share;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Share> {
-        let (replica, keeper) = node.keeper(self.group)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Share> {
+        let (replica, keeper) = node.control.keeper(self.group)?;
         let mut published = keeper.published();
         let has_them = published.wait_for(|&published| published >= self.through);
         if !timeout(LAG_MAX, has_them).await.is_ok_and(|found| found.is_ok()) {
@@ -123,8 +112,8 @@ impl Call for ReadFeed {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = PackedPage;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<PackedPage> {
-        let (control, first) = (node.control_copy()?, node.known_charter()?.first_slice);
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<PackedPage> {
+        let (control, first) = (node.control.copy()?, node.known_charter()?.first_slice);
         require_current(&control.replica)?;
         if node.follows_from_afar(&control.replica) {
             return Err(crate::rpc::Fault::Elsewhere(control.replica.state().leader));
@@ -156,10 +145,10 @@ impl Call for ReadFeed {
     }
 }
 
-impl Node {
+impl ReadNode {
     /// Reads a log's state: from this node's own copy if it can. A copy that is only waiting for an
     /// election is often ready before a call to the old leader has failed.
-    pub(crate) async fn ask_nearest<C: Tagged + Copy>(
+    pub(crate) async fn ask_nearest<C: Tagged<Server = Self> + Copy>(
         self: &Arc<Self>,
         group: GroupId,
         call: C,
@@ -208,7 +197,7 @@ async fn unpack(threads: &Compute, share: Share) -> (Vec<SliceEvents>, Slice) {
     (threads.run(move || slices.iter().map(Packed::unpack).collect()).await, through)
 }
 
-pub async fn fetch(node: &Arc<Node>, call: ReadFeed) -> Result<FeedPage> {
+pub async fn fetch(node: &Arc<ReadNode>, call: ReadFeed) -> Result<FeedPage> {
     let PackedPage { after, share, published } = node.ask_nearest(CONTROL, call).await?;
     let through = share.through;
     if through == after {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use convoy_core::Slice;
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use super::ReadNode;
 use crate::rpc::{Call, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -18,8 +18,8 @@ pub struct ReadPublished;
 impl Call for ReadPublished {
     type Reply = Slice;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Slice> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Slice> {
+        let control = node.control.leading()?;
         control.replica.read_barrier().await?;
         Ok(*control.machine.published.borrow())
     }

@@ -13,11 +13,12 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::Node;
+use super::ReadNode;
+use crate::base::replicas::require_current;
 use crate::clock::real_span;
-use crate::cluster::hosting::require_current;
 use crate::rpc::{Call, Result};
 use crate::shard::ShardCopy;
+pub use crate::shard::Snapshot;
 
 const VEHICLES_MAX: usize = 100_000;
 /// A snapshot is kept for this much of the cluster's time, or for a second if that is longer.
@@ -25,14 +26,8 @@ const SNAPSHOT_AGE_MS: Millis = 5_000;
 /// Under a millisecond of work.
 const STEP_SLOTS: usize = 4_096;
 
-pub struct Snapshot {
-    taken: Instant,
-    pub points: Vec<Point>,
-    pub vehicles: Vec<(Vehicle, Millis)>,
-}
-
 impl Snapshot {
-    pub async fn of(node: &Node, copy: &ShardCopy) -> Arc<Self> {
+    pub async fn of(node: &ReadNode, copy: &ShardCopy) -> Arc<Self> {
         let age_max = real_span(SNAPSHOT_AGE_MS, copy.machine.charter.clock_speed)
             .max(Duration::from_secs(1));
         let age_max = if node.close_is_near() { age_max * 3 / 2 } else { age_max };
@@ -86,15 +81,15 @@ impl Call for Sight {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Sighting;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Sighting> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Sighting> {
+        let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let snapshot = Snapshot::of(node, &copy).await;
         Ok(node.env.background.run(move || snapshot.sight(self.area, self.limit)).await)
     }
 }
 
-pub async fn gather(node: &Node, area: Area, limit: usize) -> Result<Sighting> {
+pub async fn gather(node: &ReadNode, area: Area, limit: usize) -> Result<Sighting> {
     node.known_charter()?;
     let (shards, limit) = (node.view()?.topology.shard_count(), limit.min(VEHICLES_MAX));
     // Shards are uneven in a small area, so each may give more than its share.

@@ -9,35 +9,32 @@ use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_replica::{GroupId, NodeId};
 use convoy_service::{CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus};
-use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use super::ReadNode;
 use crate::clock::since_close;
 use crate::cluster::heartbeat::Heartbeat;
 use crate::cluster::lost_logs;
-use crate::cluster::topology::{CONTROL, Placement, Standing, Topology};
+pub use crate::health::ReadStatus;
 use crate::history::Report;
 use crate::rpc::{Call, Result, unavailable};
 use crate::slice::layout::Layout;
+use crate::topology::{CONTROL, Placement, Standing, Topology};
 
 /// The promised time from a close to its alerts.
 const ALERT_TIME_MAX: Duration = Duration::from_secs(10);
 
 type Fresh = BTreeMap<NodeId, Arc<Heartbeat>>;
 
-#[derive(Serialize, Deserialize)]
-pub struct ReadStatus;
-
 impl Call for ReadStatus {
     type Reply = ClusterStatus;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<ClusterStatus> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<ClusterStatus> {
+        let control = node.control.leading()?;
         // After a pause, another coordinator may have answered orders.
         control.replica.confirm_lead().await?;
         let (charter, view) = (node.known_charter()?, node.view()?);
         let (topology, now_ms) = (&view.topology, node.guessed_ms());
-        let reports = node.fresh_reports();
+        let reports = node.cluster.fresh_reports();
         let (published, retained_from) = {
             let alerts = &control.machine.state.lock().alerts;
             (alerts.published, alerts.retained_from())
@@ -53,7 +50,7 @@ impl Call for ReadStatus {
             .collect();
         let lag_slices = (charter.settings.closed_at(now_ms) - published).max(0);
         let relay = crate::routes::relay_problem(&charter, &control.machine.state.lock().school);
-        let history = node.history.lock();
+        let history = node.slices.history.lock();
         let mut problems = problems(&nodes, &replicas);
         // The coordinator logs that copies are in place a moment after they are.
         if problems.is_empty() && !topology.groups.iter().all(Placement::is_settled) {
@@ -104,9 +101,9 @@ impl Call for ReadStatus {
 }
 
 /// Without a coordinator, the error says what this node knows of the cause.
-pub async fn fetch(node: &Node) -> Result<ClusterStatus> {
+pub async fn fetch(node: &ReadNode) -> Result<ClusterStatus> {
     node.ask(CONTROL, &ReadStatus).await.map_err(|fault| {
-        let problems = node.own_health().problems;
+        let problems = node.cluster.own_health().problems;
         if problems.is_empty() { fault } else { unavailable(problems.join("; ")) }
     })
 }

@@ -10,13 +10,13 @@ use convoy_core::{Fix, Millis, Settings, Vehicle};
 use convoy_detect::shard_of;
 use convoy_formats::archive::Buffer;
 use convoy_history::{Erasure, Filter, Kind, LATE_AGE_MS_MAX};
-use convoy_service::{Service, ServiceError};
+use convoy_service::ServiceError;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::ReadNode;
 use super::export::{Query, Source};
-use crate::Node;
-use crate::cluster::hosting::require_current;
+use crate::base::replicas::require_current;
 use crate::rpc::{Call, Fault, Result};
 
 const VEHICLES_MAX: usize = 1_000;
@@ -62,7 +62,7 @@ impl Found {
     /// Adds to it on a background thread.
     async fn with<T: Send + 'static>(
         &mut self,
-        node: &Node,
+        node: &ReadNode,
         work: impl FnOnce(&mut Self) -> T + Send + 'static,
     ) -> T {
         let (mut taken, outcome);
@@ -71,7 +71,7 @@ impl Found {
         outcome
     }
 
-    async fn read(&mut self, node: &Node, query: Query, sources: Vec<Source>) -> Result<()> {
+    async fn read(&mut self, node: &ReadNode, query: Query, sources: Vec<Source>) -> Result<()> {
         let (is_late, query) = (query.kind == Kind::Late, Arc::new(query));
         for source in sources {
             let blocks = match query.blocks(node, source).await {
@@ -105,14 +105,14 @@ impl Call for ReadTracks {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Vec<(Vehicle, Vec<Fix>)>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Self::Reply> {
+        let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let (settings, window) = (copy.machine.charter.settings, &self.window);
         // A copy that is back from a pause takes itself for current, and would show vehicles as silent.
         // A window that has ended is no safer, since late fixes and erasures change it.
         let sealed = copy.machine.progress.borrow().sealed;
-        if sealed < settings.closed_at(node.now_ms()) {
+        if sealed < settings.closed_at(node.readers_ms()) {
             copy.replica.read_barrier().await?;
         }
         let received = window.start.saturating_sub(settings.ahead_ms_max)
@@ -124,7 +124,7 @@ impl Call for ReadTracks {
         let late =
             Query { kind: Kind::Late, window: query.window.start..late_until_ms, ..query.clone() };
         let history = node.histories.of(node.log_of(self.shard)?)?;
-        history.require_replayed(node)?;
+        history.require_replayed(&node.histories)?;
         let look = copy.machine.peek(|state| {
             let (mut sources, mut erasures) = query.sources(state, &history);
             // One stays listed for as long as a file that it covers is lost.
@@ -169,7 +169,7 @@ impl Call for ReadTracks {
 }
 
 pub async fn gather(
-    node: &Node,
+    node: &ReadNode,
     vehicles: Vec<Vehicle>,
     window: Range<Millis>,
     is_whole: bool,

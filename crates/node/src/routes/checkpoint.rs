@@ -17,11 +17,12 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::RoutesNode;
 use super::was_converted;
-use crate::Node;
-use crate::cluster::topology::CONTROL;
+use crate::base::run::superseded;
+use crate::health::ReadStatus;
 use crate::rpc::{Call, Result, unavailable};
-use crate::slice::mailbox::superseded;
+use crate::topology::CONTROL;
 
 /// It holds a folder for the checkpoint, named by the timeline and the slice, or this one meanwhile.
 const FOLDER: &str = "data/route-checkpoint";
@@ -52,25 +53,25 @@ fn useful_from(status: &ClusterStatus) -> Option<Slice> {
 }
 
 /// The folder of this timeline's checkpoint, and its slice.
-async fn kept(node: &Node) -> Result<Option<(String, Slice)>> {
+async fn kept(node: &RoutesNode) -> Result<Option<(String, Slice)>> {
     let prefix = timeline(node)?;
     let names = node.env.disk.run(|disk| disk.list(FOLDER)).await.map_err(unavailable)?;
     let slice_of = |name: &str| name.strip_prefix(&prefix)?.parse().ok();
     Ok(names.iter().find_map(|name| Some((format!("{FOLDER}/{name}"), slice_of(name)?))))
 }
 
-fn timeline(node: &Node) -> Result<String> {
+fn timeline(node: &RoutesNode) -> Result<String> {
     Ok(format!("{:016x}-", node.view()?.cluster))
 }
 
 async fn on_disk(
-    node: &Node,
+    node: &RoutesNode,
     work: impl FnOnce(&dyn Disk) -> io::Result<()> + Send + 'static,
 ) -> Result<()> {
     node.env.disk.run(work).await.map_err(unavailable)
 }
 
-async fn write_part(node: &Node, number: usize, part: Vec<u8>) -> Result<()> {
+async fn write_part(node: &RoutesNode, number: usize, part: Vec<u8>) -> Result<()> {
     let write = move |disk: &dyn Disk| {
         let file = disk.create(&format!("{UNFINISHED}/{number}"))?;
         file.write_at(0, &part).and_then(|()| file.sync())
@@ -79,8 +80,8 @@ async fn write_part(node: &Node, number: usize, part: Vec<u8>) -> Result<()> {
 }
 
 /// Takes a checkpoint at the first slice that is not settled, unless that is before `from`.
-async fn take(node: &Node, from: Slice) -> Result<()> {
-    let (charter, control) = (node.known_charter()?, node.control_copy()?);
+async fn take(node: &RoutesNode, from: Slice) -> Result<()> {
+    let (charter, control) = (node.known_charter()?, node.control.copy()?);
     let clear = |disk: &dyn Disk| {
         disk.remove(FOLDER)?;
         disk.create_folder(FOLDER).and_then(|()| disk.create_folder(UNFINISHED))
@@ -118,7 +119,7 @@ async fn take(node: &Node, from: Slice) -> Result<()> {
 }
 
 /// The slice from which a new checkpoint is due, if one is. It waits for the next slice first.
-async fn due(node: &Node) -> Result<Option<Slice>> {
+async fn due(node: &RoutesNode) -> Result<Option<Slice>> {
     if !node.view()?.topology.groups[CONTROL as usize].holders.contains(&node.id) {
         if kept(node).await?.is_some() {
             on_disk(node, |disk| disk.remove(FOLDER)).await?;
@@ -126,14 +127,14 @@ async fn due(node: &Node) -> Result<Option<Slice>> {
         sleep(PAUSE_MAX).await;
         return Ok(None);
     }
-    let mut settled = node.control_copy()?.machine.settled.subscribe();
+    let mut settled = node.control.copy()?.machine.settled.subscribe();
     let before = *settled.borrow();
     settled.wait_for(|&it| it > before).await.map(drop).map_err(unavailable)?;
-    let Some(from) = useful_from(&crate::read::status::fetch(node).await?) else { return Ok(None) };
+    let Some(from) = useful_from(&node.ask(CONTROL, &ReadStatus).await?) else { return Ok(None) };
     Ok(kept(node).await?.is_none_or(|(_, slice)| slice < from).then_some(from))
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<RoutesNode>) {
     let mut pause = INTERVAL;
     loop {
         match due(&node).await {
@@ -162,8 +163,8 @@ impl Call for ReadTrips {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Bytes;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bytes> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<RoutesNode>, _: Bytes) -> Result<Bytes> {
+        let copy = node.shards.copy(self.shard)?;
         let mut progress = copy.machine.progress.subscribe();
         drop(timeout(SHARD_LAG, progress.wait_for(|it| it.next >= self.slice)).await);
         let trips = copy
@@ -179,7 +180,7 @@ impl Call for ReadTrips {
 pub struct ReadCheckpoint(pub usize);
 
 impl ReadCheckpoint {
-    pub async fn send(self, node: &Node) -> Result<Bytes> {
+    pub async fn send(self, node: &RoutesNode) -> Result<Bytes> {
         node.call_group(CONTROL, &self, Bytes::new(), FETCH_PATIENCE).await
     }
 }
@@ -188,8 +189,8 @@ impl Call for ReadCheckpoint {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Bytes;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bytes> {
-        node.leading_control()?;
+    async fn serve(self, node: &Arc<RoutesNode>, _: Bytes) -> Result<Bytes> {
+        node.control.leading()?;
         let Some((folder, _)) = kept(node).await? else { return Ok(Bytes::new()) };
         let read = move |disk: &dyn Disk| match disk.open(&format!("{folder}/{}", self.0)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),

@@ -6,48 +6,65 @@
 //! the slice's lesson into the control log with the entry that settles it. So a slice that runs again
 //! sees what it saw the first time, and no learning comes between a close and its alerts.
 //!
-//! - [`school`]: the control log's part, with the [`inputs`] that clients send.
+//! - [`crate::control::school`]: the control log's part, with the inputs that clients send.
 //! - [`pupil`]: how a node with no copy of that log keeps up.
 //! - [`checkpoint`]: where `verify` starts once earlier fixes are gone.
 
 pub mod checkpoint;
-pub mod inputs;
-pub mod memory;
-pub mod overtaken;
 pub mod pupil;
-pub mod school;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use convoy_core::{Event, Point, RouteInput, Slice, TripEvent, Vehicle};
+use convoy_core::{Event, RouteInput, Slice, TripEvent};
 use convoy_detect::{Segments, shard_of};
-use convoy_routes::{Assessment, Knowledge, Lesson, ShardFleet, Trips};
+use convoy_routes::{Assessment, Knowledge, Lesson, ShardFleet};
 use convoy_service::Charter;
 use parking_lot::{MappedMutexGuard, MutexGuard};
-use serde::{Deserialize, Serialize};
 
-use self::school::School;
-use crate::Node;
-use crate::cluster::hosting::require_current;
+use crate::base::BaseNode;
+use crate::base::run::superseded;
 use crate::codec::{decode, encode};
+use crate::control::ControlNode;
 use crate::control::alerts::Shelf;
-use crate::rpc::{Call, Result};
+use crate::control::school::School;
+use crate::rpc::Result;
+use crate::shard::ShardNode;
 use crate::shard::State;
-use crate::slice::mailbox::superseded;
 
 crate::rpc::calls! {
-    170..190;
-    170 => overtaken::TakeTurn,
-    171 => overtaken::AddInTurn,
+    RoutesNode, 170..190;
     172 => pupil::Teach,
-    173 => inputs::AddInputs,
-    174 => inputs::ReadInputs,
-    175 => ReadPaths,
     176 => pupil::TeachPart,
-    177 => inputs::NewestDigest,
     178 => checkpoint::ReadTrips,
     179 => checkpoint::ReadCheckpoint,
+}
+
+/// A node's part in route alerts.
+pub struct RoutesNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
+    shards: Arc<ShardNode>,
+    control: Arc<ControlNode>,
+    pupil: pupil::Pupil,
+}
+
+crate::base::part!(RoutesNode);
+
+impl RoutesNode {
+    pub fn new(
+        base: &Arc<BaseNode>,
+        shards: &Arc<ShardNode>,
+        control: &Arc<ControlNode>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            shards: shards.clone(),
+            control: control.clone(),
+            pupil: Default::default(),
+        })
+    }
 }
 
 /// Brings a copy's looks at its trips up to date with the slice's segments.
@@ -85,7 +102,7 @@ pub fn conclude(reports: &[Bytes]) -> (usize, Bytes) {
 /// What goes with a [`report`]: the change to the shard's trips, and its part of the lesson. If
 /// another attempt has published the slice, the change agrees with the shard's events there.
 pub async fn outcome(
-    node: &Node,
+    node: &RoutesNode,
     shard: usize,
     slice: Slice,
     published: Option<Vec<TripEvent>>,
@@ -105,12 +122,12 @@ pub async fn outcome(
         let change = state.trips.outcome(assessment, &fleet, &knowledge);
         Some((change.into(), assessment.lesson().to_bytes().into()))
     };
-    node.shard_copy(shard)?.machine.study(outcome).await.ok_or_else(superseded)
+    node.shards.copy(shard)?.machine.study(outcome).await.ok_or_else(superseded)
 }
 
 /// For each shard, the route and pace events of the slice that is published and not yet settled.
-pub async fn published(node: &Node, slice: Slice, shards: usize) -> Result<Vec<Bytes>> {
-    let shelf = node.control_copy()?.machine.state.lock().alerts.shelf(slice - 1)?;
+pub async fn published(node: &RoutesNode, slice: Slice, shards: usize) -> Result<Vec<Bytes>> {
+    let shelf = node.control.copy()?.machine.state.lock().alerts.shelf(slice - 1)?;
     let Shelf::Memory(volume) = shelf else { return Err(superseded()) };
     let deal = move || {
         let mut dealt = vec![Vec::new(); shards];
@@ -139,7 +156,7 @@ pub fn relay_problem(charter: &Charter, school: &School) -> Option<String> {
 }
 
 /// The knowledge for a slice, if its lesson is to carry some of that to the other copies.
-pub async fn to_relay(node: &Node, slice: Slice) -> Result<Option<Knowledge>> {
+pub async fn to_relay(node: &RoutesNode, slice: Slice) -> Result<Option<Knowledge>> {
     if !was_converted(&*node.known_charter()?) {
         return Ok(None);
     }
@@ -163,37 +180,4 @@ pub fn deal(inputs: &[RouteInput], shards: usize) -> Vec<Bytes> {
         }
     }
     dealt.iter().map(|destinations| encode(destinations).into()).collect()
-}
-
-/// What a slice changes in a shard's trips.
-#[derive(Serialize, Deserialize)]
-pub struct TripsOutcome {
-    pub assessed: Bytes,
-    /// One of the lists that [`deal`] made.
-    pub destinations: Bytes,
-}
-
-impl TripsOutcome {
-    pub fn apply(&self, trips: &mut Trips, next: Slice) {
-        trips.advance(&self.assessed);
-        for (vehicle, to) in decode::<Vec<(Vehicle, Option<Point>)>>(&self.destinations) {
-            trips.declare(vehicle.as_bytes(), to, next);
-        }
-    }
-}
-
-/// Asks for the normal paths from a place.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ReadPaths(pub Point);
-
-impl Call for ReadPaths {
-    const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
-    type Reply = Vec<Vec<Point>>;
-
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
-        let control = node.control_copy()?;
-        require_current(&control.replica)?;
-        let knowledge = control.machine.knowledge().get().await;
-        Ok(knowledge.model().normal_paths(self.0))
-    }
 }

@@ -15,12 +15,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::school::{Learning, learned, load_part};
-use crate::Node;
-use crate::cluster::topology::CONTROL;
+use super::RoutesNode;
+use crate::base::run::superseded;
 use crate::control::ControlCopy;
+use crate::control::school::{Learning, learned, load_part};
 use crate::rpc::{Call, Fault, Result, unavailable};
-use crate::slice::mailbox::superseded;
+use crate::topology::CONTROL;
 
 /// How long a copy of the control log gets to apply what its leader has.
 const LAG: Duration = Duration::from_millis(150);
@@ -66,8 +66,8 @@ impl Call for Teach {
     /// The slice that the update leads to.
     type Reply = (Slice, Update);
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
-        let control = node.control_copy()?;
+    async fn serve(self, node: &Arc<RoutesNode>, _: Bytes) -> Result<Self::Reply> {
+        let control = node.control.copy()?;
         reach(&control, self.wants).await?;
         let (slice, learning) = {
             let state = control.machine.state.lock();
@@ -96,7 +96,7 @@ impl Call for TeachPart {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = Bytes;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Bytes> {
+    async fn serve(self, node: &Arc<RoutesNode>, _: Bytes) -> Result<Bytes> {
         let knowledge = match &mut *node.pupil.lent.lock() {
             Some((slice, knowledge, asked)) if *slice == self.0 => {
                 *asked = Instant::now();
@@ -114,10 +114,10 @@ pub(super) fn latest(control: &ControlCopy) -> (Slice, Learning) {
     (state.alerts.settled + 1, state.school.knowledge.clone())
 }
 
-impl Node {
+impl RoutesNode {
     /// The knowledge from every slice before one.
     pub(crate) async fn knowledge(&self, slice: Slice) -> Result<Knowledge> {
-        let control = self.control_copy().ok();
+        let control = self.control.copy().ok();
         if let Some(control) = &control
             && reach(control, slice).await.is_ok()
         {
@@ -139,7 +139,7 @@ impl Node {
 }
 
 async fn catch_up(
-    node: &Node,
+    node: &RoutesNode,
     held: &mut Option<(Slice, Knowledge)>,
     wants: Slice,
 ) -> Result<Knowledge> {
@@ -169,7 +169,7 @@ async fn catch_up(
     }
 }
 
-async fn fetch(node: &Node, slice: Slice, head: Bytes, teacher: &str) -> Result<Knowledge> {
+async fn fetch(node: &RoutesNode, slice: Slice, head: Bytes, teacher: &str) -> Result<Knowledge> {
     let loaded = node.env.compute.run(move || Knowledge::load_head(&head)).await;
     let (mut knowledge, parts) = loaded.map_err(unavailable)?;
     for number in 0..parts {
@@ -182,14 +182,14 @@ async fn fetch(node: &Node, slice: Slice, head: Bytes, teacher: &str) -> Result<
 }
 
 /// Keeps the knowledge level with this node's shards.
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<RoutesNode>) {
     loop {
         sleep(INTERVAL).await;
         node.pupil.lent.lock().take_if(|(.., asked)| asked.elapsed() > LOAN);
         let shards = node.view().map_or(0, |view| view.topology.shard_count());
-        let copies = (0..shards).filter_map(|shard| node.shard_copy(shard).ok());
+        let copies = (0..shards).filter_map(|shard| node.shards.copy(shard).ok());
         let next = copies.map(|copy| copy.machine.progress.borrow().next).max();
-        match next.filter(|_| node.control_copy().is_err()) {
+        match next.filter(|_| node.control.copy().is_err()) {
             Some(next) => drop(node.knowledge(next).await),
             None => *node.pupil.held.lock().await = None,
         }

@@ -29,12 +29,12 @@ use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 use tokio::task::JoinHandle;
 
-use super::Command;
+use super::ShardNode;
 use super::archive::Archive;
 use super::late::LateHeader;
+use super::{Command, TripsOutcome};
+use crate::Compute;
 use crate::codec::{encode, split_entry};
-use crate::routes::TripsOutcome;
-use crate::{Compute, Node};
 
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
 /// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
@@ -172,7 +172,7 @@ impl State {
 }
 
 impl ShardMachine {
-    pub fn new(node: &Node, charter: Arc<Charter>, index: usize, shards: usize) -> Self {
+    pub fn new(node: &ShardNode, charter: Arc<Charter>, index: usize, shards: usize) -> Self {
         let shard = Shard::new(charter.settings, index, shards, charter.first_slice);
         let state = State::new(shard, Trips::new(charter.settings), Archive::default());
         Self {

@@ -5,28 +5,69 @@
 //! folds the outcome in.
 
 pub mod archive;
+mod archivist;
+pub mod erasure;
 pub mod late;
 mod machine;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Millis, Slice};
+use convoy_core::{FixBatch, Millis, Point, Slice, Vehicle};
 use convoy_detect::PackedFixes;
 use convoy_replica::Replica;
+use convoy_routes::Trips;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use self::late::LateHeader;
 pub use self::machine::{ShardMachine, State};
+use crate::Env;
+use crate::base::BaseNode;
 use crate::chunks::Proposer;
 use crate::codec::{decode, encode, entry};
-use crate::read::sight::Snapshot;
-use crate::rpc::{Call, Result};
-use crate::{Env, Node};
+use crate::history::HistoryNode;
+use crate::rpc::{Call, Fault, Result};
 
 crate::rpc::calls! {
-    70..80;
+    ShardNode, 70..80;
     70 => Propose,
+    71 => erasure::FindBound,
+    72 => erasure::EraseBefore,
+}
+
+/// A node's copies of shards.
+pub struct ShardNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
+    histories: Arc<HistoryNode>,
+    pub copies: Mutex<BTreeMap<usize, Arc<ShardCopy>>>,
+    /// Shards make their checkpoints one at a time, since each takes a copy of much of its state.
+    checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+crate::base::part!(ShardNode);
+
+impl ShardNode {
+    pub fn new(base: &Arc<BaseNode>, histories: &Arc<HistoryNode>) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            histories: histories.clone(),
+            copies: Default::default(),
+            checkpoint_turn: Default::default(),
+        })
+    }
+
+    pub fn copy(&self, shard: usize) -> Result<Arc<ShardCopy>> {
+        self.copies.lock().get(&shard).cloned().ok_or(Fault::Elsewhere(None))
+    }
+
+    pub fn copies(&self) -> Vec<Arc<ShardCopy>> {
+        self.copies.lock().values().cloned().collect()
+    }
 }
 
 /// An entry of a shard's log. Each is safe to repeat.
@@ -100,12 +141,37 @@ impl Call for Propose {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = ();
 
-    async fn serve(mut self, node: &Arc<Node>, body: Bytes) -> Result<()> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(mut self, node: &Arc<ShardNode>, body: Bytes) -> Result<()> {
+        let copy = node.copy(self.shard)?;
         if let Command::Advance { keep_from_ms, .. } = &mut self.command {
             let history = node.histories.of(node.log_of(self.shard)?)?;
-            *keep_from_ms = history.expiry_ms(node, &copy.replica, *keep_from_ms).await?;
+            *keep_from_ms =
+                history.expiry_ms(&node.histories, &copy.replica, *keep_from_ms).await?;
         }
         copy.propose(self.command, &body).await.map(drop)
     }
+}
+
+/// What a slice changes in a shard's trips.
+#[derive(Serialize, Deserialize)]
+pub struct TripsOutcome {
+    pub assessed: Bytes,
+    /// One of the lists that [`deal`] made.
+    pub destinations: Bytes,
+}
+
+impl TripsOutcome {
+    pub fn apply(&self, trips: &mut Trips, next: Slice) {
+        trips.advance(&self.assessed);
+        for (vehicle, to) in decode::<Vec<(Vehicle, Option<Point>)>>(&self.destinations) {
+            trips.declare(vehicle.as_bytes(), to, next);
+        }
+    }
+}
+
+/// Where a shard's vehicles were last seen, as its readers keep it.
+pub struct Snapshot {
+    pub taken: Instant,
+    pub points: Vec<Point>,
+    pub vehicles: Vec<(Vehicle, Millis)>,
 }

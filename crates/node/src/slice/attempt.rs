@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::SliceNode;
 use super::layout::Layout;
 use super::mailbox::Run;
 use super::progress::Progress;
@@ -18,8 +19,8 @@ use super::suspicion::Suspicion;
 use super::task::{Done, Stage};
 use crate::codec::{decode, encode, entry};
 use crate::control::alerts::pack;
+use crate::routes;
 use crate::rpc::{Result, unavailable};
-use crate::{Node, routes};
 
 /// The stages that need nothing from the coordinator.
 const SELF_STARTING: [Stage; 7] = {
@@ -36,7 +37,7 @@ pub struct Detected {
 }
 
 pub struct Attempt<'a> {
-    node: &'a Node,
+    node: &'a SliceNode,
     pub run: Run,
     pub layout: Arc<Layout>,
     /// The declared destinations and past trips that the slice takes with it.
@@ -48,7 +49,7 @@ pub struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     pub fn new(
-        node: &'a Node,
+        node: &'a SliceNode,
         suspicion: &'a mut Suspicion,
         run: Run,
         layout: Arc<Layout>,
@@ -58,7 +59,7 @@ impl<'a> Attempt<'a> {
         let close = Instant::now() + until_close;
         let progress = Progress::new(node, suspicion, run, layout.clone(), close);
         let is_rerun =
-            node.control_copy().is_ok_and(|it| run.slice <= *it.machine.published.borrow());
+            node.control.copy().is_ok_and(|it| run.slice <= *it.machine.published.borrow());
         Self { node, run, layout, inputs, is_rerun, progress }
     }
 
@@ -136,7 +137,9 @@ impl<'a> Attempt<'a> {
         }
         let destinations = routes::deal(&self.inputs, self.layout.sources.len());
         let published = match self.is_rerun {
-            true => Some(routes::published(self.node, self.run.slice, destinations.len()).await?),
+            true => Some(
+                routes::published(&self.node.routes, self.run.slice, destinations.len()).await?,
+            ),
             false => None,
         };
         self.progress.start(&[Stage::Assign, Stage::Commit], |stage, shards| match stage {
@@ -148,7 +151,7 @@ impl<'a> Attempt<'a> {
         });
         self.progress.allow(spread);
         let (parts, inputs) = (self.progress.finish(Stage::Commit).await?, self.inputs.clone());
-        let to_relay = routes::to_relay(self.node, self.run.slice).await?;
+        let to_relay = routes::to_relay(&self.node.routes, self.run.slice).await?;
         Ok(self
             .node
             .env

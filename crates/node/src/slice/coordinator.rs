@@ -15,6 +15,7 @@ use convoy_service::{Charter, SliceStatus};
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
+use super::SliceNode;
 use super::attempt::{Attempt, Detected};
 use super::hedge::{Adopt, Offer};
 use super::layout::Layout;
@@ -23,14 +24,13 @@ use super::patience::until_lost;
 use super::survey::Findings;
 use super::suspicion::Suspicion;
 use super::{rehearsal, survey};
-use crate::Node;
+use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
-use crate::cluster::topology::Topology;
-use crate::cluster::version;
 use crate::codec::encode;
 use crate::control::{Command, ControlCopy, annex};
 use crate::rpc::{Fault, PATIENCE, Result, unavailable};
 use crate::shard::{self, Propose};
+use crate::topology::Topology;
 
 const HISTORY_SLICES: usize = 60;
 const READVANCE_EVERY_FAILURES: u32 = 16;
@@ -46,7 +46,7 @@ pub struct History {
 }
 
 struct Coordinator<'a> {
-    node: &'a Node,
+    node: &'a SliceNode,
     control: &'a ControlCopy,
     charter: Arc<Charter>,
     term: u64,
@@ -60,11 +60,11 @@ struct Coordinator<'a> {
     head_start: Duration,
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<SliceNode>) {
     loop {
         // After an upgrade with a stop, the slices that have piled up wait for the new rules.
         let charter = node.known_charter().ok().filter(|it| it.version() >= version::OLDEST);
-        let (Ok(control), Some(charter)) = (node.control_copy(), charter) else {
+        let (Ok(control), Some(charter)) = (node.control.copy(), charter) else {
             sleep(Duration::from_millis(50)).await;
             continue;
         };
@@ -160,7 +160,7 @@ impl Coordinator<'_> {
             Err(fault) if self.advanced == Some(slice) => return Err(fault),
             _ => return self.advance_shards(slice).await,
         };
-        self.control.begin_tallies(self.node).await?;
+        self.control.begin_tallies(&self.node.control).await?;
         let may_skip = slice > published && self.inputs().is_empty();
         if let Some(through) =
             findings.idle_through(slice).filter(|&through| through > slice && may_skip)
@@ -289,13 +289,13 @@ impl Coordinator<'_> {
     async fn advance_annexes(&self, next: Slice) -> Result<()> {
         let retained_from = self.control.machine.state.lock().alerts.retained_from();
         let command = annex::Command::Advance { next, retained_from };
-        self.node.tell_annexes(command, |_| Bytes::new()).await.map(drop)
+        self.node.control.tell_annexes(command, |_| Bytes::new()).await.map(drop)
     }
 
     /// The suspects, and the nodes that are slow or silent or whose heartbeats have stopped.
     fn avoided(&self, topology: &Topology, suspicion: &mut Suspicion) -> BTreeSet<Address> {
-        self.node.slow_nodes().iter().for_each(|slow| suspicion.blame(slow));
-        let reports = self.node.fresh_reports();
+        self.node.cluster.slow_nodes().iter().for_each(|slow| suspicion.blame(slow));
+        let reports = self.node.cluster.fresh_reports();
         let beating: BTreeSet<_> = reports.values().map(|report| &report.member.address).collect();
         let is_new = self.since.elapsed() < Duration::from_secs(3);
         let (up, down): (BTreeMap<_, _>, _) = (topology.nodes.values())

@@ -14,18 +14,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_net::Address;
-use convoy_service::Service;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use super::SliceNode;
 use super::attempt::{Attempt, Detected};
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
 use super::survey;
 use super::suspicion::Suspicion;
-use crate::Node;
 use crate::clock::until_close;
 use crate::control::ControlCopy;
 use crate::rpc::{Call, Result};
@@ -69,13 +68,13 @@ impl Call for Adopt {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = Offer;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Offer> {
+    async fn serve(self, node: &Arc<SliceNode>, _: Bytes) -> Result<Offer> {
         let offer = node.hedge.0.lock().take_if(|(slice, _)| *slice == self.0);
         offer.ok_or_else(superseded)?.1.await.map_err(|_| superseded())
     }
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<SliceNode>) {
     let mut watched = None;
     loop {
         match due(&node).filter(|(_, slice, _)| watched < Some(*slice)) {
@@ -90,16 +89,16 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// The slice that is to be published next, and the time until it closes.
-fn due(node: &Node) -> Option<(Arc<ControlCopy>, Slice, Duration)> {
-    let (control, charter) = (node.control_copy().ok()?, node.known_charter().ok()?);
+fn due(node: &SliceNode) -> Option<(Arc<ControlCopy>, Slice, Duration)> {
+    let (control, charter) = (node.control.copy().ok()?, node.known_charter().ok()?);
     let slice = *control.machine.settled.borrow() + 1;
-    let left = until_close(&charter, slice, node.now_ms());
+    let left = until_close(&charter, slice, node.readers_ms());
     let is_due = slice > *control.machine.published.borrow() && control.replica.state().current;
     (is_due && node.view().ok()?.is_small()).then_some((control, slice, left))
 }
 
 /// Starts hedges as they are called for, until one has run its course or the slice is published.
-async fn watch(node: &Node, control: &ControlCopy, slice: Slice) {
+async fn watch(node: &SliceNode, control: &ControlCopy, slice: Slice) {
     let (until, mut false_alarms) = (Instant::now() + WATCH_FOR, 0);
     while *control.machine.published.borrow() < slice && Instant::now() < until {
         let Some(silent) = culprit(node, control, slice) else {
@@ -131,7 +130,7 @@ async fn watch(node: &Node, control: &ControlCopy, slice: Slice) {
 }
 
 /// The one silent node that it falls to this node to hedge against.
-fn culprit(node: &Node, control: &ControlCopy, slice: Slice) -> Option<Address> {
+fn culprit(node: &SliceNode, control: &ControlCopy, slice: Slice) -> Option<Address> {
     let state = control.replica.state();
     if state.leading {
         let (_, layout) = node.mailbox.main_attempt(slice)?;
@@ -151,7 +150,7 @@ fn culprit(node: &Node, control: &ControlCopy, slice: Slice) -> Option<Address> 
 }
 
 /// Never returns. The hedge is needless once the node is heard, or another attempt has begun.
-async fn withdraw_when_needless(node: &Node, slice: Slice, silent: &str) {
+async fn withdraw_when_needless(node: &SliceNode, slice: Slice, silent: &str) {
     let main_run = || node.mailbox.main_attempt(slice).map(|(run, _)| run);
     let held_up = main_run();
     while node.is_faltering(silent) && main_run() == held_up {
@@ -162,7 +161,7 @@ async fn withdraw_when_needless(node: &Node, slice: Slice, silent: &str) {
 }
 
 async fn detect(
-    node: &Node,
+    node: &SliceNode,
     control: &ControlCopy,
     slice: Slice,
     silent: &Address,
@@ -179,7 +178,7 @@ async fn detect(
         return Err(superseded());
     }
     let (term, number) = (control.replica.state().term, node.meters.calls.load(Relaxed));
-    let left = until_close(&charter, slice, node.now_ms());
+    let left = until_close(&charter, slice, node.readers_ms());
     let run = Run { slice, term, number, hedger: Some(node.id), patience: node.patience(slice) };
     let layout = Arc::new(Layout::choose(&findings, &view.topology, &charter, slice));
     let (survey_ms, mut suspicion) = (began.elapsed().as_secs_f64() * 1e3, Suspicion::default());

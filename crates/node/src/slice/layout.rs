@@ -13,7 +13,7 @@ use convoy_service::{Charter, ClusterVersion};
 use serde::{Deserialize, Serialize};
 
 use super::survey::{Findings, Standpoint};
-use crate::cluster::topology::{Standing, Topology};
+use crate::topology::{Standing, Topology};
 
 /// Fewer vehicles than this are not worth a part of their own.
 const PART_VEHICLES_MIN: usize = 20_000;
@@ -201,7 +201,7 @@ impl<'a> Casting<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::topology::{Member, Placement};
+    use crate::topology::{Member, Placement};
 
     /// Three nodes of two cores with twelve shards, which they lead in turn.
     fn healthy() -> (Findings, Topology) {

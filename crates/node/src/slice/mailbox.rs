@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Slice;
@@ -12,27 +11,14 @@ use convoy_detect::chain::Reducer;
 use convoy_detect::{Draft, Segments};
 use convoy_replica::NodeId;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::layout::Layout;
 use super::post::Post;
 use super::task::{Done, Stage};
-use crate::rpc::{Fault, Result, unavailable};
-
-/// Names an attempt. Later ones are greater. Annexes store it, so its fields are a disk format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Run {
-    pub slice: Slice,
-    /// The control log's term.
-    pub term: u64,
-    pub number: u64,
-    /// The node that runs it, if it is a hedge.
-    pub hedger: Option<NodeId>,
-    /// How long a step may lag before its node is blamed.
-    pub patience: Duration,
-}
+pub use crate::base::run::{Run, superseded};
+use crate::rpc::Result;
 
 #[derive(Default)]
 pub struct Desk {
@@ -61,10 +47,6 @@ pub struct Mailbox {
     /// By hedger.
     desks: Mutex<BTreeMap<Option<NodeId>, Desk>>,
     changed: Notify,
-}
-
-pub fn superseded() -> Fault {
-    unavailable("this attempt has been superseded, or the node has restarted")
 }
 
 impl Mailbox {

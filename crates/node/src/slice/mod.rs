@@ -27,12 +27,61 @@ pub mod suspicion;
 pub mod task;
 pub mod vigil;
 
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::base::BaseNode;
+use crate::cluster::ClusterNode;
+use crate::control::ControlNode;
+use crate::routes::RoutesNode;
+use crate::shard::ShardNode;
+
 crate::rpc::calls! {
-    80..110;
+    SliceNode, 80..110;
     80 => survey::Survey,
     81 => task::Task,
     82 => post::Deliver,
     83 => rehearsal::Brief,
     84 => rehearsal::Rehearse,
     85 => hedge::Adopt,
+}
+
+/// A node's part in running slices.
+pub struct SliceNode {
+    this: Weak<Self>,
+    base: Arc<BaseNode>,
+    shards: Arc<ShardNode>,
+    control: Arc<ControlNode>,
+    routes: Arc<RoutesNode>,
+    cluster: Arc<ClusterNode>,
+    mailbox: mailbox::Mailbox,
+    hedge: hedge::Hedge,
+    pace: pace::Pace,
+    pub history: Mutex<coordinator::History>,
+}
+
+crate::base::part!(SliceNode);
+
+impl SliceNode {
+    pub fn new(
+        base: &Arc<BaseNode>,
+        shards: &Arc<ShardNode>,
+        control: &Arc<ControlNode>,
+        routes: &Arc<RoutesNode>,
+        cluster: &Arc<ClusterNode>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            base: base.clone(),
+            shards: shards.clone(),
+            control: control.clone(),
+            routes: routes.clone(),
+            cluster: cluster.clone(),
+            mailbox: Default::default(),
+            hedge: Default::default(),
+            pace: Default::default(),
+            history: Default::default(),
+        })
+    }
 }

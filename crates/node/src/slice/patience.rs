@@ -10,10 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_replica::{Replica, ReplicaState};
-use convoy_service::Service;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Node;
+use super::SliceNode;
 use crate::clock::since_close;
 use crate::rpc::{Fault, Result, Tagged};
 
@@ -49,9 +48,9 @@ pub async fn until_lost(
     }
 }
 
-impl Node {
+impl SliceNode {
     fn overdue(&self, slice: Slice) -> Duration {
-        let overdue = |charter: std::sync::Arc<_>| since_close(&charter, slice, self.now_ms());
+        let overdue = |charter: std::sync::Arc<_>| since_close(&charter, slice, self.readers_ms());
         self.known_charter().map_or(Duration::ZERO, overdue)
     }
 

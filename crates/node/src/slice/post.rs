@@ -9,9 +9,9 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::SliceNode;
 use super::layout::Layout;
 use super::mailbox::Run;
-use crate::Node;
 use crate::chunks::scale_patience;
 use crate::rpc::{Call, Fault, Result};
 
@@ -72,7 +72,7 @@ impl Call for Deliver {
     const LANE: Lane = Lane::Slice;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, mut body: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<SliceNode>, mut body: Bytes) -> Result<()> {
         node.mailbox.keep(self.run, |desk| {
             for [from, to, length] in self.letters {
                 desk.mail.entry((self.post, to)).or_default().insert(from, body.split_to(length));
@@ -81,7 +81,7 @@ impl Call for Deliver {
     }
 }
 
-impl Node {
+impl SliceNode {
     /// Delivers letters. `recipients` says where each recipient is.
     pub(super) async fn post(
         &self,

@@ -14,12 +14,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
+use super::SliceNode;
 use super::layout::Layout;
 use super::mailbox::Run;
 use super::patience;
 use super::suspicion::{self, Suspicion};
 use super::task::{Done, Stage, Task};
-use crate::Node;
 use crate::rpc::{Fault, Result, unavailable};
 
 /// A stage that most of its nodes have not finished in this many patiences is given up, at first.
@@ -40,7 +40,7 @@ struct Tally {
 }
 
 pub struct Progress<'a> {
-    node: &'a Node,
+    node: &'a SliceNode,
     suspicion: &'a mut Suspicion,
     run: Run,
     layout: Arc<Layout>,
@@ -58,14 +58,14 @@ pub struct Progress<'a> {
 
 impl<'a> Progress<'a> {
     pub fn new(
-        node: &'a Node,
+        node: &'a SliceNode,
         suspicion: &'a mut Suspicion,
         run: Run,
         layout: Arc<Layout>,
         close: Instant,
     ) -> Self {
         let (calls, tallies, laps) = Default::default();
-        let were_slow = node.slow_nodes();
+        let were_slow = node.cluster.slow_nodes();
         Self {
             node,
             suspicion,
@@ -186,7 +186,7 @@ impl<'a> Progress<'a> {
 
     /// A worker that has become slow since it got its part, and that another attempt could spare.
     fn slow_worker(&self) -> Option<Address> {
-        let mut slow = self.node.slow_nodes();
+        let mut slow = self.node.cluster.slow_nodes();
         slow.retain(|at| self.layout.sources.contains(at) || self.layout.owners.contains(at));
         slow.retain(|at| !self.were_slow.contains(at));
         slow.first().filter(|_| self.can_do_without(&slow)).cloned()

@@ -12,17 +12,17 @@ use bytes::Bytes;
 use convoy_core::Slice;
 use convoy_detect::Segments;
 use convoy_replica::{Replica, ReplicaState};
-use convoy_service::Service;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::SliceNode;
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
 use super::patience::until_lost;
 use crate::clock::until_close;
+use crate::routes;
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
 use crate::shard::{ShardCopy, ShardMachine, State};
-use crate::{Node, routes};
 
 /// The last pass starts this long before the close, and [`LAST_PASS_A_VEHICLE`] more for each.
 const LAST_PASS: Duration = Duration::from_millis(40);
@@ -46,9 +46,9 @@ async fn work_out_segments(machine: &ShardMachine, slice: Slice) -> Result<()> {
     machine.study(move |state| segments(state, slice).map(drop)).await
 }
 
-async fn pass(node: &Node, machine: &ShardMachine, slice: Slice) -> Result<()> {
+async fn pass(node: &SliceNode, machine: &ShardMachine, slice: Slice) -> Result<()> {
     work_out_segments(machine, slice).await?;
-    let Ok(knowledge) = node.knowledge(slice).await else { return Ok(()) };
+    let Ok(knowledge) = node.routes.knowledge(slice).await else { return Ok(()) };
     let assess = move |state: &State| {
         drop(routes::assess(state, &*segments(state, slice)?, &knowledge));
         Ok(())
@@ -83,13 +83,18 @@ pub async fn until_begun(copy: &ShardCopy, run: Run) -> Result<()> {
 }
 
 /// A source's part. Work that has not started by the seal is dropped.
-pub async fn until_sealed(node: &Node, shard: usize, copy: &ShardCopy, run: Run) -> Result<()> {
+pub async fn until_sealed(
+    node: &SliceNode,
+    shard: usize,
+    copy: &ShardCopy,
+    run: Run,
+) -> Result<()> {
     let (machine, slice) = (&*copy.machine, run.slice);
     let passes = async {
         pass(node, machine, slice).await?;
         brief_understudy(node, copy, Brief { shard, slice }).await;
         let (charter, vehicles) = (&machine.charter, machine.progress.borrow().vehicles);
-        let left = until_close(charter, slice, node.now_ms());
+        let left = until_close(charter, slice, node.readers_ms());
         if let Some(idle) = left.checked_sub(LAST_PASS + LAST_PASS_A_VEHICLE * vehicles as u32) {
             sleep(idle).await;
             pass(node, machine, slice).await?;
@@ -115,8 +120,8 @@ impl Call for Rehearse {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        let machine = &node.shard_copy(self.shard)?.machine;
+    async fn serve(self, node: &Arc<SliceNode>, _: Bytes) -> Result<()> {
+        let machine = &node.shards.copy(self.shard)?.machine;
         tokio::select! {
             biased;
             () = sealed(machine, self.slice) => Ok(()),
@@ -126,7 +131,7 @@ impl Call for Rehearse {
 }
 
 /// Nothing waits for the understudies. They start a moment after the sources, to queue behind them.
-pub fn call_understudies(node: &Node, slice: Slice, layout: &Layout) {
+pub fn call_understudies(node: &SliceNode, slice: Slice, layout: &Layout) {
     for (shard, address) in layout.understudies.iter().cloned() {
         let caller = node.shared();
         node.spawn(async move {
@@ -149,8 +154,8 @@ impl Call for Brief {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<()> {
-        let machine = &node.shard_copy(self.shard)?.machine;
+    async fn serve(self, node: &Arc<SliceNode>, body: Bytes) -> Result<()> {
+        let machine = &node.shards.copy(self.shard)?.machine;
         begun(machine, self.slice).await;
         let keep = |state: &State| {
             let is_in_hand = state.shard.next() == self.slice;
@@ -162,7 +167,7 @@ impl Call for Brief {
 
 /// The understudy is the shard's other follower. Nothing waits for its answer. With a copy already
 /// silent there is no point: the shard could not go on without this one too.
-async fn brief_understudy(node: &Node, copy: &ShardCopy, call: Brief) {
+async fn brief_understudy(node: &SliceNode, copy: &ShardCopy, call: Brief) {
     let (log, slice) = (copy.replica.state(), call.slice);
     let mut others = log.voters.iter().filter(|(id, _)| **id != node.id);
     if !copy.machine.charter.settings.routes || others.clone().any(|(_, at)| node.is_silent(at)) {

@@ -12,22 +12,22 @@ use convoy_service::THIRD_VERSION;
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
+use super::SliceNode;
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
 use super::post::{Letter, Post};
 use super::rehearsal::{self, segments};
 use super::task::{Done, Stage};
-use crate::Node;
 use crate::chunks::scale_patience;
 use crate::codec::{decode, encode, entry, split_entry};
 use crate::control::annex;
-use crate::routes::{self, TripsOutcome};
+use crate::routes;
 use crate::rpc::{PATIENCE, Result, unavailable};
-use crate::shard::{Command, Propose, ShardCopy, State};
+use crate::shard::{Command, Propose, ShardCopy, State, TripsOutcome};
 
 /// One node's share of one stage.
 pub struct Step<'a> {
-    pub node: &'a Node,
+    pub node: &'a SliceNode,
     pub run: Run,
     pub layout: Arc<Layout>,
     /// Its shards or parts.
@@ -129,7 +129,7 @@ impl Step<'_> {
             let segments = state.segments.lock().clone().filter(|_| state.shard.next() == slice)?;
             Some(work(state, &segments))
         };
-        self.node.shard_copy(shard)?.machine.study(work).await.ok_or_else(superseded)
+        self.node.shards.copy(shard)?.machine.study(work).await.ok_or_else(superseded)
     }
 
     /// Segments are most of a slice's bytes, so they leave at once, even before the close.
@@ -138,7 +138,7 @@ impl Step<'_> {
         if self.layout.lives[shard] != self.node.env.fresh_id {
             return Err(superseded());
         }
-        let (run, layout, copy) = (self.run, self.layout.clone(), self.node.shard_copy(shard)?);
+        let (run, layout, copy) = (self.run, self.layout.clone(), self.node.shards.copy(shard)?);
         rehearsal::until_begun(&copy, run).await?;
         let scatter = move |state: &State| {
             let sent = to_scatter(state, run.slice, &layout)?;
@@ -323,7 +323,7 @@ impl Step<'_> {
         let (node, run) = (self.node, self.run);
         node.mailbox.outcome(run, Stage::Nominate).await?;
         node.mailbox.outcome(run, Stage::Recall).await?;
-        let knowledge = node.knowledge(run.slice).await?;
+        let knowledge = node.routes.knowledge(run.slice).await?;
         let report =
             move |state: &State, found: &Segments| routes::report(state, found, &knowledge);
         Ok(Done { index: shard, count: 0, bytes: self.study(shard, report).await? })
@@ -351,7 +351,7 @@ impl Step<'_> {
         let part = 2 * self.indices[0] + usize::from(round == Post::Recalled);
         let parts = 2 * self.layout.workers(Stage::Store).len();
         let command = annex::Command::Store { run: self.run, part, parts };
-        self.node.tell_annexes(command, |annex| shares[annex].clone()).await
+        self.node.control.tell_annexes(command, |annex| shares[annex].clone()).await
     }
 
     async fn assign(&self, part: usize) -> Result<Vec<Bytes>> {
@@ -371,7 +371,7 @@ impl Step<'_> {
         let draft = self.rejudge(shard, draft).await?;
         let assignments = self.collect(Post::Assignments, shard).await?;
         let published = published.map(|events| decode(events));
-        let (assessed, lesson) = routes::outcome(node, shard, run.slice, published).await?;
+        let (assessed, lesson) = routes::outcome(&node.routes, shard, run.slice, published).await?;
         let finish =
             move || entry(&TripsOutcome { assessed, destinations }, &draft.finish(&assignments));
         let outcome = node.env.compute.run(finish).await;

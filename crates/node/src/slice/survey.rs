@@ -14,9 +14,9 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Node;
-use crate::cluster::topology::Topology;
+use super::SliceNode;
 use crate::rpc::{Call, Result, unavailable};
+use crate::topology::Topology;
 
 /// Positions sampled from the whole fleet for the cell plan.
 const SAMPLE_POINTS: usize = 12_000;
@@ -68,11 +68,11 @@ pub struct Standpoint {
 impl Call for Survey {
     type Reply = Outlook;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Outlook> {
+    async fn serve(self, node: &Arc<SliceNode>, _: Bytes) -> Result<Outlook> {
         let sources = node.mailbox.main_attempt(self.slice).map(|(_, layout)| layout);
         let sources = sources.as_ref().map_or(&[][..], |layout| &layout.sources);
         let copies =
-            self.shards.iter().filter_map(|&shard| Some((shard, node.shard_copy(shard).ok()?)));
+            self.shards.iter().filter_map(|&shard| Some((shard, node.shards.copy(shard).ok()?)));
         let looks =
             copies.filter(|(_, copy)| copy.replica.state().current).map(async |(shard, copy)| {
                 let replica = copy.replica.state();
@@ -120,7 +120,7 @@ pub struct Findings {
 
 /// Surveys every holder but those to `avoid`, which are asked only if a shard needs them.
 pub async fn take(
-    node: &Node,
+    node: &SliceNode,
     topology: &Topology,
     slice: Slice,
     avoid: &BTreeSet<Address>,

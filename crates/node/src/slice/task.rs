@@ -12,10 +12,10 @@ use convoy_net::Address;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use super::SliceNode;
 use super::layout::Layout;
 use super::mailbox::{Run, superseded};
 use super::stages::Step;
-use crate::Node;
 use crate::rpc::{Call, Result};
 
 /// The stages. Each waits only for earlier ones.
@@ -92,7 +92,7 @@ pub struct Done {
 
 /// Stops a step when its call is dropped, unless the call may come again.
 struct Attendance<'a> {
-    node: &'a Node,
+    node: &'a SliceNode,
     slice: Slice,
     stop: CancellationToken,
 }
@@ -110,7 +110,7 @@ impl Call for Task {
     type Reply = Vec<Done>;
 
     /// The work is done once, apart from the call, so that a repeated call finds it under way.
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<Vec<Done>> {
+    async fn serve(self, node: &Arc<SliceNode>, body: Bytes) -> Result<Vec<Done>> {
         let Self { run, stage, indices, layout } = self;
         if layout.is_some() {
             node.mailbox.keep(run, |desk| desk.layout = layout)?;

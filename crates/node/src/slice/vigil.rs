@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
+use super::SliceNode;
 use super::patience::STRICT_FOR;
-use crate::Node;
 use crate::clock::{since_close, until_close};
 
 const POLL: Duration = Duration::from_millis(10);
 /// The agreed time can jump, so it is read again this often.
 const IDLE_POLL: Duration = Duration::from_secs(1);
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<SliceNode>) {
     loop {
         let Ok(charter) = node.known_charter() else {
             sleep(IDLE_POLL).await;
@@ -25,7 +25,7 @@ pub async fn run(node: Arc<Node>) {
         };
         let now_ms = node.guessed_ms();
         let closed = charter.settings.closed_at(now_ms);
-        let mut waiting = node.shard_copies();
+        let mut waiting = node.shards.copies();
         waiting.retain(|copy| copy.machine.progress.borrow().sealed < closed);
         if waiting.is_empty() || since_close(&charter, closed, now_ms) > STRICT_FOR {
             sleep(until_close(&charter, closed + 1, now_ms).clamp(POLL, IDLE_POLL)).await;

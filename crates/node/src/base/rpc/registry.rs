@@ -8,8 +8,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use super::{Call, RELAY_TAG, refuse};
-use crate::Node;
 use crate::codec::encode;
+
+/// Names the part of a node that answers a call.
+pub trait Served {
+    type Server: Send + Sync + 'static;
+}
 
 /// A call that some module has listed with [`calls!`]. No other can be made.
 pub trait Tagged: Call {
@@ -19,21 +23,27 @@ pub trait Tagged: Call {
 /// Gives a module's calls their tags, from a range that is the module's own, and defines its
 /// `register_calls`, which the node runs as it starts.
 macro_rules! calls {
-    ($tags:expr; $($tag:literal => $call:ty,)*) => {
+    ($server:ty, $tags:expr; $($tag:literal => $call:ty,)*) => {
         $(impl $crate::rpc::Tagged for $call { const TAG: u8 = $tag; })*
 
-        pub fn register_calls(registry: &mut $crate::rpc::Registry) {
+        $(impl $crate::rpc::Served for $call {
+            type Server = $server;
+        })*
+
+        pub fn register_calls(registry: &mut $crate::rpc::Registry, server: &std::sync::Arc<$server>) {
             registry.reserve($tags);
-            $(registry.add::<$call>();)*
+            $(registry.add::<$call>(server);)*
         }
     };
 }
 pub(crate) use calls;
 
+type Serve = dyn for<'a> Fn(&'a [u8], Bytes) -> BoxFuture<'a, Bytes> + Send + Sync;
+
 /// How to answer one kind of call.
 pub(super) struct Kind {
     pub is_for_strangers: bool,
-    pub serve: for<'a> fn(&'a Arc<Node>, &'a [u8], Bytes) -> BoxFuture<'a, Bytes>,
+    pub serve: Box<Serve>,
 }
 
 /// Building one panics if two modules share a tag or two calls have the same.
@@ -44,12 +54,6 @@ pub struct Registry {
 }
 
 impl Registry {
-    pub fn of(modules: &[fn(&mut Self)]) -> Self {
-        let mut registry = Self::default();
-        modules.iter().for_each(|register| register(&mut registry));
-        registry
-    }
-
     /// Sets tags aside for the calls that are added next.
     pub fn reserve(&mut self, tags: Range<u8>) {
         let is_apart = |other: &Range<u8>| other.end <= tags.start || tags.end <= other.start;
@@ -58,11 +62,16 @@ impl Registry {
         self.ranges.push(tags);
     }
 
-    pub fn add<C: Tagged>(&mut self) {
-        let (name, tag) = (std::any::type_name::<C>(), C::TAG);
+    pub fn add<C: Tagged>(&mut self, server: &Arc<C::Server>) {
+        let server = server.clone();
+        let serve: Box<Serve> = Box::new(move |call, body| serve::<C>(server.clone(), call, body));
+        let kind = Kind { is_for_strangers: C::IS_FOR_STRANGERS, serve };
+        self.insert(std::any::type_name::<C>(), C::TAG, kind);
+    }
+
+    fn insert(&mut self, name: &str, tag: u8, kind: Kind) {
         let is_own = self.ranges.last().is_some_and(|tags| tags.contains(&tag));
         assert!(is_own, "tag {tag} of {name} is outside its module's range");
-        let kind = Kind { is_for_strangers: C::IS_FOR_STRANGERS, serve: serve::<C> };
         assert!(self.kinds.insert(tag, kind).is_none(), "tag {tag} of {name} is taken");
     }
 
@@ -71,10 +80,10 @@ impl Registry {
     }
 }
 
-fn serve<'a, C: Call>(node: &'a Arc<Node>, call: &'a [u8], body: Bytes) -> BoxFuture<'a, Bytes> {
+fn serve<C: Call>(node: Arc<C::Server>, call: &[u8], body: Bytes) -> BoxFuture<'_, Bytes> {
     Box::pin(async move {
         match postcard::from_bytes::<C>(call) {
-            Ok(call) => encode(&call.serve(node, body).await).into(),
+            Ok(call) => encode(&call.serve(&node, body).await).into(),
             Err(_) => refuse("the peer cannot read this call"),
         }
     })
@@ -83,23 +92,33 @@ fn serve<'a, C: Call>(node: &'a Arc<Node>, call: &'a [u8], body: Bytes) -> BoxFu
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::founding::Hello;
+
+    fn register(modules: &[(Range<u8>, &[u8])]) {
+        let mut registry = Registry::default();
+        for (range, tags) in modules {
+            registry.reserve(range.clone());
+            for tag in *tags {
+                let serve: Box<Serve> = Box::new(|_, body| Box::pin(async { body }));
+                registry.insert("Hello", *tag, Kind { is_for_strangers: false, serve });
+            }
+        }
+    }
 
     #[test]
     #[should_panic(expected = "are taken")]
     fn two_modules_cannot_share_a_tag() {
-        Registry::of(&[|it| it.reserve(10..20), |it| it.reserve(19..30)]);
+        register(&[(10..20, &[]), (19..30, &[])]);
     }
 
     #[test]
     #[should_panic(expected = "Hello is taken")]
     fn two_calls_cannot_share_a_tag() {
-        Registry::of(&[crate::cluster::register_calls, Registry::add::<Hello>]);
+        register(&[(10..20, &[10, 10])]);
     }
 
     #[test]
     #[should_panic(expected = "outside its module's range")]
     fn a_call_keeps_to_its_module_s_range() {
-        Registry::of(&[|it| it.reserve(230..231), Registry::add::<Hello>]);
+        register(&[(10..20, &[20])]);
     }
 }

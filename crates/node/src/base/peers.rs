@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
+use super::BaseNode;
 use super::lag::{Lag, Sample, stands_out};
-use crate::Node;
 use crate::clock::{Bounds, Reading};
 use crate::health::Pressure;
 use crate::rpc::{Call, Result};
@@ -33,7 +33,7 @@ const BACKLOG_MAX: u64 = 8;
 /// How long a preferred leader must have been well before the lead returns to it.
 const STEADY: Duration = Duration::from_secs(10);
 
-impl Node {
+impl BaseNode {
     /// Waits for the next round of a duty. All duties count from the node's start, so that they
     /// share their wake-ups.
     pub(crate) fn next_tick(&self, period: Duration) -> Sleep {
@@ -97,7 +97,7 @@ pub struct Vitals {
 impl Call for Pulse {
     type Reply = Vitals;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Vitals> {
+    async fn serve(self, node: &Arc<BaseNode>, _: Bytes) -> Result<Vitals> {
         let (lag, is_slow, is_rested) = {
             let own = node.peers.own_lag.lock();
             (own.latest(), own.is_slow(), own.is_rested(Instant::now()))
@@ -256,7 +256,7 @@ impl Peers {
 }
 
 /// Pulses every fellow holder, with one call to each in flight at most.
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<BaseNode>) {
     let (mut calls, mut tick) = (FuturesUnordered::new(), pin!(node.next_tick(INTERVAL)));
     loop {
         tokio::select! {
@@ -273,7 +273,7 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// The nodes that share a group with this one.
-pub fn fellows(node: &Node) -> BTreeSet<Address> {
+pub fn fellows(node: &BaseNode) -> BTreeSet<Address> {
     let Ok(view) = node.view() else { return BTreeSet::new() };
     let topology = &view.topology;
     let holders = topology.held_by(node.id).flat_map(|(group, _)| topology.holders(group));
@@ -281,7 +281,7 @@ pub fn fellows(node: &Node) -> BTreeSet<Address> {
 }
 
 /// It takes no detour, since it stands for the logs' messages, which take none.
-async fn pulse(node: &Arc<Node>, address: Address) {
+async fn pulse(node: &Arc<BaseNode>, address: Address) {
     let Ok(answer) = timeout(AGE_MAX, node.call_by(None, &address, &Pulse, Bytes::new())).await
     else {
         return node.peers.give_up_pulse(&address);

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use convoy_core::time::TIME_END_MS;
 use convoy_core::{SettingsChange, Slice};
-use convoy_service::{Charter, Service, ServiceError};
+use convoy_service::{Charter, ServiceError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::topology::Topology;
-use crate::Node;
+use super::ControlNode;
 use crate::control::ControlCopy;
 use crate::rpc::Result;
+use crate::topology::Topology;
 
 /// The charter travels with every topology, and a change takes about 75 bytes.
 const CHANGES_MAX: usize = 1_000;
@@ -30,13 +30,13 @@ pub fn agree(a: &Charter, b: &Charter, first_free: Slice) -> bool {
 
 /// Carries out an order to set some values.
 pub fn set(
-    (node, control): (&Node, &ControlCopy),
+    (node, control): (&ControlNode, &ControlCopy),
     topology: &mut Topology,
     values: &BTreeMap<String, f64>,
     from_slice: Option<Slice>,
 ) -> Result<()> {
     let (charter, free) = (node.known_charter()?, control.machine.state.lock().first_free_slice());
-    let free = free.max(charter.settings.closed_at(node.now_ms()) + 2);
+    let free = free.max(charter.settings.closed_at(node.readers_ms()) + 2);
     // One more leaves time for the order to be committed.
     let from_slice = from_slice.unwrap_or(free + 1);
     let allowed = free..TIME_END_MS / charter.settings.slice_ms;

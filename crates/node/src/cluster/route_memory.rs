@@ -9,14 +9,13 @@ use std::sync::Arc;
 use convoy_core::{ROUTE_MEMORY_MIB_USUAL, Settings};
 use convoy_replica::NodeId;
 
-use crate::Node;
+use super::ClusterNode;
 use crate::cluster::heartbeat::Heartbeat;
-use crate::cluster::topology::Topology;
+use crate::config::{ROUTE_PARTS_MIN, check_route_memory};
+use crate::topology::Topology;
 
 /// By default, routes get one part in so many of the smallest node's memory.
 const USUAL_PARTS: u64 = 4;
-/// They never get more than one in so many: positions and group alerts come first.
-const PARTS_MIN: u64 = 2;
 
 /// Sets the bound of a cluster that has none, once every node that is not lost has reported.
 pub fn choose(
@@ -41,27 +40,15 @@ fn usual_mib(smallest_bytes: u64) -> u32 {
 pub fn memory_needed(settings: &Settings, founder_bytes: u64) -> u64 {
     let given = Some(settings.route_memory_mib).filter(|&mib| mib > 0);
     let route_mib = given.unwrap_or_else(|| usual_mib(founder_bytes));
-    if settings.routes { (PARTS_MIN * u64::from(route_mib)) << 20 } else { 0 }
-}
-
-/// Fails if a node with so much memory cannot hold what the settings allow.
-pub fn check(settings: &Settings, memory_bytes_max: u64) -> anyhow::Result<()> {
-    let (has_mib, route_mib) = (memory_bytes_max >> 20, u64::from(settings.route_memory_mib));
-    anyhow::ensure!(
-        !settings.routes || has_mib >= PARTS_MIN * route_mib,
-        "this node's memory is {has_mib} MiB, but the cluster's route_memory_mib is {route_mib}: \
-         give it at least {} MiB",
-        PARTS_MIN * route_mib
-    );
-    Ok(())
+    if settings.routes { (ROUTE_PARTS_MIN * u64::from(route_mib)) << 20 } else { 0 }
 }
 
 /// Stops a node that is too small for its cluster, as soon as it hears of the bound.
-pub async fn watch(node: Arc<Node>) {
+pub async fn watch(node: Arc<ClusterNode>) {
     let mut views = node.view.subscribe();
     loop {
         if let Ok(charter) = node.known_charter()
-            && let Err(error) = check(&charter.settings, node.config.memory_bytes_max)
+            && let Err(error) = check_route_memory(&charter.settings, node.config.memory_bytes_max)
         {
             return node.fail(error);
         }

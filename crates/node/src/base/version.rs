@@ -27,8 +27,8 @@ use convoy_service::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::topology::{Standing, Topology, View};
-use crate::Node;
+use super::BaseNode;
+use crate::topology::{Standing, Topology, View};
 
 pub const OLDEST: ClusterVersion = *CLUSTER_VERSIONS.start();
 pub const NEWEST: ClusterVersion = *CLUSTER_VERSIONS.end();
@@ -45,7 +45,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub fn of(node: &Node) -> Self {
+    pub fn of(node: &BaseNode) -> Self {
         Self {
             release: RELEASE.into(),
             newest: node.env.newest_version,
@@ -93,7 +93,7 @@ pub fn check(view: &View, newest: ClusterVersion) -> anyhow::Result<()> {
 }
 
 /// Saves a promise that the coordinator has asked for.
-pub async fn promise(node: &Node, version: ClusterVersion) {
+pub async fn promise(node: &BaseNode, version: ClusterVersion) {
     tracing::info!(version, "promising a cluster version: older builds will refuse this folder");
     if let Err(error) = node.host.store().set_note(NOTE, vec![version]).await {
         node.fail(format!("cannot use the data folder: {error}"));
@@ -146,9 +146,9 @@ mod tests {
     use convoy_service::Charter;
 
     use super::*;
-    use crate::cluster::topology::Member;
+    use crate::topology::Member;
 
-    /// Nodes 0 to 2 are members, at a version. Node 3 has been replaced.
+    /// Nodes 0 to 2 are members, at a version. BaseNode 3 has been replaced.
     fn cluster(version: ClusterVersion) -> Topology {
         let member = |id| Member {
             address: format!("node-{id}"),

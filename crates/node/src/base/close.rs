@@ -10,7 +10,7 @@ use std::time::Duration;
 use convoy_core::{FixBatch, Millis, Settings, Slice};
 use tokio::time::{Instant, sleep};
 
-use crate::Node;
+use super::BaseNode;
 use crate::clock::until_close;
 
 /// A close is near from this long before it, so that work under way can end.
@@ -55,7 +55,7 @@ impl Overdue {
     }
 }
 
-impl Node {
+impl BaseNode {
     pub(crate) fn close_is_near(&self) -> bool {
         self.known_charter().is_ok_and(|charter| {
             let now_ms = charter.clock_ms(self.guessed_wall_ms());
@@ -76,7 +76,7 @@ impl Node {
     }
 
     /// The real time until the first of these fixes becomes late, of those that are not late yet.
-    pub(super) fn time_left(&self, fixes: &FixBatch) -> Duration {
+    pub(crate) fn time_left(&self, fixes: &FixBatch) -> Duration {
         let Ok(charter) = self.known_charter() else { return Duration::MAX };
         let (settings, now_ms) = (&charter.settings, charter.clock_ms(self.guessed_wall_ms()));
         let open_from_ms = settings.end_of(settings.closed_at(now_ms));

@@ -10,9 +10,9 @@
 //!
 //! There are three ways to ask the time, each as real time or on the cluster's clock:
 //!
-//! - The *agreed* time, [`Node::wall_bounds_ms`], closes slices and dates fixes. A node may have none.
-//! - The *guess*, [`Node::guessed_ms`], paces work and answers readers. Nothing lasting rests on it.
-//! - A *stamp*, from [`crate::control::stamps`], dates everything else that is stored.
+//! - The *agreed* time, [`BaseNode::wall_bounds_ms`], closes slices and dates fixes. A node may have none.
+//! - The *guess*, [`BaseNode::guessed_ms`], paces work and answers readers. Nothing lasting rests on it.
+//! - A *stamp*, from the control log's leader, dates everything else that is stored.
 
 pub mod anchor;
 pub mod machine;
@@ -25,9 +25,9 @@ use convoy_replica::Members;
 use convoy_service::Charter;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Node;
-use crate::cluster::topology::CONTROL;
+use crate::base::BaseNode;
 use crate::rpc::{Result, unavailable};
+use crate::topology::CONTROL;
 
 /// Clocks this close together agree.
 pub const TOLERANCE_MS: Millis = 1_000;
@@ -76,7 +76,7 @@ fn agree(mut clocks_ms: Vec<Bounds>, voters: usize) -> Option<Bounds> {
     (clocks_ms.len() >= majority).then_some(reached_ms..=latest_ms)
 }
 
-impl Node {
+impl BaseNode {
     pub(crate) fn wall_ms(&self) -> Millis {
         self.env.clock.wall_ms()
     }

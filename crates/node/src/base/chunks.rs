@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::Env;
 use crate::codec::{decode, encode, entry, split_entry};
-use crate::{Env, Node};
 
 /// Far more than a usual slice of 2M vehicles puts in any entry.
 pub const CHUNK_BYTES: usize = 8 << 20;
@@ -42,18 +42,6 @@ struct Header {
 /// Stretches the time allowed for a usual payload, so that one of any size can arrive.
 pub fn scale_patience(patience: Duration, payload_bytes: usize) -> Duration {
     patience * payload_bytes.div_ceil(CHUNK_BYTES).max(1) as u32
-}
-
-impl Node {
-    /// Does work that copies about this many bytes. A long copy would hold up heartbeats, so it
-    /// goes to a compute thread.
-    pub(crate) async fn copy<T: Send + 'static>(
-        &self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if bytes <= CHUNK_BYTES { work() } else { self.env.compute.run(work).await }
-    }
 }
 
 /// Puts commands in a log whose machine is [`Reassembled`].

@@ -19,9 +19,9 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::BaseNode;
 use super::peers::Pulse;
-use super::topology::Standing;
-use crate::Node;
+use crate::topology::Standing;
 
 /// How many other nodes are asked at a time to pass a pulse on.
 const GO_BETWEENS: usize = 2;
@@ -52,7 +52,7 @@ struct Watch {
 #[derive(Default)]
 pub struct Detours(Mutex<BTreeMap<Address, Watch>>);
 
-impl Node {
+impl BaseNode {
     pub(crate) fn detour(&self, peer: &str) -> Option<Detour> {
         match &self.detours.0.lock().get(peer)?.way {
             Way::Round(detour) => Some(detour.clone()),
@@ -105,7 +105,7 @@ impl Node {
     }
 }
 
-async fn watch(node: Arc<Node>, peer: Address) {
+async fn watch(node: Arc<BaseNode>, peer: Address) {
     for round in 0.. {
         let found = look(&node, &peer, round).await;
         match (&found, node.detour(&peer)) {
@@ -129,7 +129,7 @@ async fn watch(node: Arc<Node>, peer: Address) {
 }
 
 /// A detour, if it is prompt and the link takes over twice as long and a silence more.
-async fn look(node: &Node, peer: &str, round: usize) -> Way {
+async fn look(node: &BaseNode, peer: &str, round: usize) -> Way {
     let (asked, silence) = (Instant::now(), node.config.silence);
     let mut direct = pin!(node.call_by(None, peer, &Pulse, Bytes::new()));
     let early = timeout(silence / 2, &mut direct).await;
@@ -150,7 +150,7 @@ async fn look(node: &Node, peer: &str, round: usize) -> Way {
 
 /// The first of a few detours to answer in time, and how long it took. Each round tries others,
 /// after the one in use.
-async fn find(node: &Node, peer: &str, round: usize) -> Option<(Detour, Duration)> {
+async fn find(node: &BaseNode, peer: &str, round: usize) -> Option<(Detour, Duration)> {
     let view = node.view().ok()?;
     let members = || view.topology.nodes.iter().filter(|(_, it)| it.standing != Standing::Replaced);
     let (&to, far) = members().find(|(_, it)| it.address == peer)?;

@@ -12,9 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_net::{Address, Handler, Lane};
+use convoy_net::{Address, Lane};
 use convoy_replica::{GroupId, NodeId, ProposeError};
 use convoy_service::{ClusterVersion, ServiceError};
 use parking_lot::Mutex;
@@ -23,12 +22,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::registry::calls;
-pub use self::registry::{Registry, Tagged};
-use crate::Node;
-use crate::cluster::detours::Detour;
-use crate::cluster::topology::CONTROL;
-use crate::cluster::version;
+pub use self::registry::{Registry, Served, Tagged};
+use crate::base::BaseNode;
+use crate::base::detours::Detour;
+use crate::base::version;
 use crate::codec::encode;
+use crate::topology::CONTROL;
 
 /// Tags a head that holds an address, a lane, and the head of a call to pass on.
 const RELAY_TAG: u8 = 0;
@@ -90,7 +89,7 @@ impl From<Fault> for ServiceError {
 }
 
 /// A request. Any call may be made twice.
-pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Call: Served + Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane = Lane::Quick;
     /// Whether it is answered for a node of another cluster, or of none.
     const IS_FOR_STRANGERS: bool = false;
@@ -103,7 +102,7 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     fn serve(
         self,
-        node: &Arc<Node>,
+        node: &Arc<Self::Server>,
         body: Bytes,
     ) -> impl Future<Output = Result<Self::Reply>> + Send;
 }
@@ -117,9 +116,9 @@ fn read_reply<T: DeserializeOwned>(from: &str, reply: &[u8]) -> Result<T> {
         .map_err(|_| unavailable(format!("{from} sent an unreadable reply")))?
 }
 
-#[async_trait]
-impl Handler for Node {
-    async fn handle(&self, head: Bytes, body: Bytes) -> Bytes {
+impl BaseNode {
+    /// Answers a call from another node.
+    pub async fn answer(&self, registry: &Registry, head: Bytes, body: Bytes) -> Bytes {
         if head.first() == Some(&convoy_replica::CALL_TAG) {
             return self.host.handle(head, body).await;
         }
@@ -134,7 +133,7 @@ impl Handler for Node {
         {
             return encode(&Result::<()>::Err(Fault::TooOld(needed))).into();
         }
-        let call_kind = self.registry.get(tag);
+        let call_kind = registry.get(tag);
         if Some(cluster) != self.cluster_id() && !call_kind.is_some_and(|it| it.is_for_strangers) {
             return encode(&Result::<()>::Err(Fault::Elsewhere(None))).into();
         }
@@ -145,17 +144,13 @@ impl Handler for Node {
                 .unwrap_or_else(|fault| encode(&Result::<()>::Err(fault)).into());
         }
         match call_kind {
-            Some(kind) => (kind.serve)(&self.shared(), call, body).await,
+            Some(kind) => (kind.serve)(call, body).await,
             None => refuse("the peer does not know this call"),
         }
     }
-
-    fn hear(&self, head: Bytes, body: Bytes) {
-        self.host.hear(head, body);
-    }
 }
 
-impl Node {
+impl BaseNode {
     pub(crate) async fn call<C: Tagged>(
         &self,
         to: &str,

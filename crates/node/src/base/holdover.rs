@@ -8,7 +8,7 @@
 //! A node that starts takes its anchor from a running peer. If there is none, the note of any node
 //! whose machine has not booted since measures the stop. Otherwise the cluster has no time until there
 //! is evidence for the clocks: the word of most kernels, or the operator's. Nothing is deleted by a
-//! stop or a step: see [`crate::control::retention`].
+//! stop or a step: see `control::retention`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,14 +25,14 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::heartbeat;
-use super::topology::{CONTROL, View};
-use crate::Node;
+use super::BaseNode;
+use crate::base::heartbeat_interval;
 use crate::clock::anchor::{Anchor, DRIFT_MS_MAX, SLACK_MS};
 use crate::clock::machine::MachineClock;
 use crate::clock::{Bounds, Reading, TOLERANCE_MS};
 use crate::codec::{decode, encode};
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
+use crate::topology::{CONTROL, View};
 
 /// Only the operator can vouch for more unmeasured time, since a time service can be wrong too.
 const LEAP_MS_MAX: Millis = 7 * 24 * 3_600_000;
@@ -86,7 +86,7 @@ impl Holdover {
     }
 }
 
-impl Node {
+impl BaseNode {
     /// The time to go by, given what a majority of clocks show.
     pub(crate) fn believe(&self, clocks_ms: Bounds) -> Option<Bounds> {
         Some(self.anchor()?.believe(clocks_ms))
@@ -231,7 +231,7 @@ pub struct KnownTime {
 impl Call for AskTime {
     type Reply = KnownTime;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<KnownTime> {
+    async fn serve(self, node: &Arc<BaseNode>, _: Bytes) -> Result<KnownTime> {
         Ok(node.known_time())
     }
 }
@@ -262,13 +262,13 @@ struct Answers(BTreeMap<NodeId, Answer>);
 impl Answers {
     /// Asks the control log's holders and this node's fellow voters. It takes an anchor that is
     /// further than its own as soon as that comes.
-    async fn gather(node: &Node, view: &View) -> Self {
+    async fn gather(node: &BaseNode, view: &View) -> Self {
         let mut peers = Members::from_iter(view.topology.holders(CONTROL));
         peers.extend(teams(node).iter().flat_map(|voters| Members::clone(voters)));
         peers.remove(&node.id);
         let answers = join_all(peers.iter().map(async |(id, address)| {
             let is_down = node.env.network.silence(address) == Duration::MAX;
-            let patience = if is_down { heartbeat::interval(view) } else { PATIENCE };
+            let patience = if is_down { heartbeat_interval(view) } else { PATIENCE };
             let asked = Instant::now();
             let known = timeout(patience, node.call(address, &AskTime, Bytes::new())).await;
             let known = known.ok()?.ok()?;
@@ -287,7 +287,11 @@ impl Answers {
     }
 
     /// The time of the first team in which most have given an answer that bears it out.
-    fn time_ms(&self, node: &Node, bears_out: impl Fn(&Answer, Millis) -> bool) -> Option<Millis> {
+    fn time_ms(
+        &self,
+        node: &BaseNode,
+        bears_out: impl Fn(&Answer, Millis) -> bool,
+    ) -> Option<Millis> {
         teams(node).iter().find_map(|voters| {
             let clocks_ms = *node.clocks_ms(voters)?.start();
             let answers = voters.keys().filter_map(|id| self.0.get(id));
@@ -297,7 +301,7 @@ impl Answers {
     }
 
     /// Follows a step that most kernels vouch for.
-    fn judge_step(&self, node: &Node, anchor: Anchor) {
+    fn judge_step(&self, node: &BaseNode, anchor: Anchor) {
         let is_evidence = |answer: &Answer, clocks_ms| {
             !anchor.admits(clocks_ms)
                 && is_credible(anchor.measured_ms, clocks_ms)
@@ -310,7 +314,7 @@ impl Answers {
     }
 
     /// Finds the time after a stop of the whole cluster, or says why it cannot.
-    fn judge_stop(&self, node: &Node) -> Option<String> {
+    fn judge_stop(&self, node: &BaseNode) -> Option<String> {
         let (now_ms, answers) = (self.time_ms(node, |_, _| true)?, || self.0.values());
         let ran_ms = answers().filter_map(|answer| answer.known.ran_ms).max().unwrap_or(now_ms);
         let measures = answers().filter_map(|it| Some(it.carry(it.known.stop.measure()?)));
@@ -337,7 +341,7 @@ impl Answers {
     }
 }
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<BaseNode>) {
     while let Ok(view) = node.view() {
         let mut doubt = None;
         if node.approach_clocks().is_some() || node.anchor().is_none() {
@@ -353,11 +357,11 @@ pub async fn run(node: Arc<Node>) {
         node.holdover.lock().doubt = doubt.map(|doubt| format!("{doubt}; {ADVICE}"));
         // An error is the node's failure, and is reported as that.
         node.write_notes().await.ok();
-        sleep(heartbeat::interval(&view)).await;
+        sleep(heartbeat_interval(&view)).await;
     }
 }
 
 /// The voters of each group that this node has a copy of.
-fn teams(node: &Node) -> BTreeSet<Arc<Members>> {
+fn teams(node: &BaseNode) -> BTreeSet<Arc<Members>> {
     node.replicas().into_iter().map(|(_, replica)| replica.state().voters).collect()
 }

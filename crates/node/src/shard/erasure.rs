@@ -9,19 +9,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Vehicle};
 use convoy_history::{Edit, Erasure};
-use convoy_service::Service;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::journal;
-use super::machine::commit;
-use crate::Node;
+use super::ShardNode;
+use crate::health::ReadStatus;
+use crate::history::journal;
+use crate::history::machine::commit;
 use crate::rpc::{Call, Result};
 use crate::shard::State;
+use crate::topology::CONTROL;
 
 /// Returns once no read gives the vehicle's fixes any more, the nodes' journals have the order, and
 /// status, which is made of heartbeats, shows it. The files follow in the background.
-pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
+pub async fn erase(node: &ShardNode, vehicle: Vehicle) -> Result<()> {
     let shard = convoy_detect::shard_of(vehicle.as_bytes(), node.view()?.topology.shard_count());
     let group = node.log_of(shard)?;
     let before_ms = node.ask(group, &FindBound { shard }).await?;
@@ -29,9 +30,11 @@ pub async fn erase(node: &Node, vehicle: Vehicle) -> Result<()> {
         let erasure = Erasure { vehicle, before_ms };
         let record = erasure.record();
         node.ask(group, &EraseBefore { shard, erasure }).await?;
-        journal::spread(node, group, record).await?;
+        journal::spread(&node.histories, group, record).await?;
     }
-    while node.status().await?.replicas[group as usize].history.erased_before_ms < before_ms {
+    while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize].history.erased_before_ms
+        < before_ms
+    {
         sleep(Duration::from_millis(50)).await;
     }
     Ok(())
@@ -47,7 +50,7 @@ pub struct FindBound {
 impl Call for FindBound {
     type Reply = Option<Millis>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Self::Reply> {
+    async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<Self::Reply> {
         let Some(last_ms) = last_received_ms(node, self.shard).await? else { return Ok(None) };
         let erased_before_ms =
             node.histories.of(node.log_of(self.shard)?)?.catalog().erased_before_ms;
@@ -56,11 +59,11 @@ impl Call for FindBound {
 }
 
 /// Only the shard's leader can tell.
-async fn last_received_ms(node: &Node, shard: usize) -> Result<Option<Millis>> {
-    let copy = node.shard_copy(shard)?;
+async fn last_received_ms(node: &ShardNode, shard: usize) -> Result<Option<Millis>> {
+    let copy = node.copy(shard)?;
     let history = node.histories.of(node.log_of(shard)?)?;
     copy.replica.read_barrier().await?;
-    history.require_replayed(node)?;
+    history.require_replayed(&node.histories)?;
     let look =
         |state: &State| (state.archive.span(), state.archive.expired_ms(), history.catalog());
     let (recent_ms, expired_ms, catalog) = copy.machine.peek(look).await;
@@ -83,8 +86,8 @@ pub struct EraseBefore {
 impl Call for EraseBefore {
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<()> {
-        let copy = node.shard_copy(self.shard)?;
+    async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<()> {
+        let copy = node.copy(self.shard)?;
         let history = node.histories.of(node.log_of(self.shard)?)?;
         loop {
             copy.replica.read_barrier().await?;

@@ -12,14 +12,14 @@ use convoy_service::{RouteInputsPage, ServiceError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Node;
-use crate::cluster::topology::CONTROL;
+use super::ControlNode;
+use crate::base::Token;
 use crate::codec::{decode, encode, entry, split_entry};
 use crate::control::Command;
 use crate::control::alerts::FILE_VERSION;
-use crate::control::records::Token;
-use crate::read::pages::read_file;
+use crate::control::alerts::read_file;
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
+use crate::topology::CONTROL;
 
 /// What one slice takes from each queue.
 const SLICE_POINTS: usize = 32_768;
@@ -152,7 +152,7 @@ impl AddInputs {
     /// The same past trips are always a repeat, but the same destination may be declared anew. So a
     /// list with destinations is followed by a token, which only a resend of this request shares, and by
     /// the newest digest before it. While that one is remembered, so is this request if it was taken.
-    pub async fn send(node: &Node, inputs: &[RouteInput]) -> Result<()> {
+    pub async fn send(node: &ControlNode, inputs: &[RouteInput]) -> Result<()> {
         if inputs.iter().any(|input| queue_of(input) == 0) {
             let rest = encode(&(node.token(), node.ask(CONTROL, &NewestDigest).await?));
             return super::overtaken::declare(node, entry(&inputs, &rest)).await;
@@ -165,8 +165,8 @@ impl Call for AddInputs {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = ();
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<()> {
-        let (control, settings) = (node.leading_control()?, node.known_charter()?.settings);
+    async fn serve(self, node: &Arc<ControlNode>, body: Bytes) -> Result<()> {
+        let (control, settings) = (node.leading()?, node.known_charter()?.settings);
         if !settings.routes {
             // Nothing would use them, count them, or ever find a destination reached.
             let why = "route alerts are off: this cluster was founded with --no-routes";
@@ -190,8 +190,8 @@ pub struct NewestDigest;
 impl Call for NewestDigest {
     type Reply = Option<u64>;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Option<u64>> {
-        Ok(node.leading_control()?.machine.state.lock().school.inputs.digests.front().copied())
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Option<u64>> {
+        Ok(node.leading()?.machine.state.lock().school.inputs.digests.front().copied())
     }
 }
 
@@ -203,15 +203,15 @@ impl Call for ReadInputs {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
     type Reply = RouteInputsPage;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<RouteInputsPage> {
-        let control = node.leading_control()?;
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<RouteInputsPage> {
+        let control = node.leading()?;
         control.replica.read_barrier().await?;
         let (file, open) = {
             let inputs = &control.machine.state.lock().school.inputs;
             (inputs.filed.iter().copied().find(|&last| last >= self.0), inputs.open.clone())
         };
         let record = match file {
-            Some(last) => read_file(node, CONTROL, &file_name(last)).await?,
+            Some(last) => read_file(&node.histories, CONTROL, &file_name(last)).await?,
             None => open,
         };
         let mut page = RouteInputsPage { inputs: Vec::new(), next: file.map(|last| last + 1) };

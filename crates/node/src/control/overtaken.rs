@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::ControlNode;
 use super::inputs::AddInputs;
-use crate::Node;
-use crate::cluster::topology::CONTROL;
 use crate::codec::decode;
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
+use crate::topology::CONTROL;
 
 /// Beyond so many, the vehicles are forgotten, and all turns that have been given out lapse.
 const VEHICLES_MAX: usize = 65_536;
@@ -49,7 +49,7 @@ impl Declarations {
 }
 
 /// Has the coordinator queue a list with destinations.
-pub async fn declare(node: &Node, body: Bytes) -> Result<()> {
+pub async fn declare(node: &ControlNode, body: Bytes) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {
         let call = AddInTurn(node.ask(CONTROL, &TakeTurn).await?);
@@ -66,8 +66,8 @@ pub struct TakeTurn;
 impl Call for TakeTurn {
     type Reply = Turn;
 
-    async fn serve(self, node: &Arc<Node>, _: Bytes) -> Result<Turn> {
-        Ok((node.leading_control()?.replica.state().term, node.declarations.lock().count))
+    async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<Turn> {
+        Ok((node.leading()?.replica.state().term, node.declarations.lock().count))
     }
 }
 
@@ -79,14 +79,14 @@ impl Call for AddInTurn {
     const LANE: convoy_net::Lane = AddInputs::LANE;
     type Reply = bool;
 
-    async fn serve(self, node: &Arc<Node>, body: Bytes) -> Result<bool> {
+    async fn serve(self, node: &Arc<ControlNode>, body: Bytes) -> Result<bool> {
         let vehicle = |input| match input {
             RouteInput::Destination { vehicle, .. } => Some(xxh3_64(vehicle.as_bytes())),
             RouteInput::PastTrip(_) => None,
         };
         let vehicles = Vec::from_iter(decode::<Vec<_>>(&body).into_iter().filter_map(vehicle));
         let Self((term, since)) = self;
-        if term != node.leading_control()?.replica.state().term
+        if term != node.leading()?.replica.state().term
             || !node.declarations.lock().admit(since, &vehicles)
         {
             return Ok(false);

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use convoy_core::Settings;
+use convoy_core::{Millis, Settings};
 use convoy_net::{Address, Network};
 use convoy_replica::{Disk, NodeId, RealDisk};
 use convoy_service::ClusterVersion;
+use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 
 use crate::Compute;
@@ -68,9 +69,14 @@ impl Founding {
 }
 
 impl NodeConfig {
+    /// Whether it is its own only seed.
+    pub(crate) fn stands_alone(&self) -> bool {
+        self.seeds == std::slice::from_ref(&self.address)
+    }
+
     pub fn check(&self) -> anyhow::Result<()> {
         self.founding.settings.check()?;
-        crate::routes::memory::check(&self.founding.settings, self.memory_bytes_max)?;
+        check_route_memory(&self.founding.settings, self.memory_bytes_max)?;
         let (shards, speed) = (self.founding.shard_count(), self.founding.clock_speed);
         ensure!((1..=1024).contains(&shards), "shards is {shards}; allowed: 1 to 1024");
         let annexes = self.founding.annex_count();
@@ -119,7 +125,7 @@ pub struct Env {
     pub secret: u64,
     pub history_limits: crate::HistoryLimits,
     /// Where older history goes, if not all is to stay on the disk.
-    pub remote: Option<crate::RemoteStore>,
+    pub remote: Option<RemoteStore>,
     /// A longer command goes into a log in chunks of this size. Nodes need not agree on it.
     pub chunk_bytes: usize,
     /// The newest cluster version that the node offers. A simulation raises it to try an upgrade.
@@ -142,7 +148,7 @@ impl Env {
             history_limits: Default::default(),
             remote: None,
             chunk_bytes: crate::chunks::CHUNK_BYTES,
-            newest_version: crate::cluster::version::NEWEST,
+            newest_version: crate::base::version::NEWEST,
         }
     }
 }
@@ -158,4 +164,26 @@ pub(crate) fn read_gauges(folder: &std::path::Path) -> Gauges {
         disk_free_inodes: disk.as_ref().map_or(0, |disk| disk.f_favail),
         disk_total_inodes: disk.as_ref().map_or(0, |disk| disk.f_files),
     }
+}
+
+#[derive(Clone)]
+pub struct RemoteStore {
+    pub objects: Arc<dyn ObjectStore>,
+    /// How long history stays on the nodes' disks first, on the cluster's clock.
+    pub after_ms: Millis,
+}
+
+/// Routes never get more than one in so many: positions and group alerts come first.
+pub const ROUTE_PARTS_MIN: u64 = 2;
+
+/// Fails if a node with so much memory cannot hold what the settings allow.
+pub fn check_route_memory(settings: &Settings, memory_bytes_max: u64) -> anyhow::Result<()> {
+    let (has_mib, route_mib) = (memory_bytes_max >> 20, u64::from(settings.route_memory_mib));
+    anyhow::ensure!(
+        !settings.routes || has_mib >= ROUTE_PARTS_MIN * route_mib,
+        "this node's memory is {has_mib} MiB, but the cluster's route_memory_mib is {route_mib}: \
+         give it at least {} MiB",
+        ROUTE_PARTS_MIN * route_mib
+    );
+    Ok(())
 }

@@ -9,10 +9,12 @@ use convoy_core::Verdict;
 use convoy_replica::GroupId;
 use convoy_service::{Health, LostFile};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::BaseNode;
+use crate::Gauges;
 use crate::clock::TOLERANCE_MS;
-use crate::{Gauges, Node};
 
 const STATUSES: [&str; 6] = ["saved", "invalid", "conflict", "late", "retry", "kept"];
 /// Room that is kept for the log and checkpoints, on all but the smallest disks.
@@ -22,12 +24,8 @@ const DISK_RESERVE_INODES: u64 = 10_000;
 /// Half of what an operator leaves a node beyond its `memory`.
 const OVERRUN_BYTES: u64 = 128 << 20;
 
-/// A disk that is further behind is a problem, even if the others are no better.
-const DISK_DELAY_MAX: Duration = Duration::from_secs(2);
 /// One that is further behind than this would hold up a slice or a handover.
 const DISK_DELAY_PROMPT: Duration = Duration::from_millis(250);
-/// A handover leaves all copies of a group without a leader at once, but for less than this.
-const LEADERLESS_MAX: Duration = Duration::from_millis(400);
 /// When all disks slow down at once, a node must notice before its peers have judged themselves slow.
 const DISK_INTERVAL: Duration = Duration::from_millis(100);
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -124,15 +122,15 @@ pub(crate) fn disk_pressure(disk: &Gauges) -> Option<Pressure> {
         .then_some(Pressure::Inodes)
 }
 
-pub async fn watch(node: Arc<Node>) {
+/// `history_bytes` tells by how much history has grown since the start.
+pub async fn watch(node: Arc<BaseNode>, history_bytes: impl Fn() -> i64) {
     let (mut saved, mut archived) = (Rate::over(5), Rate::over(600));
     loop {
         let meters = &node.meters;
         let readings = Readings {
             gauges: (node.env.gauges)(),
             saved_per_s: saved.per_s(meters.fixes[0].load(Relaxed) as i64),
-            archived_per_s: archived
-                .per_s(node.host.store().growth_bytes() + node.histories.growth_bytes()),
+            archived_per_s: archived.per_s(node.host.store().growth_bytes() + history_bytes()),
         };
         *meters.readings.lock() = readings;
         node.note_leaders();
@@ -140,7 +138,7 @@ pub async fn watch(node: Arc<Node>) {
     }
 }
 
-pub async fn time_disk(node: Arc<Node>) {
+pub async fn time_disk(node: Arc<BaseNode>) {
     loop {
         let began = Instant::now();
         node.meters.disk_waits.lock().1 = Some(began);
@@ -150,7 +148,7 @@ pub async fn time_disk(node: Arc<Node>) {
     }
 }
 
-impl Node {
+impl BaseNode {
     /// How far the disk is behind the log.
     pub(crate) fn disk_delay(&self) -> Duration {
         let (last, since) = *self.meters.disk_waits.lock();
@@ -176,7 +174,30 @@ impl Node {
         disk_pressure(&gauges).or_else(|| self.memory_pressure())
     }
 
-    fn clock_offset_ms(&self) -> i64 {
+    /// The figures of its health, without the verdict.
+    pub(crate) fn readings(&self) -> Health {
+        let meters = &self.meters;
+        let Readings { gauges, saved_per_s, archived_per_s } = *meters.readings.lock();
+        let fixes = STATUSES.iter().zip(&meters.fixes);
+        Health {
+            lost_files: meters.lost_files.lock().clone(),
+            fixes: fixes.map(|(status, count)| (status.to_string(), count.load(Relaxed))).collect(),
+            saved_per_s,
+            cpu_s: gauges.cpu_s,
+            memory_bytes: gauges.memory_bytes,
+            disk_free_bytes: gauges.disk_free_bytes,
+            disk_days_left: (archived_per_s > 0.0)
+                .then(|| gauges.disk_free_bytes as f64 / archived_per_s / 86_400.0),
+            calls: meters.calls.load(Relaxed),
+            clock_offset_ms: self.clock_offset_ms(),
+            certificate_left_s: (meters.certificate_expiry_ms.lock())
+                .map(|expiry_ms| (expiry_ms - self.wall_ms()) / 1000),
+            published: Some(meters.published.load(Relaxed)).filter(|&slice| slice != 0),
+            ..Health::default()
+        }
+    }
+
+    pub(crate) fn clock_offset_ms(&self) -> i64 {
         self.wall_ms() - self.guessed_wall_ms()
     }
 
@@ -195,95 +216,11 @@ impl Node {
     pub(crate) fn was_led_within(&self, group: GroupId, span: Duration) -> bool {
         self.meters.led.lock().get(&group).is_some_and(|at| at.elapsed() < span)
     }
-
-    /// What keeps this node from being ready.
-    fn obstacles(&self) -> Vec<String> {
-        let mut obstacles = crate::cluster::losses::obstacles(self);
-        obstacles.extend(self.meters.isolation.lock().clone());
-        let (Ok(view), Ok(_)) = (self.view(), self.known_charter()) else {
-            obstacles.push("the cluster has not formed yet".into());
-            return obstacles;
-        };
-        // An emptied node holds nothing yet, which must not pass for having caught up.
-        let mut here =
-            view.topology.nodes.iter().filter(|(_, at)| at.address == self.config.address);
-        if !view.topology.nodes.contains_key(&self.id) {
-            let hint = ", which has one copy, and so admits only the `seeds` of its first node";
-            let hint = if view.topology.has_one_copy() { hint } else { "" };
-            obstacles.push(format!("waiting to be admitted to the cluster{hint}"));
-        } else if here.any(|(id, _)| *id != self.id && view.topology.held_by(*id).next().is_some())
-        {
-            obstacles.push("taking over the copies of the disk that it replaces".into());
-        }
-        let (mut recovering, mut behind, mut timeless) = (Vec::new(), Vec::new(), Vec::new());
-        // Copies that move here do not count, or a drain would make every other node unready at once.
-        let held = view.topology.held_by(self.id);
-        for (group, _) in held.filter(|(_, placement)| !placement.is_moving_to(self.id)) {
-            let state = self.replica(group).map(|replica| replica.state()).unwrap_or_default();
-            if state.recovering {
-                recovering.push(view.topology.name(group));
-            } else if !state.current
-                || (state.leader.is_none() && !self.was_led_within(group, LEADERLESS_MAX))
-            {
-                behind.push(view.topology.name(group));
-            } else if state.leading && self.agreed_wall_ms(&state.voters).is_none() {
-                timeless.push(view.topology.name(group));
-            }
-        }
-        let waiting = "restarted, and waiting to hear from the other copies (if one is lost for \
-                       good, see `convoy admin trust-disk`)";
-        let lists = [
-            (waiting, recovering),
-            ("catching up, or without a leader", behind),
-            ("no majority of clocks agree", timeless),
-        ];
-        let lists = lists.into_iter().filter(|(_, groups)| !groups.is_empty());
-        obstacles.extend(lists.map(|(what, groups)| format!("{what}: {}", groups.join(", "))));
-        obstacles.extend(self.leaving.load(Relaxed).then(|| "shutting down".into()));
-        obstacles
-    }
-
-    pub(crate) fn own_health(&self) -> Health {
-        let mut problems = self.obstacles();
-        let ready = problems.is_empty();
-        problems.extend(self.pressure().map(|it| it.to_string()));
-        let full = self.shard_copies().iter().find_map(|copy| self.fleet_problem(copy));
-        problems.extend(full.map(String::from));
-        if self.disk_delay() > DISK_DELAY_MAX {
-            problems.push(format!("the disk is {} s behind", self.disk_delay().as_secs()));
-        }
-        problems.extend(self.peers.slowness_problem());
-        problems.extend(self.histories.problem(self));
-        let warnings = self.histories.warnings(self);
-        problems.extend_from_slice(&warnings);
-        problems.extend(self.holdover.lock().doubt.clone());
-        let clock_offset_ms = self.clock_offset_ms();
-        if self.clock_is_wrong() {
-            problems.push(format!("the clock is off by {clock_offset_ms} ms"));
-        }
-        let meters = &self.meters;
-        let Readings { gauges, saved_per_s, archived_per_s } = *meters.readings.lock();
-        let fixes = STATUSES.iter().zip(&meters.fixes);
-        Health {
-            ready,
-            problems,
-            warnings,
-            lost_files: meters.lost_files.lock().clone(),
-            fixes: fixes.map(|(status, count)| (status.to_string(), count.load(Relaxed))).collect(),
-            saved_per_s,
-            cpu_s: gauges.cpu_s,
-            memory_bytes: gauges.memory_bytes,
-            disk_free_bytes: gauges.disk_free_bytes,
-            disk_days_left: (archived_per_s > 0.0)
-                .then(|| gauges.disk_free_bytes as f64 / archived_per_s / 86_400.0),
-            calls: meters.calls.load(Relaxed),
-            clock_offset_ms,
-            certificate_left_s: (meters.certificate_expiry_ms.lock())
-                .map(|expiry_ms| (expiry_ms - self.wall_ms()) / 1000),
-            published: Some(meters.published.load(Relaxed)).filter(|&slice| slice != 0),
-        }
-    }
 }
+
+/// Asks the coordinator for the cluster's status. The part that serves readers answers it.
+#[derive(Serialize, Deserialize)]
+pub struct ReadStatus;
 
 #[cfg(test)]
 mod tests {

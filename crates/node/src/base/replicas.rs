@@ -1,0 +1,52 @@
+//! This node's copies of logs, as far as all kinds are alike.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use convoy_replica::{GroupId, Replica};
+
+use super::BaseNode;
+use crate::rpc::{Fault, Result};
+use crate::topology::Standing;
+
+impl BaseNode {
+    pub(crate) fn replica(&self, group: GroupId) -> Option<Arc<Replica>> {
+        self.replicas.lock().get(&group).cloned()
+    }
+
+    pub(crate) fn replicas(&self) -> Vec<(GroupId, Arc<Replica>)> {
+        self.replicas.lock().iter().map(|(group, replica)| (*group, replica.clone())).collect()
+    }
+
+    pub(crate) fn is_fit_to_lead(&self) -> bool {
+        let standing =
+            self.view().ok().and_then(|view| Some(view.topology.nodes.get(&self.id)?.standing));
+        standing == Some(Standing::Active)
+            && !self.leaving.load(Relaxed)
+            && !self.clock_is_wrong()
+            && !self.peers.is_slow()
+            && self.pressure().is_none()
+    }
+
+    /// Whether every copy that this node should hold has caught up. Until then, loading them keeps
+    /// its threads busy.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        let is_current = |group| self.replica(group).is_some_and(|copy| copy.state().current);
+        self.view().is_ok_and(|view| view.topology.held_by(self.id).all(|held| is_current(held.0)))
+    }
+}
+
+pub fn require_leading(replica: &Replica) -> Result<()> {
+    let state = replica.state();
+    if state.leading { Ok(()) } else { Err(Fault::Elsewhere(state.leader)) }
+}
+
+/// A copy answers readers only once it has caught up, and while it hears from a leader.
+pub fn require_current(replica: &Replica) -> Result<()> {
+    let state = replica.state();
+    if state.current && state.leader.is_some() {
+        Ok(())
+    } else {
+        Err(Fault::Elsewhere(state.leader))
+    }
+}

@@ -1,0 +1,48 @@
+//! What a shard tells its history.
+
+use async_trait::async_trait;
+use convoy_core::{Millis, Settings};
+use convoy_history::{Kind, Span};
+
+use super::ShardMachine;
+use super::archive::kind_of;
+use crate::history::logs::Archivist;
+
+#[async_trait]
+impl Archivist for ShardMachine {
+    fn kind(&self, file_name: &str) -> Kind {
+        kind_of(file_name)
+    }
+
+    async fn finished(&self, on_disk: &[&str], _: &Settings) -> Vec<(String, Span)> {
+        let is_on_disk = |(name, _): &(String, Span)| on_disk.binary_search(&&name[..]).is_ok();
+        self.glance(|state| {
+            let is_old = |(_, (_, last_ms)): &(_, Span)| *last_ms < state.shard.reload_from_ms();
+            let finished =
+                |kind| state.archive.files(kind).take_while(is_old).take_while(is_on_disk);
+            finished(Kind::Fixes).chain(finished(Kind::Late)).collect()
+        })
+        .await
+    }
+
+    async fn release(&self, names: &[String]) {
+        let names = names.to_vec();
+        self.change(0, move |state| state.archive.release(&names)).await;
+    }
+
+    fn note_erased(&self, before_ms: Millis) {
+        self.note_erasure(before_ms);
+    }
+
+    async fn keep_from_ms(&self, _: &Settings) -> Millis {
+        self.glance(|state| state.archive.keep_from_ms()).await
+    }
+
+    async fn recent_from_ms(&self) -> Option<Millis> {
+        self.peek(|state| state.archive.span().map(|(first_ms, _)| first_ms)).await
+    }
+
+    async fn expired_ms(&self) -> Millis {
+        self.peek(|state| state.archive.expired_ms()).await
+    }
+}
