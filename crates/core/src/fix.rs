@@ -108,10 +108,12 @@ pub enum Verdict {
     Erased,
     /// Late, and there is no room to keep it now: send it again.
     Deferred,
+    /// Not judged, since ranges have moved between shards. A gateway deals it out again.
+    Moved,
 }
 
 impl Verdict {
     pub fn must_be_retried(self) -> bool {
-        matches!(self, Self::Retry | Self::Deferred)
+        matches!(self, Self::Retry | Self::Deferred | Self::Moved)
     }
 }

@@ -33,8 +33,8 @@ pub use settings::{
     ROUTE_MEMORY_MIB_USUAL, SettingError, Settings, SettingsChange, WARNING_SLICES_MAX,
 };
 pub use shard_map::{
-    BadMove, Handover, HashRange, Move, PREFIX_HASHES, RangeSet, SHARDS_MAX, ShardMap, ShardMaps,
-    hash_prefix, shard_of, vehicle_hash,
+    BadMove, Handover, HashRange, MapShare, Move, PREFIX_HASHES, RangeSet, SHARDS_MAX, ShardMap,
+    ShardMaps, Sizing, hash_prefix, shard_of, vehicle_hash,
 };
 pub use time::{Millis, Slice};
 pub use trip_event::{TripEvent, TripEventType};

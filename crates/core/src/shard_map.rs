@@ -153,7 +153,7 @@ impl ShardMap {
         self.version
     }
 
-    /// Every shard's number is below this. Some may hold no range.
+    /// Every shard that holds a range has a lower number. Only those take part in slices.
     pub fn shards(&self) -> usize {
         self.shards
     }
@@ -181,9 +181,8 @@ impl ShardMap {
         self.ranges().into_iter().filter(|it| it.1 == shard).map(|it| it.0).collect()
     }
 
-    /// The shards that hold a range.
-    pub fn active(&self) -> BTreeSet<usize> {
-        self.ranges().into_iter().map(|(_, shard)| shard).collect()
+    pub fn share_of(&self, shard: usize) -> MapShare {
+        MapShare { version: self.version, shards: self.shards, ranges: self.ranges_of(shard) }
     }
 
     /// The next version. Each range must be its donor's, move only once, and be cut between prefixes.
@@ -205,9 +204,27 @@ impl ShardMap {
         let mut starts = Vec::from_iter(all.map(|(range, shard)| (range.first, shard)));
         starts.sort_unstable();
         starts.dedup_by_key(|(_, shard)| *shard);
-        let shards = moves.iter().map(|it| it.to + 1).fold(self.shards, usize::max);
+        let shards = starts.iter().map(|(_, shard)| shard + 1).fold(0, usize::max);
         Ok(Self { version: self.version + 1, shards, starts })
     }
+}
+
+/// What one shard needs to know of a map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapShare {
+    pub version: u32,
+    pub shards: usize,
+    pub ranges: RangeSet,
+}
+
+/// Who decides how many shards there are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sizing {
+    /// The cluster, unless it was founded with a count.
+    #[default]
+    AsFounded,
+    Automatic,
+    Fixed(usize),
 }
 
 /// A version of the map that has been decided, and whose ranges have not all moved yet.
@@ -229,11 +246,14 @@ pub struct ShardMaps {
     pub pending: Option<Handover>,
     /// The moves that led to `current`. Each donor saved its last fix of the range before that slice's close.
     pub past: Vec<(Move, Slice)>,
+    pub sizing: Sizing,
+    /// How many shards the handovers are to lead to.
+    pub goal: usize,
 }
 
 impl ShardMaps {
     pub fn new(shards: usize) -> Self {
-        Self { founders: shards, current: ShardMap::equal(shards), ..Self::default() }
+        Self { founders: shards, goal: shards, current: ShardMap::equal(shards), ..Self::default() }
     }
 
     /// The map for a slice that is not settled.
@@ -250,12 +270,44 @@ impl ShardMaps {
         self.at(Slice::MAX)
     }
 
+    /// Every shard that has held a range, or is about to, has a lower number.
+    pub fn extent(&self) -> usize {
+        self.moves().map(|it| it.to + 1).fold(self.founders, usize::max)
+    }
+
+    /// Whether a shard holds a range, or is to get one. The others only keep their history.
+    pub fn is_in_use(&self, shard: usize) -> bool {
+        shard < self.goal.max(self.current.shards()).max(self.latest().shards())
+    }
+
+    fn moves(&self) -> impl Iterator<Item = &Move> {
+        self.past.iter().map(|(it, _)| it).chain(self.pending.iter().flat_map(|it| &it.moves))
+    }
+
+    /// A vehicle's shard in version 0. That keeps its late fixes for good.
+    pub fn founder_of(&self, vehicle: &[u8]) -> usize {
+        shard_of(vehicle, self.founders)
+    }
+
+    /// A founder, and every shard that has held some of its range or is about to.
+    pub fn heirs_of(&self, founder: usize) -> BTreeSet<usize> {
+        let range = HashRange::equal(founder, self.founders);
+        self.moves()
+            .filter(|it| it.range.overlaps(&range))
+            .map(|it| it.to)
+            .chain([founder])
+            .collect()
+    }
+
+    /// The past moves whose donors may have saved a fix of the range after a slice's close.
+    pub fn moves_after(&self, closed: Slice) -> impl Iterator<Item = &Move> {
+        self.past.iter().filter(move |(_, before)| *before > closed).map(|(it, _)| it)
+    }
+
     /// Every shard that has held a vehicle, or is about to.
     pub fn shards_ever(&self, vehicle: &[u8]) -> BTreeSet<usize> {
         let hash = vehicle_hash(vehicle);
-        let coming = self.pending.iter().flat_map(|it| &it.moves);
-        let moves = self.past.iter().map(|(it, _)| it).chain(coming);
-        let receivers = moves.filter(|it| it.range.has(hash)).map(|it| it.to);
+        let receivers = self.moves().filter(|it| it.range.has(hash)).map(|it| it.to);
         receivers.chain([equal_range_of(hash, self.founders)]).collect()
     }
 
@@ -287,7 +339,7 @@ mod tests {
                 [home, away, home]
             );
         }
-        assert_eq!((third.ranges(), third.shards(), third.version()), (first.ranges(), 14, 2));
+        assert_eq!((third.ranges(), third.shards(), third.version()), (first.ranges(), 12, 2));
     }
 
     #[test]
@@ -308,6 +360,6 @@ mod tests {
         {
             assert!(map.after(bad).is_err(), "{bad:?}");
         }
-        assert_eq!(map.after(&[good]).unwrap().active(), [0, 2].into());
+        assert_eq!(map.after(&[good]).unwrap().ranges_of(1), RangeSet::default());
     }
 }

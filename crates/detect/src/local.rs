@@ -29,7 +29,7 @@ const NO_COLLISION: &str = "two digests under a random key are equal once in 2^6
 
 /// How many fixes got each verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Verdicts([u64; Verdict::Deferred as usize + 1]);
+pub struct Verdicts([u64; Verdict::Moved as usize + 1]);
 
 impl Verdicts {
     pub fn count(&self, verdict: Verdict) -> u64 {
@@ -122,7 +122,9 @@ impl Local {
         for shard in self.lanes.len()..self.map.shards() {
             self.lanes.push(Lane::new(self.lanes[0].shard.empty_sibling(shard)));
         }
-        self.lanes.iter_mut().for_each(|lane| lane.shard.follow(&self.map));
+        for (shard, lane) in self.lanes.iter_mut().enumerate() {
+            lane.shard.follow(self.map.share_of(shard));
+        }
         let release = |it: &Move| self.lanes[it.from].shard.release(&[it.range]);
         let parcels = Vec::from_iter(moves.iter().flat_map(release));
         for (it, parcel) in moves.iter().zip(parcels) {
@@ -296,7 +298,10 @@ impl Local {
                 |(lane, draft, segments, labels)| lane.shard.rejudge(draft, &segments, &labels),
             );
         }
-        (&mut self.lanes, drafts, exchange(assignments))
+        let mut answers = exchange(assignments);
+        // Shards that have retired are no longer in the map.
+        answers.resize(self.lanes.len(), Vec::new());
+        (&mut self.lanes, drafts, answers)
             .into_par_iter()
             .for_each(|(lane, draft, answers)| lane.shard.advance(&draft.finish(&answers)));
         done(Stage::Advance);

@@ -4,7 +4,8 @@
 //! cluster, `.` is noise, and `_` is a vehicle that has gone silent.
 
 use convoy_core::{
-    Ending, Event, Fix, GroupChange, Point, ReceivedBatch, Settings, Slice, Vehicle,
+    Ending, Event, Fix, GroupChange, HashRange, Move, PREFIX_HASHES, Point, ReceivedBatch,
+    Settings, Slice, Vehicle, vehicle_hash,
 };
 use convoy_detect::Segments;
 use convoy_detect::cells::NO_LABEL;
@@ -103,6 +104,40 @@ fn members_join_after_a_whole_duration_and_leave_at_once() {
             "15: 11-b disperses; Convoy 3 at b5",
         ],
     );
+}
+
+/// The vehicles leave their shard and come back in another order, while the first group lingers.
+#[test]
+fn groups_that_linger_stay_apart_when_a_move_gives_one_the_others_key() {
+    let story = ["xxyy", "xxyy", "..yy", "....", "xxyy", "xxyy", "xxyy"];
+    let settings = Settings { linger_slices: 4, ..settings() };
+    let events = |order: &[u8]| {
+        let mut local = fleet(settings, &story, |_, _| true, 1);
+        let mut events = detect(&mut local, "", 1, Scope::All);
+        for (step, letters) in story.iter().enumerate() {
+            for vehicle in order.iter().filter(|_| step == 3) {
+                let first = vehicle_hash(&[*vehicle]) & !(PREFIX_HASHES - 1);
+                let range = HashRange { first, last: first | (PREFIX_HASHES - 1) };
+                local.move_ranges(&[Move { range, from: 0, to: 1 }]);
+            }
+            if step == 3 && !order.is_empty() {
+                let ranges = local.map().ranges_of(1);
+                let back = |vehicle: &u8| {
+                    let range = *ranges
+                        .ranges()
+                        .iter()
+                        .find(|it| it.has(vehicle_hash(&[*vehicle])))
+                        .unwrap();
+                    Move { range, from: 1, to: 0 }
+                };
+                local.move_ranges(&Vec::from_iter(order.iter().map(back)));
+            }
+            events.extend(detect(&mut local, letters, 1, Scope::All));
+        }
+        events
+    };
+    assert_eq!(events(b"").len(), 2);
+    assert_eq!(events(b"cdab"), events(b""));
 }
 
 #[test]

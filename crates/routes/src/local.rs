@@ -60,7 +60,8 @@ impl Scorer {
     /// The trips' side of [`Local::move_ranges`].
     pub fn move_ranges(&mut self, moves: &[Move]) {
         self.map = self.map.after(moves).expect("the caller has checked the moves");
-        self.shards.resize(self.map.shards(), Trips::new(self.shards[0].settings));
+        let shards = self.map.shards().max(self.shards.len());
+        self.shards.resize(shards, Trips::new(self.shards[0].settings));
         let parcels = Vec::from_iter(moves.iter().map(|it| self.shards[it.from].release(it.range)));
         moves.iter().zip(parcels).for_each(|(it, trips)| self.shards[it.to].absorb(trips));
     }

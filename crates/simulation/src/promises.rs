@@ -130,6 +130,7 @@ fn check_answer(cluster: &Cluster, answer: &Answer, export: &Export) {
         }
         Verdict::Ahead => panic!("a good fix is refused as ahead of the clock"),
         Verdict::Retry => {}
+        Verdict::Moved => panic!("a gateway has not dealt a fix out again"),
     }
 }
 

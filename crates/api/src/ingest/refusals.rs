@@ -29,7 +29,7 @@ pub fn word(
     let (code, hint) = match (verdict, retry_cause) {
         (Verdict::Saved | Verdict::Repeat, _) => return None,
         (Verdict::Retry, Some(cause)) => return Some((cause.code(), cause.to_string())),
-        (Verdict::Retry, None) => (Code::Unavailable, ""),
+        (Verdict::Retry, None) | (Verdict::Moved, _) => (Code::Unavailable, ""),
         (Verdict::Conflict, _) => (Code::Conflict, ""),
         (Verdict::Late, _) => (Code::TooOld, zone_hint(now_ms - fix.time_ms)),
         (Verdict::Kept, _) => (Code::Closed, zone_hint(now_ms - fix.time_ms)),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{
-    Fix, HashRange, Millis, Point, RangeSet, Settings, ShardMap, Slice, vehicle_hash,
+    Fix, HashRange, MapShare, Millis, Point, RangeSet, Settings, Slice, vehicle_hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -144,18 +144,32 @@ impl Shard {
         (self.holding.ranges == self.holding.wanted).then_some(self.holding.version)
     }
 
+    /// The latest version of the map that it has been told of.
+    pub fn map_version_told(&self) -> u32 {
+        self.holding.version
+    }
+
+    /// Whether it has fixes that are in another shard's archive.
+    pub fn has_adopted_fixes(&self) -> bool {
+        !self.holding.adopted.is_empty()
+    }
+
     /// Takes up the map for slice [`Self::next`]. Every shard must, whether its ranges change or not.
-    pub fn follow(&mut self, map: &ShardMap) {
-        if map.version() != self.holding.version {
-            self.holding.version = map.version();
-            self.holding.wanted = map.ranges_of(self.shard as usize);
+    pub fn follow(&mut self, share: MapShare) {
+        if share.version > self.holding.version {
+            (self.holding.version, self.holding.wanted) = (share.version, share.ranges);
             // Other keys make every label change once, so their spacing seldom does.
-            self.shards = (map.shards() as u32).max(self.shard + 1).next_power_of_two();
+            self.shards = (share.shards as u32).max(self.shard + 1).next_power_of_two();
             self.touched_identity = Arc::new(());
         }
     }
 
-    /// Gives up some ranges, and returns a parcel for each. Their fixes are [`convoy_core::Verdict::Retry`]
+    /// Takes over a range whose parcel it has lost.
+    pub fn claim(&mut self, range: HashRange) {
+        self.holding.ranges.insert(range);
+    }
+
+    /// Gives up some ranges, and returns a parcel for each. Their fixes are [`convoy_core::Verdict::Moved`]
     /// from now on, as are all those that were packed earlier.
     pub fn release(&mut self, ranges: &[HashRange]) -> Vec<Parcel> {
         let table = self.history.table();

@@ -141,7 +141,7 @@ impl Shard {
         let (vehicle, fix, received_ms) = row;
         let rule = &self.rule;
         if slot.is_none() && !self.holding.ranges.has(vehicle) {
-            return Verdict::Retry;
+            return Verdict::Moved;
         }
         if fix.time_ms > received_ms + rule.settings.ahead_ms_max {
             return Verdict::Ahead;

@@ -161,7 +161,9 @@ impl Shard {
         let mut rows = Vec::with_capacity(fixes.header.len);
         self.unpack(fixes, |row| rows.push(row));
         let mut verdicts = Vec::with_capacity(fixes.len_max());
-        verdicts.resize(fixes.header.len - rows.len(), Verdict::Retry);
+        let is_void = self.is_renumbered_since(fixes.header.sealed);
+        let unjudged = if is_void { Verdict::Moved } else { Verdict::Retry };
+        verdicts.resize(fixes.header.len - rows.len(), unjudged);
         let mut each = |vehicle: &[u8], fix: &Fix, at_ms, verdict, memo: Option<&mut u64>| {
             verdicts.push(verdict);
             if let Some(memo) = memo {

@@ -80,7 +80,7 @@ impl Meters {
                 Verdict::Ahead => 1,
                 Verdict::Conflict => 2,
                 Verdict::Late | Verdict::Erased => 3,
-                Verdict::Retry | Verdict::Deferred => 4,
+                Verdict::Retry | Verdict::Deferred | Verdict::Moved => 4,
                 Verdict::Kept => 5,
             }] += 1;
         }
