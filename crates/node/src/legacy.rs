@@ -105,6 +105,7 @@ impl<'de> Visitor<'de> for AnyTopology {
             shard_logs,
             partition_logs,
             retention_s,
+            shard_maps: convoy_core::ShardMaps::new((1..first_partition).len()).into(),
             ..Topology::default()
         })
     }

@@ -76,8 +76,7 @@ impl Service for Node {
     }
 
     fn shard_of(&self, vehicle: &[u8]) -> u32 {
-        let shard = |count| convoy_detect::shard_of(vehicle, count) as u32;
-        self.base.view().map_or(0, |view| shard(view.topology.shard_count()))
+        self.base.view().map_or(0, |view| view.topology.shard_maps.current.shard_of(vehicle) as u32)
     }
 
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage> {

@@ -45,6 +45,7 @@ impl<'de> Visitor<'de> for AnyTopology {
             nodes: nodes.into_iter().map(member).collect(),
             groups: groups.into_iter().map(placement).collect(),
             shard_logs: (1..first_partition).collect(),
+            shard_maps: convoy_core::ShardMaps::new((1..first_partition).len()).into(),
             partition_logs: (first_partition..end).collect(),
             retention_s,
             ..Topology::default()

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use convoy_core::Slice;
+use convoy_core::{ShardMaps, Slice};
 use convoy_service::Charter;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -70,6 +70,10 @@ pub struct Topology {
     pub retention_s: u64,
     /// The secret that shards take digests under at each change of the settings, by its first slice.
     pub change_keys: BTreeMap<Slice, u64>,
+    /// Which shard holds each vehicle.
+    pub shard_maps: Arc<ShardMaps>,
+    /// Each change in the count of event partitions: the groups that begin before that slice have so many.
+    pub partitions_before: BTreeMap<Slice, usize>,
     /// How many copies each log is to have, once there are machines for them.
     pub copies: usize,
     /// Disjoint sets of nodes. Each log's copies belong within one.
@@ -87,6 +91,8 @@ impl Default for Topology {
             partition_logs: Vec::new(),
             retention_s: 0,
             change_keys: BTreeMap::new(),
+            shard_maps: Arc::default(),
+            partitions_before: BTreeMap::new(),
             copies: USUAL_COPIES,
             teams: Vec::new(),
         }
@@ -131,6 +137,7 @@ pub enum Standing {
 }
 
 impl Topology {
+    /// It counts those that hold no range. [`Self::shard_maps`] says where a vehicle is.
     pub fn shard_count(&self) -> usize {
         self.shard_logs.len()
     }
@@ -154,9 +161,13 @@ impl Topology {
         self.nodes.get(&id)?.zone.as_deref()
     }
 
+    /// Once there is a charter, a new shard starts with no range.
     pub fn add_shard(&mut self, placement: Placement) {
         self.shard_logs.push(self.groups.len() as GroupId);
         self.groups.push(placement);
+        if self.charter.is_none() {
+            self.shard_maps = ShardMaps::new(self.shard_count()).into();
+        }
     }
 
     pub fn add_partition(&mut self, placement: Placement) {

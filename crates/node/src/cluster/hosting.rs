@@ -203,7 +203,7 @@ async fn start(
                 &node.shards,
                 charter,
                 shard,
-                view.topology.shard_count(),
+                view.topology.shard_maps.founders,
             ));
             replica = replicate(node, group, machine.clone(), founders, &stop).await?;
             let copy = Arc::new(ShardCopy::new(replica.clone(), machine, &node.env));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use convoy_core::Slice;
+use convoy_core::{ShardMaps, Slice};
 use convoy_net::Address;
 use convoy_replica::{GroupId, Members, NodeId};
 use convoy_service::Charter;
@@ -74,6 +74,10 @@ pub struct Topology {
     pub retention_s: u64,
     /// The secret that shards take digests under at each change of the settings, by its first slice.
     pub change_keys: BTreeMap<Slice, u64>,
+    /// Which shard holds each vehicle.
+    pub shard_maps: Arc<ShardMaps>,
+    /// Each change in the count of event partitions: the groups that begin before that slice have so many.
+    pub partitions_before: BTreeMap<Slice, usize>,
 }
 
 /// The stored form starts with this, where releases up to 0.5.0 had the topology's version.
@@ -163,6 +167,7 @@ impl Placement {
 }
 
 impl Topology {
+    /// It counts those that hold no range. [`Self::shard_maps`] says where a vehicle is.
     pub fn shard_count(&self) -> usize {
         self.shard_logs.len()
     }
@@ -172,9 +177,13 @@ impl Topology {
         self.groups[CONTROL as usize].wanted.len() == 1
     }
 
+    /// Once there is a charter, a new shard starts with no range.
     pub fn add_shard(&mut self, placement: Placement) {
         self.shard_logs.push(self.groups.len() as GroupId);
         self.groups.push(placement);
+        if self.charter.is_none() {
+            self.shard_maps = ShardMaps::new(self.shard_count()).into();
+        }
     }
 
     pub fn add_partition(&mut self, placement: Placement) {

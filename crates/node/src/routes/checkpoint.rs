@@ -93,7 +93,7 @@ async fn take(node: &RoutesNode, from: Slice) -> Result<()> {
     if slice < from || !is_alike || *knowledge.settings() != charter.settings {
         return Ok(());
     }
-    let shards = node.view()?.topology.shard_count();
+    let shards = node.view()?.topology.shard_maps.at(slice).shards();
     let checkpoint = Checkpoint::new(slice, shards, &knowledge);
     try_join_all((0..shards).map(async |shard| {
         let (log, call) = (node.log_of(shard)?, ReadTrips { shard, slice });

@@ -16,8 +16,8 @@ pub mod pupil;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use convoy_core::{Event, RouteInput, Slice, TripEvent};
-use convoy_detect::{Segments, shard_of};
+use convoy_core::{Event, RouteInput, ShardMap, Slice, TripEvent};
+use convoy_detect::Segments;
 use convoy_routes::{Assessment, Knowledge, Lesson, ShardFleet};
 use convoy_service::Charter;
 use parking_lot::{MappedMutexGuard, MutexGuard};
@@ -126,15 +126,15 @@ pub async fn outcome(
 }
 
 /// For each shard, the route and pace events of the slice that is published and not yet settled.
-pub async fn published(node: &RoutesNode, slice: Slice, shards: usize) -> Result<Vec<Bytes>> {
+pub async fn published(node: &RoutesNode, slice: Slice, map: ShardMap) -> Result<Vec<Bytes>> {
     let shelf = node.control.copy()?.machine.state.lock().alerts.shelf(slice - 1)?;
     let Shelf::Memory(volume) = shelf else { return Err(superseded()) };
     let deal = move || {
-        let mut dealt = vec![Vec::new(); shards];
+        let mut dealt = vec![Vec::new(); map.shards()];
         let packed = volume.slices.iter().filter(|packed| packed.slice == slice);
         for event in packed.flat_map(|packed| packed.unpack().events) {
             if let Event::Trip(event) = event {
-                dealt[shard_of(event.vehicle.as_bytes(), shards)].push(event);
+                dealt[map.shard_of(event.vehicle.as_bytes())].push(event);
             }
         }
         dealt.iter().map(|events| encode(events).into()).collect()
@@ -172,11 +172,11 @@ pub fn lesson(parts: &[Bytes], inputs: &[RouteInput], to_relay: Option<Knowledge
 }
 
 /// For each shard, the destinations that go into its log with a slice's outcome.
-pub fn deal(inputs: &[RouteInput], shards: usize) -> Vec<Bytes> {
-    let mut dealt = vec![Vec::new(); shards];
+pub fn deal(inputs: &[RouteInput], map: &ShardMap) -> Vec<Bytes> {
+    let mut dealt = vec![Vec::new(); map.shards()];
     for input in inputs {
         if let RouteInput::Destination { vehicle, to } = input {
-            dealt[shard_of(vehicle.as_bytes(), shards)].push((vehicle, to));
+            dealt[map.shard_of(vehicle.as_bytes())].push((vehicle, to));
         }
     }
     dealt.iter().map(|destinations| encode(destinations).into()).collect()

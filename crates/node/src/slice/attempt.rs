@@ -135,10 +135,11 @@ impl<'a> Attempt<'a> {
             let cells = self.progress.finish(Stage::Recluster).await?;
             self.stitch(cells, Stage::Relabel).await?;
         }
-        let destinations = routes::deal(&self.inputs, self.layout.sources.len());
+        let destinations = routes::deal(&self.inputs, &self.layout.map);
         let published = match self.is_rerun {
             true => Some(
-                routes::published(&self.node.routes, self.run.slice, destinations.len()).await?,
+                routes::published(&self.node.routes, self.run.slice, self.layout.map.clone())
+                    .await?,
             ),
             false => None,
         };

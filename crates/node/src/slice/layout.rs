@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use convoy_core::{SettingsChange, Slice};
+use convoy_core::{SettingsChange, ShardMap, Slice};
 use convoy_detect::cells::Plan;
 use convoy_detect::chain::Scope;
 use convoy_net::Address;
@@ -33,6 +33,7 @@ pub struct Layout {
     /// The slice's settings.
     pub rule: SettingsChange,
     pub plan: Plan,
+    pub map: ShardMap,
     /// Whose rules the slice is judged by. A worker's own charter may not have the latest change.
     pub version: ClusterVersion,
     /// By shard.
@@ -74,6 +75,7 @@ impl Layout {
             owners: owners.iter().map(address).collect(),
             early_work: EARLY_WORK_A_VEHICLE * (findings.vehicles() / owners.len()) as u32,
             version: charter.version_at(slice),
+            map: topology.shard_maps.at(slice).clone(),
             rule,
             plan,
         }

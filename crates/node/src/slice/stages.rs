@@ -248,8 +248,8 @@ impl Step<'_> {
 
     /// Also returns the blocks whose quiet vehicles the part wants.
     async fn reduce(&self, part: usize) -> Result<(Done, Bytes)> {
-        let (settings, shards) = (self.layout.rule.settings, self.layout.sources.len());
-        let reducer = Reducer::new(settings, self.run.slice, shards);
+        let (settings, map) = (self.layout.rule.settings, self.layout.map.clone());
+        let reducer = Reducer::under(settings, self.run.slice, map);
         self.decide(part, Post::Candidates, reducer).await
     }
 

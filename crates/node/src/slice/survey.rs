@@ -125,7 +125,7 @@ pub async fn take(
     slice: Slice,
     avoid: &BTreeSet<Address>,
 ) -> Result<Findings> {
-    let shards = topology.shard_count();
+    let shards = topology.shard_maps.at(slice).shards();
     let mut findings = Findings::default();
     findings.copies.resize_with(shards, Vec::new);
     for last_resort in [false, true] {
