@@ -27,7 +27,7 @@ mod world;
 
 pub use live::Live;
 pub use options::{Part, Preset, TrafficError, TrafficOptions};
-pub use outage::Outage;
+pub use outage::{Outage, OutageOptions};
 pub use planted::{Anomaly, AnomalyKind, Company, Planted, Shape, Throng, Trip, Upset};
 pub use stream::Stream;
 pub use tracker::{Name, Report};

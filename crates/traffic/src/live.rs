@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use convoy_client::{ClientError, Clock, Rows, Sender};
 use convoy_core::{FixBatch, Millis};
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
 
@@ -15,8 +16,8 @@ use crate::{Outage, Report, Stream, World};
 /// Reports that arrive within this much real time share a request.
 const TICK_MS: Millis = 20;
 const SECONDS_AHEAD: usize = 6;
-/// How many vehicles one thread keeps up with, with room to spare.
-const VEHICLES_A_THREAD: usize = 6_000_000;
+/// How many vehicles one thread keeps up with, in a backlog too.
+const VEHICLES_A_THREAD: usize = 3_000_000;
 /// The span of a run with no end: ten years.
 const ENDLESS_S: u32 = 315_360_000;
 
@@ -106,6 +107,6 @@ impl Live {
 /// Cuts reports into batches, each due when its last report arrives.
 fn batches(reports: &[Report], tick_ms: Millis, batch: usize) -> Vec<(Millis, FixBatch)> {
     let ticks = reports.chunk_by(|a, b| a.received_ms / tick_ms == b.received_ms / tick_ms);
-    let chunks = ticks.flat_map(|tick| tick.chunks(batch));
+    let chunks = Vec::from_iter(ticks.flat_map(|tick| tick.chunks(batch))).into_par_iter();
     chunks.map(|chunk| (chunk[chunk.len() - 1].received_ms, Report::pack(chunk).fixes)).collect()
 }

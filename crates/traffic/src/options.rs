@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 /// The fleet that fills a region 600 km across, and sends 250,000 points a second.
 const PEAK_VEHICLES: u32 = 2_000_000;
+const CONTINENT_KM: [f64; 2] = [4_000.0, 3_000.0];
 /// The smallest fleet that gets the hot spot and the jam unasked.
 const LARGE_VEHICLES: u32 = 500_000;
 
@@ -19,6 +20,8 @@ pub enum Preset {
     Town,
     /// 2,000,000 vehicles with IDs of 15 to 17 bytes, the hot spot and the jam, for 260 s
     Peak,
+    /// Like peak, with 16,000,000 vehicles spread very unevenly over 4,000 by 3,000 km
+    Continent,
     /// 400 vehicles for 10 hours: tens of trips a pair, with anomalies in the second half
     Routes,
 }
@@ -127,7 +130,10 @@ pub struct TrafficOptions {
 pub(crate) struct Recipe {
     pub part: Part,
     pub vehicles: u32,
-    pub side_km: f64,
+    /// From west to east, and from south to north.
+    pub size_km: [f64; 2],
+    /// Whether whole regions are crowded or nearly empty.
+    pub uneven: bool,
     pub hot_spot: u32,
     pub hot_spot_side_m: f64,
     pub jam: u32,
@@ -156,7 +162,7 @@ impl Preset {
     pub fn duration_s(self) -> u32 {
         match self {
             Self::Town => 600,
-            Self::Peak => 260,
+            Self::Peak | Self::Continent => 260,
             Self::Routes => 36_000,
         }
     }
@@ -165,6 +171,7 @@ impl Preset {
         match self {
             Self::Town => 2_000,
             Self::Peak => PEAK_VEHICLES,
+            Self::Continent => 16_000_000,
             Self::Routes => 400,
         }
     }
@@ -176,11 +183,14 @@ impl TrafficOptions {
         let large = u32::from(vehicles >= LARGE_VEHICLES);
         let routes = self.preset == Preset::Routes;
         let side_km = 600.0 * (f64::from(vehicles) / f64::from(PEAK_VEHICLES)).sqrt();
+        let continent = self.preset == Preset::Continent;
+        let size_km = if continent { CONTINENT_KM } else { [side_km.clamp(50.0, 5_000.0); 2] };
         let convoys = if routes { 0 } else { (vehicles / 50_000).clamp(7, 40) };
         let recipe = Recipe {
             part: self.part.unwrap_or(Part::WHOLE),
             vehicles,
-            side_km: self.side_km.unwrap_or(side_km.clamp(50.0, 5_000.0)),
+            size_km: self.side_km.map_or(size_km, |side_km| [side_km; 2]),
+            uneven: continent,
             hot_spot: self.hot_spot.unwrap_or(large * 40_000),
             hot_spot_side_m: self.hot_spot_side_m.unwrap_or(1_000.0),
             jam: self.jam.unwrap_or(large * 5_000),
@@ -197,7 +207,7 @@ impl TrafficOptions {
             closure_share: self.closure_share.unwrap_or(0.0),
             light_share: self.light_share.unwrap_or(0.0),
             driver_spread: self.driver_spread.unwrap_or(0.1),
-            long_ids: self.preset == Preset::Peak,
+            long_ids: continent || self.preset == Preset::Peak,
             pair_vehicles_max: if routes { 12 } else { 18 },
             long_haul_share: if routes { 0.0 } else { 0.08 },
         };
@@ -211,7 +221,7 @@ impl Recipe {
         let beside_hot_spot = self.vehicles.saturating_sub(self.hot_spot).min(200_000);
         let ranges = [
             ("vehicles", f64::from(self.vehicles), 0.0, 1e8),
-            ("side-km", self.side_km, 50.0, 5_000.0),
+            ("side-km", self.size_km[0], 50.0, 5_000.0),
             ("hot-spot", f64::from(self.hot_spot), 0.0, f64::from(self.vehicles)),
             ("hot-spot-side-m", self.hot_spot_side_m, 0.0, 20_000.0),
             ("jam", f64::from(self.jam), 0.0, f64::from(beside_hot_spot)),

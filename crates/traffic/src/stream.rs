@@ -103,11 +103,11 @@ impl Stream {
         self.swept_ms = until_ms;
         self.troops.par_chunks_mut(TROOPS_A_TASK).zip(&mut self.made).for_each(|(troops, out)| {
             troops.iter_mut().for_each(|troop| troop.report_until(until_ms, out));
-        });
-        for mut report in self.made.iter_mut().flat_map(|made| made.drain(..)) {
             if let Some(outage) = &self.outage {
-                outage.delay(&mut report);
+                out.iter_mut().for_each(|report| outage.delay(report));
             }
+        });
+        for report in self.made.iter_mut().flat_map(|made| made.drain(..)) {
             let second = ((report.received_ms - self.now_ms) / SECOND_MS) as usize;
             if second >= self.under_way.len() {
                 self.under_way.resize(second + 1, Vec::new());

@@ -30,7 +30,7 @@ impl World {
         let (recipe, dice) = (options.recipe()?, Dice::new(options.seed));
         let roads: Arc<dyn Roads> = match &options.roads {
             Some(path) => Arc::new(Extract::read(path)?),
-            None => Arc::new(Lattice::new(recipe.side_km, dice.about("roads"))),
+            None => Arc::new(Lattice::new(recipe.size_km, recipe.uneven, dice.about("roads"))),
         };
         Ok(Self { recipe, dice, roads })
     }

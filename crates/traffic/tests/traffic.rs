@@ -244,7 +244,8 @@ fn a_bad_option_is_named_with_its_range() {
 fn a_carriers_backlog_comes_whole_newest_first_and_at_nine_times_the_rate() {
     let fleet =
         TrafficOptions { late_share: Some(0.0), duplicate_share: Some(0.0), ..options(5_000) };
-    let outage = Outage { span_ms: START_MS + 10_000..START_MS + 74_000, share: 0.5 };
+    let outage =
+        Outage { span_ms: START_MS + 10_000..START_MS + 74_000, share: 0.5, drain_ms: 4_000 };
     let stream = World::new(&fleet).unwrap().stream(span(90)).with_outage(Some(outage.clone()));
     let (held, usual) = (stream.flatten().collect::<Vec<_>>(), reports(&fleet, span(90)));
     assert!(held.len() == usual.len() && tracks(&held) == tracks(&usual));
@@ -274,4 +275,24 @@ fn the_peak_has_the_same_vehicles_under_ids_as_long_as_real_ones() {
     let ((ids, tracks), (_, usual_tracks)) = (ordinary(Preset::Peak), ordinary(Preset::Town));
     assert_eq!(ids.iter().map(String::len).collect::<BTreeSet<_>>(), [15, 16, 17].into());
     assert!(tracks == usual_tracks);
+}
+
+#[test]
+fn the_continent_spans_4000_by_3000_km_and_is_crowded_in_a_few_regions() {
+    let fleet = TrafficOptions { preset: Preset::Continent, ..options(200_000) };
+    let reports = reports(&fleet, span(4));
+    // Squares of 200 km, from the middle of the map.
+    let mut squares = BTreeMap::<[i32; 2], usize>::new();
+    for Report { point, .. } in &reports {
+        let degrees = [(point.lon() - 10.0) * point.lat().to_radians().cos(), point.lat() - 51.0];
+        *squares.entry(degrees.map(|it| (it * 111.2 / 200.0).round() as i32)).or_default() += 1;
+    }
+    let reach = |axis: usize| squares.keys().map(|square| square[axis].abs()).max().unwrap();
+    assert!(reach(0) == 10 && (7..=8).contains(&reach(1)));
+    let mut counts = Vec::from_iter(squares.into_values());
+    counts.sort();
+    let busiest_tenth: usize = counts.iter().rev().take(30).sum();
+    assert!(busiest_tenth > reports.len() * 2 / 5, "{busiest_tenth} of {}", reports.len());
+    let ids = reports.iter().map(|report| report.vehicle.as_bytes());
+    assert!(ids.filter(|id| id[0] == b'v').all(|id| (15..=17).contains(&id.len())));
 }

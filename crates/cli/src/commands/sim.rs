@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use convoy_client::{Clock, ConnectArgs, SendOptions, SendTally, Sender};
 use convoy_core::{Millis, ReceivedBatch};
 use convoy_formats::write::{Columns, Format, Writer};
-use convoy_traffic::{Live, Report, TrafficOptions, World};
+use convoy_traffic::{Live, OutageOptions, Report, TrafficOptions, World};
 
 use super::send::{check_delivered, with_progress};
 
@@ -43,6 +43,8 @@ pub struct Args {
     traffic: TrafficOptions,
     #[command(flatten)]
     send: SendOptions,
+    #[command(flatten)]
+    outage: OutageOptions,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -85,11 +87,12 @@ fn list_planted(world: &World, span_ms: Range<Millis>, all: bool, file: File) ->
 fn to_file(world: &World, span_ms: Range<Millis>, args: &Args) -> anyhow::Result<()> {
     let started = Instant::now();
     let columns = Columns { received: true, ..Columns::default() };
+    let outage = args.outage.outage(span_ms.start)?;
     let mut writer = Writer::create(&args.output, args.format, columns)?;
     let (made, to_write) = mpsc::sync_channel::<ReceivedBatch>(8);
     let mut points = 0;
     std::thread::scope(|scope| {
-        let stream = world.stream(span_ms);
+        let stream = world.stream(span_ms).with_outage(outage);
         scope.spawn(move || {
             stream.into_iter().try_for_each(|second| made.send(Report::pack(&second)))
         });
@@ -108,6 +111,7 @@ async fn to_cluster(world: &World, args: &Args) -> anyhow::Result<(Range<Millis>
     let clock = Clock::of(&client.status().await?.charter);
     let live = Live::new(world, clock, args.duration_s);
     let (span_ms, sender) = (live.span_ms(), Sender::new(client, args.send));
+    let live = live.with_outage(args.outage.outage(span_ms.start)?);
     with_progress(&sender, async { Ok(live.drive(&sender).await?) }).await?;
     Ok((span_ms.start..span_ms.end.min(clock.now_ms()), sender.tally()))
 }

@@ -23,6 +23,10 @@ const CITY_BLOCKS_MAX: f64 = 60.0;
 const CITY_SHARE: f64 = 0.6;
 /// A trip of more blocks than this makes for a motorway.
 const LONG_HAUL_BLOCKS: i32 = 100;
+/// On an uneven map, the density changes over so many tiles, about 500 km.
+const REGION_TILES: i32 = 10;
+/// The density of its most crowded region over that of the emptiest.
+const REGION_CONTRAST: f64 = 400.0;
 
 /// A column and a row.
 type Spot = [i32; 2];
@@ -36,9 +40,11 @@ struct City {
 
 pub struct Lattice {
     dice: Dice,
-    tiles: i32,
+    tiles: [i32; 2],
     /// Tile by tile, row by row.
     cities: Vec<City>,
+    /// On an uneven map, the density of each tile and all before it.
+    density_so_far: Option<Vec<f64>>,
     /// For each line, how far the lines that cross it are pushed sideways there.
     bend_m: Vec<[f64; 2]>,
 }
@@ -56,46 +62,72 @@ fn round_to(line: i32, every: i32) -> i32 {
 }
 
 impl Lattice {
-    pub fn new(side_km: f64, dice: Dice) -> Self {
-        let tiles =
-            (side_km * 1_000.0 / (BLOCK_M * f64::from(TILE_BLOCKS))).round().max(1.0) as i32;
+    pub fn new(size_km: [f64; 2], uneven: bool, dice: Dice) -> Self {
+        let tiles = size_km
+            .map(|km| (km * 1_000.0 / (BLOCK_M * f64::from(TILE_BLOCKS))).round().max(1.0) as i32);
+        let (count, middle) = (tiles[0] * tiles[1], tiles.map(|tiles| tiles / 2));
+        let place = |tile: i32| [tile % tiles[0], tile / tiles[0]];
+        let density = |tile| match uneven {
+            true => {
+                region_density(dice.about("region"), [0, 1].map(|a| place(tile)[a] - middle[a]))
+            }
+            false => 1.0,
+        };
         let mut weight_so_far = 0.0;
         let city = |tile: i32| {
             let mut dice = dice.about("city").branch(tile as u64);
-            let at = [tile % tiles, tile / tiles];
+            let at = place(tile);
             // City sizes follow a power law, and the middle tile has the largest.
-            let radius_blocks = match at == [tiles / 2; 2] {
+            let radius_blocks = match at == middle {
                 true => CITY_BLOCKS_MAX * 1.15,
                 false => (CITY_BLOCKS_MIN / dice.unit().sqrt()).min(CITY_BLOCKS_MAX),
             };
             let play = f64::from(TILE_BLOCKS / 2) - radius_blocks;
             let centre =
                 at.map(|at| at * TILE_BLOCKS + TILE_BLOCKS / 2 + dice.between(-play, play) as i32);
-            weight_so_far += radius_blocks * radius_blocks * radius_blocks.sqrt();
+            weight_so_far += radius_blocks * radius_blocks * radius_blocks.sqrt() * density(tile);
             City { centre, radius_blocks, weight_so_far }
         };
-        let cities = (0..tiles * tiles).map(city).collect();
+        let cities = (0..count).map(city).collect();
+        let add = |sum: &mut f64, tile| {
+            *sum += density(tile);
+            Some(*sum)
+        };
+        let density_so_far = uneven.then(|| (0..count).scan(0.0, add).collect());
         let bend = |line| ["east", "north"].map(|axis| bend_m(dice.about(axis), line));
-        let bend_m = (0..=tiles * TILE_BLOCKS).map(bend).collect();
-        Self { dice: dice.about("junction"), tiles, cities, bend_m }
+        let bend_m = (0..=tiles[0].max(tiles[1]) * TILE_BLOCKS).map(bend).collect();
+        Self { dice: dice.about("junction"), tiles, cities, density_so_far, bend_m }
     }
 
-    fn blocks(&self) -> i32 {
-        self.tiles * TILE_BLOCKS
+    fn blocks(&self, axis: usize) -> i32 {
+        self.tiles[axis] * TILE_BLOCKS
+    }
+
+    /// A place that takes no account of the cities, in blocks.
+    fn anywhere(&self, dice: &mut Dice) -> [f64; 2] {
+        let Some(so_far) = &self.density_so_far else {
+            return [0, 1].map(|axis| dice.unit() * f64::from(self.blocks(axis)));
+        };
+        let density = dice.unit() * so_far[so_far.len() - 1];
+        let tile = so_far.partition_point(|&sum| sum < density) as i32;
+        [tile % self.tiles[0], tile / self.tiles[0]]
+            .map(|at| (f64::from(at) + dice.unit()) * f64::from(TILE_BLOCKS))
     }
 
     fn in_city(&self, at: Spot) -> bool {
-        let [column, row] = at.map(|line| (line / TILE_BLOCKS).min(self.tiles - 1));
-        let city = &self.cities[(row * self.tiles + column) as usize];
+        let [column, row] = [0, 1].map(|axis| (at[axis] / TILE_BLOCKS).min(self.tiles[axis] - 1));
+        let city = &self.cities[(row * self.tiles[0] + column) as usize];
         let distance2 = (at[0] - city.centre[0]).pow(2) + (at[1] - city.centre[1]).pow(2);
         f64::from(distance2) <= city.radius_blocks * city.radius_blocks
     }
 
     /// The nearest junction on the map that has roads.
     fn snap(&self, at: [f64; 2]) -> Spot {
-        let blocks = f64::from(self.blocks());
         // Folding at the edge, unlike clamping, does not pile places up on it.
-        let at = at.map(|line| (blocks - (blocks - line.abs()).abs()).max(0.0).round() as i32);
+        let at = [0, 1].map(|axis| {
+            let blocks = f64::from(self.blocks(axis));
+            (blocks - (blocks - at[axis].abs()).abs()).max(0.0).round() as i32
+        });
         if self.in_city(at) { at } else { at.map(|line| round_to(line, MAIN_BLOCKS)) }
     }
 
@@ -104,7 +136,7 @@ impl Lattice {
         let on_motorway = at.iter().any(|line| line % MOTORWAY_BLOCKS == 0);
         let play_m = if on_motorway { 0.0 } else { 25.0 };
         let offset_m = |axis: usize| {
-            let along_m = f64::from(at[axis] - self.blocks() / 2) * BLOCK_M;
+            let along_m = f64::from(at[axis] - self.blocks(axis) / 2) * BLOCK_M;
             along_m + self.bend_m[at[1 - axis] as usize][axis] + dice.between(-play_m, play_m)
         };
         let [east_m, north_m] = [0, 1].map(offset_m);
@@ -145,6 +177,19 @@ impl Lattice {
     }
 }
 
+/// How crowded the region is that lies so many tiles from the middle, which is the most crowded.
+fn region_density(dice: Dice, at: [i32; 2]) -> f64 {
+    let [column, row] = at.map(|tile| tile.div_euclid(REGION_TILES));
+    let [east, north] =
+        at.map(|tile| f64::from(tile.rem_euclid(REGION_TILES)) / f64::from(REGION_TILES));
+    let knot = |column: i32, row: i32| match (column, row) {
+        (0, 0) => 1.0,
+        _ => dice.branch(column as u64).branch(row as u64).unit(),
+    };
+    let along = |row| knot(column, row) * (1.0 - east) + knot(column + 1, row) * east;
+    REGION_CONTRAST.powf(along(row) * (1.0 - north) + along(row + 1) * north)
+}
+
 /// Smooth noise along a line of the lattice.
 fn bend_m(dice: Dice, line: i32) -> f64 {
     let octave = |(blocks, size_m): (i32, f64)| {
@@ -159,12 +204,13 @@ fn bend_m(dice: Dice, line: i32) -> f64 {
 
 impl Roads for Lattice {
     fn centre(&self) -> Point {
-        self.point(self.cities[(self.tiles / 2 * (self.tiles + 1)) as usize].centre)
+        let [columns, rows] = self.tiles;
+        self.point(self.cities[(rows / 2 * columns + columns / 2) as usize].centre)
     }
 
     fn site(&self, mut dice: Dice) -> Junction {
         if !dice.chance(CITY_SHARE) {
-            return junction(self.snap([(); 2].map(|()| dice.unit() * f64::from(self.blocks()))));
+            return junction(self.snap(self.anywhere(&mut dice)));
         }
         let weight = dice.unit() * self.cities[self.cities.len() - 1].weight_so_far;
         let city = &self.cities[self.cities.partition_point(|city| city.weight_so_far < weight)];

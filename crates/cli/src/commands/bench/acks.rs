@@ -17,6 +17,8 @@ use super::report::Waits;
 
 /// An answer that takes longer shows that the cluster has not yet recovered from a surge.
 const NORMAL_WAIT: Duration = Duration::from_secs(1);
+/// A fix that is sent so long before its close leaves a healthy cluster no excuse.
+const SPARE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 pub struct Ingest {
@@ -28,6 +30,8 @@ pub struct Ingest {
     pub stall_ms_max: f64,
     /// Fixes that were due to be sent before their slice's close, and ended as `late`.
     pub late_though_in_time: u64,
+    /// Those of them that were due over a second before it.
+    pub late_with_time_to_spare: u64,
 }
 
 /// One answer from the cluster, for those of its fixes that were due together.
@@ -76,6 +80,7 @@ struct State {
     settled_at: Instant,
     stall_max: Duration,
     late_though_in_time: u64,
+    late_with_time_to_spare: u64,
     /// When the last answer came that took longer than is normal.
     slow_at: Option<Instant>,
 }
@@ -92,6 +97,7 @@ impl Acks {
             settled_at: window.start,
             stall_max: Duration::ZERO,
             late_though_in_time: 0,
+            late_with_time_to_spare: 0,
             slow_at: None,
         };
         Self { window, state: Mutex::new(state) }
@@ -107,8 +113,9 @@ impl Acks {
         let Receipt { due, saved, settled, .. } = *receipt;
         let state = &mut *self.state.lock().expect("no holder panics");
         if self.window.contains(&due) {
-            let in_time = receipt.late_ms.iter().filter(|time_ms| due < close(**time_ms));
-            state.late_though_in_time += in_time.count() as u64;
+            let open_at = |at| receipt.late_ms.iter().filter(|ms| at < close(**ms)).count() as u64;
+            state.late_though_in_time += open_at(due);
+            state.late_with_time_to_spare += open_at(due + SPARE);
         }
         if now - due > NORMAL_WAIT {
             state.slow_at = Some(now);
@@ -143,6 +150,7 @@ impl Acks {
             ack_ms: Waits::by(|share| state.waits_us.value_at_quantile(share) as f64 / 1_000.0),
             stall_ms_max: stall.as_secs_f64() * 1_000.0,
             late_though_in_time: state.late_though_in_time,
+            late_with_time_to_spare: state.late_with_time_to_spare,
         }
     }
 }
@@ -178,8 +186,9 @@ mod tests {
         let at = |ms| zero + Duration::from_millis(ms as u64);
         let acks = Acks::over(at(0)..at(4_000));
         let receipt =
-            Receipt { due: at(2_000), saved: 0, late_ms: vec![500, 1_500], settled: true };
+            Receipt { due: at(2_000), saved: 0, late_ms: vec![500, 1_500, 2_500], settled: true };
         acks.record_at(&receipt, at(7_000), |time_ms: Millis| at(time_ms + 1_000));
-        assert_eq!((acks.summary().late_though_in_time, acks.recovery_ms()), (1, 3_000.0));
+        assert_eq!((acks.summary().late_though_in_time, acks.recovery_ms()), (2, 3_000.0));
+        assert_eq!(acks.summary().late_with_time_to_spare, 1);
     }
 }

@@ -43,7 +43,7 @@ const LAST_SLICE_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "The full load: convoy bench --preset peak")]
-#[command(mut_arg("body", |body| body.default_value_if("preset", "peak", "csv")))]
+#[command(mut_arg("body", |body| body.default_value_ifs(["peak", "continent"].map(|it| ("preset", it, "csv")))))]
 pub struct Args {
     /// Seconds of load to leave out of the figures. Groups begin to be reported after about 250
     #[arg(long, default_value_t = 290)]
@@ -51,6 +51,9 @@ pub struct Args {
     /// Seconds of load to measure
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..=604_800))]
     duration_s: u32,
+    /// When the warm-up begins, so that several parts or a script can agree on it [default: at once]
+    #[arg(long, value_name = "TIME", value_parser = crate::detection::parse_time)]
+    start: Option<Millis>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -150,14 +153,14 @@ async fn measure(
     let (clock, settings) = (Clock::of(&status.charter), status.charter.settings);
     let clock_offset_ms = (clock.now_ms() - status.now_ms) / Millis::from(clock.speed());
     let spread = connect.connect_over(args.connections.into())?;
-    let live = Live::new(world, clock, Some(args.warm_up_s.saturating_add(args.duration_s)));
+    let live = schedule(args, world, clock)?;
     let span_ms = live.span_ms();
     let window_ms = span_ms.start + Millis::from(args.warm_up_s) * 1_000..span_ms.end;
     let run = Run { client, clock, settings, window_ms };
     eprintln!("warming up for {} s, then measuring for {} s", args.warm_up_s, args.duration_s);
 
     let (outage, storm_ms) =
-        (args.surges.outage(&run.window_ms), args.surges.storm_ms(&run.window_ms));
+        (args.surges.outage.outage(run.window_ms.start)?, args.surges.storm_ms(&run.window_ms));
     let surge_ms = outage.as_ref().map(Outage::backlog_ms).or(storm_ms.clone());
     let options = SendOptions { post: args.send.post || args.connections > 1, ..args.send };
     let (sender, acks) = observed_sender(&run, spread, options, surge_ms);
@@ -201,6 +204,15 @@ async fn measure(
         surge: acks.get(1).map(|acks| Surge::of(acks, storm)),
         verified: None,
     })
+}
+
+fn schedule(args: &Args, world: &World, clock: Clock) -> Result<Live> {
+    let length_s = args.warm_up_s.saturating_add(args.duration_s);
+    let Some(start_ms) = args.start else { return Ok(Live::new(world, clock, Some(length_s))) };
+    let live = Live::during(world, clock, start_ms..start_ms + Millis::from(length_s) * 1_000);
+    let behind_ms = clock.now_ms() - start_ms;
+    ensure!(behind_ms <= 0, "--start had passed by {behind_ms} ms when the traffic was ready");
+    Ok(live)
 }
 
 /// A sender, and its acknowledgements: those of the measured time, and then those of any surge.

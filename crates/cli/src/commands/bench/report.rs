@@ -145,7 +145,8 @@ impl fmt::Display for Report {
         writeln!(f, "longest stall   {:.0} ms", ingest.stall_ms_max)?;
         let lost = ingest.late_though_in_time;
         let percent = 100.0 * lost as f64 / (saved + lost).max(1) as f64;
-        writeln!(f, "sent in time    {lost} ended as late ({percent:.3}%)")?;
+        write!(f, "sent in time    {lost} ended as late ({percent:.3}%)")?;
+        writeln!(f, ", {} with over 1 s to spare", ingest.late_with_time_to_spare)?;
         self.surge.iter().try_for_each(|surge| surge.fmt(f))?;
         if let Some(Outcome {
             convoys,

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use convoy_core::Millis;
-use convoy_traffic::Outage;
+use convoy_traffic::OutageOptions;
 use serde::Serialize;
 
 use super::acks::{Acks, Ingest};
@@ -14,17 +14,13 @@ use super::report::Waits;
 /// How far into the measured time a surge begins.
 const CALM_S: u32 = 10;
 /// The least time that is measured after it, to see the cluster recover.
-const AFTERMATH_S: u32 = 20;
-/// A backlog of so many seconds of the whole fleet's fixes makes nine times the usual rate.
-const BACKLOG_S: f64 = 32.0;
+const AFTERMATH_S: i64 = 20;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Surges")]
 pub struct SurgeArgs {
-    /// Let a mobile carrier drop out for so long. Its trackers' backlog then arrives within 4 s,
-    /// newest first, and the carrier is so large that this makes nine times the usual rate
-    #[arg(long, value_parser = clap::value_parser!(u32).range(32..=600))]
-    outage_s: Option<u32>,
+    #[command(flatten)]
+    pub outage: OutageOptions,
     /// Send only a quarter of the fleet, and the rest for so long, from senders that time out
     /// after 1 s and ignore Retry-After
     #[arg(long, conflicts_with = "outage_s", value_parser = clap::value_parser!(u32).range(1..=3_600))]
@@ -33,9 +29,10 @@ pub struct SurgeArgs {
 
 impl SurgeArgs {
     pub fn check(&self, duration_s: u32) -> Result<()> {
-        let least_s = self.outage_s.or(self.storm_s).map_or(0, |s| CALM_S + s + AFTERMATH_S);
+        let span_ms = self.outage.outage(0)?.map(|it| it.span_ms).or(self.storm_ms(&(0..0)));
+        let least_s = span_ms.map_or(0, |span_ms| span_ms.end / 1_000 + AFTERMATH_S);
         ensure!(
-            duration_s >= least_s,
+            i64::from(duration_s) >= least_s,
             "--duration-s is {duration_s}; this surge needs at least {least_s}"
         );
         Ok(())
@@ -43,11 +40,6 @@ impl SurgeArgs {
 
     pub fn has_storm(&self) -> bool {
         self.storm_s.is_some()
-    }
-
-    pub fn outage(&self, window_ms: &Range<Millis>) -> Option<Outage> {
-        self.outage_s
-            .map(|s| Outage { span_ms: span_ms(window_ms, s), share: BACKLOG_S / f64::from(s) })
     }
 
     pub fn storm_ms(&self, window_ms: &Range<Millis>) -> Option<Range<Millis>> {

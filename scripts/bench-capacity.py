@@ -1,0 +1,383 @@
+#!/usr/bin/env python3
+"""Measures what a fleet costs on three small nodes, and whether it holds while one of them dies.
+
+    scripts/bench-capacity.py cost CONVOY      # the full load: 2M vehicles
+    scripts/bench-capacity.py backlog CONVOY   # a continent of 16M, and a death in a backlog
+    scripts/bench-capacity.py scan CONVOY      # the full load's file, on one thread
+
+Each node has TLS, fsync and two pinned cores, and the generator has the other cores. After the
+warm-up and a healthy time, the coordinator is killed 50 ms before a close, and later started again.
+With `backlog`, 40% of the fleet has been out of reach for 40 s by then, and is halfway through
+sending its backlog in 10 s. For release 0.5.0, add --post and a later --generator.
+
+It exits with 0 if the fleet holds: every alert came within 2 s of its close, no fix that was sent
+a second before its close was late or given up, and the checks of `convoy bench` passed. It exits
+with 1 if not, and with 2 if it could not measure. The route model needs --warm-up-s 1800 to grow.
+
+It needs Linux and 8 cores, and takes 9 minutes.
+"""
+
+import argparse
+import json
+import math
+import os
+import shlex
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+NODES = range(3)
+SLICE_S = 10
+# A slice closes so long after a multiple of SLICE_S.
+CLOSE_S = 5
+ALERT_MS_MAX = 2000
+OUTAGE_S = 40
+MIB = 1 << 20
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+
+    def slices(text: str) -> int:
+        return math.ceil(int(text) / SLICE_S) * SLICE_S
+
+    add = parser.add_argument
+    add("test", choices=["cost", "backlog", "scan"])
+    add("convoy", help="the binary to measure")
+    add("--generator", help="the binary that runs `bench` and `sim` (the same)")
+    add("--vehicles", type=int, help="the size of the fleet")
+    add("--seed", type=int, default=0)
+    add("--post", action="store_true", help="send by POST, not over a stream")
+    add("--verify", action="store_true", help="end with CONVOY's `verify`")
+    add("--retain", help="how long fixes are kept, such as 10min")
+    add("--warm-up-s", type=slices, default=290, help="(%(default)s)")
+    add("--healthy-s", type=slices, default=60, help="(%(default)s)")
+    add("--down-s", type=slices, default=70, help="0 kills no node (%(default)s)")
+    add("--back-s", type=slices, default=60, help="after the restart (%(default)s)")
+    add("--pin", type=int, default=2, help="cores a node; 0 pins none (%(default)s)")
+    add("--memory", default="6553MiB", help="each node's limit (%(default)s)")
+    add("--port", type=int, default=os.environ.get("PORT", "7700"), help="up to +52")
+    add("--node-flags", type=shlex.split, default=[], metavar="=FLAGS")
+    add("--bench-flags", type=shlex.split, default=[], metavar="=FLAGS")
+    add("--keep", type=Path, help="copy the logs and the report to this folder")
+    options = parser.parse_args()
+    if options.healthy_s <= 0 or options.back_s <= 0:
+        parser.error("--healthy-s and --back-s must be above 0")
+    options.generator = options.generator or options.convoy
+    return options
+
+
+def traffic_flags(options: argparse.Namespace) -> list[str]:
+    preset = "continent" if options.test == "backlog" else "peak"
+    fleet = [f"--vehicles={options.vehicles}"] if options.vehicles else []
+    return [f"--preset={preset}", f"--seed={options.seed}", *fleet]
+
+
+@dataclass
+class Usage:
+    """What a process has used."""
+
+    cpu_s: float = 0
+    written: int = 0
+    resident: int = 0
+
+    @staticmethod
+    def of(process: subprocess.Popen[bytes]) -> "Usage":
+        if process.poll() is not None:
+            raise RuntimeError(f"a node exited with {process.returncode}")
+        folder = Path("/proc", str(process.pid))
+        fields = (folder / "stat").read_text().rpartition(")")[2].split()
+        words = (folder / "io").read_text().split()
+        return Usage(
+            cpu_s=sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK"),
+            written=int(words[words.index("write_bytes:") + 1]),
+            resident=int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
+        )
+
+
+@dataclass
+class Phase:
+    """A span of Unix time, with each running node's use in it, and its peak memory."""
+
+    name: str
+    start: float
+    end: float
+    nodes: list[Usage]
+
+    def waits_ms(self, report: Any) -> list[float]:
+        return [
+            it["wait_ms"]
+            for it in report["alerts"]["slices"]
+            if self.start <= it["slice"] * SLICE_S + 55 < self.end
+        ]
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+        self.options, self.folder = options, folder
+        self.children: list[subprocess.Popen[bytes]] = []
+        self.running: dict[int, subprocess.Popen[bytes]] = {}
+        self.seeds = [f"127.0.0.1:{options.port + 50 + node}" for node in NODES]
+        self.urls = ",".join(f"https://127.0.0.1:{options.port + n}" for n in NODES)
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.spare_cores = self.cores[len(NODES) * options.pin :]
+        if not self.spare_cores:
+            raise RuntimeError("no core is left for the generator: lower --pin")
+        keys = folder / "keys"
+        make_keys = [options.convoy, "keys", "localhost", "--out", keys]
+        subprocess.run(make_keys, check=True, capture_output=True)
+        self.token = (keys / "tokens/admin").read_text().strip()
+        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.tls.load_verify_locations(keys / "ca.pem")
+        os.environ["CONVOY_CA"] = str(keys / "ca.pem")
+        os.environ.update(CONVOY_TOKEN=self.token, CONVOY_AUTO_INIT="true")
+
+    def spawn(
+        self, log: str, cores: list[int], command: list[str]
+    ) -> subprocess.Popen[bytes]:
+        pinned = ["taskset", "--cpu-list", ",".join(map(str, cores or self.cores))]
+        with (self.folder / f"{log}.log").open("a") as out:
+            child = subprocess.Popen(pinned + command, stdout=out, stderr=out)
+        self.children.append(child)
+        return child
+
+    def start(self, node: int) -> None:
+        options = self.options
+        flags = {
+            "data": self.folder / f"data-{node}",
+            "keys": self.folder / "keys/hosts/localhost",
+            "machine": f"machine-{node}",
+            "cores": 2,
+            "memory": options.memory,
+            "listen": f"127.0.0.1:{options.port + node}",
+            "peer-listen": self.seeds[node],
+            "seeds": ",".join(self.seeds),
+        }
+        command = [options.convoy, "node", *as_flags(flags), *options.node_flags]
+        cores = self.cores[node * options.pin : (node + 1) * options.pin]
+        self.running[node] = self.spawn(f"node-{node}", cores, command)
+
+    def order(self, command: str, *words: str) -> bool:
+        line = [self.options.convoy, command, "--url", self.urls, *words]
+        return self.spawn(command, self.spare_cores, line).wait() == 0
+
+    def get(self, node: int, path: str) -> bytes | None:
+        port = self.options.port + node
+        link = HTTPSConnection("127.0.0.1", port, timeout=2, context=self.tls)
+        try:
+            link.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
+            answer = link.getresponse()
+            return answer.read() if answer.status == 200 else None
+        except (OSError, HTTPException):
+            return None
+        finally:
+            link.close()
+
+    def status(self) -> Any:
+        for node in self.running:
+            if body := self.get(node, "/v1/status"):
+                with (self.folder / "statuses.log").open("ab") as out:
+                    out.write(body + b"\n")
+                return json.loads(body)
+        raise RuntimeError("no node gives its status")
+
+    def watch(self, name: str, end: float, awaited: int | None = None) -> Phase:
+        """Samples the nodes until a time, or until the awaited node is ready."""
+        start = time.time()
+        first = last = [Usage.of(node) for node in self.running.values()]
+        peaks = [usage.resident for usage in first]
+        while (left_s := end - time.time()) > 0:
+            time.sleep(min(left_s, 0.25))
+            last = [Usage.of(node) for node in self.running.values()]
+            peaks = [max(peak, now.resident) for peak, now in zip(peaks, last)]
+            if awaited is not None and self.get(awaited, "/readyz") is not None:
+                break
+        used = [
+            Usage(now.cpu_s - then.cpu_s, now.written - then.written, peak)
+            for then, now, peak in zip(first, last, peaks)
+        ]
+        return Phase(name, start, time.time(), used)
+
+    def stop(self) -> None:
+        for child in self.children:
+            child.kill()
+            child.wait()
+
+
+def as_flags(values: dict[str, Any]) -> list[str]:
+    return [f"--{name}={value}" for name, value in values.items()]
+
+
+class Run:
+    """One load on a cluster, with its timetable in Unix seconds."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.options = cluster, cluster.options
+        options, self.backlog = cluster.options, cluster.options.test == "backlog"
+        vehicles = options.vehicles or (16e6 if self.backlog else 2e6)
+        preparing_s = 4 + vehicles / 1e6 * (0.5 + 3 / len(cluster.spare_cores))
+        self.start = math.ceil((time.time() + preparing_s) / SLICE_S) * SLICE_S
+        self.warm = self.start + options.warm_up_s
+        self.trouble = self.warm + options.healthy_s
+        self.close = self.trouble + self.backlog * OUTAGE_S + CLOSE_S
+        self.end = self.trouble
+        if options.down_s or self.backlog:
+            self.end = self.close + options.down_s + options.back_s - 1
+        self.ready = "no node was killed"
+
+    def start_load(self) -> subprocess.Popen[bytes]:
+        options, cluster = self.options, self.cluster
+        flags = {
+            "url": cluster.urls,
+            "start": self.start,
+            "warm-up-s": options.warm_up_s,
+            "duration-s": self.end - self.warm,
+            "late-s-max": 44,
+            "report": cluster.folder / "report.json",
+        }
+        if self.backlog:
+            flags |= {"outage-s": OUTAGE_S, "outage-share": 0.4, "backlog-s": 10}
+            flags["outage-after-s"] = options.healthy_s
+        command = [
+            options.generator,
+            "bench",
+            *traffic_flags(options),
+            *as_flags(flags),
+        ]
+        command += ["--post"] * options.post + options.bench_flags
+        return cluster.spawn("bench", cluster.spare_cores, command)
+
+    def play(self) -> list[Phase]:
+        """Returns the phases, the healthy one first, once the load has ended."""
+        cluster, load = self.cluster, self.start_load()
+        cluster.watch("start", self.start)
+        if load.poll() is not None:
+            raise RuntimeError("`bench` did not start")
+        cluster.watch("warm-up", self.warm)
+        phases = [cluster.watch("healthy", self.trouble)]
+        if self.backlog:
+            phases.append(cluster.watch("outage", self.trouble + OUTAGE_S))
+        if self.options.down_s:
+            phases += self.kill_coordinator()
+        if time.time() < self.end:
+            phases.append(cluster.watch("after", self.end))
+        load.wait(timeout=240)
+        return phases
+
+    def kill_coordinator(self) -> list[Phase]:
+        cluster = self.cluster
+        victim = cluster.seeds.index(cluster.status()["coordinator"])
+        cluster.watch("notice", self.close - 0.05)
+        cluster.running.pop(victim).kill()
+        down = cluster.watch("down", self.close + self.options.down_s - 0.05)
+        cluster.start(victim)
+        back = cluster.watch("return", self.end, awaited=victim)
+        outcome = "ready" if back.end < self.end else "NOT ready"
+        self.ready = f"{outcome} after {back.end - back.start:.1f} s"
+        return [down, back]
+
+
+def print_figures(report: Any, phases: list[Phase]) -> None:
+    for phase in phases:
+        cores = (it.cpu_s / (phase.end - phase.start) for it in phase.nodes)
+        print(f"{phase.name}: cores", *(f"{it:.2f}" for it in cores), end="; ")
+        print("MiB", *(it.resident // MIB for it in phase.nodes), end="; ")
+        print("last alerts, ms", *map(round, phase.waits_ms(report)[-8:]))
+    healthy, ingest = phases[0], report["ingest"]
+    # Eight vehicles send a point a second. A cluster that takes fewer does not hold.
+    points = report["vehicles"] / 8 * (healthy.end - healthy.start)
+    cpu_ns = sum(it.cpu_s for it in healthy.nodes) * 1e9 / points
+    written = sum(it.written for it in healthy.nodes) / len(NODES) / points
+    memory = max(it.resident for it in healthy.nodes) // MIB
+    print(f"load: {ingest['points_per_s']:.0f} points/s;", json.dumps(report["fixes"]))
+    print(f"CPU, healthy: {cpu_ns:.0f} ns a point")
+    print(f"memory, healthy: {memory} MiB a node")
+    print(f"written, healthy: {written:.1f} bytes a fix and copy")
+    print("ack:", ", ".join(f"{k} {ms:.0f} ms" for k, ms in ingest["ack_ms"].items()))
+    print(f"slowest alert: {report['alerts']['close_to_alert_ms']['max']:.0f} ms")
+
+
+def measure_cluster(cluster: Cluster) -> bool:
+    options = cluster.options
+    for node in NODES:
+        cluster.start(node)
+    if not cluster.order("status", "--wait", "90"):
+        raise RuntimeError("the cluster did not form")
+    if options.retain and not cluster.order(
+        "admin", "retain", options.retain, "--only=fixes"
+    ):
+        raise RuntimeError("the retention was refused")
+    run = Run(cluster)
+    phases = run.play()
+    report = json.loads((cluster.folder / "report.json").read_text())
+    print_figures(report, phases)
+    print("returning node:", run.ready)
+    print("routes at the end:", json.dumps(cluster.status().get("routes"))[:300])
+    planted, slices = report["planted"] or {}, report["alerts"]["slices"]
+    faults = {
+        "slices over 2 s": sum(it["wait_ms"] > ALERT_MS_MAX for it in slices),
+        "timely fixes late": report["ingest"]["late_with_time_to_spare"],
+        "fixes given up": report["fixes"]["unsent"],
+        "convoys missed": len(planted.get("missed", [])),
+        "convoys reported twice": len(planted.get("reported_twice", [])),
+        "near misses reported": len(planted.get("near_misses_reported", [])),
+    }
+    if options.verify:
+        began, passed = time.time(), cluster.order("verify")
+        print(
+            f"verify: {'passed' if passed else 'FAILED'} in {time.time() - began:.0f} s"
+        )
+        faults["failure of verify"] = int(not passed)
+    found = ", ".join(f"{count} {what}" for what, count in faults.items() if count)
+    print(
+        f"{report['vehicles']} vehicles:", f"DO NOT HOLD: {found}" if found else "hold"
+    )
+    return not found
+
+
+def measure_scan(options: argparse.Namespace, folder: Path) -> None:
+    file = folder / "fleet.csv"
+    make = [options.generator, "sim", *traffic_flags(options), "--output", file]
+    wrote = subprocess.run(make, check=True, capture_output=True, text=True).stderr
+    points, began = int(wrote.split()[1]), time.time()
+    scan = [options.convoy, "scan", file, "--threads", "1"]
+    subprocess.run(scan, check=True, stdout=subprocess.DEVNULL)
+    print(f"scan on one thread: {points / (time.time() - began):.0f} points/s")
+
+
+def main() -> int:
+    options, cluster = parse_options(), None
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    folder = Path(tempfile.mkdtemp(prefix="convoy-capacity-"))
+    try:
+        if options.test == "scan":
+            measure_scan(options, folder)
+            return 0
+        cluster = Cluster(options, folder)
+        return 0 if measure_cluster(cluster) else 1
+    except (RuntimeError, ValueError, OSError, subprocess.SubprocessError) as error:
+        for log in sorted(folder.glob("*.log")):
+            print(f"{log.name}: {log.read_text()[-250:].strip()}", file=sys.stderr)
+        print(f"could not measure: {error}", file=sys.stderr)
+        return 2
+    finally:
+        if cluster:
+            cluster.stop()
+        if options.keep:
+            bulk = shutil.ignore_patterns("data-*", "keys", "*.csv")
+            shutil.copytree(folder, options.keep, ignore=bulk, dirs_exist_ok=True)
+        shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
