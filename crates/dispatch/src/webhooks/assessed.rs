@@ -32,6 +32,17 @@ pub struct Assessed {
     lost: Vec<RangeInclusive<Slice>>,
 }
 
+/// Release 0.5.0 skipped slices when it was behind, so only a later assessment may say that a convoy was
+/// raised anew in this one. Without it, the one from before would say that it was not.
+fn date_back<'a>(latest: &mut Latest, ahead: impl Iterator<Item = &'a Assessment>, slice: Slice) {
+    let near = ahead.take_while(|it| it.slice <= slice + KEPT_SLICES);
+    for later in near.filter(|it| it.raised == slice && it.concern.is_none()) {
+        if let Some(stale) = latest.get_mut(&later.incident).filter(|it| it.raised < slice) {
+            *stale = Arc::new(Assessment { slice, called: slice, ruling: None, ..later.clone() });
+        }
+    }
+}
+
 impl Assessed {
     /// For an endpoint that has come as far as a slice.
     pub async fn load(service: &dyn Service, settings: Settings, slice: Slice) -> Result<Self> {
@@ -95,6 +106,8 @@ impl Assessed {
                 }
             }
             if is_read || !self.ahead.is_empty() {
+                let ahead = self.ahead.iter().map(|it| &it.assessment);
+                date_back(Arc::make_mut(&mut self.latest), ahead, slice);
                 return Ok(());
             }
             is_read = self.read(service).await?;
@@ -114,5 +127,37 @@ impl Assessed {
             .chain(later)
             .map(|it| &it.incident)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Kind::{Convoy, Stationary};
+    use convoy_core::{Roster, SliceEvents};
+
+    use super::super::memory::Memory;
+    use super::super::policy::Judge;
+    use super::*;
+    use crate::testing::*;
+
+    #[test]
+    fn a_convoy_that_set_off_again_in_a_slice_which_release_0_5_0_skipped_is_sent() {
+        let mut assessed =
+            Latest::from([((&id("a")).into(), assessment("a", 9, DEPOT, DEPOT).into())]);
+        let later = Assessment { raised: 10, ..assessment("a", 12, ROAD, ROAD) };
+        date_back(&mut assessed, [&later].into_iter(), 10);
+        let (filter, past, settings) = Default::default();
+        let (filter, past, rules, assessed) = (&filter, &past, &rules(Vec::new()), &assessed);
+        let judge = Judge {
+            filter,
+            rules,
+            past,
+            settings,
+            slice: 10,
+            assessed,
+            before: &Roster::default(),
+        };
+        let events = SliceEvents { slice: 10, events: vec![turns("a", Stationary, Convoy, ROAD)] };
+        assert_eq!(Memory::default().take(&judge, &events, None).len(), 1);
     }
 }
