@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use convoy_net::{Address, Network};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
 
 use crate::engine::Engine;
@@ -21,6 +21,7 @@ pub struct Host {
     pub(crate) engine: Arc<Engine>,
     pub(crate) shunned: Mutex<BTreeSet<Address>>,
     pub(crate) address: Address,
+    directory: Arc<RwLock<Members>>,
     trust: Arc<AtomicU64>,
     /// Held while a group is being started or stopped.
     turns: Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>,
@@ -44,6 +45,7 @@ impl Host {
             engine,
             shunned: Mutex::default(),
             address,
+            directory: Arc::default(),
             trust: Arc::default(),
             turns: Mutex::default(),
         })
@@ -100,7 +102,8 @@ impl Host {
         }
         let (network, address) = (self.engine.network.clone(), self.address.clone());
         let (node, cluster) = (self.store.node_id(), self.cluster.load(Ordering::Relaxed));
-        let caller = Caller { network, cluster, group, node, address };
+        let caller =
+            Caller { network, cluster, group, node, address, directory: self.directory.clone() };
         loop {
             let stop = self.stop.child_token();
             let unless_started = stop.clone().drop_guard();
@@ -146,6 +149,12 @@ impl Host {
     /// since left, so damaged files and newer members are sought there.
     pub fn set_holders(&self, holders: BTreeMap<GroupId, Members>) {
         *self.store.holders.lock() = holders;
+    }
+
+    /// Says where nodes are now. A log has the addresses of its last change of members, and could not
+    /// change them if a majority had moved.
+    pub fn set_directory(&self, nodes: Members) {
+        *self.directory.write() = nodes;
     }
 
     /// Lets restarted replicas vote without hearing from all their peers, until the next restart.

@@ -56,10 +56,14 @@ impl Replica {
     /// Those of the nodes whose disks are lost, each with its successor.
     async fn lost(&self, nodes: &Members) -> BTreeMap<NodeId, NodeId> {
         let answers = nodes.iter().map(async |(&node, address)| {
-            let answer = self.context.caller.ask((node, address), Request::Identify).await;
+            let caller = &self.context.caller;
+            let address = caller.locate(node, address);
+            let answer = caller.ask((node, &address), Request::Identify).await;
             let (other, others_address): (NodeId, Address) = answer.ok()?;
-            // A name that leads to some other node says nothing about this one's disk.
-            (other != node && others_address == *address).then_some((node, other))
+            // A name that leads to some other node says nothing about this one's disk. Nor does a
+            // member that has moved there.
+            let is_heir = others_address == address && caller.locate(other, &address) == address;
+            (other != node && is_heir).then_some((node, other))
         });
         join_all(answers).await.into_iter().flatten().collect()
     }

@@ -4,16 +4,18 @@
 //! request's own answer type or a [`Refusal`]. Every call names the node that it is meant for, so
 //! a node on a new disk never speaks for the one that had its address.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_net::{Address, Lane, NetError, Network};
+use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::group::Message;
 use crate::manifest::Blob;
-use crate::{CALL_TAG, GroupId, NodeId};
+use crate::{CALL_TAG, GroupId, Members, NodeId};
 
 const VERSION: u8 = 4;
 /// How much of a blob one call fetches.
@@ -119,9 +121,19 @@ pub(crate) struct Caller {
     pub group: GroupId,
     pub node: NodeId,
     pub address: Address,
+    /// Where nodes are now. That counts for more than the address which a log has for one.
+    pub directory: Arc<RwLock<Members>>,
 }
 
 impl Caller {
+    pub fn locate<'a>(&self, node: NodeId, logged: &'a str) -> Cow<'a, str> {
+        let directory = self.directory.read();
+        directory
+            .get(&node)
+            .filter(|it| *it != logged)
+            .map_or(logged.into(), |it| it.clone().into())
+    }
+
     fn head(&self, to: NodeId, request: Request) -> Bytes {
         let from = (self.node, self.address.clone());
         let call = Call { to, cluster: self.cluster, group: self.group, from, request };
@@ -132,7 +144,7 @@ impl Caller {
     /// Sends messages of any groups as one note. Returns false if they are known to be lost.
     pub fn tell(&self, (to, address): (NodeId, &str), messages: Vec<Message>) -> bool {
         let (request, body) = pack(messages);
-        self.network.tell(address, self.head(to, request), body)
+        self.network.tell(&self.locate(to, address), self.head(to, request), body)
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -142,7 +154,8 @@ impl Caller {
         request: Request,
         body: Bytes,
     ) -> Result<T, CallError> {
-        let answer = self.network.call(address, lane, self.head(to, request), body).await?;
+        let address = self.locate(to, address);
+        let answer = self.network.call(&address, lane, self.head(to, request), body).await?;
         Ok(decode::<Result<T, Refusal>>(&answer)??)
     }
 
