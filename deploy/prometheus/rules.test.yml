@@ -18,6 +18,26 @@ tests:
             exp_annotations:
               summary: No node can reach a coordinator, so no alerts are published.
 
+  - name: a dead cluster pages, also once its targets have gone
+    interval: 15s
+    input_series:
+      - {series: 'up{job="convoy",instance="a"}', values: "0x20 stale"}
+      - {series: 'up{job="convoy",instance="b"}', values: "1x8 0x11 stale"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ConvoyClusterDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: ConvoyClusterDown
+        exp_alerts:
+          - exp_labels: {job: convoy, severity: page}
+            exp_annotations:
+              summary: No node answers, so no position is saved and no alert is published.
+      - eval_time: 20m
+        alertname: ConvoyClusterDown
+        exp_alerts:
+          - exp_labels: {job: convoy, severity: page}
+            exp_annotations:
+              summary: No node answers, so no position is saved and no alert is published.
+
   - name: a slice that is stuck pages before it is published
     interval: 15s
     input_series:

@@ -1,5 +1,6 @@
 # Example alerting rules. Check them with `promtool test rules rules.test.yml`.
 # Every node reports the cluster's series, so they are aggregated by job: one job is one cluster.
+# Two rules name the job, `convoy`. Repeat them for each further cluster.
 groups:
   - name: convoy
     rules:
@@ -10,6 +11,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Alerts are coming more than 10 s after their slice's close.
+
+      # Dead nodes report none of the other series, and targets that discovery has dropped not even this.
+      - alert: ConvoyClusterDown
+        expr: max by (job) (up{job="convoy"}) == 0 or absent(up{job="convoy"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No node answers, so no position is saved and no alert is published.
 
       - alert: ConvoyNoCoordinator
         expr: max by (job) (convoy_cluster_reachable) == 0

@@ -272,12 +272,11 @@ fn check_address(flag: &str, address: &str) -> Result<()> {
     Ok(())
 }
 
-/// The memory of the machine, or of the container if that is less.
+/// The memory of the machine, or of the control group if that is less.
 pub fn machine_memory_bytes() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
-    let container = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-    system.total_memory().min(container)
+    system.total_memory().min(crate::cgroup::memory_bytes_max().unwrap_or(u64::MAX))
 }
 
 #[cfg(test)]

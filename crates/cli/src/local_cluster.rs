@@ -29,6 +29,7 @@ const SEEDS: u16 = 3;
 /// An even share may be too little for the few nodes among many that hold shards.
 const MEMORY_BYTES_MIN: u64 = 512 << 20;
 pub const POLL_GAP: Duration = Duration::from_millis(50);
+const HEARING_TIME_MAX: Duration = Duration::from_secs(3);
 const LOG_TAIL_BYTES: u64 = 4_096;
 const LOG_TAIL_LINES: usize = 2;
 
@@ -344,6 +345,13 @@ impl LocalCluster {
                 tokio::time::sleep(POLL_GAP).await;
             }
         }
+        // The coordinator hears of that with the next heartbeats. Without a token, it does not say.
+        let has_heard = async {
+            while self.client.status().await.is_ok_and(|it| it.problems.len() > it.warnings.len()) {
+                tokio::time::sleep(POLL_GAP).await;
+            }
+        };
+        tokio::time::timeout(HEARING_TIME_MAX, has_heard).await.ok();
         self.keep_running()
     }
 }

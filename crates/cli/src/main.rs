@@ -2,6 +2,7 @@
 
 mod allocator;
 mod certificate;
+mod cgroup;
 mod commands;
 mod config;
 mod detection;

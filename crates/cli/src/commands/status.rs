@@ -7,8 +7,11 @@ use comfy_table::{Table, presets};
 use convoy_client::{Client, ClientError, ConnectArgs};
 use convoy_core::time::rfc3339;
 use convoy_service::{ClusterStatus, HistoryStatus, NodeStatus};
+use futures::future::join_all;
 
 const WAIT_GAP: Duration = Duration::from_millis(500);
+/// A coordinator that takes longer is probably not just being elected.
+const ANSWER_TIME_USUAL: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,17 +34,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connect.connect()?;
     let status = match args.wait {
         Some(seconds) => Ok(wait_until_whole(client.clone(), seconds).await?),
-        None => client.status().await,
+        None => ask_promptly(&client).await,
     };
-    if status.as_ref().is_err_and(ClientError::is_retryable) && client.node_count() > 1 {
-        // Without a coordinator, only the nodes themselves can say what they are waiting for.
-        for node in 0..client.node_count() {
-            match client.check_ready(node).await {
-                Ok(()) => eprintln!("{}: ready", client.url(node)),
-                Err(error) => eprintln!("{error}"),
-            }
-        }
-    }
     let text = match (&args.vehicle, args.json) {
         (Some(vehicle), _) => refusals(&args, vehicle, status).await?,
         (None, true) => serde_json::to_string(&status?)?,
@@ -52,6 +46,30 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Without a coordinator, only the nodes themselves can say what they are waiting for. Their words go
+/// to standard error.
+async fn ask_promptly(client: &Client) -> Result<ClusterStatus, ClientError> {
+    let until_none_is_ready = async {
+        tokio::time::sleep(ANSWER_TIME_USUAL).await;
+        loop {
+            let answers = join_all((0..client.node_count()).map(|node| client.check_ready(node)));
+            let complaints = Vec::from_iter(answers.await.into_iter().filter_map(Result::err));
+            if complaints.len() == client.node_count() {
+                return complaints;
+            }
+            tokio::time::sleep(WAIT_GAP).await;
+        }
+    };
+    tokio::select! {
+        status = client.status() => status,
+        mut complaints = until_none_is_ready => {
+            let last = complaints.pop().expect("a client has a node");
+            complaints.iter().for_each(|complaint| eprintln!("convoy: {complaint}"));
+            Err(last)
+        }
+    }
 }
 
 /// Says on standard error what it is waiting for, whenever that changes.
