@@ -174,7 +174,8 @@ impl TcpNetwork {
             return answer::handle(&*handler, head, body).await;
         }
         self.calls.fetch_add(1, Relaxed);
-        self.peer(to).link(lane)?.call(head, body).await
+        let (peer, began) = (self.peer(to), Instant::now());
+        peer.link(lane)?.call(head, body).await.inspect(|_| peer.note_round_trip(began.elapsed()))
     }
 }
 

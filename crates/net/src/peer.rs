@@ -11,11 +11,13 @@
 //!
 //! The probe's connection is kept, as the quick lane. A handshake takes a busy peer far longer than an
 //! answer to a ping, so a second one might be taken for silence, and so might each after it.
+//! The peer may also just be far away. So it gets as much more time as that handshake took, until a
+//! call shows it to be nearer.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -42,6 +44,8 @@ pub struct Peer {
     address: Address,
     shared: Arc<Shared>,
     state: Mutex<State>,
+    /// An upper bound of the round trip, since the peer was last down.
+    distance_ticks: AtomicU32,
 }
 
 #[derive(Default)]
@@ -85,7 +89,12 @@ enum End {
 
 impl Peer {
     pub fn new(address: Address, shared: Arc<Shared>) -> Arc<Self> {
-        Arc::new(Self { address, shared, state: Mutex::default() })
+        Arc::new(Self {
+            address,
+            shared,
+            state: Mutex::default(),
+            distance_ticks: AtomicU32::new(0),
+        })
     }
 
     /// The link for a lane, which may still be connecting, or why the peer is down.
@@ -156,6 +165,14 @@ impl Peer {
         Ok(Dialled { socket: socket??, places })
     }
 
+    pub fn note_round_trip(&self, took: Duration) {
+        self.distance_ticks.fetch_min(self.ticks_in(took), Relaxed);
+    }
+
+    fn ticks_in(&self, span: Duration) -> u32 {
+        span.div_duration_f64(self.shared.timing.tick()) as u32
+    }
+
     pub fn is_refusing(&self) -> bool {
         self.state.lock().is_refusing
     }
@@ -220,7 +237,7 @@ impl Peer {
         while link.expects_bytes() {
             self.shared.next_tick().await;
             let own_ticks = own.tick(link.meter.reads.load(Relaxed));
-            if self.tick(&mut any) >= TICKS_PER_SILENCE {
+            if self.tick(&mut any) >= TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed) {
                 return Some(End::Down(format!("silent for {} ms", timing.silence.as_millis())));
             }
             if own_ticks >= STUCK_TICKS_MAX {
@@ -267,9 +284,11 @@ impl Peer {
                     }
                     let link = Arc::new(Link::new(self.shared.stopped.child_token()));
                     let greeted = async { self.open(dialled?, link.meter.clone()).await };
+                    let began = Instant::now();
                     match timeout(tick * PROBE_TICKS_MAX, greeted).await {
                         Ok(Ok(stream)) => {
                             tracing::info!(peer = self.address, "peer is up");
+                            self.distance_ticks.store(self.ticks_in(began.elapsed()), Relaxed);
                             let state = &mut *self.state.lock();
                             state.links[Lane::Quick as usize] = Some(link.clone());
                             state.down = None;

@@ -155,6 +155,15 @@ async fn a_peer_whose_handshakes_outlast_the_silence_is_reached_on_every_lane() 
 }
 
 #[tokio::test]
+async fn a_peer_whose_round_trip_is_twice_the_silence_is_reached() {
+    let ((a, _), (b, _)) = (node(None, Timing::default()), node(None, Timing::default()));
+    let far = support::far_away(b.address(), Timing::default().silence).await;
+    eventually(async || ask(&a, &far, "").await.is_ok()).await;
+    tokio::time::sleep(3 * Timing::default().silence).await;
+    assert_eq!(ask(&a, &far, "").await.unwrap(), "body");
+}
+
+#[tokio::test]
 async fn a_member_of_a_crowd_seldom_probes() {
     let probe_gap = Timing::for_cluster(1_000_000).probe_gap;
     let (a, _) = node(None, Timing { probe_gap, ..Timing::default() });

@@ -152,3 +152,33 @@ pub async fn eventually(mut condition: impl AsyncFnMut() -> bool) {
     };
     tokio::time::timeout(Duration::from_secs(30), wait).await.expect("it never happened");
 }
+
+/// An address that leads to `target` with a delay in each direction.
+#[allow(dead_code, reason = "the example shares this module")]
+pub async fn far_away(target: &str, delay: Duration) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, target) = (listener.local_addr().unwrap().to_string(), target.to_owned());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (near, far) =
+                (near.into_split(), TcpStream::connect(&target).await.unwrap().into_split());
+            tokio::spawn(carry_late(near.0, far.1, delay));
+            tokio::spawn(carry_late(far.0, near.1, delay));
+        }
+    });
+    address
+}
+
+async fn carry_late(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: Duration) {
+    let (sender, mut under_way) = tokio::sync::mpsc::unbounded_channel::<(_, Vec<u8>)>();
+    tokio::spawn(async move {
+        while let Some((due, bytes)) = under_way.recv().await {
+            tokio::time::sleep_until(due).await;
+            to.write_all(&bytes).await.ok();
+        }
+    });
+    let mut buffer = [0; 1024];
+    while let Ok(count @ 1..) = from.read(&mut buffer).await {
+        sender.send((tokio::time::Instant::now() + delay, buffer[..count].to_vec())).ok();
+    }
+}

@@ -61,12 +61,12 @@ impl BaseNode {
     }
 
     /// Whether a peer has failed to answer promptly by any way, while others do.
-    pub(crate) fn is_lagging(&self, peer: &str) -> bool {
+    pub(super) fn is_lagging(&self, peer: &str) -> bool {
         self.detours.0.lock().get(peer).is_some_and(|watch| watch.way == Way::Lagging)
     }
 
     /// [`convoy_net::Network::silence`], of the way that calls to the peer take.
-    pub(crate) fn silence(&self, peer: &str) -> Duration {
+    pub(super) fn silence(&self, peer: &str) -> Duration {
         self.env.network.silence(self.detour(peer).as_ref().map_or(peer, |detour| &detour.via))
     }
 

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 /// A node lags if its lag is over this many times its peers', plus [`SLACK`].
 const FACTOR: u32 = 2;
 const SLACK: Duration = Duration::from_millis(50);
+/// A round trip up to this long may be the distance between two zones, which is no slowness.
+pub const DISTANCE_MAX: Duration = Duration::from_millis(100);
 /// It is slow once it has lagged for this long, less a quarter of the time that it has not.
 const PROOF: Duration = Duration::from_millis(400);
 /// A node that uses this share of its cores lags in bursts of its own making, and each peer's
@@ -33,6 +35,11 @@ const REST_MAX: Duration = Duration::from_secs(160);
 pub fn stands_out(lag: Duration, mut others: Vec<Duration>) -> bool {
     others.sort_unstable();
     others.get(others.len() / 2).is_some_and(|usual| lag > FACTOR * *usual + SLACK)
+}
+
+/// Whether a lag, which has a round trip in it, is more than distance explains.
+pub fn exceeds_distance(lag: Duration, round_trip: Duration) -> bool {
+    lag > round_trip.min(DISTANCE_MAX) + SLACK
 }
 
 /// What a node measures of itself.
@@ -78,7 +85,9 @@ impl Lag {
         self.share += (used.min(span).as_secs_f64() - self.share * span.as_secs_f64())
             / SHARE_MEMORY.as_secs_f64();
         let proofs = if self.share > BUSY_SHARE { BUSY_PROOFS } else { 1 };
-        self.evidence = match stands_out(self.latest, peers) {
+        let lags =
+            exceeds_distance(self.latest, sample.round_trip) && stands_out(self.latest, peers);
+        self.evidence = match lags {
             true => (self.evidence + span / proofs).min(PROOF),
             false => self.evidence.saturating_sub(span / 4),
         };
@@ -141,6 +150,7 @@ mod tests {
     fn only_a_node_that_does_worse_than_its_peers_is_slow() {
         assert_eq!(slow_from_ms(&[1, 1], |_| link(250)), Some(400));
         assert_eq!(slow_from_ms(&[1, 1], |_| link(40)), None);
+        assert_eq!(slow_from_ms(&[1, 1], |_| link(110)), None, "alone at its site");
         assert_eq!(slow_from_ms(&[30, 30], |_| link(100)), None, "three sites");
         assert_eq!(slow_from_ms(&[1, 900], |_| link(900)), None, "two of three");
         assert_eq!(slow_from_ms(&[], |_| link(900)), None);

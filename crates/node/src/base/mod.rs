@@ -9,6 +9,7 @@ pub mod detours;
 pub mod health;
 pub mod holdover;
 pub mod lag;
+pub mod liveness;
 pub mod peers;
 pub mod replicas;
 pub mod rpc;

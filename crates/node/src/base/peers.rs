@@ -19,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use super::BaseNode;
 use super::lag::{Lag, Sample, stands_out};
+use super::liveness::{PeerState, Signs};
 use crate::clock::{Bounds, Reading};
 use crate::health::Pressure;
 use crate::rpc::{Call, Result};
@@ -26,8 +27,6 @@ use crate::rpc::{Call, Result};
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long a peer's word counts, and a reading of its clock is carried forward.
 const AGE_MAX: Duration = Duration::from_secs(5);
-/// A peer that has kept this node waiting so long for any sign of life may be gone.
-const FALTER: Duration = Duration::from_millis(75);
 /// A copy with more entries to apply is behind, and will be late to see a seal.
 const BACKLOG_MAX: u64 = 8;
 /// How long a preferred leader must have been well before the lead returns to it.
@@ -40,16 +39,17 @@ impl BaseNode {
         sleep_until(next_multiple(self.started, period))
     }
 
-    /// A reason to do without a peer where that is cheap, and no proof that it has failed.
-    pub(crate) fn is_silent(&self, peer: &str) -> bool {
-        self.silence(peer) >= FALTER
+    pub(crate) fn state_of(&self, peer: &str) -> PeerState {
+        let (silence, lags_by_every_way) = (self.silence(peer), self.is_lagging(peer));
+        Signs { silence, lags_by_every_way, ..self.peers.signs(peer) }.state()
     }
 
-    /// Likewise: it is silent or slow, or its answers have just begun to lag.
-    pub(crate) fn is_faltering(&self, peer: &str) -> bool {
-        self.is_silent(peer)
-            || self.peers.says_it_is_slow(peer)
-            || self.peers.stragglers(FALTER).contains(peer)
+    pub(crate) fn is_up(&self, peer: &str) -> bool {
+        self.state_of(peer) == PeerState::Up
+    }
+
+    pub(crate) fn is_down(&self, peer: &str) -> bool {
+        self.state_of(peer) == PeerState::Down
     }
 
     pub(crate) fn has_backlog(&self) -> bool {
@@ -187,10 +187,20 @@ impl Peers {
         ))
     }
 
-    fn says_it_is_slow(&self, address: &str) -> bool {
+    /// What the pulses show of a peer.
+    fn signs(&self, address: &str) -> Signs {
         let known = self.known.lock();
-        let word = known.get(address).and_then(|peer| peer.round_trip.and(peer.word.as_ref()));
-        word.is_some_and(|word| word.vitals.is_slow)
+        let Some(peer @ Peer { round_trip: Some(last), .. }) = known.get(address) else {
+            return Signs::default();
+        };
+        let others = known.iter().filter(|(other, _)| *other != address);
+        Signs {
+            last_round_trip: *last,
+            awaited: peer.asked.map_or(Duration::ZERO, |at| at.elapsed()),
+            others_round_trips: others.filter_map(|(_, other)| other.round_trip()).collect(),
+            says_it_is_slow: peer.word.as_ref().is_some_and(|word| word.vitals.is_slow),
+            ..Signs::default()
+        }
     }
 
     fn round_trips(&self) -> Vec<(Address, Duration)> {

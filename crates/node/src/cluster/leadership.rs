@@ -72,7 +72,7 @@ fn better_leader(node: &ClusterNode, placement: &Placement, replica: &Replica) -
         return None;
     }
     // A peer that has just become slow still seems steady, since its word on that is slow too.
-    let is_doubtful = |at: &str| if fit { node.is_faltering(at) } else { node.is_silent(at) };
+    let is_doubtful = |at: &str| if fit { !node.is_up(at) } else { node.is_down(at) };
     let is_able = |id: &NodeId| {
         state.voters.get(id).is_some_and(|at| !is_doubtful(at) && node.detour(at).is_none())
             && replica.keeps_up(*id)

@@ -129,7 +129,7 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
     let mut doubts = BTreeMap::<String, (Fault, [Instant; 2])>::new();
     loop {
         let probed = probe(node, history, replica).await;
-        let is_heard = |at: &String| node.silence(at) < Duration::MAX;
+        let is_heard = |at: &String| !node.is_down(at);
         let can_ask_all = !doubts.is_empty()
             && holders(node, history.group).is_ok_and(|all| all.iter().all(is_heard));
         let suspects: Vec<_> = {

@@ -143,7 +143,7 @@ pub(super) fn holders(node: &HistoryNode, group: GroupId) -> Result<Vec<Address>
     let mut holders = node.view()?.topology.holders(group);
     holders.sort_by_cached_key(|(id, address)| match *id == node.id {
         true => (node.peers.is_slow(), false),
-        false => (node.is_faltering(address), true),
+        false => (!node.is_up(address), true),
     });
     Ok(holders.into_iter().map(|(_, address)| address).collect())
 }

@@ -22,7 +22,7 @@ use super::layout::Layout;
 use super::mailbox::Run;
 use super::patience::until_lost;
 use super::survey::Findings;
-use super::suspicion::Suspicion;
+use super::suspicion::{Suspicion, spare};
 use super::{rehearsal, survey};
 use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
@@ -292,15 +292,20 @@ impl Coordinator<'_> {
         self.node.control.tell_annexes(command, |_| Bytes::new()).await.map(drop)
     }
 
-    /// The suspects, and the nodes that are slow or silent or whose heartbeats have stopped.
+    /// The nodes that are down, and the slow ones and the suspects as far as they can be spared.
     fn avoided(&self, topology: &Topology, suspicion: &mut Suspicion) -> BTreeSet<Address> {
         self.node.cluster.slow_nodes().iter().for_each(|slow| suspicion.blame(slow));
         let reports = self.node.cluster.fresh_reports();
         let beating: BTreeSet<_> = reports.values().map(|report| &report.member.address).collect();
         let is_new = self.since.elapsed() < Duration::from_secs(3);
-        let (up, down): (BTreeMap<_, _>, _) = (topology.nodes.values())
+        let (mut up, mut down): (BTreeMap<_, _>, _) = (topology.nodes.values())
             .map(|node| (&node.address, &node.machine))
-            .partition(|(at, _)| (is_new || beating.contains(at)) && !self.node.is_silent(at));
+            .partition(|(at, _)| (is_new || beating.contains(at)) && !self.node.is_down(at));
+        let mut slow = BTreeMap::from_iter(up.extract_if(.., |at, _| !self.node.is_up(at)));
+        if slow.len() > spare(up.len() + slow.len()) {
+            up.append(&mut slow);
+        }
+        down.append(&mut slow);
         suspicion.avoided(&up).into_iter().chain(down.into_keys().cloned()).collect()
     }
 }

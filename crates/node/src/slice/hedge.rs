@@ -135,17 +135,14 @@ fn culprit(node: &SliceNode, control: &ControlCopy, slice: Slice) -> Option<Addr
     if state.leading {
         let (_, layout) = node.mailbox.main_attempt(slice)?;
         let workers = layout.sources.iter().chain(&layout.owners);
-        let mut silent: BTreeSet<_> = workers.filter(|at| node.is_faltering(at)).collect();
+        let mut silent: BTreeSet<_> = workers.filter(|at| !node.is_up(at)).collect();
         // A worker that is known to be down fails the attempt by itself.
-        silent
-            .pop_first()
-            .filter(|at| silent.is_empty() && node.silence(at) < Duration::MAX)
-            .cloned()
+        silent.pop_first().filter(|at| silent.is_empty() && !node.is_down(at)).cloned()
     } else {
         let leader = state.leader?;
         let deputy = state.voters.keys().find(|id| **id != leader);
         let address = state.voters.get(&leader).filter(|_| deputy == Some(&node.id))?;
-        node.is_faltering(address).then(|| address.clone())
+        (!node.is_up(address)).then(|| address.clone())
     }
 }
 
@@ -153,7 +150,7 @@ fn culprit(node: &SliceNode, control: &ControlCopy, slice: Slice) -> Option<Addr
 async fn withdraw_when_needless(node: &SliceNode, slice: Slice, silent: &str) {
     let main_run = || node.mailbox.main_attempt(slice).map(|(run, _)| run);
     let held_up = main_run();
-    while node.is_faltering(silent) && main_run() == held_up {
+    while !node.is_up(silent) && main_run() == held_up {
         sleep(POLL).await;
     }
     node.hedge.withdraw();

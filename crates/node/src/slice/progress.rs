@@ -195,7 +195,7 @@ impl<'a> Progress<'a> {
     fn can_do_without(&self, stragglers: &BTreeSet<Address>) -> bool {
         let Ok(view) = self.node.view() else { return true };
         let nodes = view.topology.nodes.values().map(|member| &member.address);
-        let up = nodes.filter(|at| stragglers.contains(*at) || !self.node.is_silent(at));
+        let up = nodes.filter(|at| stragglers.contains(*at) || self.node.is_up(at));
         suspicion::spare(up.count()) > 0
     }
 

@@ -170,7 +170,7 @@ impl Call for Brief {
 async fn brief_understudy(node: &SliceNode, copy: &ShardCopy, call: Brief) {
     let (log, slice) = (copy.replica.state(), call.slice);
     let mut others = log.voters.iter().filter(|(id, _)| **id != node.id);
-    if !copy.machine.charter.settings.routes || others.clone().any(|(_, at)| node.is_silent(at)) {
+    if !copy.machine.charter.settings.routes || others.clone().any(|(_, at)| !node.is_up(at)) {
         return;
     }
     let understudy = others.find(|(id, _)| Some(**id) != log.leader);

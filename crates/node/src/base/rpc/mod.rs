@@ -25,6 +25,7 @@ pub(crate) use self::registry::calls;
 pub use self::registry::{Registry, Served, Tagged};
 use crate::base::BaseNode;
 use crate::base::detours::Detour;
+use crate::base::liveness::PeerState;
 use crate::base::version;
 use crate::codec::encode;
 use crate::topology::CONTROL;
@@ -237,8 +238,8 @@ impl BaseNode {
         // The network promises only that a call to a node that is down fails soon. An election may
         // end sooner, so one that is begun during a silence is given up with the node.
         let down = async {
-            while self.is_silent(address) {
-                if self.silence(address) == Duration::MAX {
+            while !self.is_up(address) {
+                if self.is_down(address) {
                     return Some(());
                 }
                 sleep(RETRY_PAUSE).await;
@@ -281,12 +282,12 @@ impl BaseNode {
         };
         let ask_the_others = async {
             sleep(self.config.silence).await;
-            let is_stuck = || self.is_lagging(&awaited.lock());
+            let is_stuck = || !self.is_up(&awaited.lock());
             while !is_stuck() {
                 sleep(LAG_POLL).await;
             }
             is_doubled.store(true, Ordering::Relaxed);
-            let is_prompt = |holder: &str| !self.is_lagging(holder);
+            let is_prompt = |holder: &str| self.is_up(holder);
             Box::pin(self.offer(group, call, &body, patience, LAG_POLL, is_prompt)).await
         };
         let reply = tokio::select! {
@@ -298,7 +299,7 @@ impl BaseNode {
     }
 
     /// Offers a call to the holders that it `may_ask` in turn, the last known leader first and those
-    /// that falter or are down last, until one takes it or `patience` runs out.
+    /// that are slow or down last, until one takes it or `patience` runs out.
     async fn offer<C: Tagged>(
         &self,
         group: GroupId,
@@ -317,11 +318,8 @@ impl BaseNode {
                 let rank = |&place: &usize| {
                     let (id, address) = &holders[place];
                     let is_guess = Some(*id) != hint;
-                    (
-                        self.silence(address) == Duration::MAX,
-                        is_guess,
-                        is_guess && (self.is_faltering(address) || self.is_lagging(address)),
-                    )
+                    let state = self.state_of(address);
+                    (state == PeerState::Down, is_guess, state)
                 };
                 let next = (0..holders.len()).min_by_key(rank).unwrap_or(0);
                 let (id, address) = holders.remove(next);
