@@ -9,7 +9,7 @@ use std::time::Duration;
 use convoy_core::Millis;
 
 const SHORTEST: Duration = Duration::from_millis(20);
-const LONGEST: Duration = Duration::from_millis(200);
+pub const LONGEST: Duration = Duration::from_millis(200);
 /// A fix with less time left waits for no batch. Any other is in the log with over half of it to spare.
 pub const URGENT: Duration = Duration::from_millis(900);
 /// Bounds the calls that a gateway makes in a second, however many nodes there are.

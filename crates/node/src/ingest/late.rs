@@ -18,9 +18,10 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::IngestNode;
-use super::gateway::{Gateway, PATIENCE, gather, split};
+use super::gateway::{Gateway, gather, split};
 use super::leader::{pressure, stamp};
 use super::queue::{Batch, Queue, Wave};
+use super::search::{PATIENCE, call_leader};
 use crate::base::replicas::require_leading;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::late::LateHeader;
@@ -109,7 +110,8 @@ pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingest
     let mut outcomes = vec![Verdict::Deferred; late.len()];
     if let Some(_turn) = lane.take_turn(late.len(), wait_max, is_busy).await {
         let (parts, homes) = split(&late, gateway.shards(), None);
-        let answers = lane.queue.push(parts, Some(gateway.next_late_wave(node))).await;
+        let answers =
+            lane.queue.push(parts, Some(Instant::now() + node.forwarder.interval(node))).await;
         let cause;
         (outcomes, cause) = gather(&homes, answers);
         *retry_cause = retry_cause.take().or(cause);
@@ -128,7 +130,8 @@ pub async fn forward(node: Arc<IngestNode>, gateway: Arc<Gateway>) {
         let (shard, mut body) = (batch.shard(), Vec::with_capacity(batch.bytes()));
         batch.write_to(&mut body);
         let call = async {
-            node.call_group(node.log_of(shard)?, &Keep { shard }, body.into(), PATIENCE).await
+            let (log, deadline) = (node.log_of(shard)?, Instant::now() + PATIENCE);
+            call_leader(&node, log, deadline, || (Keep { shard }, body.into())).await
         };
         batch.answer(&call.await);
     };

@@ -1,7 +1,8 @@
 //! The way from a client's batch to its shards' logs.
 //!
 //! The [`gateway`] on the node that took the request admits it, deals its fixes out by shard, and
-//! sends them to the nodes that lead those. There the [`leader`] stamps and commits them. Both ends
+//! sends them to the nodes that lead those (`forward`, `search`).
+//! There the [`leader`] stamps and commits them. Both ends
 //! merge what is waiting (`queue`), so the calls and log entries do not grow with the requests.
 //!
 //! A gateway's batch `interval` grows with the cluster, under load, and near a [`close`]. No fix
@@ -9,13 +10,16 @@
 //! [`ahead`] of the clock is not sent on. One whose slice has closed takes another way ([`late`]).
 
 pub mod ahead;
+mod forward;
 pub mod gateway;
 mod interval;
 pub mod late;
 pub mod leader;
 pub mod newcomers;
 mod queue;
+mod search;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -25,17 +29,17 @@ use convoy_service::Admission;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::queue::{Batch, Outcome};
+use self::queue::{Batch, Outcome, Part};
 use crate::base::BaseNode;
 use crate::base::close;
 use crate::history::HistoryNode;
-use crate::rpc::{Call, Result, Served, unavailable};
+use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::ShardNode;
 
 crate::rpc::calls! {
     IngestNode, 50..70;
-    50 => Append<false>,
-    51 => Append<true>,
+    50 => Append,
+    51 => search::Probe,
     52 => newcomers::AskRoom,
     53 => ahead::AskBounds,
     54 => late::Keep,
@@ -48,6 +52,8 @@ pub struct IngestNode {
     histories: Arc<HistoryNode>,
     shards: Arc<ShardNode>,
     gateway: OnceLock<Arc<gateway::Gateway>>,
+    forwarder: forward::Forwarder,
+    searches: search::Searches,
     leader: leader::Leader,
     overdue: Mutex<close::Overdue>,
     rooms: newcomers::Rooms,
@@ -67,6 +73,8 @@ impl IngestNode {
             histories: histories.clone(),
             shards: shards.clone(),
             gateway: Default::default(),
+            forwarder: Default::default(),
+            searches: Default::default(),
             leader: Default::default(),
             overdue: Default::default(),
             rooms: Default::default(),
@@ -84,32 +92,37 @@ impl IngestNode {
     }
 }
 
-/// Hands batches to the node that leads their shards. The call's body has them one after another.
-/// Those of light tokens have a call of their own, which is served even while memory is full.
+/// Hands batches to the node that leads their shards, or to a hub. The call's body has them one after
+/// another.
 #[derive(Serialize, Deserialize)]
-pub struct Append<const IS_LIGHT: bool> {
+pub struct Append {
     /// Each batch's shard, and where in the body it ends.
     ends: Vec<(usize, usize)>,
-    /// How long they may wait for other gateways' batches.
-    wait_max: Duration,
+    terms: Terms,
 }
 
-impl<const IS_LIGHT: bool> Append<IS_LIGHT> {
-    fn of(batches: &[Batch], wait_max: Duration) -> (Self, Bytes) {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Terms {
+    /// How long the batches may wait for other gateways'.
+    wait_max: Duration,
+    /// They are of light tokens, and are taken even while memory is full.
+    is_light: bool,
+    is_for_hub: bool,
+}
+
+impl Append {
+    fn of(batches: &[Batch], terms: Terms) -> (Self, Bytes) {
         let mut body = Vec::with_capacity(batches.iter().map(Batch::bytes).sum());
         let write = |batch: &Batch| {
             batch.write_to(&mut body);
             (batch.shard(), body.len())
         };
-        (Self { ends: batches.iter().map(write).collect(), wait_max }, body.into())
+        (Self { ends: batches.iter().map(write).collect(), terms }, body.into())
     }
 }
 
-impl<const IS_LIGHT: bool> Call for Append<IS_LIGHT>
-where
-    Self: Served<Server = IngestNode>,
-{
-    /// For each batch. A lone batch's fault is the call's, so that its leader can be looked for.
+impl Call for Append {
+    /// For each batch. A lone batch's fault at a leader is the call's, so that another is tried.
     type Reply = Vec<Outcome>;
 
     /// Only a fix that is ahead of the clock can be refused now and saved later.
@@ -120,14 +133,24 @@ where
     }
 
     async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Vec<Outcome>> {
+        let Terms { wait_max, is_light, is_for_hub } = self.terms;
         let (mut batches, mut start) = (Vec::new(), 0);
-        for (shard, end) in self.ends {
+        for &(shard, end) in &self.ends {
             let bytes = body.get(start..end).ok_or_else(|| unavailable("a batch is cut short"))?;
             batches.push((shard, FixBatch::from_bytes(bytes.into()).map_err(unavailable)?));
             start = end;
         }
         drop(body);
-        let outcomes = leader::append(node, batches, self.wait_max, IS_LIGHT).await;
+        if is_for_hub {
+            gateway::gateway(node)?;
+            let part = |(shard, fixes)| Part { shard, fixes, ticket: None };
+            let parts = batches.into_iter().map(part).collect();
+            let pushed = node.forwarder.push(node, parts, is_light, wait_max.is_zero());
+            let mut outcomes = BTreeMap::from_iter(pushed.await);
+            let take = |(shard, _)| outcomes.remove(&shard).unwrap_or(Err(Fault::Elsewhere(None)));
+            return Ok(self.ends.into_iter().map(take).collect());
+        }
+        let outcomes = leader::append(node, batches, wait_max, is_light).await;
         if let [Err(fault)] = &outcomes[..] { Err(fault.clone()) } else { Ok(outcomes) }
     }
 }

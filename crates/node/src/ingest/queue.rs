@@ -61,9 +61,9 @@ impl Batch {
         self.parts().for_each(|fixes| bytes.extend_from_slice(fixes.as_bytes()));
     }
 
-    /// Lets the admission window go on without the answer.
-    pub fn release_tickets(&mut self) {
-        self.0.iter_mut().for_each(|(part, _)| part.ticket = None);
+    /// Whether some part is another node's. Only a node's own clients hold its tickets.
+    pub fn has_come_by_call(&self) -> bool {
+        self.0.iter().any(|(part, _)| part.ticket.is_none())
     }
 
     pub fn answer(self, outcome: &Outcome) {
@@ -83,6 +83,12 @@ pub struct Wave {
     pub callers: usize,
     pub is_urgent: bool,
     due: Option<Instant>,
+}
+
+impl Wave {
+    pub fn fixes(&self) -> usize {
+        self.batches.values().flat_map(Batch::parts).map(FixBatch::len).sum()
+    }
 }
 
 #[derive(Default)]

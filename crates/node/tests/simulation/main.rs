@@ -4,6 +4,7 @@ mod ahead;
 mod clocks;
 mod compaction;
 mod crowded;
+mod fan_out;
 mod full;
 mod growth;
 mod history;
