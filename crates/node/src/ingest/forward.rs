@@ -90,8 +90,7 @@ fn hubs_for(node: &IngestNode, view: &View, wave: &Wave) -> Vec<Address> {
     let control = &topology.groups[CONTROL as usize].wanted;
     let members = topology.nodes.iter();
     let free = members.filter(|(id, it)| it.standing == Standing::Active && !control.contains(id));
-    let sound =
-        free.filter(|(_, it)| !node.is_silent(&it.address) && !node.is_lagging(&it.address));
+    let sound = free.filter(|(_, it)| node.is_up(&it.address));
     let mut hubs = Vec::from_iter(sound.take(nodes.isqrt() / 2));
     if hubs.iter().any(|(id, _)| **id == node.id) {
         return Vec::new();

@@ -107,7 +107,7 @@ async fn has_news(node: &IngestNode, log: GroupId, turn: usize) -> bool {
         None => sleep(PROBE_EVERY).await,
     }
     let mut holders = node.view().map(|view| view.topology.holders(log)).unwrap_or_default();
-    let is_up = |(_, address): &(_, String)| node.silence(address) < Duration::MAX;
+    let is_up = |(_, address): &(_, String)| !node.is_down(address);
     if holders.iter().any(is_up) {
         holders.retain(is_up);
     }
