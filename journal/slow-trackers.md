@@ -9,7 +9,7 @@
 ## How options were measured
 
 A generator crosses nine kinds of road with nine mixes of trackers, and drives convoys of five and decoys on each. Options were tuned on its seeds 1 and 2, with 16 to 48 convoys in a cell. The manual's
-figures are of seed 11, which nothing was tuned on. The six SUMO sets were looked at throughout, so their figures are not held out. One false ID there moves the mean precision by 0.1 points, and
+figures are of seed 23, which nothing was tuned on. The six SUMO sets were looked at throughout, so their figures are not held out. One false ID there moves the mean precision by 0.1 points, and
 settings that are much alike differ by 0.4.
 
 The code is in [experiments/slow-trackers](experiments/slow-trackers/). `lab.rs` scores and tunes the options in `rule.rs`. `table.py` scores a real binary, on stories from `first-study/main.rs`.
@@ -66,11 +66,51 @@ Slack buys found convoys with false ones, along one curve that no option left:
 | 0.5.0 | 77/61 | 99.3 |
 | almost no slack for the mean | 96.9/89.8 | 99.2 |
 | no allowance in the pace | 98.3/93.6 | 98.9 |
-| **the chosen one** | see the manual | 97.8 |
+| the second study's choice | 99.5/97.5 | 97.8 |
 | slack for lost fixes too | 99.9/99.2, and 98.7/91.8 with 5% lost | 95.3 |
 
 The aim was a precision of 98.8. The two rules that reach it miss the aims for slow, late trackers (89/72 and 96/87), and with lost fixes. We chose to find the convoys, since a missed one cannot be made up for
 by a dispatcher. The aim of 90% on time with 5% of fixes lost is missed too. When every tracker is slow and late, a lost fix leaves up to 100 s unknown, and only the last rule comes near.
+
+## The third study: slack where fixes are missing
+
+We had believed in one curve, since every option scaled all slack alike. But false links come from the slack that *steady* trackers have in every slice, and lost convoys from the few slices
+around a missing fix. A decoy must be linked 18 times in a row, so rare slack is cheap. Slack now grows faster than the gaps do: less for trackers at up to 30 s, and much more beyond.
+
+| `scan` on seed 23, which nothing was tuned on | second study | third | aim |
+|---|---|---|---|
+| found / within 20 s | 99.5/97.5 | 99.3/96.8 | 97/90 |
+| the same with 5% lost | 97.3/86.6 | 98.2/89.8 | 97/90 |
+| precision on SUMO, which is not held out | 97.8 | 98.7 | 98.8 |
+| reported: two minutes; parallel roads; 80 m apart | 0.1; 4.4; 11.1 | 0.0; 3.1; 4.9 | 0.5.0 has 0; 7.0 |
+| with 5% lost: two minutes; parallel roads | 0.1; 10.7 | **0.8; 15.7** | 0.5.0 has 0; 6.3 |
+
+So three aims are still missed, two of them narrowly, and the last row got worse. When all trackers are slow and late, only 70% are on time with lost fixes. A slow tracker's lost fix leaves it anywhere within 200 m,
+which bridges a convoy and two roads alike. We chose the convoy again.
+
+The lab's figures for each step, on seeds 1 and 2:
+
+| option | all | 5% lost | precision |
+|---|---|---|---|
+| the second study's rule | 99.5/97.8 | 97.2/86.2 | 97.7 |
+| **no second judgement** | 97.9/78.4 | 88.6/61.5 | 98.1 |
+| …with the mean 10 s later | 96.6/85.6 | 87.8/68.7 | 98.0 |
+| …with two means, 20 s apart, of which either may be near | 98.4/92.1 | 89.9/73.0 | 97.3 |
+| the second judgement counts at once, before the alerts (not built) | 99.5/98.0 | 97.3/86.9 | 97.9 |
+| …and missing fixes count double, up to 4 radii | 99.6/98.1 | 98.4/90.2 | 97.8 |
+| …and filter and refine, by each pair's distance over the 3 minutes (parallel roads 1.3%, from 4.4%) | 99.5/97.9 | 98.0/89.6 | 98.4 |
+| at once, and no allowance for noise (the very slice 96.8%, from 100%) | 99.2/97.0 | 96.8/86.0 | 98.4 |
+| 1 m for noise, the mean's slack by a square, 5 radii, and the ends' slack by the span too | 99.3/97.2 | 98.2/90.3 | 98.0 |
+| …and a third less for ends on a leg while the mean lags (two minutes 0.1%, from 0.3%) | 99.2/96.7 | 98.2/89.9 | 98.3 |
+| about the chosen rule | 98.9/95.9 | 98.0/89.1 | 98.6 |
+| …with 4 radii, or 7 | the same | 97.7/88.3, 98.1/89.4 | 98.6, 98.5 |
+| …with `reckon_ms_max` at 45,000 (all slow and late: 74% on time, from 64%) | the same | 98.2/90.8 | 98.1 |
+| the tuner's best, which fails F17's road | 99.3/97.0 | 98.0/89.4 | 99.0 |
+
+**The second judgement stays.** Every rule without it missed the aims by far, since one reckoned position that is wrong then ends a convoy for good. Refining would need each vehicle's last 16 means on every copy,
+or 128 bytes more a vehicle. More slack across the track, or on rough tracks' ends, doubled the parallel roads.
+
+Means may now be 5 radii apart, and a grid of that reach would test nearly three times the area. So the grid keeps its 3 radii, and the few segments with more slack search around themselves.
 
 ## Cost
 

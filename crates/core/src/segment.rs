@@ -8,8 +8,8 @@ use crate::Point;
 use crate::geo::METRES_PER_E7;
 
 const MOVING_M: f64 = 20.0;
-/// What every reach allows for the noise of fixes, in steps of slack: about a twentieth of the radius.
-const NOISE: u16 = 13;
+/// What every reach allows for the noise of fixes, in steps of slack: about a fortieth of the radius.
+const NOISE: u16 = 6;
 
 /// Where a vehicle was at a slice's start, at its end and on average, and how unsure each position is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -26,13 +26,13 @@ pub struct Segment {
 
 impl Segment {
     pub const STEPS_A_RADIUS: u16 = 256;
-    /// With these, two ends may be 16 radii apart, and two means 3.
+    /// With these, two ends may be 16 radii apart, and two means 5.
     pub const SLACK_MAX: [u16; 3] = {
-        let (end, mean) = (15 * Self::STEPS_A_RADIUS - NOISE, 2 * Self::STEPS_A_RADIUS - NOISE);
+        let (end, mean) = (15 * Self::STEPS_A_RADIUS - NOISE, 4 * Self::STEPS_A_RADIUS - NOISE);
         [end, end, mean]
     };
-    /// What any pair is allowed: no slack at the ends, and the most at the means.
-    pub const FACE_VALUE: [u16; 3] = [0, 0, Self::SLACK_MAX[2]];
+    /// What any pair is allowed: no slack at the ends, and 3 radii between the means.
+    pub const FACE_VALUE: [u16; 3] = [0, 0, 2 * Self::STEPS_A_RADIUS - NOISE];
 
     /// A vehicle that surely stands at one place.
     pub fn standing(at: Point) -> Self {

@@ -29,11 +29,22 @@ fn kept(settings: Settings, steps: &[(f64, f64)]) -> Vec<i64> {
 
 #[test]
 fn an_end_has_slack_for_its_time_from_the_fixes() {
-    // A pace of 20 + 1 m/s, and a doubt of 10 s × 20 s, over 20 s.
+    // A pace of 20 + 1 m/s, and a doubt of 10 s × 20 s, times a span of 30 s, over 800 s².
     let steps = [(60.0, 0.0), (90.0, 600.0), (120.0, 1200.0), (150.0, 1800.0)];
-    assert_eq!(ends(Settings::default(), &steps), Some([(800, 210), (1000, 210)]));
+    assert_eq!(ends(Settings::default(), &steps), Some([(800, 158), (1000, 158)]));
     let steps = [(90.0, 600.0), (100.0, 800.0), (110.0, 1000.0)];
     assert_eq!(ends(Settings::default(), &steps), Some([(800, 0), (1000, 0)]));
+}
+
+#[test]
+fn a_missing_fix_widens_the_mean_beyond_what_any_steady_tracker_gets() {
+    let reach_m = |times_s: &[f64]| {
+        let view = fixes(&Vec::from_iter(times_s.iter().map(|&time_s| (time_s, 15.0 * time_s))));
+        let found = segment(&Settings::default(), 10, Judgement::Second, &view).unwrap();
+        Segment::reach_m(60.0, found.slack[2])
+    };
+    assert!(reach_m(&[35.0, 65.0, 95.0, 125.0, 155.0]) < 80.0);
+    assert_eq!(reach_m(&[35.0, 65.0, 125.0, 155.0]), 300.0);
 }
 
 #[test]
@@ -42,7 +53,7 @@ fn slack_stops_at_its_most() {
         (Settings { radius_m: 1.0, ..Settings::default() }, [(60.0, 0.0), (120.0, 1200.0)]);
     let found = segment(&small, 10, Judgement::First, &fixes(&steps)).unwrap();
     assert_eq!(found.slack, Segment::SLACK_MAX);
-    assert_eq!(found.slack.map(|slack| Segment::reach_m(1.0, slack)), [16.0, 16.0, 3.0]);
+    assert_eq!(found.slack.map(|slack| Segment::reach_m(1.0, slack)), [16.0, 16.0, 5.0]);
 }
 
 #[test]
@@ -90,10 +101,10 @@ fn dead_reckoning_lasts_its_longest_and_no_more() {
 #[test]
 fn dead_reckoning_takes_its_velocity_over_five_seconds() {
     let slow = [(90.0, -50.0), (94.0, 0.0), (97.0, 9.0), (99.0, 10.0)];
-    // Its pace is that of its first 7 s, 8.4 + 1 m/s. The end's doubt is 11 s × 16 s, over 30 s.
-    assert_eq!(ends(Settings::default(), &slow), Some([(12, 2), (32, 55)]));
+    // Its pace is that of its first 7 s, 8.4 + 1 m/s. The end's doubt is 11 s × 16 s, over 15 s.
+    assert_eq!(ends(Settings::default(), &slow), Some([(12, 4), (32, 111)]));
     let fast = [(97.0, 0.0), (99.0, 40.0)];
-    assert_eq!(ends(Settings::default(), &fast), Some([(60, 2), (260, 100)]));
+    assert_eq!(ends(Settings::default(), &fast), Some([(60, 4), (260, 200)]));
 }
 
 #[test]

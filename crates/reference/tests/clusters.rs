@@ -222,12 +222,12 @@ fn a_tight_hot_spot_is_not_copied_across_cuts() {
 
 #[test]
 fn crowds_just_out_of_reach_stay_apart_in_a_small_summary() {
-    for (side_m, apart_m) in [(100.0, 163.15), (0.0, 63.07)] {
+    for (side_m, apart_m) in [(100.0, 161.51), (0.0, 61.43)] {
         let run = crowds(3, side_m, apart_m);
         assert!(run.labels.iter().zip(0..).all(|(&label, key)| label == key % 2));
         assert!(run.boundary_bytes < 1_000, "{}", run.boundary_bytes);
     }
-    assert!(crowds(3, 0.0, 63.03).labels.iter().all(|&label| label == 0));
+    assert!(crowds(3, 0.0, 61.39).labels.iter().all(|&label| label == 0));
 }
 
 #[test]

@@ -98,9 +98,36 @@ fn labels(p: &P, feats: &[(usize, Feat)], j: usize, out: &mut [u32], segs: &mut 
     for i in 0..size.len() { size[root(up, i)] += 1 }
     for i in 0..segs.len() { let r = root(up, i); if size.get(r).is_none_or(|&n| n >= 5) { out[feats[i].0] = r as u32 } }
 }
+type Means = Vec<[Vec<[f32; 3]>; 2]>;
+fn means_of(p: &P, s: &Slices, vehicles: usize) -> Means {
+    s.iter().filter(|_| p.whole > 0.).map(|both| [0, 1].map(|j| { let mut out = vec![[0.; 3]; vehicles]; for (k, f) in &both[j] { out[*k] = [f.p[2][0], f.p[2][1], seg(p, f, j).s[2].min(117.)] } out })).collect()
+}
+/// Filter and refine: splits a small set by its members' means over the last `whole` second judgements.
+fn refine(p: &P, means: &Means, n: usize, mut set: Vec<usize>) -> Vec<Vec<usize>> {
+    if p.whole == 0. || set.len() > 50 { return vec![set] }
+    let near = |a: usize, b: usize| {
+        let (mut d, mut s, mut w) = (0f32, 0f32, 0f32);
+        for m in &means[n + 1 - p.whole as usize..=n] {
+            let (a, b) = (m[1][a], m[1][b]);
+            let slack = a[2].max(b[2]);
+            let k = 1. / (100. + slack * slack);
+            (d, s, w) = (d + k * (a[0] - b[0]).hypot(a[1] - b[1]), s + k * slack, w + k);
+        }
+        d / w <= p.w0 as f32 + p.wk as f32 * s / w
+    };
+    let mut parts = vec![];
+    while let Some(first) = set.pop() {
+        let (mut part, mut at) = (vec![first], 0);
+        while at < part.len() { let a = part[at]; part.extend(set.extract_if(.., |b| near(a, *b))); at += 1 }
+        part.sort();
+        if part.len() >= 5 { parts.push(part) }
+    }
+    parts
+}
 fn tally(p: &P, s: &Slices, truth: Option<(f64, f64)>, decoy: bool) -> [f64; 5] {
     let (mut masks, mut segs, mut up, mut l) = (vec![[0u64; 2]; s.len()], vec![], vec![], [0; 8]);
     let (mut first, mut last, mut ids, lag) = (1e9f64, -99, 0., p.lag as usize);
+    let means = means_of(p, s, 8);
     for n in 0..s.len() {
         for j in 0..2 {
             labels(p, &s[n][j], j, &mut l, &mut segs, &mut up);
@@ -109,8 +136,8 @@ fn tally(p: &P, s: &Slices, truth: Option<(f64, f64)>, decoy: bool) -> [f64; 5] 
             masks[n][j] = u64::from_le_bytes(l.map(|x| if x == NONE { 0 } else { by[x as usize] }));
         }
         if n < 17 { continue }
-        let all = (n - 17..=n).fold(!0, |m, k| m & if k + lag < n { masks[k + lag][1] } else { masks[k][0] });
-        if all.to_le_bytes().iter().any(|m| m.count_ones() >= 5) {
+        let all = (n - 17..=n).fold(!0, |m, k| m & if k + lag < n + p.soon as usize && p.once == 0. && lag > 0 { masks[k + lag][1] } else { masks[k][0] });
+        if all.to_le_bytes().iter().find(|m| m.count_ones() >= 5).is_some_and(|m| !refine(p, &means, n, (0..8).filter(|k| m >> k & 1 == 1).collect()).is_empty()) {
             first = first.min(n as f64 * 10. + 10.);
             if n as i32 - last > 9 { ids += 1. }
             last = n as i32;
@@ -123,10 +150,12 @@ fn tally(p: &P, s: &Slices, truth: Option<(f64, f64)>, decoy: bool) -> [f64; 5] 
 fn run(p: &P, slices: &Slices, vehicles: usize) -> Vec<Vec<Group>> {
     let (mut history, mut moving, mut out, need, lag) = (Vec::<Vec<u32>>::new(), vec![], Vec::<Vec<Group>>::new(), 18, p.lag as usize);
     let (mut segs, mut up) = (vec![], vec![]);
+    let means = means_of(p, slices, vehicles);
     for (n, [first, _]) in slices.iter().enumerate() {
         history.push(vec![0; vehicles]);
         labels(p, first, 0, &mut history[n], &mut segs, &mut up);
-        if n > lag { labels(p, &slices[n - 1][1], 1, &mut history[n - lag - 1], &mut segs, &mut up) }
+        let m = n + p.soon as usize;
+        if m > lag && lag > 0 { labels(p, &slices[m - 1][1], 1, &mut history[m - lag - 1], &mut segs, &mut up) }
         let mut moves = vec![false; vehicles];
         for (k, f) in first { moves[*k] = (f.p[0][0] - f.p[1][0]).hypot(f.p[0][1] - f.p[1][1]) >= 20. }
         moving.push(moves);
@@ -137,7 +166,7 @@ fn run(p: &P, slices: &Slices, vehicles: usize) -> Vec<Vec<Group>> {
                 set.chunk_by(|&a, &b| l[a] == l[b]).filter(|c| c.len() >= 5 && l[c[0]] != NONE).map(<[_]>::to_vec).collect::<Vec<_>>()
             }).collect();
         }
-        let mut now: Vec<Group> = sets.into_iter().map(|members| {
+        let mut now: Vec<Group> = sets.into_iter().flat_map(|set| refine(p, &means, n, set)).map(|members| {
             let moved: usize = moving.iter().rev().take(need).map(|m| members.iter().filter(|&&k| m[k]).count()).sum();
             let kind = if members.len() > 50 { "crowd" } else if 2 * moved >= members.len() * need { "convoy" } else { "stationary" };
             Group { id: (n, members[0]), members, kind, lingered: 0 }

@@ -11,13 +11,14 @@ macro_rules! params { ($($a:ident = $x:expr),*; $($b:ident = $y:expr),*) => {
         pub fn show(&self) -> String { [$(format!("{}={:.3}", stringify!($b), self.$b)),*].join(",") }
     }
 } }
-params!(lag = 2, back = 90, weights = 12344321, newest = 0, gap = 95, reckon = 65, reach = 180, cap = 960, mode = 0, curve = 1, rss = 0, weights2 = 0, newest2 = 0, pair = 0, rms = 0, grow = 1, step = 10, own = 0, span = 0, turn = 0, turn2 = 0, across = 1, fix = 0, fixr = 0, now = 0, lin = 0, cap2 = 960, gap1 = 95, reckon1 = 65;
-    floor = 5, b0 = 0.5, b1 = 0.5, b2 = 0.1, b3 = 2, br = 0.3, e0 = 1.5, e1 = 0.3, e2 = 0.5, er = 1, sharp = 12, first = 1.5, efirst = 1.5, kr = 0.3, kp = 0.03, k0 = 0.1, lb = 0.05, lr = 0.02, top = 1);
+params!(lag = 2, steep = 0, view = 80, soon = 0, once = 0, whole = 0, back = 90, weights = 12344321, newest = 0, gap = 95, reckon = 65, reach = 180, cap = 960, mode = 0, curve = 1, rss = 0, weights2 = 0, newest2 = 0, pair = 0, rms = 0, grow = 1, step = 10, own = 0, span = 0, turn = 0, turn2 = 0, across = 1, fix = 0, fixr = 0, now = 0, lin = 0, cap2 = 960, gap1 = 95, reckon1 = 65,
+    b0 = 0.5, b2 = 0.1, br = 0.3, e0 = 1.5, e2 = 0.5, sharp = 12, kr = 0.3, kp = 0.03, k0 = 0.1, lb = 0.05, lr = 0.02, top = 1, knee = 1000, over = 1, wk = 0.5, w0 = 63, young = 1, power = 1, b3 = 2;
+    floor = 5, b1 = 0.5, e1 = 0.3, er = 1, first = 1.5, efirst = 1.5, noise = 0, square = 0, wobble = 0, ewobble = 0);
 
 /// Positions at the start, at the end, and blurred; and what their slacks are made of.
 #[derive(Clone, Copy, Default)]
-pub struct Feat { pub p: [[f32; 2]; 3], doubt: [f32; 3], reck: [f32; 3], bend: [f32; 3], doubt2: f32, pace: f32, rough: f32, spans: f32 }
-pub struct Seg { pub p: [[f32; 2]; 3], s: [f32; 3], k: f32 }
+pub struct Feat { pub p: [[f32; 2]; 3], doubt: [f32; 3], reck: [f32; 3], bend: [f32; 3], doubt2: f32, span: [f32; 2], pace: f32, rough: f32, spans: f32, young: ([f32; 2], f32) }
+pub struct Seg { pub p: [[f32; 2]; 3], pub s: [f32; 3], k: f32, young: ([f32; 2], f32) }
 
 fn leg(p: &P, f: &[Fix], i: usize) -> Option<(V, f64)> {
     if i >= f.len().saturating_sub(1) { return None }
@@ -46,11 +47,18 @@ fn place(p: &P, f: &[Fix], t: f64) -> Option<(V, f64, f64, f64, bool, f64)> {
     Some((on_line(&f[a], &f[b], t), 0., doubt(a, b), 0., ok, f[b].t - f[a].t))
 }
 pub fn feat(p: &P, f: &[Fix], now: f64, j: usize) -> Option<Feat> {
+    let mut out = feat_of(p, f, now, j)?;
+    // With one judgement, a second and younger mean may link a pair too.
+    if p.once > 0. { let y = feat_of(&P { newest: -15., ..p.clone() }, f, now, 0)?; out.young = (y.p[2], y.spans) }
+    Some(out)
+}
+fn feat_of(p: &P, f: &[Fix], now: f64, j: usize) -> Option<Feat> {
     let (end, mut out) = (now - 10. * p.lag * j as f64, Feat::default());
     let p = &if j == 0 { P { gap: p.gap1, reckon: p.reckon1, ..p.clone() } } else { p.clone() };
-    let (now, f) = if p.own > 0. { (end, &f[f.partition_point(|x| x.t < end - 80.)..]) } else { (now, f) };
+    let (now, f) = if p.own > 0. { (end, &f[f.partition_point(|x| x.t < end - p.view)..]) } else { (now, f) };
     for e in 0..2 {
-        let (at, d, r, bend, ..) = place(&P { curve: if p.lin > j as f64 { 0. } else { p.curve }, ..p.clone() }, f, end - 10. + 10. * e as f64).filter(|it| it.4)?;
+        let (at, d, r, bend, _, span) = place(&P { curve: if p.lin > j as f64 { 0. } else { p.curve }, ..p.clone() }, f, end - 10. + 10. * e as f64).filter(|it| it.4)?;
+        out.span[e] = span as f32;
         (out.p[e], out.doubt[e], out.reck[e], out.bend[e]) = ([at.0 as f32, at.1 as f32], d as f32, r as f32, (bend * d) as f32);
     }
     let (weights, newest) = if j == 1 && p.weights2 > 0. { (p.weights2, p.newest2) } else { (p.weights, p.newest) };
@@ -78,20 +86,20 @@ pub fn feat(p: &P, f: &[Fix], now: f64, j: usize) -> Option<Feat> {
 pub fn seg(p: &P, f: &Feat, j: usize) -> Seg {
     let pace = f.pace as f64 + p.floor;
     let (k, ke) = if j == 0 { (p.first, p.efirst) } else { (1., 1.) };
-    let end = |e: usize| (p.e0 + ke * (pace * (p.e1 * f.doubt[e] as f64 + p.er * f.reck[e] as f64) / 30. + p.e2 * f.bend[e] as f64 + (p.turn + p.turn2 * pace / 20.) * f.doubt[e] as f64 * (f.rough as f64 * 100. / 225. / (f.pace as f64 + 1.)) / 30.)).min(if j == 0 { p.cap } else { p.cap2 }) as f32;
+    let end = |e: usize| (p.e0 + ke * ((pace + p.ewobble * f.rough as f64 * 100. / 15.) * (p.e1 * f.doubt[e] as f64 * if p.steep > 0. { f.span[e] as f64 / 30. } else { 1. } + p.er * f.reck[e] as f64) / 30. + p.e2 * f.bend[e] as f64 + (p.turn + p.turn2 * pace / 20.) * f.doubt[e] as f64 * (f.rough as f64 * 100. / 225. / (f.pace as f64 + 1.)) / 30.)).min(if j == 0 { p.cap } else { p.cap2 }) as f32;
     let blur = p.b0 + k * (pace * (p.b1 * f.doubt[2] as f64 + p.b2 * f.doubt2 as f64 / 180. + p.br * f.reck[2] as f64) / 240. + p.b3 * f.bend[2] as f64 / 30.);
-    let blur = if p.span > 0. { p.b0 + pace * (p.b1 * f.spans as f64 + if p.span > 1. { p.br * f.reck[2] as f64 } else { 0. }) / 240. } else { blur };
+    let blur = if p.span > 0. { p.b0 + k * (pace + p.wobble * (f.rough as f64) * 100. / 15.) * (p.b1 * shaped(p, f.spans as f64) + if p.span > 1. { p.br * f.reck[2] as f64 } else { 0. }) / 240. } else { blur };
     if p.pair > 0. {
         let end = |e: usize| (ke * (f.doubt[e] as f64 + p.er * f.reck[e] as f64)) as f32;
         let d = (f.doubt[2] + f.reck[2]) as f64;
         let blur = if p.pair > 1. { k * (p.lb * (f.doubt[2] as f64 + p.b2 * f.doubt2 as f64 / 180.) + p.lr * f.reck[2] as f64) } else { blur };
-        return Seg { p: f.p, s: [end(0), end(1), blur as f32], k: (p.k0 + p.kr * f.rough as f64 + p.kp * pace * (d / 150.).min(p.top)) as f32 };
+        return Seg { p: f.p, s: [end(0), end(1), blur as f32], k: (p.k0 + p.kr * f.rough as f64 + p.kp * pace * (d / 150.).min(p.top)) as f32, young: f.young };
     }
-    Seg { p: f.p, s: [end(0), end(1), blur as f32], k: 0. }
+    Seg { p: f.p, s: [end(0), end(1), blur as f32], k: 0., young: (f.young.0, (p.b0 + p.young * pace * p.b1 * shaped(p, f.young.1 as f64) / 240.) as f32) }
 }
 #[inline]
 pub fn linked(p: &P, a: &Seg, b: &Seg) -> bool {
-    let within = |e: usize, r: f32| (a.p[e][0] - b.p[e][0]).powi(2) + (a.p[e][1] - b.p[e][1]).powi(2) <= r * r;
+    let within = |e: usize, r: f32| (a.p[e][0] - b.p[e][0]).powi(2) + (a.p[e][1] - b.p[e][1]).powi(2) <= (r + p.noise as f32).powi(2);
     let s = |e: usize| if p.rss > 1. { a.s[e].max(b.s[e]) } else if p.rss > 0. { (a.s[e] * a.s[e] + b.s[e] * b.s[e]).sqrt() } else { a.s[e] + b.s[e] };
     let s = |e: usize| if p.pair > 0. && (e < 2 || p.pair > 1.) { s(e) * a.k.min(b.k) + 2. * if e < 2 { p.e0 } else { p.b0 } as f32 } else { s(e) };
     let t = p.sharp as f32;
@@ -99,10 +107,12 @@ pub fn linked(p: &P, a: &Seg, b: &Seg) -> bool {
         let v = [0, 1].map(|k| a.p[1][k] - a.p[0][k] + b.p[1][k] - b.p[0][k]);
         ((a.p[e][0] - b.p[e][0]) * v[0] + (a.p[e][1] - b.p[e][1]) * v[1]).abs() <= (60. + s(e)) * v[0].hypot(v[1])
     };
-    within(2, p.reach as f32) && end(0) && end(1) && (within(2, 60. + s(2)) || match p.mode as u32 {
+    within(2, p.reach as f32) && end(0) && end(1) && (within(2, 60. + s(2)) || p.once > 0. && (a.young.0[0] - b.young.0[0]).hypot(a.young.0[1] - b.young.0[1]) <= 60. + a.young.1.max(b.young.1) || match p.mode as u32 {
         0 => s(0).max(s(1)) <= t,
         1 => within(0, 60. + s(0).min(t)) && within(1, 60. + s(1).min(t)),
         2 => a.s[2].max(b.s[2]) <= t / 8.,
         _ => false,
     })
 }
+/// Past the knee, which only a lost fix reaches, slack grows `over` times as fast.
+fn shaped(p: &P, spans: f64) -> f64 { 150. * (spans.min(p.knee) / 150.).powf(p.power) + p.over * (spans - p.knee).max(0.) + p.square * spans * spans / 150. }

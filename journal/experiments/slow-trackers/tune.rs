@@ -1,8 +1,9 @@
 /// Name, kind of story, generator settings, stories a cell, and whether only fast trackers.
-const SETS: [(&str, usize, &[(&str, f64)], usize, bool); 11] = [
+const SETS: [(&str, usize, &[(&str, f64)], usize, bool); 12] = [
     ("clean", 0, &[], 4, false), ("lost", 0, &[("LOST", 0.05)], 4, false), ("overtake", 7, &[], 1, false),
     ("spaced", 1, &[], 1, false), ("parallel", 2, &[], 1, false), ("brief", 5, &[], 2, false), ("four", 4, &[], 1, false), ("oncoming", 3, &[], 1, false),
-    ("80m", 1, &[("GAP", 80.)], 1, false), ("150s", 5, &[("BRIEF", 150.)], 1, false), ("elastic", 6, &[], 1, false)];
+    ("80m", 1, &[("GAP", 80.)], 1, false), ("150s", 5, &[("BRIEF", 150.)], 1, false), ("elastic", 6, &[], 1, false),
+    ("parallel+lost", 2, &[("LOST", 0.05)], 1, false)];
 struct Data { stories: Vec<Vec<(Slices, Option<(f64, f64)>)>>, sumo: Vec<(Slices, Vec<String>, f64, String)> }
 fn data(p: &P, seed: u64, count: usize) -> Data {
     let stories = parallel(SETS.len() * 81, |c| {
@@ -37,13 +38,13 @@ fn score(p: &P, d: &Data) -> (f64, String) {
         for m in 0..9 { let x = rate(set, &|c| c % 9 == m); loss += w * if set == 1 && m == 7 { 0.3 } else { 1. } * (over(98. - x[0]) + 0.4 * over(92. - x[1]) + 30. * over(x[2] - 1.04)); text += &format!(" {} {:.0}/{:.0}/{:.2}", MIXES[m], x[0], x[1], x[2]) }
         text += "\n       ";
         for r in 0..9 { let x = rate(set, &|c| c / 9 == r); loss += w * 0.5 * (over(98. - x[0]) + 0.4 * over(92. - x[1])); text += &format!(" {} {:.0}/{:.0}", ROADS[r], x[0], x[1]) }
-        loss += 0.3 * (200. - a[0] - a[1]);
+        loss += 0.15 * (200. - a[0] - a[1]) + 2. * over(90.8 - a[1]);
         text += "\n";
     }
     let fast = |set: usize| rate(set, &|c| c % 9 == 0);
     loss += 2. * (over(98. - fast(0)[3]) + over(fast(8)[0] - 0.5) + over(fast(9)[0] - 0.5));
     text += &format!("  fast: very slice {:.1} (lost {:.1}, overtake {:.1}) 80m {:.1} 150s {:.1}; overtake {:.0}/{:.0}\n  decoys:", fast(0)[3], fast(1)[3], fast(2)[3], fast(8)[0], fast(9)[0], rate(2, &|_| true)[0], rate(2, &|_| true)[1]);
-    for (set, (allowed, w)) in (3..).zip([(0., 5.), (5.5, 1.), (0., 5.), (0., 5.), (0., 5.), (0., 0.1), (0., 0.1), (0., 0.)]) {
+    for (set, (allowed, w)) in (3..).zip([(0., 5.), (5.5, 1.), (0., 5.), (0., 5.), (0., 5.), (0., 0.1), (0., 0.1), (0., 0.), (5.5, 1.)]) {
         let x = (0..9).map(|m| rate(set, &|c| c % 9 == m)[0]).sum::<f64>() / 9.;
         loss += w * over(x - allowed); text += &format!(" {} {x:.2}", SETS[set].0)
     }
@@ -57,6 +58,7 @@ fn score(p: &P, d: &Data) -> (f64, String) {
         let tracks: Vec<Vec<Fix>> = (0..5).map(|k| (k..900).step_by(if k == 4 { 30 } else { 3 }).map(|t| Fix { t: t as f64, p: road[22 * t + gap as usize * k], received: t as f64, v: None }).collect()).collect();
         let t = tally(p, &features(p, &tracks), Some((190., 890.)), false);
         text += &format!(" {}/{}", t[1], t[3]);
+        if wave > 140. && t[3] != 1. { loss += 3. }
     }
     (loss, if std::env::var("BRIEFLY").is_ok() { text.lines().filter(|l| !l.starts_with("       ")).collect::<Vec<_>>().join("\n") } else { text })
 }
@@ -71,7 +73,7 @@ fn main() {
         let (mut best, clock, mut r, mut n) = (score(&p, d), std::time::Instant::now(), Rng(7), 0);
         while clock.elapsed().as_secs_f64() < args[3].parse().unwrap() {
             let mut q = p.clone();
-            for x in q.tuned() { if r.u(0., 1.) < 0.25 { *x *= r.u(-0.4, 0.4).exp() } }
+            for x in q.tuned() { if r.u(0., 1.) < 0.3 { *x *= r.u(-0.35, 0.35).exp() } }
             let s = score(&q, d); n += 1;
             if s.0 < best.0 { (best, p) = (s, q) }
         }

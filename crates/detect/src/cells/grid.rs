@@ -1,7 +1,9 @@
 //! Orders segments by their means: in rows from south to north, and by column in a row.
 //!
-//! A row is at least one longest reach high, so a segment's neighbours are in its own row and the
+//! A row is at least one reach high, so what is within that of a segment is in its own row and the
 //! two beside it. The sort is two counting passes, over a grid that fits the segments' extent.
+
+use std::ops::Range;
 
 use convoy_core::Point;
 
@@ -78,6 +80,25 @@ impl Grid {
         deal(&entries, &mut by_column, &mut column_ends, Entry::column);
         deal(&by_column, &mut entries, &mut row_ends, Entry::row);
         Self { entries, row_ends, reach_m, column_shift }
+    }
+
+    /// For each row, the IDs whose means may be within a distance of one entry's, which is at that latitude.
+    pub fn around(
+        &self,
+        id: usize,
+        lat_e7: i32,
+        distance_m: f64,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let entry = self.entries[id];
+        let rows = (distance_m / self.reach_m).ceil() as usize;
+        let columns = (lon_span_e7(distance_m, lat_e7.into()) >> self.column_shift) as u32 + 1;
+        let own = entry.row() as usize;
+        (own.saturating_sub(rows)..self.row_ends.len().min(own + rows + 1)).map(move |row| {
+            let first = row.checked_sub(1).map_or(0, |below| self.row_ends[below] as usize);
+            let entries = &self.entries[first..self.row_ends[row] as usize];
+            let before = |column| first + entries.partition_point(|it| it.column() < column);
+            before(entry.column().saturating_sub(columns))..before(entry.column() + columns + 1)
+        })
     }
 
     /// How many columns apart two neighbours can be, if one is no further from the equator than this.

@@ -1,4 +1,7 @@
 //! Which parts need a ghost of a segment.
+//!
+//! A one-sided halo covers only face value. The few *wide* segments, whose means reach further, go to
+//! the parts on every side.
 
 use std::cell::OnceCell;
 
@@ -13,8 +16,8 @@ pub struct Halos<'a> {
     areas: Vec<Area>,
     /// For each part, an area in which no segment is anyone's ghost.
     interiors: Vec<Area>,
-    /// For each part, those that may need its ghosts.
-    adjacent: Vec<OnceCell<Vec<usize>>>,
+    /// For each part, those that may need its ghosts, and its wide ones.
+    adjacent: Vec<[OnceCell<Vec<usize>>; 2]>,
 }
 
 impl<'a> Halos<'a> {
@@ -33,7 +36,7 @@ impl<'a> Halos<'a> {
             [[south, north - lat_e7], [west, east - lon_e7]]
         };
         let (interiors, adjacent) =
-            (areas.iter().map(interior).collect(), vec![OnceCell::new(); areas.len()]);
+            (areas.iter().map(interior).collect(), vec![Default::default(); areas.len()]);
         Self { plan, areas, interiors, adjacent }
     }
 
@@ -41,14 +44,24 @@ impl<'a> Halos<'a> {
     #[inline(always)]
     pub fn is_interior(&self, segment: &Segment, owner: usize) -> bool {
         let ([[south, north], [west, east]], mean) = (self.interiors[owner], segment.mean);
-        (south..north).contains(&mean.lat_e7.into()) && (west..east).contains(&mean.lon_e7.into())
+        (south..north).contains(&mean.lat_e7.into())
+            && (west..east).contains(&mean.lon_e7.into())
+            && !self.is_wide(segment)
+    }
+
+    #[inline(always)]
+    fn is_wide(&self, segment: &Segment) -> bool {
+        self.plan.one_sided & (segment.slack[2] > Segment::FACE_VALUE[2])
     }
 
     /// The parts that need a ghost of a segment.
     pub fn holders(&self, segment: &Segment, owner: usize) -> impl Iterator<Item = usize> {
-        let adjacent = self.adjacent[owner].get_or_init(|| {
-            let spans_e7 = spans_e7(self.plan.halo_m, &self.areas[owner]);
-            let first = if self.plan.one_sided { owner } else { 0 };
+        let is_wide = self.is_wide(segment);
+        let widening = Segment::mean_reach_m(1.0) / Segment::reach_m(1.0, Segment::FACE_VALUE[2]);
+        let halo_m = self.plan.halo_m * if is_wide { widening } else { 1.0 };
+        let adjacent = self.adjacent[owner][usize::from(is_wide)].get_or_init(|| {
+            let spans_e7 = spans_e7(halo_m, &self.areas[owner]);
+            let first = if self.plan.one_sided && !is_wide { owner } else { 0 };
             let others = (first..self.areas.len()).filter(|&part| part != owner);
             others
                 .filter(|&part| are_within(&self.areas[owner], &self.areas[part], spans_e7))
@@ -56,7 +69,7 @@ impl<'a> Halos<'a> {
         });
         let mean = segment.mean;
         let mean = [[mean.lat_e7.into(); 2], [mean.lon_e7.into(); 2]];
-        let spans_e7 = spans_e7(self.plan.halo_m, &mean);
+        let spans_e7 = spans_e7(halo_m, &mean);
         adjacent.iter().copied().filter(move |&part| are_within(&mean, &self.areas[part], spans_e7))
     }
 }

@@ -69,7 +69,10 @@ impl Plan {
         let one_sided = is_chained(settings);
         // A neighbour is one reach away. Whether it is a core depends on its own
         // neighbours, one reach further.
-        let halo_m = Segment::mean_reach_m(settings.radius_m) * if one_sided { 1.0 } else { 2.0 };
+        let halo_m = match one_sided {
+            true => Segment::reach_m(settings.radius_m, Segment::FACE_VALUE[2]),
+            false => 2.0 * Segment::mean_reach_m(settings.radius_m),
+        };
         let cell = |part| Node { axis: 0, at_e7: 0, sides: [part; 2] };
         let nodes = (0..parts as u32).map(cell).collect();
         let mut plan = Self { nodes, shares: Vec::new(), halo_m, one_sided };

@@ -4,6 +4,9 @@
 //! within reach further along its row and in the next row. That is quickest for ordinary traffic
 //! but quadratic in a crowd, so crowded stretches go to a [`Tree`] instead. So do the segments
 //! beside the antimeridian, which the grid does not wrap around.
+//!
+//! Only a segment with missing fixes has a mean that reaches further than face value. So the grid for
+//! components has that reach, and each such *wide* segment then searches around itself.
 
 use std::ops::Range;
 
@@ -21,6 +24,8 @@ use convoy_core::prefetch::prefetch;
 
 /// A stretch is crowded if more segments than this are within reach of one place in it.
 const CANDIDATES_MAX: usize = 512;
+/// The same for one row around a wide segment.
+const WIDE_CANDIDATES_MAX: usize = 128;
 const PREFETCH_AHEAD: usize = 32;
 
 /// The count of components, and the number of each segment's.
@@ -28,9 +33,10 @@ pub fn components(radius_m: f64, segments: &[Tagged]) -> (usize, Vec<u32>) {
     if segments.is_empty() {
         return (0, Vec::new());
     }
-    let grid = Grid::new(Segment::mean_reach_m(radius_m), segments);
+    let slack = Segment::FACE_VALUE[2];
+    let grid = Grid::new(Segment::reach_m(radius_m, slack), segments);
     let (entries, mut sets) = (&grid.entries, Sets::new(segments.len()));
-    let left_over = sweep(radius_m, segments, &grid, &mut sets);
+    let left_over = sweep(radius_m, segments, (&grid, slack), &mut sets);
     let mut items = Vec::with_capacity(left_over.iter().map(Range::len).sum());
     for ids in left_over {
         items.extend(ids.map(|id| {
@@ -57,7 +63,7 @@ pub fn pairs(radius_m: f64, segments: &[Tagged], mut each: impl FnMut(usize, usi
     let grid = Grid::new(Segment::mean_reach_m(radius_m), segments);
     let entries = &*grid.entries;
     let mut lister = Lister(|a, b| each(entries[a as usize].index(), entries[b as usize].index()));
-    let left_over = sweep(radius_m, segments, &grid, &mut lister);
+    let left_over = sweep(radius_m, segments, (&grid, Segment::SLACK_MAX[2]), &mut lister);
     left_over.into_iter().flatten().map(|id| entries[id].index()).collect()
 }
 
@@ -87,11 +93,12 @@ impl<F: FnMut(u32, u32)> Visitor for Lister<F> {
     }
 }
 
-/// Visits every block that is not crowded, and gives the IDs that are left over, each once.
+/// Visits every block that is not crowded, and gives the IDs that are left over, each once. The grid
+/// comes with the slack that its reach allows for.
 fn sweep(
     radius_m: f64,
     segments: &[Tagged],
-    grid: &Grid,
+    (grid, grid_slack): (&Grid, u16),
     visitor: &mut impl Visitor,
 ) -> Vec<Range<usize>> {
     if crate::legacy::is_old(&segments[0].segment) {
@@ -106,8 +113,13 @@ fn sweep(
         seam_e7: (i64::from(LON_E7_MAX) - lon_span_e7(longest_reach_m(radius_m), LAT_E7_MAX.into()))
             as u32,
         left_over: Vec::new(),
+        grid_slack,
+        wide: Vec::new(),
     };
-    dispatch!(Level::new(), simd => sweep.run(simd, visitor));
+    dispatch!(Level::new(), simd => {
+        sweep.run(simd, visitor);
+        sweep.visit_wide(simd, radius_m, visitor);
+    });
     sweep.left_over.sort_unstable_by_key(|ids| ids.start);
     let mut done = 0;
     for ids in &mut sweep.left_over {
@@ -129,6 +141,9 @@ struct Sweep<'a> {
     seam_e7: u32,
     /// The IDs whose links to each other are left to the tree. They may overlap.
     left_over: Vec<Range<usize>>,
+    grid_slack: u16,
+    /// The IDs whose means have more.
+    wide: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -177,6 +192,31 @@ impl Sweep<'_> {
     }
 
     #[inline(always)]
+    fn visit_wide<S: Simd>(&mut self, simd: S, radius_m: f64, visitor: &mut impl Visitor) {
+        let candidate = |id: usize| {
+            let mut candidate = Candidate::default();
+            candidate.segment = self.segments[self.entries[id].index()].segment;
+            candidate.prepare(&self.reach);
+            candidate
+        };
+        let mut others = Vec::new();
+        for &id in &self.wide {
+            let own = [candidate(id)];
+            let Segment { mean, slack, .. } = own[0].segment;
+            let block = Block::new(simd, &self.reach, (&own, id as u32));
+            for ids in self.grid.around(id, mean.lat_e7, Segment::reach_m(radius_m, slack[2])) {
+                if ids.len() > WIDE_CANDIDATES_MAX {
+                    self.left_over.extend([id..id + 1, ids]);
+                    continue;
+                }
+                others.clear();
+                others.extend(ids.clone().map(candidate));
+                visitor.visit(&block, [(&others, ids.start as u32), (&[], 0)]);
+            }
+        }
+    }
+
+    #[inline(always)]
     fn load(&mut self, row: &mut Row, ids: Range<usize>) {
         let entries = &self.entries[ids.clone()];
         self.prefetched = ids.end;
@@ -196,6 +236,9 @@ impl Sweep<'_> {
             let [start, end, mean] = candidate.segment.points().map(|it| it.lon_e7.unsigned_abs());
             if start.max(end).max(mean) >= self.seam_e7 {
                 self.left_over.push(id..id + 1);
+            }
+            if candidate.segment.slack[2] > self.grid_slack {
+                self.wide.push(id);
             }
         }
         row.lat_e7_max = lat_e7_max;

@@ -24,12 +24,12 @@ impl Outlook {
         let instants = Instants::new(settings, slice, Judgement::First);
         let Some(picks) = pick(settings, &track, &instants) else { return outlook };
         let picked = |pick: usize| spot(&fixes[picks[pick]], instants.end_ms());
-        let pace = mean_of(settings.radius_m, instants.after_end_ms(), &picked).steps_per_ms;
+        let mean = mean_of(settings.radius_m, instants.after_end_ms(), &picked);
         for (slice, end) in (slice..).zip(&mut outlook.0[..=settings.warning_lead()]) {
             let at_ms = settings.end_of(slice);
             *end = pick_end(loose, &track, track.passed(at_ms), at_ms).map(|[a, b]| {
                 let line = Line::new(spot(&fixes[a], at_ms), spot(&fixes[b], at_ms), 0.0);
-                (line.point(), line.slack(pace))
+                (line.point(), line.slack(&mean))
             });
         }
         outlook

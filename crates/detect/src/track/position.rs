@@ -10,11 +10,18 @@ use super::MEAN_STEP_MS;
 
 /// What a pace allows for driving that the fixes do not show.
 const PACE_UNSEEN_M_PER_MS: f64 = 1e-3;
-/// An end's slack is the pace times its doubt, over one of these.
-const ON_LEG_SCALE_MS: f64 = 20e3;
-const RECKONED_SCALE_MS: f64 = 30e3;
+/// On a leg, an end's slack is the pace times its doubt times the span, over one of these. While the mean
+/// lags, only the ends can tell that a pair has parted, so they get less.
+const ON_LEG_SCALE_MS2: f64 = 600e6;
+const ON_LEG_LAGGING_SCALE_MS2: f64 = 800e6;
+/// A reckoned end's slack is the pace times its doubt, over this.
+const RECKONED_SCALE_MS: f64 = 15e3;
 /// The mean's slack is the pace times the mean of doubt times span, over this.
-const MEAN_SCALE_MS2: f64 = 3_200e6;
+const MEAN_SCALE_MS2: f64 = 4_000e6;
+/// Fixes every 30 s stay below this mean of doubt times span. The rest is due to missing fixes, whose
+/// errors do not average out within the minute, so it counts so many times more.
+const COVERED_MS3: f64 = 4_800e9;
+const UNCOVERED_EXTRA: f64 = 3.0;
 /// In a sum with this, a number below 2^51 is rounded to a whole one, which the low bits then hold.
 const ROUNDER: f64 = (3_u64 << 51) as f64;
 const TURN_E7: f64 = 2.0 * LON_E7_MAX as f64;
@@ -78,12 +85,13 @@ impl Line {
         (self.passed_ms * (self.span_ms - self.passed_ms)).abs()
     }
 
-    /// The slack of an end on this line, at a pace.
+    /// The slack of an end on this line.
     #[inline(always)]
-    pub fn slack(&self, steps_per_ms: f64) -> u16 {
+    pub fn slack(&self, mean: &Mean) -> u16 {
         let is_reckoned = self.passed_ms > self.span_ms;
-        let scale = if is_reckoned { 1.0 / RECKONED_SCALE_MS } else { 1.0 / ON_LEG_SCALE_MS };
-        steps(steps_per_ms * self.doubt_ms2() * scale, Segment::SLACK_MAX[0])
+        let scale =
+            if is_reckoned { 1.0 / RECKONED_SCALE_MS } else { self.span_ms * mean.leg_scale };
+        steps(mean.steps_per_ms * self.doubt_ms2() * scale, Segment::SLACK_MAX[0])
     }
 
     /// The position at the instant, kept on the map.
@@ -98,13 +106,13 @@ impl Line {
 pub fn segment_of(radius_m: f64, instants_ms: [f64; 7], spot: impl Fn(usize) -> Spot) -> Segment {
     let start = Line::new(spot(0), spot(1), instants_ms[0]);
     let end = Line::new(spot(2), spot(3), instants_ms[1]);
-    let Mean { point, unsure_ms, steps_per_ms } = mean_of(radius_m, instants_ms, &spot);
+    let mean = mean_of(radius_m, instants_ms, &spot);
     let slack = [
-        start.slack(steps_per_ms),
-        end.slack(steps_per_ms),
-        steps(steps_per_ms * unsure_ms, Segment::SLACK_MAX[2]),
+        start.slack(&mean),
+        end.slack(&mean),
+        steps(mean.steps_per_ms * mean.unsure_ms, Segment::SLACK_MAX[2]),
     ];
-    Segment { ends: [start.point(), end.point()], mean: point, slack, jumps: 0 }
+    Segment { ends: [start.point(), end.point()], mean: mean.point, slack, jumps: 0 }
 }
 
 pub(super) struct Mean {
@@ -112,7 +120,8 @@ pub(super) struct Mean {
     /// Its slack, as a time at the pace.
     unsure_ms: f64,
     /// The vehicle's pace, in steps of slack.
-    pub steps_per_ms: f64,
+    steps_per_ms: f64,
+    leg_scale: f64,
 }
 
 #[inline(always)]
@@ -131,9 +140,13 @@ pub(super) fn mean_of(radius_m: f64, instants_ms: [f64; 7], spot: &impl Fn(usize
         larger(square(c, d, cos), square(d, e, cos)),
     );
     let pace = longest_e7_2.sqrt() * (METRES_PER_E7 / MEAN_STEP_MS as f64) + PACE_UNSEEN_M_PER_MS;
+    let doubt_ms3 = weigh([a_ms3, b_ms3, c_ms3, d_ms3, e_ms3]);
+    let uncovered_ms3 = larger(doubt_ms3 - COVERED_MS3, 0.0);
+    let lags = instants_ms[6] < instants_ms[1];
     Mean {
+        leg_scale: if lags { 1.0 / ON_LEG_LAGGING_SCALE_MS2 } else { 1.0 / ON_LEG_SCALE_MS2 },
         point: on_map(plus(origin, mean, 1.0)),
-        unsure_ms: weigh([a_ms3, b_ms3, c_ms3, d_ms3, e_ms3]) * (1.0 / MEAN_SCALE_MS2),
+        unsure_ms: (doubt_ms3 + uncovered_ms3 * UNCOVERED_EXTRA) * (1.0 / MEAN_SCALE_MS2),
         steps_per_ms: pace * (f64::from(Segment::STEPS_A_RADIUS) / radius_m),
     }
 }
