@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Error, Result};
-use convoy_core::{Fix, Millis, Settings, SettingsChange, Slice, SliceEvents};
+use convoy_core::{Fix, Millis, ReceivedBatch, Settings, SettingsChange, Slice, SliceEvents};
 use convoy_dispatch::RuleFiles;
 use convoy_triage::{Conditions, Local, Rules};
 
@@ -26,14 +26,22 @@ pub struct TriageArgs {
     /// The points of each reason and the zones of risk, as GET /v1/priorities gives them
     #[arg(long, value_name = "FILE")]
     priorities: Option<PathBuf>,
+    /// The plans of guarded vehicles, as GET /v1/plans gives them
+    #[arg(long, value_name = "FILE")]
+    plans: Option<PathBuf>,
 }
 
 impl TriageArgs {
     /// The rules, if triage is wanted.
     pub fn rules(&self) -> Result<Option<Arc<dyn Rules>>> {
         let (mut rules, paths) =
-            (RuleFiles::default(), [&self.tags, &self.zones, &self.priorities]);
-        let readers = [RuleFiles::add_tags, RuleFiles::add_zones, RuleFiles::add_priorities];
+            (RuleFiles::default(), [&self.tags, &self.zones, &self.priorities, &self.plans]);
+        let readers = [
+            RuleFiles::add_tags,
+            RuleFiles::add_zones,
+            RuleFiles::add_priorities,
+            RuleFiles::add_plans,
+        ];
         for (path, add) in paths.into_iter().zip(readers) {
             let Some(path) = path else { continue };
             let added = fs::read(path)
@@ -65,6 +73,13 @@ impl Triage {
     /// Takes a fix that was saved in time.
     pub fn add(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis) {
         self.local.fixes.add(vehicle, [(fix, received_ms)]);
+    }
+
+    /// Takes the alarms of rows, whether those are timely or not.
+    pub fn add_alarms(&mut self, batches: &[ReceivedBatch]) {
+        for (vehicle, fix, received_ms) in batches.iter().flat_map(ReceivedBatch::iter) {
+            self.local.fixes.add_kept(vehicle, fix, received_ms);
+        }
     }
 
     /// Takes a slice, and any empty ones before it. Gives the JSON Lines of each that has some.

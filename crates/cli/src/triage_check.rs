@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, bail, ensure};
 use convoy_client::{AlertQuery, Client, Method};
-use convoy_core::{ReceivedBatch, Slice, SliceEvents};
+use convoy_core::{Millis, ReceivedBatch, Slice, SliceEvents};
 use convoy_dispatch::{RuleFiles, TriageInputs};
 use convoy_service::Charter;
+use futures::TryStreamExt;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -78,6 +79,17 @@ impl<'a> TriageCheck<'a> {
         for (vehicle, fix, received_ms) in batches.iter().flat_map(ReceivedBatch::iter) {
             self.triage.add(vehicle, fix, received_ms);
         }
+    }
+
+    /// Reads the alarms that came in some time with kept fixes, which the plain export lacks.
+    pub fn add_kept(&mut self, from_ms: Millis, until_ms: Millis) -> Result<()> {
+        self.runtime.block_on(async {
+            let mut batches = self.client.export_of(None, true, from_ms, until_ms).await?;
+            while let Some(batch) = batches.try_next().await? {
+                self.triage.add_alarms(&[batch]);
+            }
+            Ok(())
+        })
     }
 
     /// Takes a slice of the reference, and fails at the first difference up to there.

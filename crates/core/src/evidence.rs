@@ -34,6 +34,7 @@ pub struct Ask {
     pub places: Vec<Point>,
     /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
+    pub with_alarms: bool,
 }
 
 /// How many vehicles are within [`AROUND_M`] of a place, and how many of them stand or crawl.
@@ -46,6 +47,9 @@ pub struct Around {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub tracks: Tracks,
+    /// If they are asked for, the vehicles' fixes with alarms that arrived between the close before
+    /// and this slice's, timely or kept. A row that was sent twice may be there twice.
+    pub alarms: Tracks,
     /// One for each place.
     pub around: Vec<Around>,
     /// Whether any fix was saved between the close before and this slice's.
@@ -77,9 +81,20 @@ impl Ask {
 }
 
 impl Evidence {
+    /// The order in which they are added does not matter.
+    pub fn add_alarm(&mut self, vehicle: Vehicle, fix: Fix) {
+        let (all, key) =
+            (self.alarms.entry(vehicle).or_default(), |it: &Fix| (it.time_ms, it.point, it.alarms));
+        let fix = Fix { alarms: fix.alarms, ..Fix::new(fix.time_ms, fix.point) };
+        all.insert(all.partition_point(|it| key(it) <= key(&fix)), fix);
+    }
+
     /// Adds another shard's answer.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.tracks.append(&mut other.tracks);
+        for (vehicle, fixes) in other.alarms {
+            fixes.into_iter().for_each(|fix| self.add_alarm(vehicle.clone(), fix));
+        }
         self.unreached.append(&mut other.unreached);
         for (around, more) in self.around.iter_mut().zip(other.around) {
             (around.all, around.slow) = (around.all + more.all, around.slow + more.slow);
@@ -189,7 +204,10 @@ impl Collector {
 
 /// Saved fixes with their `received` times, which can answer for any slice.
 #[derive(Clone, Default)]
-pub struct Recording(HashMap<Vehicle, Vec<(Fix, Millis)>>);
+pub struct Recording(HashMap<Vehicle, Vec<(Fix, Millis)>>, Alarmed);
+
+/// The fixes that have alarms, by when they were received.
+type Alarmed = BTreeMap<Millis, Vec<(Vehicle, Fix)>>;
 
 impl Recording {
     /// Takes timely fixes of a vehicle, in any order.
@@ -197,10 +215,21 @@ impl Recording {
         let track = self.0.entry(Vehicle::from_utf8_lossy(vehicle)).or_default();
         for row in rows {
             track.insert(track.partition_point(|it| it.0.time_ms < row.0.time_ms), row);
+            if !row.0.alarms.is_empty() {
+                self.1.entry(row.1).or_default().push((Vehicle::from_utf8_lossy(vehicle), row.0));
+            }
+        }
+    }
+
+    /// Takes a fix that was kept apart from the timely ones. Only its alarms count.
+    pub fn add_kept(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis) {
+        if !fix.alarms.is_empty() {
+            self.1.entry(received_ms).or_default().push((Vehicle::from_utf8_lossy(vehicle), fix));
         }
     }
 
     pub fn forget_before(&mut self, time_ms: Millis) {
+        self.1 = self.1.split_off(&time_ms);
         self.0.retain(|_, track| {
             track.drain(..track.partition_point(|it| it.0.time_ms < time_ms));
             !track.is_empty()
@@ -222,6 +251,14 @@ impl Recording {
             self.0.values().for_each(|rows| collector.count(&view(rows)));
         }
         let epoch = settings.close_of(ask.slice - 1)..close_ms;
-        collector.finish(self.0.values().flatten().any(|it| epoch.contains(&it.1)))
+        let has_saved =
+            self.0.values().any(|rows| rows.iter().rev().any(|it| epoch.contains(&it.1)));
+        let mut evidence = collector.finish(has_saved);
+        for (vehicle, fix) in self.1.range(epoch).flat_map(|it| it.1) {
+            if ask.with_alarms && ask.vehicles.contains(vehicle) {
+                evidence.add_alarm(vehicle.clone(), *fix);
+            }
+        }
+        evidence
     }
 }

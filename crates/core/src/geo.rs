@@ -78,6 +78,29 @@ impl Point {
         [east_e7 * cos_lat((from + to) * 0.5) * METRES_PER_E7, (to - from) * METRES_PER_E7]
     }
 
+    /// The place so many metres east and north of here, for short steps.
+    pub fn moved_m(self, [east, north]: [f64; 2]) -> Self {
+        let east_e7 = east / (cos_lat(f64::from(self.lat_e7)) * METRES_PER_E7);
+        let lon_e7 = wrap_lon(i64::from(self.lon_e7) + east_e7 as i64) as i32;
+        Self { lat_e7: self.lat_e7 + (north / METRES_PER_E7) as i32, lon_e7 }
+    }
+
+    /// Metres to the nearest place on a leg, which is straight in longitude and latitude.
+    pub fn distance_to_leg_m(self, from: Self, to: Self) -> f64 {
+        let step = |from: Self, to: Self| {
+            let east_e7 = wrap_lon(i64::from(to.lon_e7) - i64::from(from.lon_e7)) as f64;
+            [
+                east_e7 * cos_lat(f64::from(self.lat_e7)),
+                f64::from(to.lat_e7) - f64::from(from.lat_e7),
+            ]
+        };
+        let ([x, y], [east, north]) = (step(from, self), step(from, to));
+        let part =
+            ((x * east + y * north) / (east * east + north * north).max(1.0)).clamp(0.0, 1.0);
+        let [x, y] = [x - part * east, y - part * north];
+        (x * x + y * y).sqrt() * METRES_PER_E7
+    }
+
     /// The squared distance in metres. It is the same in both directions, to the bit.
     #[inline]
     pub fn distance_m2(self, other: Self) -> f64 {

@@ -101,6 +101,9 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     vehicles::search,
     vehicles::get,
     webhooks::change::test,
+    rules::plans::list,
+    rules::plans::put,
+    rules::plans::delete,
     rules::mutes::list,
     rules::mutes::post,
     rules::mutes::delete,
@@ -167,6 +170,8 @@ impl Dispatch {
                 "/v1/zones/{name}",
                 put(rules::zones::put).patch(rules::zones::patch).delete(rules::zones::delete),
             )
+            .route("/v1/plans", get(rules::plans::list))
+            .route("/v1/plans/{name}", put(rules::plans::put).delete(rules::plans::delete))
             .route("/v1/mutes", get(rules::mutes::list).post(rules::mutes::post))
             .route("/v1/mutes/{id}", delete(rules::mutes::delete))
             .route("/v1/webhooks", get(endpoints::list))

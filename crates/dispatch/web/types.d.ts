@@ -1,6 +1,6 @@
 // The answers of a node, as far as the console reads them.
 
-type Kind = "convoy" | "stationary" | "crowd" | "route" | "pace" | "silent";
+type Kind = "convoy" | "stationary" | "crowd" | "route" | "pace" | "silent" | "guard";
 type Concern = "gathering" | "creeping" | "moving_crowd";
 type State = "new" | "acknowledged" | "resolved";
 type Section = "attention" | "acknowledged" | "standing" | "muted" | "resolved";
@@ -10,6 +10,22 @@ type Pair = [number, number];
 type Bounds = [number, number, number, number];
 /** Draws a page into `main`. The signal ends whatever the page has started. */
 type Page = (main: HTMLElement, signal: AbortSignal, argument: string) => void;
+
+interface Plan {
+  vehicles: string[];
+  tag: string | null;
+  from: string;
+  until: string | null;
+  route: { coordinates: Pair[] } | null;
+  width_m: number | null;
+  stop_s_max: number | null;
+  dark_s_max: number | null;
+  stop_zones: string[];
+  secure_zones: string[];
+  forbidden_zones: string[];
+  alarms: string[];
+  note: string;
+}
 
 interface Charter {
   clock_speed: number;

@@ -40,6 +40,7 @@ export const KINDS = {
   route: "Unusual route",
   pace: "Unusual pace",
   silent: "Gone silent",
+  guard: "Guarded load",
   stationary: "Standing group",
   crowd: "Crowd",
 };
@@ -52,6 +53,14 @@ const REASONS = {
   slow: "Unusually slow",
   fast: "Unusually fast",
   halt: "Unexpected stop",
+  corridor: "Off its plan",
+  stop: "Stands too long",
+  exit: "Left a secure zone",
+  entry: "In a forbidden zone",
+  dark: "Gone dark",
+  frozen: "Position frozen",
+  leap: "Position leapt",
+  alarm: "Tracker alarm",
 };
 
 /** @type {Record<Concern, string>} */
@@ -77,7 +86,7 @@ export const facts = ({ kind, motion, since }) => [
 ];
 
 /** @param {Kind} kind */
-const isOfOneVehicle = (kind) => kind === "route" || kind === "pace" || kind === "silent";
+const isOfOneVehicle = (kind) => ["route", "pace", "silent", "guard"].includes(kind);
 
 /** What it is, without a vehicle's name. @param {Pick<Summary, "kind" | "alert" | "size" | "concern">} incident */
 export function sort({ kind, alert, size, concern }) {

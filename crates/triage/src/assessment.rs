@@ -6,7 +6,7 @@ use convoy_core::{GroupEvent, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{IncidentId, IncidentKind, Life, Motion, Reason, Rules};
+use crate::{IncidentId, IncidentKind, Life, Motion, Reason, Rule, Rules};
 
 /// The most owners, the most cargoes and the most zones that a ruling records.
 const NAMES_MAX: usize = 16;
@@ -22,9 +22,10 @@ pub enum Concern {
     MovingCrowd,
 }
 
-/// A watched vehicle that has gone silent while it moved.
+/// The course of an alert that has no event of detection: a silence, or a guarded vehicle's breach.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Silence {
+    /// For a breach, the time of the fix with which it began.
     pub last_fix_ms: Millis,
     pub ended: Option<(Slice, SilenceEnd)>,
 }
@@ -34,6 +35,8 @@ pub enum SilenceEnd {
     Reported,
     Unwatched,
     TimedOut,
+    Kept(Rule),
+    Unguarded,
 }
 
 impl SilenceEnd {
@@ -42,6 +45,8 @@ impl SilenceEnd {
             Self::Reported => "it has reported again",
             Self::Unwatched => "it is no longer watched",
             Self::TimedOut => "it is still silent after six hours",
+            Self::Kept(rule) => rule.end_words(),
+            Self::Unguarded => "it is no longer guarded",
         }
     }
 }
@@ -92,6 +97,14 @@ impl Assessment {
     /// Whether the alert had ended or lapsed, so that this is the last word on it.
     pub fn is_closed(&self) -> bool {
         self.ruling.as_ref().is_some_and(|it| it.closed)
+    }
+
+    /// How a guarded vehicle has broken its rule, in words.
+    pub fn breach(&self) -> Option<&str> {
+        self.reasons.iter().find_map(|(reason, _)| match reason {
+            Reason::Breach(words) => Some(words.as_str()),
+            _ => None,
+        })
     }
 
     pub fn priority(&self) -> u32 {

@@ -32,11 +32,13 @@ pub struct Alert {
     left: Vec<(Slice, Vehicle)>,
     /// Whether it is a route alert for a mere gap in the positions. That earns no points.
     is_gap: bool,
+    /// How a guarded vehicle has broken its rule, in words.
+    pub breach: Option<String>,
 }
 
 impl Alert {
     pub fn new(life: Life, last: Option<Assessment>) -> Self {
-        Self { life, last, left: Vec::new(), is_gap: false }
+        Self { life, last, left: Vec::new(), is_gap: false, breach: None }
     }
 
     /// Whether it has yet to be assessed as closed.
@@ -110,7 +112,7 @@ impl Case {
     }
 
     pub fn of_silence(slice: Slice, id: &IncidentId, last: Fix) -> Self {
-        let life = Life::new(IncidentKind::Silent, vec![id.vehicle.clone()], slice, last.point);
+        let life = Life::new(id.subject.kind(), vec![id.vehicle.clone()], slice, last.point);
         let mut case = Self::new(slice, id, Alert::new(life, None));
         case.assessment.silence = Some(Silence { last_fix_ms: last.time_ms, ended: None });
         case
@@ -253,6 +255,7 @@ impl Case {
             age_ms: (!is_closed).then_some(age_ms),
             together_ms: if is_group { age_ms + round.settings.duration_ms } else { 0 },
             others_near: *others_near,
+            breach: self.alert.breach.clone(),
             is_refused: life.kind == IncidentKind::Silent
                 && was_refused
                 && round.intake == Intake::Refusing,

@@ -7,12 +7,37 @@ use convoy_core::{Event, GroupId, Kind, Slice, TripEventType, Vehicle};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Rule;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Subject {
     Group,
     Route,
     Pace,
     Silent,
+    Guard(Rule),
+}
+
+impl Subject {
+    /// Whether its alerts have no event of detection.
+    pub fn is_of_triage(self) -> bool {
+        matches!(self, Self::Silent | Self::Guard(_))
+    }
+
+    pub fn rule(self) -> Option<Rule> {
+        if let Self::Guard(rule) = self { Some(rule) } else { None }
+    }
+
+    /// The kind of its alerts. A group's can change.
+    pub fn kind(self) -> IncidentKind {
+        match self {
+            Self::Group => IncidentKind::Convoy,
+            Self::Route => IncidentKind::Route,
+            Self::Pace => IncidentKind::Pace,
+            Self::Silent => IncidentKind::Silent,
+            Self::Guard(_) => IncidentKind::Guard,
+        }
+    }
 }
 
 /// The `id` of the incident's events.
@@ -66,6 +91,7 @@ impl fmt::Display for IncidentId {
             Subject::Route => "route-",
             Subject::Pace => "pace-",
             Subject::Silent => "silent-",
+            Subject::Guard(rule) => &format!("{}-", rule.name()),
         };
         write!(f, "{prefix}{}-{}", self.born, self.vehicle)
     }
@@ -79,7 +105,11 @@ impl FromStr for IncidentId {
             Some(("route", rest)) => (Subject::Route, rest),
             Some(("pace", rest)) => (Subject::Pace, rest),
             Some(("silent", rest)) => (Subject::Silent, rest),
-            _ => (Subject::Group, text),
+            Some((name, rest)) => match Rule::ALL.into_iter().find(|it| it.name() == name) {
+                Some(rule) => (Subject::Guard(rule), rest),
+                None => (Subject::Group, text),
+            },
+            None => (Subject::Group, text),
         };
         Ok(Self { subject, ..Self::from(&rest.parse::<GroupId>()?) })
     }
@@ -95,6 +125,8 @@ pub enum IncidentKind {
     Pace,
     /// A watched vehicle has gone silent while it moved.
     Silent,
+    /// A guarded vehicle has broken a rule.
+    Guard,
 }
 
 impl IncidentKind {

@@ -37,6 +37,11 @@ fn thawed(track: &[Fix]) -> &[Fix] {
     if is_frozen && before > 0 && drives(until_then) { until_then } else { track }
 }
 
+/// The first of the fixes that a frozen tracker repeats.
+pub fn frozen_since(track: &[Fix]) -> Option<Fix> {
+    Some(thawed(track)).filter(|it| it.len() < track.len())?.last().copied()
+}
+
 fn leg(track: &[Fix]) -> &[Fix] {
     let last_ms = track.last().map(|fix| fix.time_ms);
     &track[track.partition_point(|fix| Some(fix.time_ms + LEG_MS) <= last_ms).saturating_sub(1)..]

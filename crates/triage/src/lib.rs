@@ -1,5 +1,5 @@
 //! Raises, ranks and closes alerts, among them those that detection cannot see: gatherings,
-//! creeping groups, moving crowds, and watched vehicles that go silent.
+//! creeping groups, moving crowds, watched vehicles that go silent, and guarded ones that break a rule.
 //!
 //! A [`Machine`] takes every slice once and in order. Besides the slice's events it is given the
 //! [`Rules`] in force at its close, and asks a few questions about the sealed fixes. It reads no
@@ -13,6 +13,7 @@ pub mod alarm;
 mod assessment;
 mod case;
 mod first_day;
+mod guard;
 mod incident;
 mod last_leg;
 mod life;
@@ -31,6 +32,8 @@ use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 
 pub use assessment::{Assessment, Bygone, Concern, Entry, Ruling, Silence, SilenceEnd};
 pub use case::RENEW_SLICES;
+pub use guard::plan::{Corridor, Plan, Plans};
+pub use guard::rule::Rule;
 pub use incident::{IncidentId, IncidentKind, Subject, change_members, is_end};
 pub use life::Life;
 pub use lines::{Line, lines};
@@ -50,6 +53,10 @@ pub trait Rules: Send + Sync {
     fn watched(&self) -> Vec<Vehicle>;
 
     fn is_watched(&self, vehicle: &str) -> bool;
+
+    fn plans(&self) -> std::sync::Arc<Plans> {
+        Default::default()
+    }
 
     /// A vehicle's owner and cargo. One that is not known is empty.
     fn words(&self, vehicle: &str) -> [&str; 2];

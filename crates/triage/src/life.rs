@@ -58,9 +58,14 @@ impl Life {
         self.alarm != Alarm::Quiet
     }
 
-    /// A muted zone covers it while it holds both this place and its present one.
+    /// A muted zone covers it while it holds both this place and its present one. Zones are muted
+    /// against chance groups, so none covers a breach: an SOS in a depot is an SOS.
     pub fn zone_anchor(&self) -> Option<Point> {
-        (!self.escaped).then_some(if self.is_alert() { self.raised.1 } else { self.place })
+        (!self.escaped && self.kind != IncidentKind::Guard).then_some(if self.is_alert() {
+            self.raised.1
+        } else {
+            self.place
+        })
     }
 
     pub fn is_in_muted_zone(&self, rules: &dyn Rules, time_ms: Millis) -> bool {

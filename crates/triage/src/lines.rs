@@ -28,7 +28,11 @@ pub struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     last_fix: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    explanation: Option<&'static str>,
+    reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    since: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    explanation: Option<&'a str>,
     lat: f64,
     lon: f64,
     zones: &'a [String],
@@ -56,6 +60,7 @@ fn types(entry: &Entry) -> impl Iterator<Item = &'static str> {
     let (is_raised, is_closed) = (entry.raised.is_some(), entry.assessment.is_closed());
     let [start, end] = match entry.kind {
         IncidentKind::Silent => ["silence.started", "silence.ended"],
+        IncidentKind::Guard => ["guard.started", "guard.ended"],
         _ => ["alert.raised", "alert.closed"],
     };
     let is_ranked = entry.is_reranked && !is_raised && !is_closed;
@@ -73,6 +78,7 @@ pub fn lines<'a>(settings: &Settings, entries: &'a [Entry], after: usize) -> Vec
             .raised
             .as_deref()
             .filter(|_| name == "alert.raised" && incident.group().is_some());
+        let (rule, began) = (incident.subject.rule(), silence.map(|it| rfc3339(it.last_fix_ms)));
         let place = entry.assessment.raised_at.filter(|_| name == "alert.raised");
         let place = place.unwrap_or(entry.assessment.place);
         let reason = |(why, points): &(crate::Reason, u32)| Reason {
@@ -87,8 +93,13 @@ pub fn lines<'a>(settings: &Settings, entries: &'a [Entry], after: usize) -> Vec
             concern: *concern,
             vehicle: incident.group().is_none().then_some(&incident.vehicle),
             vehicles: members.unwrap_or_default(),
-            last_fix: silence.map(|it| rfc3339(it.last_fix_ms)),
-            explanation: silence.and_then(|it| it.ended).map(|it| it.1.words()),
+            last_fix: began.clone().filter(|_| rule.is_none()),
+            reason: rule.map(|it| it.name()),
+            since: rule.and(began),
+            explanation: silence
+                .and_then(|it| it.ended)
+                .map(|it| it.1.words())
+                .or(entry.assessment.breach()),
             lat: place.lat(),
             lon: place.lon(),
             zones: ruling.as_ref().map_or(&[], |it| &it.zones),

@@ -12,7 +12,7 @@ use crate::{Entry, Input, Intake, Machine, Rules, Seed};
 /// How often the fixes are dropped that no question can reach any more.
 const FORGET_SLICES: Slice = 60;
 /// Only on the first day do questions reach further back than this.
-const KEPT_MS: Millis = 1_200_000;
+const KEPT_MS: Millis = crate::guard::LOOK_BACK_MS;
 
 /// What a slice depends on besides the fixes and the events.
 #[derive(Clone)]
@@ -56,7 +56,7 @@ impl Local {
         events: &SliceEvents,
     ) -> BTreeMap<Slice, Vec<Entry>> {
         let mut found = BTreeMap::new();
-        while self.machine().slice() < events.slice - 1 && !self.machine().is_idle() {
+        while self.machine().slice() < events.slice - 1 && !self.machine().is_idle(&settings) {
             let slice = self.machine().slice() + 1;
             found.insert(slice, self.take_under(settings, conditions(slice), &[]));
         }

@@ -11,6 +11,7 @@ use convoy_core::{
 
 use crate::case::{Alert, Case};
 use crate::first_day::{self, Meeting};
+use crate::guard::Patrol;
 use crate::look::{self, Look};
 use crate::places::day_of;
 use crate::silence::OPEN_MS_MAX;
@@ -23,7 +24,7 @@ use crate::{
 /// How far before a slice's end its evidence begins. The shards have that in memory for three more slices.
 pub const VIEW_MS: Millis = 50_000;
 /// How far before a slice's start the watched vehicles' evidence begins, at least.
-const WATCHED_BEFORE_MS: Millis = 40_000;
+pub const WATCHED_BEFORE_MS: Millis = 40_000;
 /// The most alerts whose members are looked up in a slice.
 const CASES_MAX: usize = 4_000;
 
@@ -64,15 +65,17 @@ pub struct Round {
     pub watched: Vec<Vehicle>,
     /// How many of the watched vehicles still report.
     pub heard: usize,
+    pub patrol: Patrol,
 }
 
 /// What an answer is awaited for.
 enum Stage {
     /// Some standing groups, each with the members that are looked up.
     Tracks(Vec<(GroupId, Vec<Vehicle>)>),
-    /// Those around each place: first the standing groups', and then the alerts'.
+    /// Those around each place: first the standing groups', then the alerts', and then the patrol's.
     Surroundings(Vec<(GroupId, Look)>, Vec<(IncidentId, Point)>),
     Approaches,
+    LastFixes,
     Speeds,
 }
 
@@ -140,8 +143,9 @@ impl Machine {
     }
 
     /// Whether slices without events and fixes would change nothing.
-    pub fn is_idle(&self) -> bool {
+    pub fn is_idle(&self, settings: &Settings) -> bool {
         self.state.alerts.is_empty()
+            && !self.state.guards.values().any(|it| it.is_waiting(settings.end_of(self.slice())))
             && self.state.watches.is_empty()
             && self.roster.groups.is_empty()
     }
@@ -188,7 +192,9 @@ impl Machine {
         state.head.slice += 1;
         let (slice, watched) = (state.head.slice, rules.watched());
         let (ended, tracks, cases, meetings, partings, heard) = Default::default();
+        let patrol = Patrol::new(&settings, slice, &*rules, &watched);
         let mut round = Round {
+            patrol,
             slice,
             settings,
             rules,
@@ -209,12 +215,15 @@ impl Machine {
         state.learn_places(&round);
         let (mut ask, stands) = (round.ask(), state.due_stands(&round));
         ask.vehicles.extend(state.summon(&mut round));
-        ask.vehicles.extend(stands.iter().flat_map(|it| &it.1).chain(&round.watched).cloned());
+        ask.vehicles.extend(
+            stands.iter().flat_map(|it| &it.1).chain(round.patrol.vehicles.keys()).cloned(),
+        );
         ask.vehicles
             .extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
         // A watched vehicle that reported at the last slice's end was not remembered, so its
         // fixes from then must be in this evidence, however long a slice is.
-        if !round.watched.is_empty() {
+        if !round.patrol.vehicles.is_empty() {
+            ask.with_alarms = true;
             ask.times_ms.start =
                 ask.times_ms.start.min(settings.start_of(slice) - WATCHED_BEFORE_MS);
         }
@@ -254,6 +263,7 @@ impl Turn {
             Stage::Tracks(stands) => {
                 state.keep_watch(round, &evidence);
                 state.end_silences(round);
+                state.patrol(round, &evidence);
                 round.tracks = evidence.tracks;
                 // Only the watched vehicles may have needed more than the usual view.
                 let from_ms = round.end_ms() - VIEW_MS;
@@ -266,6 +276,7 @@ impl Turn {
             }
             Stage::Surroundings(stands, alerts) => {
                 let (of_stands, of_alerts) = evidence.around.split_at(stands.len());
+                state.settle_doubts(round, &of_alerts[alerts.len()..]);
                 for ((id, place), around) in alerts.into_iter().zip(of_alerts) {
                     let Some(mut case) = round.cases.remove(&id) else { continue };
                     case.count_others(round, place, *around);
@@ -281,6 +292,10 @@ impl Turn {
             }
             Stage::Approaches => {
                 state.weigh_approaches(round, &evidence.tracks);
+                (Stage::LastFixes, state.ask_for_last_fixes(round))
+            }
+            Stage::LastFixes => {
+                state.take_last_fixes(ask, &evidence.tracks);
                 (Stage::Speeds, state.ask_for_speeds(round))
             }
             Stage::Speeds => {
@@ -386,8 +401,8 @@ impl State {
             self.see(round, &id, look.as_ref()).and(look).map(|look| (id, look))
         };
         let stands = Vec::from_iter(stands.into_iter().filter_map(see));
-        let places =
-            stands.iter().map(|it| it.1.place).chain(alerts.iter().map(|it| it.1)).collect();
+        let places = stands.iter().map(|it| it.1.place).chain(alerts.iter().map(|it| it.1));
+        let places = places.chain(round.patrol.doubts.iter().map(|it| it.2.point)).collect();
         (Stage::Surroundings(stands, alerts), Ask { places, ..round.ask() })
     }
 

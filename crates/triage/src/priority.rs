@@ -37,6 +37,8 @@ pub struct Weights {
     pub newly_watched: u32,
     /// The names of the zones of risk.
     pub risk_zones: BTreeSet<String>,
+    /// A guarded vehicle has broken a rule.
+    pub breach: u32,
 }
 
 impl Default for Weights {
@@ -51,6 +53,7 @@ impl Default for Weights {
             risk_zone: 20,
             newly_watched: 30,
             risk_zones: BTreeSet::new(),
+            breach: 40,
         }
     }
 }
@@ -99,6 +102,7 @@ pub enum Reason {
     /// The cluster may be the cause of a silence. It earns no points.
     Refused,
     Suspect,
+    Breach(String),
 }
 
 impl fmt::Display for Reason {
@@ -111,6 +115,7 @@ impl fmt::Display for Reason {
             Self::NewlyWatched => f.write_str("just raised"),
             Self::Refused => f.write_str("unheard: positions were refused"),
             Self::Suspect => f.write_str("suspect: positions have jumped, as spoofed ones do"),
+            Self::Breach(words) => f.write_str(words),
             Self::EmptyRoad => f.write_str("on an empty road"),
             Self::MixedOwners { owners } => write!(f, "mixed owners ({owners})"),
             Self::RiskZone(name) => write!(f, "in {name}, a zone of risk"),
@@ -132,6 +137,7 @@ pub struct Signs<'a> {
     pub others_near: Option<u32>,
     /// Whether it is a silence that refusals may explain.
     pub is_refused: bool,
+    pub breach: Option<String>,
 }
 
 /// The reasons that earn points, the weightiest first.
@@ -161,6 +167,8 @@ pub fn reasons(signs: Signs, rules: &dyn Rules) -> Vec<(Reason, u32)> {
     let earning = all.into_iter().filter(|(_, points)| *points > 0);
     let mut reasons: Vec<_> =
         earning.filter_map(|(reason, points)| Some((reason?, points))).collect();
+    // It is the alert's evidence, so it is listed even if it earns nothing.
+    reasons.extend(signs.breach.map(|words| (Reason::Breach(words), weights.breach)));
     reasons.sort_by_key(|(_, points)| std::cmp::Reverse(*points));
     reasons.extend(signs.is_refused.then_some((Reason::Refused, 0)));
     reasons

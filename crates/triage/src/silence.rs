@@ -173,6 +173,11 @@ impl State {
         }
     }
 
+    /// Whether a vehicle has gone silent on the move, and that has yet to be raised.
+    pub fn awaits_silence(&self, vehicle: &Vehicle) -> bool {
+        self.watches.get(vehicle).is_some_and(|it| !it.is_judged && it.was_driving())
+    }
+
     pub fn end_silences(&self, round: &mut Round) {
         for id in self.alerts.keys().filter(|id| id.subject == Subject::Silent) {
             self.end_silence(round, id);

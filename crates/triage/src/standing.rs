@@ -18,7 +18,7 @@ use crate::{Concern, slices};
 /// A standing group of over this many times the least size is a depot or a jam by itself.
 const SIZE_FACTOR_MAX: usize = 3;
 /// A group is in a jam or a depot if this many vehicles around it stand or crawl.
-const COMPANY_MIN: u32 = 3;
+pub const COMPANY_MIN: u32 = 3;
 /// Longer than the wait at a light.
 const HALT_MS: Millis = 105_000;
 /// A group that is this far from where it stopped has moved on.

@@ -9,6 +9,7 @@ use convoy_core::{GroupId, Millis, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use crate::case::Alert;
+use crate::guard::Guard;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -101,6 +102,7 @@ pub struct State {
     pub alerts: Table<IncidentId, Alert>,
     pub stands: Table<GroupId, Stand>,
     pub watches: Table<Vehicle, Watch>,
+    pub guards: Table<Vehicle, Guard>,
     pub places: Table<Square, Usage>,
 }
 
@@ -111,6 +113,7 @@ pub struct Changes {
     alerts: Rows<IncidentId, Alert>,
     stands: Rows<GroupId, Stand>,
     watches: Rows<Vehicle, Watch>,
+    guards: Rows<Vehicle, Guard>,
     places: Rows<Square, Usage>,
 }
 
@@ -121,15 +124,17 @@ impl State {
             alerts: self.alerts.save(is_whole),
             stands: self.stands.save(is_whole),
             watches: self.watches.save(is_whole),
+            guards: self.guards.save(is_whole),
             places: self.places.save(is_whole),
         }
     }
 
-    pub fn load(&mut self, Changes { head, alerts, stands, watches, places }: Changes) {
+    pub fn load(&mut self, Changes { head, alerts, stands, watches, guards, places }: Changes) {
         self.head = head;
         self.alerts.load(alerts);
         self.stands.load(stands);
         self.watches.load(watches);
+        self.guards.load(guards);
         self.places.load(places);
     }
 }

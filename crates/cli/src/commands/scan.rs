@@ -145,6 +145,7 @@ impl Scan {
 
     fn ingest(&mut self, batches: &[ReceivedBatch]) {
         let Some(triage) = &mut self.triage else { return self.local.ingest(batches) };
+        triage.add_alarms(batches);
         let mut saved = vec![ReceivedBatch::default(); self.local.shards().len()];
         self.local.ingest_with(batches, &mut saved, |saved, vehicle, fix, received_ms| {
             saved.push(vehicle, fix, received_ms).expect("the fix comes from a batch");

@@ -234,6 +234,9 @@ fn verify(
         let through = last.min(settings.closed_at(from_ms) + stretch_slices);
         let fixes_before = fixes;
         cluster.add_route_inputs(&mut reference, &mut inputs_from, through)?;
+        if let Some(triage) = &mut feed.triage {
+            triage.add_kept(from_ms, settings.close_of(through))?;
+        }
         for epoch in cluster.export(settings, from_ms, settings.close_of(through))?.finish() {
             let epoch = epoch?;
             reference.close(epoch.epoch.min(last), &mut |report| feed.expect(report))?;

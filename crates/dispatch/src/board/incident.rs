@@ -192,8 +192,8 @@ impl Incident {
             }),
             Subject::Route => Some(new(IncidentKind::Route).begun_earlier()),
             Subject::Pace => Some(new(IncidentKind::Pace).begun_earlier()),
-            Subject::Silent => {
-                let kind = IncidentKind::Silent;
+            Subject::Silent | Subject::Guard(_) => {
+                let kind = subject.kind();
                 let started = Happening::Started { kind, size: 1, from: Names::default() };
                 let timeline = VecDeque::from([(*born, started)]);
                 Some(Self { timeline, partial: *born <= began, ..new(kind) })

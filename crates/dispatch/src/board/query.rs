@@ -141,7 +141,7 @@ pub struct Summary {
     pub raised: Timestamp,
     #[schema(value_type = Option<String>)]
     pub ended: Option<Timestamp>,
-    /// Of a route or pace episode, as in its first event.
+    /// Of a route or pace episode or a breach, as in its first event.
     pub reason: Option<String>,
     pub explanation: Option<String>,
     #[serde(flatten)]
@@ -325,8 +325,16 @@ impl Board {
             started: end_of(id.born),
             raised: end_of(incident.raised.0),
             ended: incident.ended.map(end_of),
-            reason: incident.trip.as_ref().map(|trip| trip.reason.clone()),
-            explanation: incident.trip.as_ref().map(|trip| trip.explanation.clone()),
+            reason: incident
+                .trip
+                .as_ref()
+                .map(|trip| trip.reason.clone())
+                .or(id.subject.rule().map(|it| it.name().into())),
+            explanation: incident
+                .trip
+                .as_ref()
+                .map(|trip| trip.explanation.clone())
+                .or_else(|| Some(incident.assessment.as_ref()?.breach()?.into())),
             raised_at: (!incident.raised_unseen).then(|| incident.raised.1.into()),
             decision: decision.cloned(),
             last_action: actions.last().cloned(),

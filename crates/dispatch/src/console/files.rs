@@ -38,6 +38,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/log.js",
     "pages/outline.js",
     "pages/pages.css",
+    "pages/plans.js",
     "pages/replay.js",
     "pages/rows.js",
     "pages/search.js",

@@ -54,7 +54,9 @@ fn window(
     now_ms: Millis,
 ) -> Range<Millis> {
     let lead_ms = match detail.summary.kind {
-        IncidentKind::Route | IncidentKind::Pace | IncidentKind::Silent => TRIP_LEAD_MS,
+        IncidentKind::Route | IncidentKind::Pace | IncidentKind::Silent | IncidentKind::Guard => {
+            TRIP_LEAD_MS
+        }
         _ => settings.duration_ms + GROUP_LEAD_MS,
     };
     let from_ms = query.from.map_or(detail.summary.raised.as_millisecond() - lead_ms, |it| it.0);

@@ -17,8 +17,8 @@ use crate::board::incident::Incident;
 use crate::ledger::hour_of;
 use crate::triage::entries;
 use crate::{Dispatch, losses};
+use convoy_triage::IncidentId;
 use convoy_triage::alarm::lapse_slices;
-use convoy_triage::{IncidentId, Subject};
 
 /// A group can stand for months. This much is read of the start of its life, and of the end.
 const SPAN_MS: Millis = 48 * 3_600_000;
@@ -109,7 +109,7 @@ impl Trace {
         // A silence shows with its first assessment, and so does an episode whose start has expired.
         let (oldest, patience) = (self.oldest, lapse_slices(&self.board.settings));
         self.unborn.retain(|id| {
-            let is_in_feed = id.born > oldest && id.subject != Subject::Silent;
+            let is_in_feed = id.born > oldest && !id.subject.is_of_triage();
             let due = if is_in_feed { id.born } else { id.born.max(oldest) + patience };
             through < due && self.board.get(id).is_none()
         });

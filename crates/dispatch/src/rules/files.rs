@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::plans::{Assignment, Assignments, PlanList};
 use super::{Rules, import, zones};
 use crate::tags::Tags;
 
@@ -29,6 +30,23 @@ impl RuleFiles {
         self.0.weights.check()?;
         let unknown = self.0.weights.risk_zones.iter().find(|it| self.0.zone(it).is_none());
         unknown.map_or(Ok(()), |name| Err(zones::unknown(name).to_string()))
+    }
+
+    /// JSON. Add the zones first.
+    pub fn add_plans(&mut self, file: &[u8]) -> Result<(), String> {
+        let file = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(file);
+        let form =
+            |why| format!(r#"{why}; expected JSON in UTF-8 like {{"plans":{{"NAME":{{...}}}}}}"#);
+        let PlanList { plans } = serde_json::from_slice(file).map_err(form)?;
+        let read = |(name, form): (String, super::plan_form::PlanForm)| {
+            let plan = Assignment::try_from(form).map_err(|why| format!("{name}: {why}"))?;
+            if let Some(zone) = plan.zones().find(|it| self.0.zone(it).is_none()) {
+                return Err(format!("{name}: {}", zones::unknown(zone)));
+            }
+            Ok((name, plan))
+        };
+        self.0.plans = Assignments::new(plans.into_iter().map(read).collect::<Result<_, _>>()?);
+        Ok(())
     }
 
     pub fn finish(self) -> Arc<dyn convoy_triage::Rules> {

@@ -7,6 +7,8 @@ pub mod files;
 mod former;
 pub mod import;
 pub mod mutes;
+mod plan_form;
+pub mod plans;
 mod records;
 pub mod shape;
 pub mod zones;
@@ -58,6 +60,7 @@ pub struct Rules {
     pub zones: Vec<Zone>,
     pub mutes: Vec<Mute>,
     pub weights: Weights,
+    pub plans: Arc<plans::Assignments>,
     /// They have a head record and a version of their own.
     pub tags: Arc<Tags>,
     /// Each zone that a webhook filters by, and that webhook.
@@ -208,6 +211,10 @@ impl convoy_triage::Rules for Rules {
 
     fn is_watched(&self, vehicle: &str) -> bool {
         self.tags.of(vehicle).watched
+    }
+
+    fn plans(&self) -> Arc<convoy_triage::Plans> {
+        self.plans.by_vehicle(&self.tags)
     }
 
     fn words(&self, vehicle: &str) -> [&str; 2] {

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Rules, former, mutes, zones};
-use crate::triage::weights;
+use super::{Rules, former, mutes, plans, zones};
+use crate::triage::{legacy, weights};
 use crate::{store, tags};
 
 /// Those of all the rules' records, but for the tags.
-pub const PREFIXES: [&str; 4] = [zones::PREFIX, mutes::PREFIX, former::PREFIX, weights::KEY];
+pub const PREFIXES: [&str; 5] =
+    [plans::PREFIX, zones::PREFIX, mutes::PREFIX, former::PREFIX, weights::KEY];
 
 pub type Records = BTreeMap<String, Bytes>;
 
@@ -22,14 +23,18 @@ impl Rules {
     pub(super) fn from_records(version: u64, records: Records) -> (Self, Option<String>) {
         let (mut shapes, mut mutes, mut former) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut weights, mut unreadable) = Default::default();
+        let mut plans = BTreeMap::new();
         for (key, value) in &records {
             let read = match key.split_at(key.find('/').map_or(key.len(), |it| it + 1)) {
                 (zones::PREFIX, name) => {
                     store::from_bytes(value).map(|it| _ = shapes.insert(name.to_owned(), it))
                 }
+                (plans::PREFIX, name) => {
+                    store::from_bytes(value).map(|it| _ = plans.insert(name.to_owned(), it))
+                }
                 (mutes::PREFIX, _) => store::from_bytes(value).map(|it| mutes.push(it)),
                 (former::PREFIX, _) => store::from_bytes(value).map(|it| former.push(it)),
-                (weights::KEY, _) => store::from_bytes(value).map(|it| weights = it),
+                (weights::KEY, _) => legacy::weights(value).map(|it| weights = it),
                 _ => Some(()),
             };
             if read.is_none() {
@@ -37,7 +42,15 @@ impl Rules {
             }
         }
         let rules = Self::new(version, shapes, mutes).with_former(former);
-        (Self { weights, records: Arc::new(records), ..rules }, unreadable)
+        (
+            Self {
+                weights,
+                plans: plans::Assignments::new(plans),
+                records: Arc::new(records),
+                ..rules
+            },
+            unreadable,
+        )
     }
 
     /// What leads from other rules to these, tags included.

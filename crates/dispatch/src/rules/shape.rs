@@ -39,14 +39,18 @@ pub struct Shape {
     pub bounds: [Point; 2],
 }
 
-fn read_ring(positions: &[Position]) -> Result<Ring, String> {
+pub fn read_points(positions: &[Position]) -> Result<Vec<Point>, &'static str> {
     let point = |position: &Position| match position[..] {
         [lon, lat, ..] if lon.abs() <= 180.0 && lat.abs() <= 90.0 => {
             Ok(Point::from_degrees(lat, lon))
         }
         _ => Err("a position is [lon, lat] in WGS 84 degrees, within 180 and 90"),
     };
-    let ring = positions.iter().map(point).collect::<Result<Ring, _>>()?;
+    positions.iter().map(point).collect()
+}
+
+fn read_ring(positions: &[Position]) -> Result<Ring, String> {
+    let ring = read_points(positions)?;
     if ring.len() < 4 || ring.first() != ring.last() {
         return Err("a ring has four or more positions, and its last repeats its first".into());
     }

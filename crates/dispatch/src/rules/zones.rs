@@ -1,4 +1,4 @@
-//! `/v1/zones`: named areas, for filters and mutes. A zone raises nothing by itself.
+//! `/v1/zones`: named areas, for filters, mutes and plans.
 
 use std::collections::BTreeMap;
 
@@ -165,6 +165,7 @@ fn renaming(rules: &Rules, old: &str, new: &String) -> convoy_service::Result<Ve
     }
     changes.extend(renamed.iter().map(|former| store::put(former.key(), former)));
     changes.extend(replace_risk_zone(rules, old, Some(new)));
+    changes.extend(rules.plans.renaming_zone(old, new));
     Ok(changes)
 }
 
@@ -203,7 +204,7 @@ pub async fn patch(
     responses(
         (status = 204, description = "It is gone"),
         (status = 404, description = "There is no such zone", body = ErrorBody),
-        (status = 409, description = "A webhook filters by it", body = ErrorBody),
+        (status = 409, description = "A webhook or a plan names it", body = ErrorBody),
     ))]
 pub async fn delete(
     caller: Allowed<scope::Dispatch>,
@@ -216,6 +217,11 @@ pub async fn delete(
         if let Some(user) = rules.webhook_zones.get(&name) {
             let why = format!("the webhook {user:?} filters by this zone");
             return Err(ServiceError::Rejected(why));
+        }
+        if let Some((user, _)) =
+            rules.plans.by_name.iter().find(|it| it.1.zones().any(|it| *it == name))
+        {
+            return Err(ServiceError::Rejected(format!("the plan {user:?} names this zone")));
         }
         let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(&name));
         let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);

@@ -196,6 +196,10 @@ impl Tags {
         row.unwrap_or_default()
     }
 
+    pub fn rows(&self) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {
+        self.buckets.iter().flat_map(|(_, bucket)| bucket.rows())
+    }
+
     pub fn watched(&self) -> impl Iterator<Item = &Vehicle> {
         self.buckets.iter().flat_map(|(_, bucket)| bucket.watched())
     }

@@ -136,12 +136,14 @@ impl Driver {
         let rules = self.rules_from(charter.settings, after + 1, rules, pins.clone()).await;
 
         let (mut slices, mut found) = (page.slices.into_iter().peekable(), Vec::new());
-        let watches = rules.tags.watched().next().is_some();
+        let watches = rules.tags.watched().next().is_some() || !rules.plans.by_name.is_empty();
         while machine.slice() < through {
             // A cluster that has been stopped for months publishes millions of empty slices.
             let empty = slices.peek().map_or(through, |it| through.min(it.slice - 1));
             let empty = if watches { self.empty_through.min(Some(empty)) } else { Some(empty) };
-            if let Some(last) = empty.filter(|it| *it > machine.slice() + 1 && machine.is_idle()) {
+            if let Some(last) =
+                empty.filter(|it| *it > machine.slice() + 1 && machine.is_idle(&charter.settings))
+            {
                 machine.skip_to(&charter.at(last).settings, last, Roster::default());
                 continue;
             }
@@ -239,7 +241,8 @@ impl Driver {
         }
         let evidence = patiently(|| self.dispatch.service.evidence(ask.clone())).await?;
         if is_present {
-            self.empty_through = evidence.empty_through;
+            // Only an answer with the alarms has looked at the kept fixes too.
+            self.empty_through = evidence.empty_through.filter(|_| ask.with_alarms);
         }
         Ok(evidence)
     }

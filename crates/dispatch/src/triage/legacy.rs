@@ -28,3 +28,9 @@ pub async fn read(service: &dyn Service) -> Result<(Option<Slice>, Seed, Vec<Rec
     };
     Ok((handover.map(|it| it.value.1 - 1), seed, removals))
 }
+
+/// Weights that release 0.5.0 saved end before `breach`, which then has its default.
+pub fn weights(stored: &[u8]) -> Option<convoy_triage::Weights> {
+    let breach = convoy_triage::Weights::default().breach;
+    store::from_bytes(&postcard::to_extend(&breach, stored.to_vec()).ok()?)
+}

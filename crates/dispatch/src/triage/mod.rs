@@ -11,7 +11,7 @@ pub mod entries;
 pub mod feed;
 pub mod inputs;
 mod intake;
-mod legacy;
+pub mod legacy;
 mod meetings;
 pub mod pins;
 pub mod ranking;
@@ -72,6 +72,7 @@ pub async fn report_use(dispatch: &Dispatch) {
 
 async fn is_wanted(service: &dyn Service) -> Result<bool> {
     Ok(store::get::<()>(service, USED_KEY).await?.is_some()
+        || !service.records(crate::rules::plans::PREFIX, None, 1).await?.is_empty()
         || Tags::head(service).await?.0 > 0
         || !webhooks::endpoints::all(service).await?.is_empty())
 }

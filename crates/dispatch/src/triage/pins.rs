@@ -1,4 +1,4 @@
-//! The tags and weights that held when a slice was published, for triage that is behind.
+//! The tags, plans and weights that held when a slice was published, for triage that is behind.
 //!
 //! A change that is made while published slices wait for triage first pins the record as it was.
 //! Usually none waits, and nothing is pinned. Mutes and zones keep their own past.
@@ -10,7 +10,7 @@ use convoy_core::Slice;
 use convoy_service::{RecordChange, Result, Service};
 
 use super::{checkpoint, weights};
-use crate::rules::Rules;
+use crate::rules::{Rules, plans, zones};
 use crate::{store, tags};
 
 const PREFIX: &str = "triage-pin/";
@@ -32,7 +32,13 @@ pub async fn with_pins(
     service: &dyn Service,
     mut changes: Vec<RecordChange>,
 ) -> Result<Vec<RecordChange>> {
-    let is_rule = |key: &&String| *key == weights::KEY || key.starts_with(tags::PREFIX);
+    // Zones are not pinned, so a plan must follow the new name of one at once.
+    let renames = changes.iter().any(|it| it.key.starts_with(zones::PREFIX));
+    let is_rule = |key: &&String| {
+        *key == weights::KEY
+            || (key.starts_with(plans::PREFIX) && !renames)
+            || key.starts_with(tags::PREFIX)
+    };
     let keys = Vec::from_iter(changes.iter().map(|it| &it.key).filter(is_rule).cloned());
     if keys.is_empty() {
         return Ok(changes);

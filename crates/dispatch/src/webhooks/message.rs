@@ -144,13 +144,21 @@ impl Writer<'_> {
             None => (incident.born, "silence.started", raised_at.as_ref().unwrap_or(place)),
         };
         let explanation = silence.ended.map_or("it went silent while it moved", |it| it.1.words());
-        let data = json!({
+        let mut data = json!({
             "type": name, "id": incident.to_string(), "kind": "silent", "explanation": explanation,
             "vehicle": incident.vehicle, "vehicles": [incident.vehicle],
             "last_fix": rfc3339(silence.last_fix_ms), "lat": place.lat(), "lon": place.lon(),
             "zones": self.zones(slice, *place),
             "slice": slice, "slice_end": rfc3339(self.charter.settings.end_of(slice)),
         });
+        if let (Some(rule), Some(fields)) = (incident.subject.rule(), data.as_object_mut()) {
+            data["since"] = fields.remove("last_fix").into();
+            data["type"] = name.replace("silence", "guard").into();
+            data["kind"] = "guard".into();
+            data["reason"] = rule.name().into();
+            data["explanation"] =
+                silence.ended.map(|it| it.1.words()).or(assessment.breach()).into();
+        }
         self.of_triage(assessment, slice, data)
     }
 }

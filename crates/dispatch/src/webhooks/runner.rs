@@ -333,7 +333,7 @@ impl<'a> Runner<'a> {
                     Assessment { silence, ..Assessment::clone(assessment) }
                 });
                 for it in open.iter().chain([&**assessment]).filter(|_| wants(None)) {
-                    if memory.hear(&judge, it, IncidentKind::Silent, members) {
+                    if memory.hear(&judge, it, id.subject.kind(), members) {
                         add(writer.of_silence(it, it.silence.unwrap_or(silence)), memory);
                     }
                 }

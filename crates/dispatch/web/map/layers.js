@@ -78,7 +78,9 @@ export function label(map, [x, y], text, fillStyle, gapPx = 10, mayTurn = true) 
  * @param {MapView} map @param {Pair} point @param {Kind} kind @param {number} radius @param {boolean} solid
  */
 export function mark({ pen }, [x, y], kind, radius, solid) {
-  const corners = { route: 4, pace: 3, convoy: 0, stationary: 0, crowd: 0, silent: 6 }[kind];
+  const corners = { route: 4, pace: 3, convoy: 0, stationary: 0, crowd: 0, silent: 6, guard: 5 }[
+    kind
+  ];
   pen.beginPath();
   if (!corners) pen.arc(x, y, radius, 0, 2 * Math.PI);
   for (let corner = 0; corner < corners; corner++) {

@@ -31,6 +31,7 @@ import {
   whereabouts,
 } from "../words.js";
 import { readOnlyHint } from "./fields.js";
+import { drawCorridors, plansOf } from "./plans.js";
 import { Replay } from "./replay.js";
 import { priorityBadge } from "./rows.js";
 import { muteForm } from "./zones.js";
@@ -207,6 +208,9 @@ function sharing(id, replay) {
 /** @type {Page} */
 export function incidentPage(main, signal, id) {
   const replay = new Replay(`/console/replay/${encodeURIComponent(id)}`, signal);
+  /** @type {[string, Plan][]} */
+  let plans = [];
+  replay.map.layers.unshift((map) => drawCorridors(map, plans));
   const [head, buttons, roll, history] = [
     h("div", "stack"),
     h("div", "row wrap"),
@@ -254,6 +258,9 @@ export function incidentPage(main, signal, id) {
     if (missing.isConnected) main.replaceChildren(panel, replay.element);
     show();
     if (!replay.until) refreshTracks();
+    if (detail?.summary.reason !== "corridor") return;
+    plans = await plansOf(detail.members[0]);
+    replay.map.redraw();
   };
   const refresh = watch(signal, (pulse) => pulse.revision, load);
   const loadTracks = async () =>

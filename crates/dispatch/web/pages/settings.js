@@ -39,6 +39,7 @@ function baseMapForm(signal) {
 const WEIGHTS = {
   watched: "A watched member",
   newly_watched: "Its first 2 min",
+  breach: "A guarded load breaks a rule",
   silent_member: "A member gone silent",
   risk_zone: "A zone of risk",
   trip_alert: "A route or pace alert",

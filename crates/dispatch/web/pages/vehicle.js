@@ -1,4 +1,4 @@
-// One vehicle: where it is, its tags, its last refusal, its alerts, and its track at any time.
+// One vehicle: where it is, its tags and plans, its last refusal, its alerts, and its track at any time.
 
 import { get, may, nodes, once } from "../api.js";
 import {
@@ -18,6 +18,7 @@ import { Edit, asText, asTick } from "../edit.js";
 import { clusterNow, watch } from "../live.js";
 import { clock, motionWords, span, whereabouts } from "../words.js";
 import { readOnlyHint } from "./fields.js";
+import { plansPanel } from "./plans.js";
 import { Replay } from "./replay.js";
 import { Results } from "./search.js";
 
@@ -96,11 +97,13 @@ export function vehiclePage(main, signal, vehicle) {
     h("input", { type: "datetime-local", required: true }),
   ];
   const tags = tagsForm(vehicle, () => refresh());
+  const plans = plansPanel(vehicle, replay.map);
   const load = async () => {
     /** @type {[VehicleDetail, Refused | undefined]} */
     const [detail, refusal] = await Promise.all([tags.load(), lastRefusal(vehicle)]);
     fill(head, heading(detail, refusal));
     if (!tagging.firstChild && may("dispatch")) tagging.append(tags.element);
+    await plans.load();
     if (detail.unseen_since && !replay.until) return;
     await replay.keepUp(Date.parse(detail.last_fix?.time ?? "") || clusterNow());
   };
@@ -132,6 +135,7 @@ export function vehiclePage(main, signal, vehicle) {
     head,
     readOnlyHint(),
     tagging,
+    plans.element,
     form("Show track", showTrack, field("Track from", from)),
     h("div", "stack", h("h2", {}, "Its alerts"), results.element),
   );

@@ -23,7 +23,7 @@ import { nameInput, tagField } from "./fields.js";
 const REFRESH_MS = 2000;
 /** A webhook that is working is often a slice or two behind, since its place is saved afterwards. */
 const LAG_SLICES_OK = 3;
-const ALERT_KINDS = ["convoy", "route", "pace", "silent"];
+const ALERT_KINDS = ["convoy", "route", "pace", "silent", "guard"];
 /** A receiver has 15 s to answer. */
 const TEST_TIMEOUT_MS = 25_000;
 

@@ -213,6 +213,10 @@ impl<'a> BlockDecoder<'a> {
         input.iter().all(|&byte| byte == 0).then_some(decoder)
     }
 
+    pub fn has_alarms(&self) -> bool {
+        self.alarms.is_some()
+    }
+
     /// Whether any fix is at or after an instant. It reads only times, and stops at the first.
     pub fn reaches(&self, from_ms: Millis) -> Option<bool> {
         let mut times: [_; STAGES] =

@@ -2,6 +2,8 @@
 //!
 //! Both give the same answer, so triage may be any number of slices behind.
 
+mod alarms;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Under a millisecond of work, after which fixes are applied again.
 const STEP_VEHICLES: usize = 2_048;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ReadEvidence {
     shard: usize,
     ask: Ask,
@@ -135,9 +137,13 @@ impl Call for ReadEvidence {
         if !is_sealed() {
             return Err(unavailable("a shard has yet to close that slice"));
         }
-        match recall(&copy, &self.ask).await {
-            Some(evidence) => Ok(evidence),
-            None => self.read_archive(node, &copy).await,
+        let evidence = match recall(&copy, &self.ask).await {
+            Some(evidence) => evidence,
+            None => self.clone().read_archive(node, &copy).await?,
+        };
+        match self.ask.with_alarms && !self.ask.vehicles.is_empty() {
+            true => alarms::add(node, (self.shard, &copy), self.ask, evidence).await,
+            false => Ok(evidence),
         }
     }
 }

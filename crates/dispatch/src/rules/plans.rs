@@ -1,0 +1,222 @@
+//! `/v1/plans`: what is expected of some vehicles, or of a tag, for a span of time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, Params, scope};
+use convoy_core::{Millis, Vehicle};
+use convoy_service::{RecordChange, ServiceError};
+use convoy_triage::{Plan, Plans};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::plan_form::PlanForm;
+use super::{Rules, zones};
+use crate::input::{Named, check_name, stamp};
+use crate::tags::{Tag, Tags};
+use crate::{Shared, store};
+
+pub const PREFIX: &str = "plan/";
+const PLANS_MAX: usize = 10_000;
+const POINTS_IN_ALL_MAX: usize = 500_000;
+const GUARDED_MAX: usize = 100_000;
+/// A save deletes so many of the plans that ended this long ago.
+const SWEPT_MAX: usize = 8;
+const KEPT_AFTER_END_MS: Millis = 86_400_000;
+
+/// A plan and those that it is for, as it is stored.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Assignment {
+    pub vehicles: Vec<Vehicle>,
+    pub tag: Option<Tag>,
+    pub note: String,
+    pub plan: Plan,
+}
+
+impl Assignment {
+    pub fn zones(&self) -> impl Iterator<Item = &String> {
+        let Plan { stop_zones, secure_zones, forbidden_zones, .. } = &self.plan;
+        [stop_zones, secure_zones, forbidden_zones].into_iter().flatten()
+    }
+
+    fn points(&self) -> usize {
+        self.plan.corridor.as_ref().map_or(0, |it| it.line().len())
+    }
+}
+
+#[derive(Default)]
+pub struct Assignments {
+    pub by_name: BTreeMap<String, Assignment>,
+    /// It takes a pass over all tags, so it is kept for as long as those are.
+    by_vehicle: Mutex<(Weak<Tags>, Arc<Plans>)>,
+}
+
+impl Assignments {
+    pub fn new(by_name: BTreeMap<String, Assignment>) -> Arc<Self> {
+        Arc::new(Self { by_name, ..Self::default() })
+    }
+
+    pub fn by_vehicle(&self, tags: &Arc<Tags>) -> Arc<Plans> {
+        let mut kept = self.by_vehicle.lock();
+        if kept.0.as_ptr() != Arc::as_ptr(tags) {
+            let (mut plans, mut of_tags) = (Plans::new(), Vec::new());
+            for Assignment { vehicles, tag, plan, .. } in self.by_name.values() {
+                let plan = Arc::new(plan.clone());
+                vehicles
+                    .iter()
+                    .for_each(|it| plans.entry(it.clone()).or_default().push(plan.clone()));
+                of_tags.extend(tag.as_ref().map(|tag| (tag, plan)));
+            }
+            for (vehicle, tagged) in tags.rows().take_while(|_| !of_tags.is_empty()) {
+                for (_, plan) in of_tags.iter().filter(|it| tagged.has(it.0)) {
+                    plans.entry(vehicle.clone()).or_default().push(plan.clone());
+                }
+            }
+            *kept = (Arc::downgrade(tags), Arc::new(plans));
+        }
+        kept.1.clone()
+    }
+
+    /// The changes that have the plans follow a zone's new name.
+    pub fn renaming_zone(&self, old: &str, new: &str) -> Vec<RecordChange> {
+        let users = self.by_name.iter().filter(|(_, it)| it.zones().any(|zone| zone == old));
+        let rename = |(name, it): (&String, &Assignment)| {
+            let mut it = it.clone();
+            let Plan { stop_zones, secure_zones, forbidden_zones, .. } = &mut it.plan;
+            let zones = [stop_zones, secure_zones, forbidden_zones].into_iter().flatten();
+            zones.filter(|zone| *zone == old).for_each(|zone| *zone = new.into());
+            store::put(key(name), &it)
+        };
+        users.map(rename).collect()
+    }
+}
+
+fn key(name: &str) -> String {
+    format!("{PREFIX}{name}")
+}
+
+fn in_words(rules: &Rules, name: &str) -> String {
+    rules.plans.by_name.get(name).map(|it| PlanForm::from(it).in_words()).unwrap_or_default()
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PlanList {
+    /// By name.
+    pub plans: BTreeMap<String, PlanForm>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PlansQuery {
+    /// Only those for this vehicle, or for one of its tags.
+    vehicle: Option<String>,
+}
+
+/// List the plans
+#[utoipa::path(get, path = "/v1/plans", operation_id = "plans", tag = "vehicles", params(PlansQuery),
+    responses((status = 200, description = "Also those that have ended lately", body = PlanList)))]
+pub async fn list(
+    _: Allowed<scope::Read>,
+    dispatch: Shared,
+    Params(PlansQuery { vehicle }): Params<PlansQuery>,
+) -> Result<Response, ApiError> {
+    let rules = dispatch.rules.current(&*dispatch.service).await?;
+    let render = move || {
+        let is_for = |it: &Assignment, id: &str| {
+            it.vehicles.iter().any(|it| it == id)
+                || it.tag.iter().any(|it| rules.tags.of(id).has(it))
+        };
+        let plans =
+            rules.plans.by_name.iter().filter(|it| vehicle.iter().all(|id| is_for(it.1, id)));
+        let plans = plans.map(|(name, it)| (name.clone(), it.into())).collect();
+        Json(PlanList { plans }).into_response()
+    };
+    Ok(dispatch.lane.run(render).await)
+}
+
+fn saving(
+    rules: &Rules,
+    name: &str,
+    new: &Assignment,
+    now_ms: Millis,
+) -> convoy_service::Result<Vec<RecordChange>> {
+    if let Some(zone) = new.zones().find(|it| rules.zone(it).is_none()) {
+        return Err(zones::unknown(zone));
+    }
+    let others = rules.plans.by_name.iter().filter(|it| it.0 != name);
+    let swept = others.clone().filter(|it| it.1.plan.span_ms.end < now_ms - KEPT_AFTER_END_MS);
+    let swept = BTreeSet::from_iter(swept.map(|it| it.0).take(SWEPT_MAX));
+    let all = others.filter(|it| !swept.contains(it.0)).map(|it| it.1).chain([new]);
+    let refusal = if all.clone().count() > PLANS_MAX
+        || all.map(Assignment::points).sum::<usize>() > POINTS_IN_ALL_MAX
+    {
+        format!("a cluster holds {PLANS_MAX} plans with {POINTS_IN_ALL_MAX} positions in all")
+    } else {
+        let removals = swept.into_iter().map(|name| store::remove(key(name)));
+        return Ok(removals.chain([store::put(key(name), new)]).collect());
+    };
+    Err(ServiceError::Rejected(refusal))
+}
+
+/// Create or replace a plan
+#[utoipa::path(put, path = "/v1/plans/{name}", operation_id = "put_plan", tag = "vehicles",
+    params(("name" = String, Path)), request_body = PlanForm,
+    responses(
+        (status = 204, description = "It is stored"),
+        (status = 404, description = "There is no such zone", body = ErrorBody),
+        (status = 409, description = "The plans are at their limit", body = ErrorBody),
+    ))]
+pub async fn put(
+    caller: Allowed<scope::Dispatch>,
+    dispatch: Shared,
+    Named(name): Named,
+    JsonBody(mut form): JsonBody<PlanForm>,
+) -> Result<StatusCode, ApiError> {
+    check_name(&name)?;
+    let now_ms = dispatch.service.stamp_ms().await?;
+    form.from.get_or_insert(stamp(now_ms));
+    let new = Assignment::try_from(form).map_err(ApiError::bad_request)?;
+    if let Some(tag) = new.tag.clone() {
+        let tags = dispatch.rules.current(&*dispatch.service).await?.tags.clone();
+        let count =
+            dispatch.bulk.run(move || tags.rows().filter(|it| it.1.has(&tag)).count()).await;
+        if count > GUARDED_MAX {
+            let why = format!("{count} vehicles have that tag; allowed: up to {GUARDED_MAX}");
+            return Err(ServiceError::Rejected(why).into());
+        }
+    }
+    let logged = Change::new(caller.name, now_ms, "plan.saved", &name);
+    let logged = logged.with(PlanForm::from(&new).in_words());
+    let plan = |rules: &Rules| saving(rules, &name, &new, now_ms);
+    super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
+    dispatch.triage.want();
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Delete a plan
+#[utoipa::path(delete, path = "/v1/plans/{name}", operation_id = "delete_plan", tag = "vehicles",
+    params(("name" = String, Path)),
+    responses(
+        (status = 204, description = "It is gone"),
+        (status = 404, description = "There is no such plan", body = ErrorBody),
+    ))]
+pub async fn delete(
+    caller: Allowed<scope::Dispatch>,
+    dispatch: Shared,
+    Named(name): Named,
+) -> Result<StatusCode, ApiError> {
+    let plan = |rules: &Rules| match rules.plans.by_name.contains_key(&name) {
+        true => Ok(vec![store::remove(key(&name))]),
+        false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),
+    };
+    let logged =
+        Change::new(caller.name, dispatch.service.stamp_ms().await?, "plan.deleted", &name);
+    super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

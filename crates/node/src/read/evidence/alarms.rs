@@ -1,0 +1,70 @@
+//! The alarms that reached a shard between two closes, for triage.
+//!
+//! A shard keeps no list of them. Its open file has them apart, and a filed block says whether it has any.
+
+use convoy_core::evidence::{Ask, Evidence};
+use convoy_core::{Fix, Millis, Vehicle};
+use convoy_formats::archive::{Buffer, decode_block, has_alarms};
+use convoy_history::{Filter, Kind};
+use convoy_service::ServiceError;
+
+use crate::read::ReadNode;
+use crate::read::export::Query;
+use crate::rpc::{Fault, Result, unavailable};
+use crate::shard::ShardCopy;
+
+/// Adds those of the vehicles that are asked for. The slice must be sealed.
+pub async fn add(
+    node: &ReadNode,
+    (shard, copy): (usize, &ShardCopy),
+    ask: Ask,
+    mut evidence: Evidence,
+) -> Result<Evidence> {
+    let settings = copy.machine.charter.settings;
+    let epoch = settings.close_of(ask.slice - 1)..settings.close_of(ask.slice);
+    let query = |kind, window| Query { shard, kind, window, vehicles: None };
+    let queries = [Kind::Fixes, Kind::Late].map(|kind| query(kind, epoch.clone()));
+    let history = node.histories.of(node.log_of(shard)?)?;
+    let look = copy.machine.peek(|state| {
+        // A slice without timely fixes must not be skipped if it has kept ones.
+        let empty_through = evidence.empty_through.map(|through| {
+            let later = query(Kind::Late, epoch.start..Millis::MAX).sources(state, &history).0;
+            let spans = later.iter().map(|it| it.span_ms()).chain(state.archive.late().span());
+            let spans = spans.filter(|it| it.1 >= epoch.start);
+            spans.map(|it| settings.closed_at(it.0)).fold(through, Ord::min)
+        });
+        let unfiled = (state.archive.unfiled_in(&epoch).cloned(), state.archive.late().clone());
+        (queries.each_ref().map(|it| it.sources(state, &history)), unfiled, empty_through)
+    });
+    let ([(timely, erasures), (late, _)], (unfiled, unfiled_late), empty_through) = look.await;
+    let mut blocks = Vec::new();
+    for (query, sources) in queries.iter().zip([timely, late]) {
+        for source in sources {
+            match query.blocks(node, source).await {
+                // No copy has the file, and waiting for it would stop triage for good.
+                Err(Fault::Service(ServiceError::Rejected(_))) => {}
+                found => blocks.extend(found?),
+            }
+        }
+    }
+    let work = move || {
+        let filter = Filter { keep_from_ms: epoch.start, erasures };
+        let mut take = |(id, fix, received_ms): (&[u8], Fix, Millis)| {
+            if !fix.alarms.is_empty() && (filter.floor_ms(id)..epoch.end).contains(&received_ms) {
+                let vehicle = Vehicle::from_utf8_lossy(id);
+                if ask.vehicles.contains(&vehicle) {
+                    evidence.add_alarm(vehicle, fix);
+                }
+            }
+        };
+        unfiled.iter().flat_map(Buffer::alarmed).for_each(&mut take);
+        unfiled_late.rows_in(&epoch).for_each(&mut take);
+        for block in blocks.iter().filter(|it| has_alarms(it).unwrap_or(true)) {
+            for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {
+                rows.iter().for_each(|&(fix, received_ms)| take((id, fix, received_ms)));
+            }
+        }
+        Ok(Evidence { empty_through, ..evidence })
+    };
+    node.env.background.run(work).await
+}

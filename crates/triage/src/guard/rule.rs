@@ -1,0 +1,53 @@
+//! The rules that a guarded vehicle can break.
+
+use convoy_core::Fix;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Rule {
+    Corridor,
+    Stop,
+    Exit,
+    Entry,
+    Dark,
+    Frozen,
+    Leap,
+    Alarm,
+}
+
+impl Rule {
+    pub const ALL: [Self; 8] = {
+        use Rule::*;
+        [Corridor, Stop, Exit, Entry, Dark, Frozen, Leap, Alarm]
+    };
+
+    /// An alert's `reason`, with which its ID begins too.
+    pub fn name(self) -> &'static str {
+        self.words()[0]
+    }
+
+    /// Why its alert has ended, if the rule is kept again.
+    pub fn end_words(self) -> &'static str {
+        self.words()[1]
+    }
+
+    fn words(self) -> [&'static str; 2] {
+        match self {
+            Self::Corridor => ["corridor", "it is no longer off its plan"],
+            Self::Stop => ["stop", "it has driven on, or may now stand there"],
+            Self::Exit => ["exit", "it is back in a secure zone, or may now leave it"],
+            Self::Entry => ["entry", "it is no longer in a forbidden zone"],
+            Self::Dark => ["dark", "it has reported again"],
+            Self::Frozen => ["frozen", "its position changes again"],
+            Self::Leap => ["leap", "it is where it could have driven by now"],
+            Self::Alarm => ["alarm", "no alarm has come for ten minutes"],
+        }
+    }
+}
+
+/// What a slice shows of one rule. Where it shows neither, an alert stays as it is.
+pub enum Finding {
+    /// With the fix that shows since when and where, and the evidence in words.
+    Broken(Fix, String),
+    Kept,
+}
