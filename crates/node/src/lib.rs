@@ -8,6 +8,7 @@
 //! - [`ingest`]: takes fixes from clients and gets them into their shards' logs.
 //! - [`routes`]: scores trips with each slice.
 //! - [`cluster`]: founds and joins the cluster, and keeps copies where they belong.
+//! - [`ranges`]: splits and merges shards.
 //! - [`mod@slice`]: turns each closed slice into events, in stages spread over the nodes.
 //! - [`read`]: serves the feed, groups, exports, tracks and status.
 //!
@@ -25,6 +26,7 @@ mod history;
 mod ingest;
 mod legacy;
 mod node;
+mod ranges;
 mod read;
 mod routes;
 mod service;

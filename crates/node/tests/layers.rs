@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 9] =
-    ["base", "history", "shard", "control", "ingest", "routes", "cluster", "slice", "read"];
+const LAYERS: [&str; 10] = [
+    "base", "history", "shard", "control", "ingest", "routes", "cluster", "ranges", "slice", "read",
+];
 /// What wires the layers together, and so is above them all.
 const TOP: [&str; 3] = ["node", "Node", "service"];
 

@@ -114,12 +114,16 @@ impl Call for FindLull {
             nodes.extend((holds || up.contains_key(id)).then(|| member.address.clone()));
         }
         // An annex must not hold a slice that a restored cluster would work out anew.
-        let stored = node.control.tell_annexes(annex::Command::Barrier, |_| Bytes::new()).await?;
+        let annexes = topology.partition_logs.clone();
+        let stored =
+            node.control.tell_annexes(annexes, annex::Command::Barrier, |_| Bytes::new()).await?;
         let alerts = &control.machine.state.lock().alerts;
         let latest = stored.into_iter().fold(alerts.published, Slice::max);
         let lull =
             Lull { settled: alerts.settled, topology_version: topology.version, holders, nodes };
-        Ok((alerts.settled == latest).then_some(lull))
+        // A donor's cut from before its release would take fixes that the receiver's cut takes too.
+        let is_still = topology.shard_maps.due_at(alerts.settled + 1).is_none();
+        Ok((alerts.settled == latest && is_still).then_some(lull))
     }
 }
 

@@ -29,6 +29,7 @@ use crate::base::run::Run;
 use crate::chunks::{Proposer, scale_patience};
 use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::rpc::{Call, PATIENCE, Result};
+use crate::topology::Topology;
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
 const STATE_VERSION: u8 = 1;
@@ -44,18 +45,48 @@ pub enum Command {
     Barrier,
 }
 
-/// Deals an owner's events out to the annexes, as a chunk for each that has any.
-pub fn deal(events: &[Event], annexes: usize) -> Vec<(usize, Bytes)> {
-    let mut shares = vec![Vec::new(); annexes];
-    for event in events {
-        let (Event::Group(GroupEvent { id, .. }) | Event::Warning(Warning { id, .. })) = event
-        else {
-            unreachable!("owners find no trip events")
-        };
-        shares[shard_of(id.vehicle.as_bytes(), annexes)].push(event);
+/// Which annex has each group. Annexes are only ever added, and a group stays where it began.
+#[derive(Serialize, Deserialize)]
+pub struct Partitioning {
+    before: BTreeMap<Slice, usize>,
+    logs: Vec<GroupId>,
+}
+
+impl Partitioning {
+    pub fn of(topology: &Topology) -> Self {
+        Self { before: topology.partitions_before.clone(), logs: topology.partition_logs.clone() }
     }
-    let filled = shares.iter().enumerate().filter(|(_, share)| !share.is_empty());
-    filled.map(|(annex, share)| (annex, encode(share).into())).collect()
+
+    /// How many annexes share the groups that begin in a slice. No others have events of that slice.
+    pub fn count_at(&self, slice: Slice) -> usize {
+        self.before
+            .iter()
+            .find(|(until, _)| slice < **until)
+            .map_or(self.logs.len(), |(_, count)| *count)
+    }
+
+    /// The logs of those annexes.
+    pub fn logs_at(&self, slice: Slice) -> Vec<GroupId> {
+        self.logs[..self.count_at(slice)].to_vec()
+    }
+
+    /// Deals an owner's events out: those that the control log has, and a chunk for each annex that has any.
+    pub fn deal(&self, events: &[Event]) -> (Bytes, Vec<(usize, Bytes)>) {
+        let (mut shares, mut rest) = (vec![Vec::new(); self.logs.len()], Vec::new());
+        for event in events {
+            let (Event::Group(GroupEvent { id, .. }) | Event::Warning(Warning { id, .. })) = event
+            else {
+                unreachable!("owners find no trip events")
+            };
+            match self.count_at(id.born) {
+                0 => rest.push(event),
+                annexes => shares[shard_of(id.vehicle.as_bytes(), annexes)].push(event),
+            }
+        }
+        let filled = shares.iter().enumerate().filter(|(_, share)| !share.is_empty());
+        let rest = if rest.is_empty() { Bytes::new() } else { encode(&rest).into() };
+        (rest, filled.map(|(annex, share)| (annex, encode(share).into())).collect())
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -191,9 +222,10 @@ impl Call for Propose {
 }
 
 impl ControlNode {
-    /// Commits a command to every annex, each with its own payload. Returns the replies.
+    /// Commits a command to some annexes, each with its own payload. Returns the replies.
     pub(crate) async fn tell_annexes(
         &self,
+        groups: Vec<GroupId>,
         command: Command,
         payload: impl Fn(usize) -> Bytes,
     ) -> Result<Vec<Slice>> {
@@ -202,7 +234,7 @@ impl ControlNode {
             let patience = scale_patience(PATIENCE, payload.len());
             self.call_group(group, &Propose { group, command }, payload, patience).await
         };
-        let groups = self.view()?.topology.partition_logs.clone();
+
         try_join_all(groups.into_iter().enumerate().map(tell)).await
     }
 }

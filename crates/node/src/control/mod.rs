@@ -234,9 +234,7 @@ impl State {
         if topology.version != self.topology.version + 1 {
             return Err(ServiceError::Unavailable("the topology has just changed".into()));
         }
-        if let (Some(old), Some(new)) = (&self.topology.charter, &topology.charter)
-            && !reconfigure::agree(old, new, self.first_free_slice())
-        {
+        if !reconfigure::agree(&self.topology, &topology, self.first_free_slice()) {
             return Err(ServiceError::Unavailable("that slice has just been begun".into()));
         }
         if let (None, Some(charter)) = (&self.topology.charter, &topology.charter) {

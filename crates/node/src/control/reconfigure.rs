@@ -13,6 +13,7 @@ use convoy_service::{Charter, ServiceError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ControlNode;
+use super::annex::Partitioning;
 use crate::control::ControlCopy;
 use crate::rpc::Result;
 use crate::topology::Topology;
@@ -20,11 +21,17 @@ use crate::topology::Topology;
 /// The charter travels with every topology, and a change takes about 75 bytes.
 const CHANGES_MAX: usize = 1_000;
 
-/// Whether two charters agree on the settings and the version of every slice before the first that is free.
-pub fn agree(a: &Charter, b: &Charter, first_free: Slice) -> bool {
+/// Whether two topologies agree on the settings, the version, the shard map and the event partitions
+/// of every slice before the first that is free.
+pub fn agree(old: &Topology, new: &Topology, first_free: Slice) -> bool {
+    let (Some(a), Some(b)) = (&old.charter, &new.charter) else { return true };
+    let division = |it: &Topology| {
+        (it.shard_maps.at(first_free - 1).version(), Partitioning::of(it).count_at(first_free - 1))
+    };
     let begun =
         |changes: &[SettingsChange]| changes.partition_point(|it| it.from_slice < first_free);
     a.changes[..begun(&a.changes)] == b.changes[..begun(&b.changes)]
+        && division(old) == division(new)
         && a.version_at(first_free - 1) == b.version_at(first_free - 1)
 }
 

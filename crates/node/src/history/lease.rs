@@ -111,14 +111,15 @@ pub fn require_kept(node: &HistoryNode, kept: &Range<Millis>, expired_ms: Millis
 }
 
 /// Keeps the shards' fixes from an instant on.
-pub async fn take(node: Arc<HistoryNode>, shards: Range<usize>, from_ms: Millis) -> Leases {
+pub async fn take(node: Arc<HistoryNode>, shards: Vec<usize>, from_ms: Millis) -> Leases {
     let (ended, export, spawner) = (CancellationToken::new(), node.token(), node.clone());
     let expired_ms = Arc::new(AtomicI64::new(Millis::MIN));
     let leases = Leases { expired_ms: expired_ms.clone(), _guard: ended.clone().drop_guard() };
     let tell = move |from_ms| {
         let (node, shards, expired_ms) = (node.clone(), shards.clone(), expired_ms.clone());
         async move {
-            let calls = Vec::from_iter(shards.map(|shard| Lease { shard, export, from_ms }));
+            let calls =
+                Vec::from_iter(shards.into_iter().map(|shard| Lease { shard, export, from_ms }));
             let told = calls
                 .iter()
                 .filter_map(|it| Some(tell_holders(&node, node.log_of(it.shard).ok()?, it)));

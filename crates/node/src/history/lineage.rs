@@ -11,7 +11,7 @@ use bytes::Bytes;
 use convoy_history::{
     Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Statement, Timeline, has_all_since,
 };
-use convoy_replica::Replica;
+use convoy_replica::{GroupId, Replica};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,7 +23,7 @@ use super::read::{HEAD_START, holders};
 use super::remote::{INTERVAL, SWEEP_EVERY, has};
 use super::{History, Job};
 use crate::rpc::{Fault, Result, unavailable};
-use crate::topology::CONTROL;
+use crate::topology::{CONTROL, Role, Topology};
 
 /// How often a drill reads the store's journals. Other timelines seldom find news there.
 const FOLLOW_EVERY: Duration = Duration::from_secs(30);
@@ -54,6 +54,13 @@ pub(super) fn warnings(
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();
     let all = [(!lineage.unheard.is_empty(), blind), (has_left, left)];
     all.into_iter().filter_map(|(holds, warning)| holds.then_some(warning))
+}
+
+/// Whether a log is a shard that has never held a range, and so owes nothing to any other timeline.
+fn is_unused(topology: &Topology, log: GroupId) -> bool {
+    let Some(Role::Shard(shard)) = topology.role(log) else { return false };
+    let maps = &topology.shard_maps;
+    shard >= maps.founders && maps.past.iter().all(|(it, _)| it.to != shard)
 }
 
 /// The other timelines that have a say in this one's history. A drill has none, but in its own restores.
@@ -146,6 +153,13 @@ impl Heir<'_> {
             return Ok(());
         } else if !self.history.is_shard(node)? {
             lineage.unheard.clear();
+            return self.edit(|_| Some(Edit::Lineage(lineage.clone()))).await;
+        } else if is_unused(&node.view()?.topology, group) {
+            let lineage = Lineage {
+                restored_as: Some(own),
+                taken: Some(Default::default()),
+                ..Lineage::default()
+            };
             return self.edit(|_| Some(Edit::Lineage(lineage.clone()))).await;
         }
         let (holders, call) = (holders(node, group)?, &ReadJournal(group));

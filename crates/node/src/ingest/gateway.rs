@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use convoy_core::{FixBatch, Verdict};
-use convoy_detect::{Shard, shard_of};
+use convoy_core::{FixBatch, ShardMap, Verdict};
+use convoy_detect::Shard;
 use convoy_service::{Admission, Bounds, Ingested, ServiceError, Source, Ticket};
 use tokio::time::Instant;
 
@@ -13,6 +13,7 @@ use super::interval::URGENT;
 use super::late::{self, LateLane};
 use super::queue::{Outcome, Part};
 use super::{IngestNode, forward};
+use crate::shard::owners::Guess;
 use crate::topology::View;
 
 /// The most fixes that a gateway holds unanswered, for each core.
@@ -23,7 +24,6 @@ const FIXES_PER_S_MIN: usize = 400_000;
 pub struct Gateway {
     pub admission: Admission,
     pub(super) late: LateLane,
-    shards: usize,
 }
 
 impl Gateway {
@@ -32,15 +32,7 @@ impl Gateway {
             fixes_per_s_min: FIXES_PER_S_MIN.div_ceil(view.size()),
             fixes_max: HELD_FIXES_A_CORE * node.config.cores,
         };
-        Self {
-            admission: Admission::new(bounds),
-            late: LateLane::new(node.config.cores),
-            shards: view.topology.shard_count(),
-        }
-    }
-
-    pub(super) fn shards(&self) -> usize {
-        self.shards
+        Self { admission: Admission::new(bounds), late: LateLane::new(node.config.cores) }
     }
 }
 
@@ -82,7 +74,7 @@ pub async fn save(node: &IngestNode, ticket: Ticket, fixes: FixBatch) -> Ingeste
     let count = fixes.len();
     let dealt = async {
         let gateway = gateway(node)?;
-        let mut ingested = gateway.admission.attend(deal(node, gateway, ticket, &fixes)).await?;
+        let mut ingested = gateway.admission.attend(deal(node, ticket, &fixes)).await?;
         late::keep(node, gateway, &fixes, &mut ingested).await;
         Ok(ingested)
     };
@@ -94,7 +86,7 @@ pub async fn save(node: &IngestNode, ticket: Ticket, fixes: FixBatch) -> Ingeste
 
 async fn deal(
     node: &IngestNode,
-    gateway: &Gateway,
+
     ticket: Ticket,
     fixes: &FixBatch,
 ) -> convoy_service::Result<Ingested> {
@@ -105,7 +97,7 @@ async fn deal(
     let fixes = withheld.rest(fixes);
     let (verdicts, cause) = match fixes.is_empty() {
         true => Default::default(),
-        false => append(node, gateway, ticket, &fixes).await?,
+        false => append(node, ticket, &fixes).await?,
     };
     let verdicts = withheld.merge(verdicts);
     let put_off = || verdicts.contains(&Verdict::Retry).then_some(ServiceError::PutOff);
@@ -113,11 +105,11 @@ async fn deal(
 }
 
 /// Each fix's verdict, and why some shard gave none.
-type Gathered = (Vec<Verdict>, Option<ServiceError>);
+pub(super) type Gathered = (Vec<Verdict>, Option<ServiceError>);
 
 async fn append(
     node: &IngestNode,
-    gateway: &Gateway,
+
     ticket: Ticket,
     fixes: &FixBatch,
 ) -> convoy_service::Result<Gathered> {
@@ -127,18 +119,20 @@ async fn append(
     if let Some(cause) = node.memory_pressure().filter(|_| !is_light) {
         return Err(ServiceError::Overloaded(cause.to_string()));
     }
-    let (parts, homes) = split(fixes, gateway.shards(), Some(ticket));
+    let guess = Guess::first(node, super::search::PATIENCE)?;
+    let (parts, homes) = split(fixes, guess.map(), Some(ticket));
     let is_urgent = left.saturating_sub(came.elapsed()) < URGENT;
-    Ok(gather(&homes, node.forwarder.push(node, parts, is_light, is_urgent).await))
+    let gathered = gather(&homes, node.forwarder.push(node, parts, is_light, is_urgent).await);
+    Ok(super::moved::deal_again(node, is_light, guess, fixes, gathered).await)
 }
 
 /// A part for each shard that has fixes, and the shard of each fix.
 pub(super) fn split(
     fixes: &FixBatch,
-    shards: usize,
+    map: &ShardMap,
     ticket: Option<Ticket>,
 ) -> (Vec<Part>, Vec<usize>) {
-    let homes = Vec::from_iter(fixes.iter().map(|(vehicle, _)| shard_of(vehicle, shards)));
+    let homes = Vec::from_iter(fixes.iter().map(|(vehicle, _)| map.shard_of(vehicle)));
     let ticket = ticket.map(Arc::new);
     let part = |(shard, fixes)| Part { shard, fixes, ticket: ticket.clone() };
     // A tracker sends one fix a request, which needs no dealing.
@@ -146,7 +140,8 @@ pub(super) fn split(
         return (vec![part((shard, fixes.clone()))], homes);
     }
     let mut rows = homes.iter();
-    let parts = fixes.split(shards, |_| *rows.next().expect("each fix has a home")).into_iter();
+    let parts =
+        fixes.split(map.shards(), |_| *rows.next().expect("each fix has a home")).into_iter();
     (parts.enumerate().filter(|(_, fixes)| !fixes.is_empty()).map(part).collect(), homes)
 }
 

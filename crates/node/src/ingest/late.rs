@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Fix, FixBatch, Millis, Verdict};
+use convoy_core::{Fix, FixBatch, Millis, ShardMap, Verdict};
 use convoy_history::{LATE_AGE_MS_MAX, Tombstones};
 use convoy_net::Lane;
 use convoy_service::{Ingested, ServiceError};
@@ -108,8 +108,12 @@ pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingest
     let wait_max = if late.len() == fixes.len() { WAIT_MAX } else { Duration::ZERO };
     let is_busy = || node.close_is_near() || gateway.admission.is_crowded();
     let mut outcomes = vec![Verdict::Deferred; late.len()];
-    if let Some(_turn) = lane.take_turn(late.len(), wait_max, is_busy).await {
-        let (parts, homes) = split(&late, gateway.shards(), None);
+    if let Some(_turn) = lane.take_turn(late.len(), wait_max, is_busy).await
+        && let Ok(view) = node.view()
+    {
+        // They stay with a vehicle's first shard, which has all its erasures.
+        let founders = ShardMap::equal(view.topology.shard_maps.founders);
+        let (parts, homes) = split(&late, &founders, None);
         let answers =
             lane.queue.push(parts, Some(Instant::now() + node.forwarder.interval(node))).await;
         let cause;

@@ -15,6 +15,7 @@ pub mod gateway;
 mod interval;
 pub mod late;
 pub mod leader;
+mod moved;
 pub mod newcomers;
 mod queue;
 mod search;

@@ -61,9 +61,14 @@ pub async fn ask_fellows(node: Arc<IngestNode>) {
 }
 
 impl IngestNode {
+    /// A shard without a range takes no room.
+    fn active_copies(&self) -> usize {
+        self.shards.copies().iter().filter(|it| it.machine.progress.borrow().has_ranges).count()
+    }
+
     fn room_a_shard(&self) -> usize {
         let vehicles = self.config.memory_bytes_max / BYTES_A_VEHICLE;
-        usize::try_from(vehicles).unwrap_or(usize::MAX) / self.shards.copies().len().max(1)
+        usize::try_from(vehicles).unwrap_or(usize::MAX) / self.active_copies().max(1)
     }
 
     /// The share of one shard in the memory of whichever of its copies' nodes has least.
@@ -77,7 +82,7 @@ impl IngestNode {
     /// shards that it holds, or of all if it is alone.
     pub(crate) fn fleet_problem(&self, copy: &ShardCopy) -> Option<&'static str> {
         let vehicles = copy.machine.progress.borrow().vehicles;
-        let sources = self.shards.copies().len().div_ceil(copy.replica.state().voters.len().max(1));
+        let sources = self.active_copies().div_ceil(copy.replica.state().voters.len().max(1));
         if vehicles * sources >= self.config.vehicles_max {
             return Some("it has as many vehicles as its cores can detect in time");
         }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Millis, ReceivedBatch, Vehicle};
-use convoy_detect::shard_of;
+use convoy_core::{Millis, ReceivedBatch, ShardMaps, Vehicle};
+
 use convoy_formats::archive::{self, decode_block};
 use convoy_history::{Erasure, Filter, Kind, Segment, Span, encode_late, overlaps};
 use convoy_net::{Address, Lane};
@@ -30,6 +30,7 @@ use crate::history::lease::{self, Leases};
 use crate::history::read::{Reader, first_to_have, hold, runs};
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::State;
+use crate::shard::handover::fresh_maps;
 
 /// An export would rather wait out a failover or a busy node than break off.
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
@@ -222,21 +223,18 @@ pub async fn stream(
     kind: Kind,
 ) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
     node.known_charter()?;
-    let count = node.view()?.topology.shard_count();
-    let (shards, in_flight) = match vehicle.as_ref().map(|id| shard_of(id.as_bytes(), count)) {
-        Some(shard) => (shard..shard + 1, VEHICLE_READS_IN_FLIGHT),
-        None => (0..count, READS_IN_FLIGHT),
-    };
-    let logs = node.view()?.topology.shard_logs[shards.clone()].to_vec();
-    lost_logs::require_leaders(&node.cluster, logs).await?;
+    let shards = shards_to_read(&node, vehicle.as_ref(), kind).await?;
+    let in_flight = if vehicle.is_some() { VEHICLE_READS_IN_FLIGHT } else { READS_IN_FLIGHT };
     let mut kept = window.clone();
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
         // Files that have expired may go at any moment. The rest is kept for this export.
         if !status.retains(window.start) {
             kept.start = status.charter.settings.start_of(status.fixes_retained_from);
         }
-        let log = node.view()?.topology.name(node.log_of(shards.start)?);
-        losses::require_none_in(&status, &kept, kind, vehicle.as_ref().map(|_| &*log))?;
+        for &shard in shards.iter().take(if vehicle.is_some() { usize::MAX } else { 1 }) {
+            let log = node.view()?.topology.name(node.log_of(shard)?);
+            losses::require_none_in(&status, &kept, kind, vehicle.as_ref().map(|_| &*log))?;
+        }
     }
     let leases = Arc::new(lease::take(node.histories.clone(), shards.clone(), kept.start).await);
     kept.start = kept.start.max(leases.expired_ms());
@@ -262,6 +260,24 @@ pub async fn stream(
         }
     });
     Ok(paced.map_err(ServiceError::from).boxed())
+}
+
+/// The shards that may have some fixes. It fails unless each has a leader.
+async fn shards_to_read(
+    node: &ReadNode,
+    vehicle: Option<&Vehicle>,
+    kind: Kind,
+) -> Result<Vec<usize>> {
+    let pick = |maps: &ShardMaps| match (vehicle, kind) {
+        (Some(id), Kind::Late) => vec![maps.founder_of(id.as_bytes())],
+        (Some(id), _) => Vec::from_iter(maps.shards_ever(id.as_bytes())),
+        (None, Kind::Late) => Vec::from_iter(0..maps.founders),
+        (None, _) => Vec::from_iter(0..maps.extent()),
+    };
+    let known = pick(&node.view()?.topology.shard_maps);
+    let logs = known.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
+    lost_logs::require_leaders(&node.cluster, logs).await?;
+    Ok(pick(&*fresh_maps(node, known[0], PATIENCE).await?))
 }
 
 /// Runs a step as a task of its own. The stream is not polled while its client does not read, and
@@ -293,17 +309,23 @@ async fn read_late(
     kept: Range<Millis>,
     leases: Arc<Leases>,
 ) -> Result<Reads<ReceivedBatch>> {
-    let earlier = |kind| Query { kind, window: Millis::MIN..kept.end, ..query.clone() };
-    let (late, late_hold) = list(&node, earlier(Kind::Late), &kept, &leases).await?;
-    let (timely, timely_hold) = list(&node, earlier(Kind::Fixes), &kept, &leases).await?;
-    let reader = LateReader::new(node, query, kept.start, [late, timely]).await?;
+    let earlier =
+        |shard, kind| Query { shard, kind, window: Millis::MIN..kept.end, ..query.clone() };
+    let (late, hold) = list(&node, earlier(query.shard, Kind::Late), &kept, &leases).await?;
+    let (mut timely, mut holds) = (Vec::new(), vec![hold]);
+    for shard in fresh_maps(&node, query.shard, PATIENCE).await?.heirs_of(query.shard) {
+        let (listing, hold) = list(&node, earlier(shard, Kind::Fixes), &kept, &leases).await?;
+        timely.push((shard, listing));
+        holds.push(hold);
+    }
+    let reader = LateReader::new(node, query, kept.start, late, timely).await?;
     let step = |(mut reader, holds): (LateReader, _)| {
         ahead(async move {
             let read = reader.next().await?.map(|it| std::future::ready(Ok(it)).boxed());
             Ok(read.map(|read| (read, (reader, holds))))
         })
     };
-    Ok(stream::try_unfold((reader, [late_hold, timely_hold]), step).boxed())
+    Ok(stream::try_unfold((reader, holds), step).boxed())
 }
 
 /// It reads the files that overlap the `kept` part of the window.

@@ -22,6 +22,7 @@ use crate::base::replicas::require_current;
 use crate::codec::decode;
 use crate::control::alerts::read_file;
 use crate::control::alerts::{Shelf, carry, roster_file};
+use crate::control::annex::Partitioning;
 use crate::rpc::{Call, Fault, Result};
 use crate::topology::CONTROL;
 
@@ -75,6 +76,22 @@ impl Call for ReadRoster {
     }
 }
 
+/// Asks the control log which annexes have groups of a published slice.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ListAnnexes(Slice);
+
+impl Call for ListAnnexes {
+    type Reply = Vec<GroupId>;
+
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Vec<GroupId>> {
+        let control = node.control.copy()?;
+        if *control.machine.published.borrow() < self.0 {
+            return Err(Fault::Elsewhere(control.replica.state().leader));
+        }
+        Ok(Partitioning::of(&node.view()?.topology).logs_at(self.0))
+    }
+}
+
 /// One log's share of a slice's groups. Each log stores its rosters at slices of its own.
 async fn rebuild_share(node: &Arc<ReadNode>, group: GroupId, slice: Slice) -> Result<Roster> {
     let (mut after, stored) = node.ask_nearest(group, ReadRoster { group, slice }).await?;
@@ -88,7 +105,7 @@ async fn rebuild_share(node: &Arc<ReadNode>, group: GroupId, slice: Slice) -> Re
 }
 
 async fn rebuild(node: &Arc<ReadNode>, slice: Slice) -> Result<Roster> {
-    let logs = node.view()?.topology.partition_logs.clone().into_iter().chain([CONTROL]);
+    let logs = node.ask_nearest(CONTROL, ListAnnexes(slice)).await?.into_iter().chain([CONTROL]);
     let shares = try_join_all(logs.map(|group| rebuild_share(node, group, slice))).await?;
     let join = move || shares.into_iter().flat_map(|share| share.groups).collect();
     Ok(Roster { groups: node.env.background.run(join).await })

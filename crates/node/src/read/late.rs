@@ -81,13 +81,14 @@ struct Series {
     sources: Vec<Source>,
     unfiled: Vec<Bytes>,
     spans_ms: Vec<Span>,
+    erasures: Vec<Erasure>,
 }
 
 impl Series {
     fn new(query: Query, listing: Listing) -> Self {
-        let Listing { sources, unfiled, unfiled_span_ms, .. } = listing;
+        let Listing { sources, unfiled, unfiled_span_ms, erasures, .. } = listing;
         let spans_ms = sources.iter().map(Source::span_ms).chain(unfiled_span_ms).collect();
-        Self { query, sources, unfiled, spans_ms }
+        Self { query, sources, unfiled, spans_ms, erasures }
     }
 
     async fn open(&self, node: &Arc<ReadNode>, number: usize) -> Result<File> {
@@ -113,8 +114,8 @@ pub struct LateReader {
     /// What is asked for.
     query: Query,
     erasures: Vec<Erasure>,
-    late: Series,
-    timely: Series,
+    /// The late files, and then the timely ones of each shard that has held these vehicles.
+    series: Vec<Series>,
     /// The late files that have been opened.
     files: BTreeMap<usize, Arc<File>>,
     /// The blocks that are still to be read, each with its file's number.
@@ -128,12 +129,19 @@ impl LateReader {
         node: Arc<ReadNode>,
         query: Query,
         kept_from_ms: Millis,
-        [late, timely]: [Listing; 2],
+        late: Listing,
+        timely: Vec<(usize, Listing)>,
     ) -> Result<Self> {
-        let whole = |kind| Query { kind, window: Millis::MIN..query.window.end, ..query.clone() };
+        let whole = |shard, kind| Query {
+            shard,
+            kind,
+            window: Millis::MIN..query.window.end,
+            ..query.clone()
+        };
         let erasures = late.erasures.clone();
-        let (late, timely) =
-            (Series::new(whole(Kind::Late), late), Series::new(whole(Kind::Fixes), timely));
+        let late = Series::new(whole(query.shard, Kind::Late), late);
+        let timely =
+            timely.into_iter().map(|(shard, it)| Series::new(whole(shard, Kind::Fixes), it));
         let (mut files, mut unread) = (BTreeMap::new(), Vec::new());
         for (number, span_ms) in late.spans_ms.iter().enumerate() {
             if overlaps(*span_ms, &(kept_from_ms..query.window.end)) {
@@ -144,7 +152,8 @@ impl LateReader {
             }
         }
         unread.sort_by(|a, b| a.1.key.cmp(&b.1.key));
-        Ok(Self { node, query, erasures, late, timely, files, unread: unread.into() })
+        let series = [late].into_iter().chain(timely).collect();
+        Ok(Self { node, query, erasures, series, files, unread: unread.into() })
     }
 
     /// The next fixes, or `None` after the last.
@@ -153,9 +162,9 @@ impl LateReader {
         if sieve.is_empty() {
             return Ok(None);
         }
-        for kind in [Kind::Fixes, Kind::Late] {
-            for number in 0..self.series(kind).spans_ms.len() {
-                match self.strike(&mut sieve, kind, number).await {
+        for series in (0..self.series.len()).rev() {
+            for number in 0..self.series[series].spans_ms.len() {
+                match self.strike(&mut sieve, series, number).await {
                     // No export has the fixes of a file that is lost or has expired.
                     Ok(()) | Err(Fault::Service(ServiceError::Rejected(_))) => {}
                     Err(fault) => return Err(fault),
@@ -163,10 +172,6 @@ impl LateReader {
             }
         }
         Ok(Some(self.node.env.background.run(move || sieve.into_batches()).await))
-    }
-
-    fn series(&self, kind: Kind) -> &Series {
-        if kind == Kind::Late { &self.late } else { &self.timely }
     }
 
     async fn give_way(&self) {
@@ -193,9 +198,9 @@ impl LateReader {
     }
 
     /// Strikes out the fixes that repeat those of one file.
-    async fn strike(&mut self, sieve: &mut Sieve, kind: Kind, number: usize) -> Result<()> {
-        let (settings, is_late) = (self.node.known_charter()?.settings, kind == Kind::Late);
-        let (first_ms, last_ms) = self.series(kind).spans_ms[number];
+    async fn strike(&mut self, sieve: &mut Sieve, series: usize, number: usize) -> Result<()> {
+        let (settings, is_late) = (self.node.known_charter()?.settings, series == 0);
+        let (first_ms, last_ms) = self.series[series].spans_ms[number];
         let delay_ms_max =
             if is_late { first_ms } else { settings.slice_ms + settings.lateness_ms };
         let vehicles =
@@ -205,7 +210,7 @@ impl LateReader {
         }
         let file = match self.files.get(&number).filter(|_| is_late) {
             Some(file) => file.clone(),
-            None => Arc::new(self.series(kind).open(&self.node, number).await?),
+            None => Arc::new(self.series[series].open(&self.node, number).await?),
         };
         if is_late {
             self.files.insert(number, file.clone());
@@ -214,7 +219,10 @@ impl LateReader {
             for (entry, block) in run.iter().zip(file.read(run).await?) {
                 self.give_way().await;
                 let (id, mut taken) = ((number, entry.bytes.start), std::mem::take(sieve));
-                let erased = Filter { keep_from_ms: Millis::MIN, erasures: self.erasures.clone() };
+                let erased = Filter {
+                    keep_from_ms: Millis::MIN,
+                    erasures: self.series[series].erasures.clone(),
+                };
                 let strike = move || {
                     taken.strike(
                         &decode_block(&block).map_err(unavailable)?,

@@ -29,6 +29,7 @@ crate::rpc::calls! {
     140 => pages::ReadShare,
     141 => pages::ReadFeed,
     142 => groups::ReadRoster,
+    168 => groups::ListAnnexes,
     143 => export::ListArchive,
     144 => export::ReadArchive,
     145 => tracks::ReadTracks,

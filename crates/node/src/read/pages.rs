@@ -20,6 +20,7 @@ use super::ReadNode;
 use crate::Compute;
 use crate::base::replicas::require_current;
 use crate::control::alerts::{Keeper, Packed, Shelf, events_file, read_file};
+use crate::control::annex::Partitioning;
 use crate::rpc::{Call, Fault, PATIENCE, Result, Tagged};
 use crate::topology::CONTROL;
 
@@ -106,6 +107,8 @@ pub struct PackedPage {
     after: Slice,
     share: Share,
     published: Slice,
+    /// Those that have shares of it. The reader may not have heard of the latest.
+    annexes: Vec<GroupId>,
 }
 
 impl Call for ReadFeed {
@@ -141,7 +144,8 @@ impl Call for ReadFeed {
         } else {
             Share { slices: Vec::new(), through: after }
         };
-        Ok(PackedPage { after, share, published })
+        let annexes = Partitioning::of(&node.view()?.topology).logs_at(share.through);
+        Ok(PackedPage { after, share, published, annexes })
     }
 }
 
@@ -198,7 +202,7 @@ async fn unpack(threads: &Compute, share: Share) -> (Vec<SliceEvents>, Slice) {
 }
 
 pub async fn fetch(node: &Arc<ReadNode>, call: ReadFeed) -> Result<FeedPage> {
-    let PackedPage { after, share, published } = node.ask_nearest(CONTROL, call).await?;
+    let PackedPage { after, share, published, annexes } = node.ask_nearest(CONTROL, call).await?;
     let through = share.through;
     if through == after {
         return Ok(FeedPage { slices: Vec::new(), through, published });
@@ -206,7 +210,7 @@ pub async fn fetch(node: &Arc<ReadNode>, call: ReadFeed) -> Result<FeedPage> {
     tracing::debug!(through, "fetching");
     let is_live = after + 1 == published;
     let threads = if is_live { &node.env.compute } else { &node.env.background };
-    let shares = node.view()?.topology.partition_logs.clone().into_iter().map(async |group| {
+    let shares = annexes.into_iter().map(async |group| {
         let share = node.ask_nearest(group, ReadShare { group, after, through }).await?;
         tracing::debug!(through, group, "fetched a share");
         Result::Ok(unpack(threads, share).await)

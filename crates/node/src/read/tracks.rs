@@ -1,13 +1,13 @@
 //! The saved fixes of a few vehicles, for replaying an incident, with the late ones if those are asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Fix, Millis, Settings, Vehicle};
-use convoy_detect::shard_of;
+use convoy_core::{Fix, Millis, Settings, Vehicle, vehicle_hash};
+
 use convoy_formats::archive::Buffer;
 use convoy_history::{Erasure, Filter, Kind, LATE_AGE_MS_MAX};
 use convoy_service::ServiceError;
@@ -18,6 +18,7 @@ use super::ReadNode;
 use super::export::{Query, Source};
 use crate::base::replicas::require_current;
 use crate::rpc::{Call, Fault, Result};
+use crate::shard::owners::{Guess, Premise};
 
 const VEHICLES_MAX: usize = 1_000;
 const WINDOW_MS_MAX: Millis = 6 * 3_600_000;
@@ -26,6 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Serialize, Deserialize)]
 pub struct ReadTracks {
     shard: usize,
+    premise: Premise,
     vehicles: Vec<Vehicle>,
     window: Range<Millis>,
     /// Whether to read the late fixes too, and every alarm.
@@ -39,10 +41,21 @@ fn spared(settings: &Settings, mut track: Vec<Fix>, erased_before_ms: Option<Mil
     track
 }
 
+/// Where a fix was found, the best copy first. Memory's has no speed or heading.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Origin {
+    #[default]
+    File,
+    Memory,
+    Late,
+}
+
 /// The fixes that have been found so far, of the vehicles and the times that are asked for.
 #[derive(Default)]
 struct Found {
-    tracks: BTreeMap<Vehicle, Vec<Fix>>,
+    tracks: BTreeMap<Vehicle, Vec<(Origin, Fix)>>,
+    /// Of those that are added next.
+    origin: Origin,
     window: Range<Millis>,
     erasures: Vec<Erasure>,
 }
@@ -54,7 +67,7 @@ impl Found {
             if let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle))
                 && received_ms >= filter.floor_ms(vehicle)
             {
-                track.push(fix);
+                track.push((self.origin, fix));
             }
         }
     }
@@ -90,20 +103,23 @@ impl Found {
     }
 }
 
-/// Puts a track in order. Of fixes with one time the first stays, with the alarms of all.
-fn one_at_a_time(track: &mut Vec<Fix>) {
-    track.sort_by_key(|fix| fix.time_ms);
+/// Puts a track in order. Of fixes with one time the best stays, with the alarms of all.
+fn one_at_a_time(mut found: Vec<(Origin, Fix)>) -> Vec<Fix> {
+    found.sort_by_key(|(origin, fix)| (fix.time_ms, *origin));
+    let mut track = Vec::from_iter(found.into_iter().map(|(_, fix)| fix));
     track.dedup_by(|later, first| {
         if later.time_ms == first.time_ms {
             first.alarms = first.alarms.union(later.alarms);
         }
         later.time_ms == first.time_ms
     });
+    track
 }
 
 impl Call for ReadTracks {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
-    type Reply = Vec<(Vehicle, Vec<Fix>)>;
+    /// `None` if the premise is wrong.
+    type Reply = Option<BTreeMap<Vehicle, Vec<(Origin, Fix)>>>;
 
     async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Self::Reply> {
         let copy = node.shards.copy(self.shard)?;
@@ -147,24 +163,29 @@ impl Call for ReadTracks {
                 let unfiled = state.archive.unfiled_in(&query.window).cloned();
                 (unfiled, late.sources(state, &history).0, state.archive.late().clone())
             });
-            (Vec::from_iter(recent), sources, rest, erasures)
+            self.premise.holds(&state.shard).then_some((
+                Vec::from_iter(recent),
+                sources,
+                rest,
+                erasures,
+            ))
         });
-        let (recent, sources, rest, erasures) = look.await;
+        let Some((recent, sources, rest, erasures)) = look.await else { return Ok(None) };
         let tracks = self.vehicles.iter().map(|vehicle| (vehicle.clone(), Vec::new())).collect();
-        let mut found = Found { tracks, window: window.clone(), erasures };
-        // The best copy of a fix comes first. Memory's has no speed or heading.
+        let mut found = Found { tracks, window: window.clone(), erasures, origin: Origin::File };
         found.read(node, query, sources).await?;
+        found.origin = Origin::Memory;
         for (vehicle, track) in recent {
             found.add(track.into_iter().map(|fix| (vehicle.as_bytes(), fix, Millis::MAX)));
         }
         if let Some((unfiled, late_sources, late_unfiled)) = rest {
             let received = late.window.clone();
             found.with(node, move |it| it.add(unfiled.iter().flat_map(Buffer::alarmed))).await;
+            found.origin = Origin::Late;
             found.read(node, late, late_sources).await?;
             found.with(node, move |it| it.add(late_unfiled.rows_in(&received))).await;
         }
-        found.tracks.values_mut().for_each(one_at_a_time);
-        Ok(found.tracks.into_iter().collect())
+        Ok(Some(found.tracks))
     }
 }
 
@@ -181,19 +202,33 @@ pub async fn gather(
         );
         return Err(ServiceError::Rejected(limits).into());
     }
-    node.known_charter()?;
-    let (shards, mut by_shard) =
-        (node.view()?.topology.shard_count(), BTreeMap::<_, Vec<_>>::new());
-    for vehicle in vehicles {
-        by_shard.entry(shard_of(vehicle.as_bytes(), shards)).or_default().push(vehicle);
+    let settings = node.known_charter()?.settings;
+    let closed = settings.closed_at(window.start.max(0) - settings.ahead_ms_max);
+    let mut guess = Guess::first(node, PATIENCE)?;
+    loop {
+        let mut by_shard = BTreeMap::<_, BTreeSet<_>>::new();
+        for vehicle in &vehicles {
+            let id = vehicle.as_bytes();
+            let donors = guess.moves_after(closed).filter(|it| it.range.has(vehicle_hash(id)));
+            let founder = is_whole.then(|| guess.maps.founder_of(id));
+            for shard in donors.map(|it| it.from).chain(founder).chain([guess.map().shard_of(id)]) {
+                by_shard.entry(shard).or_default().insert(vehicle.clone());
+            }
+        }
+        let calls = by_shard.into_iter().map(|(shard, vehicles)| {
+            let (premise, vehicles) = (guess.premise(shard, closed), Vec::from_iter(vehicles));
+            let call = ReadTracks { shard, premise, vehicles, window: window.clone(), is_whole };
+            async move { node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await }
+        });
+        if let Some(parts) = Option::<Vec<_>>::from_iter(try_join_all(calls).await?) {
+            let mut tracks = BTreeMap::<_, Vec<_>>::new();
+            for (vehicle, found) in parts.into_iter().flatten() {
+                tracks.entry(vehicle).or_default().extend(found);
+            }
+            return Ok(tracks.into_iter().map(|(id, found)| (id, one_at_a_time(found))).collect());
+        }
+        guess.revise(node).await?;
     }
-    let calls = by_shard.into_iter().map(|(shard, vehicles)| {
-        let call = ReadTracks { shard, vehicles, window: window.clone(), is_whole };
-        async move { node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await }
-    });
-    let mut tracks = try_join_all(calls).await?.concat();
-    tracks.sort_by(|a, b| a.0.cmp(&b.0));
-    Ok(tracks)
 }
 
 #[cfg(test)]

@@ -166,10 +166,11 @@ impl Call for ReadTrips {
     async fn serve(self, node: &Arc<RoutesNode>, _: Bytes) -> Result<Bytes> {
         let copy = node.shards.copy(self.shard)?;
         let mut progress = copy.machine.progress.subscribe();
-        drop(timeout(SHARD_LAG, progress.wait_for(|it| it.next >= self.slice)).await);
-        let trips = copy
-            .machine
-            .peek(|state| (state.shard.next() == self.slice).then(|| state.trips.clone()));
+        drop(timeout(SHARD_LAG, progress.wait_for(|it| it.has_reached(self.slice))).await);
+        let trips = copy.machine.peek(|state| {
+            let is_there = state.shard.next() == self.slice && state.shard.map_version().is_some();
+            is_there.then(|| state.trips.clone())
+        });
         let trips = trips.await.ok_or_else(superseded)?;
         Ok(node.env.compute.run(move || trips.save()).await.into())
     }

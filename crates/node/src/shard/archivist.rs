@@ -39,7 +39,11 @@ impl Archivist for ShardMachine {
     }
 
     async fn recent_from_ms(&self) -> Option<Millis> {
-        self.peek(|state| state.archive.span().map(|(first_ms, _)| first_ms)).await
+        self.peek(|super::State { shard, archive, .. }| {
+            let adopted_ms = shard.has_adopted_fixes().then(|| shard.reload_from_ms());
+            archive.span().map(|(first_ms, _)| first_ms).into_iter().chain(adopted_ms).min()
+        })
+        .await
     }
 
     async fn expired_ms(&self) -> Millis {

@@ -1,43 +1,63 @@
 //! The order to erase a vehicle.
 //!
 //! Its bound is found first and logged by a second call, so a copy of either that arrives late
-//! erases nothing more.
+//! erases nothing more. Every shard that has held the vehicle logs the same bound.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Vehicle};
 use convoy_history::{Edit, Erasure};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::ShardNode;
+use super::handover::fresh_maps;
 use crate::health::ReadStatus;
 use crate::history::journal;
 use crate::history::machine::commit;
-use crate::rpc::{Call, Result};
+use crate::rpc::{Call, PATIENCE, Result};
 use crate::shard::State;
 use crate::topology::CONTROL;
 
 /// Returns once no read gives the vehicle's fixes any more, the nodes' journals have the order, and
 /// status, which is made of heartbeats, shows it. The files follow in the background.
 pub async fn erase(node: &ShardNode, vehicle: Vehicle) -> Result<()> {
-    let shard = convoy_detect::shard_of(vehicle.as_bytes(), node.view()?.topology.shard_count());
-    let group = node.log_of(shard)?;
-    let before_ms = node.ask(group, &FindBound { shard }).await?;
-    if let Some(before_ms) = before_ms {
-        let erasure = Erasure { vehicle, before_ms };
+    let mut maps = node.view()?.topology.shard_maps.clone();
+    loop {
+        let shards = maps.shards_ever(vehicle.as_bytes());
+        erase_in(node, &shards, &vehicle).await?;
+        // A release that comes later takes the erasure along.
+        maps = fresh_maps(node, maps.founder_of(vehicle.as_bytes()), PATIENCE).await?;
+        if maps.shards_ever(vehicle.as_bytes()) == shards {
+            return Ok(());
+        }
+    }
+}
+
+async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle) -> Result<()> {
+    let find = async |shard| node.ask(node.log_of(shard)?, &FindBound { shard }).await;
+    let bounds = try_join_all(shards.iter().copied().map(find)).await?;
+    let Some(before_ms) = bounds.into_iter().flatten().max() else { return Ok(()) };
+    let erase = async |shard| {
+        let (group, erasure) =
+            (node.log_of(shard)?, Erasure { vehicle: vehicle.clone(), before_ms });
         let record = erasure.record();
         node.ask(group, &EraseBefore { shard, erasure }).await?;
         journal::spread(&node.histories, group, record).await?;
-    }
-    while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize].history.erased_before_ms
-        < before_ms
-    {
-        sleep(Duration::from_millis(50)).await;
-    }
-    Ok(())
+        while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize]
+            .history
+            .erased_before_ms
+            < Some(before_ms)
+        {
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    try_join_all(shards.iter().copied().map(erase)).await.map(drop)
 }
 
 /// Asks a shard's leader for the time before which all its fixes were received, if it has had any.
@@ -87,16 +107,21 @@ impl Call for EraseBefore {
     type Reply = ();
 
     async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<()> {
-        let copy = node.copy(self.shard)?;
-        let history = node.histories.of(node.log_of(self.shard)?)?;
-        loop {
-            copy.replica.read_barrier().await?;
-            let catalog = history.catalog();
-            if catalog.erasures.contains(&self.erasure)
-                || commit(&copy.replica, catalog.version, Edit::Erase(self.erasure.clone())).await?
-            {
-                return Ok(());
-            }
+        log(node, self.shard, self.erasure).await
+    }
+}
+
+/// Only the shard's leader can.
+pub(super) async fn log(node: &ShardNode, shard: usize, erasure: Erasure) -> Result<()> {
+    let copy = node.copy(shard)?;
+    let history = node.histories.of(node.log_of(shard)?)?;
+    loop {
+        copy.replica.read_barrier().await?;
+        let catalog = history.catalog();
+        if catalog.erasures.contains(&erasure)
+            || commit(&copy.replica, catalog.version, Edit::Erase(erasure.clone())).await?
+        {
+            return Ok(());
         }
     }
 }

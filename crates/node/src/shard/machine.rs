@@ -9,6 +9,7 @@
 //! A checkpoint leaves out the recent fixes, which are most of the state: the archive files that
 //! it lists hold them anyway, and a restore reads them back from there.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -16,7 +17,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
-use convoy_core::{Millis, Slice};
+use convoy_core::{HashRange, Millis, Slice};
 use convoy_detect::{Backlog, Deferred, PackedFixes, Segments, Shard};
 use convoy_formats::archive::decode_tracks;
 use convoy_history::Kind;
@@ -31,6 +32,7 @@ use tokio::task::JoinHandle;
 
 use super::ShardNode;
 use super::archive::Archive;
+use super::handover::Ownership;
 use super::late::LateHeader;
 use super::{Command, TripsOutcome};
 use crate::Compute;
@@ -49,6 +51,8 @@ pub struct State {
     /// The outcome of the shard's next slice.
     staged: Option<Bytes>,
     pub archive: Archive,
+    /// What it has released before the next slice. No checkpoint needs them.
+    pub(super) shipments: BTreeMap<HashRange, Bytes>,
     /// The segments of the next slice, kept for a second attempt. No part of the replicated state.
     pub segments: Mutex<Option<Arc<Segments>>>,
     /// Likewise, the looks at its trips.
@@ -62,8 +66,18 @@ pub struct State {
 pub struct Progress {
     pub sealed: Slice,
     pub next: Slice,
+    /// Whether it has a range to release or to adopt before slice `next`.
+    pub is_handing_over: bool,
+    pub has_ranges: bool,
     pub vehicles: usize,
     pub fixes: usize,
+}
+
+impl Progress {
+    /// Whether it has all that it needs to begin a slice, or is beyond that.
+    pub fn has_reached(&self, slice: Slice) -> bool {
+        self.next - Slice::from(self.is_handing_over) >= slice
+    }
 }
 
 pub struct ShardMachine {
@@ -93,6 +107,7 @@ impl State {
             backlog: Backlog::default(),
             trips: Deferred::new(trips),
             staged: None,
+            shipments: BTreeMap::new(),
             archive,
             segments: Mutex::default(),
             assessment: Mutex::default(),
@@ -111,6 +126,8 @@ impl State {
         Progress {
             sealed: shard.sealed(),
             next: shard.next(),
+            is_handing_over: shard.map_version().is_none(),
+            has_ranges: !shard.ranges().ranges().is_empty(),
             vehicles: shard.vehicles(),
             fixes: shard.fixes(),
         }
@@ -139,7 +156,9 @@ impl State {
         if self.shard.next() < next {
             // Only a log that has gone on from a stale or empty copy lacks a settled slice's outcome.
             if self.shard.idle_until() < next {
-                tracing::warn!(from = self.shard.next(), next, "a shard has missed slices");
+                if !self.shard.ranges().ranges().is_empty() {
+                    tracing::warn!(from = self.shard.next(), next, "a shard has missed slices");
+                }
                 self.shard.forget_until(next);
             }
             self.shard.skip_to(next);
@@ -282,7 +301,8 @@ impl ShardMachine {
             // Under the lock, or this could overwrite the progress of a later change.
             published.send_if_modified(|known| {
                 let before = std::mem::replace(known, progress);
-                (before.sealed, before.next) != (progress.sealed, progress.next)
+                let step = |it: Progress| (it.sealed, it.next, it.is_handing_over);
+                step(before) != step(progress)
             });
             result
         };
@@ -293,9 +313,13 @@ impl ShardMachine {
         &self,
         next: Slice,
         keep_from_ms: Millis,
+        ownership: Option<Ownership>,
     ) -> Option<BoxFuture<'static, Checkpoint>> {
         let before = self.progress.borrow().next;
         if next <= before {
+            if let Some(ownership) = ownership.filter(|_| next == before) {
+                self.change(0, move |state| state.take_up(ownership, false)).await;
+            }
             return None;
         }
         // Shards take their checkpoints in turn.
@@ -307,7 +331,9 @@ impl ShardMachine {
         OptionFuture::from(settling).await;
         let advance = move |state: &mut State| {
             let is_due = is_due || state.archive.late().wants_room();
-            (state.advance(next), is_due.then(|| state.capture(keep_from_ms)))
+            let settle = state.advance(next);
+            ownership.into_iter().for_each(|it| state.take_up(it, true));
+            (settle, is_due.then(|| state.capture(keep_from_ms)))
         };
         let (settle, make) = self.change(usize::MAX, advance).await;
         let compute = self.compute.clone();
@@ -368,9 +394,17 @@ impl Machine for ShardMachine {
             Command::Stage(_) => {}
             Command::Advance { next, keep_from_ms } => {
                 let (changes, keys) = crate::legacy::changes_and_keys(&payload);
+                let ownership = Ownership::in_advance(&payload);
                 let key_of = move |slice| keys.get(&slice).copied();
                 self.change(0, move |state| state.shard.schedule(&changes, key_of)).await;
-                applied.checkpoint = self.advance(next, keep_from_ms).await;
+                applied.checkpoint = self.advance(next, keep_from_ms, ownership).await;
+            }
+            Command::Handover(step) => {
+                let take = move |state: &mut State| {
+                    state.take_step(step, &payload);
+                    state.archive.bounds.stamp_ms
+                };
+                self.note_stamp(self.change(usize::MAX, take).await);
             }
         }
         applied

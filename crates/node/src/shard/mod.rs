@@ -7,8 +7,10 @@
 pub mod archive;
 mod archivist;
 pub mod erasure;
+pub mod handover;
 pub mod late;
 mod machine;
+pub mod owners;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -36,6 +38,10 @@ crate::rpc::calls! {
     70 => Propose,
     71 => erasure::FindBound,
     72 => erasure::EraseBefore,
+    73 => handover::Give,
+    74 => handover::Take,
+    75 => handover::CanGive,
+    76 => handover::AskMapVersion,
 }
 
 /// A node's copies of shards.
@@ -74,17 +80,25 @@ impl ShardNode {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Command {
     /// The payload is a batch. The reply is its verdicts.
-    Fixes { received_ms: Millis },
+    Fixes {
+        received_ms: Millis,
+    },
     /// Closes every slice through this one.
     Seal(Slice),
     /// The payload is the slice's outcome.
     Stage(Slice),
     /// The slices before `next` are settled, and fixes received before `keep_from_ms` may go.
-    Advance { next: Slice, keep_from_ms: Millis },
+    Advance {
+        next: Slice,
+        keep_from_ms: Millis,
+    },
     /// What [`ShardCopy::propose`] makes of `Fixes`: the payload is from [`convoy_detect::Shard::pack`].
-    PackedFixes { received_ms: Millis },
+    PackedFixes {
+        received_ms: Millis,
+    },
     /// The payload is a batch of late fixes. The reply says whether they are kept.
     Late(LateHeader),
+    Handover(handover::Step),
 }
 
 pub struct ShardCopy {

@@ -106,7 +106,7 @@ impl<'a> Attempt<'a> {
 
     /// Has the owners commit their events to the annexes, if there are any, as they find them.
     pub fn start_storing(&mut self) -> Result<()> {
-        if !self.node.view()?.topology.partition_logs.is_empty() {
+        if self.layout.partitioning.count_at(self.run.slice) > 0 {
             self.progress.start(&[Stage::Store], |_, _| Bytes::new());
         }
         Ok(())
@@ -114,7 +114,7 @@ impl<'a> Attempt<'a> {
 
     /// Waits until every annex has the slice. Only then may it be published.
     pub async fn stored(&mut self) -> Result<()> {
-        let annexes = self.node.view()?.topology.partition_logs.len();
+        let annexes = self.layout.partitioning.count_at(self.run.slice);
         if annexes == 0 {
             return Ok(());
         }

@@ -12,6 +12,7 @@ use convoy_core::{Millis, RouteInput, Slice};
 use convoy_net::Address;
 use convoy_replica::ReplicaState;
 use convoy_service::{Charter, SliceStatus};
+use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +29,9 @@ use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
 use crate::codec::encode;
 use crate::control::{Command, ControlCopy, annex};
+use crate::ranges;
 use crate::rpc::{Fault, PATIENCE, Result, unavailable};
+use crate::shard::handover::Ownership;
 use crate::shard::{self, Propose};
 use crate::topology::Topology;
 
@@ -146,6 +149,10 @@ impl Coordinator<'_> {
             let alerts = &self.control.machine.state.lock().alerts;
             (alerts.settled + 1, alerts.published)
         };
+        if self.node.view()?.topology.shard_maps.due_at(slice).is_some() {
+            self.advance_shards(slice).await?;
+            ranges::hand_over(self.node, self.control, slice).await?;
+        }
         if self.until_close(slice) > self.head_start {
             self.advance_shards(slice).await?;
         }
@@ -265,19 +272,29 @@ impl Coordinator<'_> {
         if self.advanced == Some(next) {
             return Ok(());
         }
-        let (node, spread) = (self.node, self.until_close(next) / 3);
-        let shards = node.view()?.topology.shard_count();
+        let (node, view) = (self.node, self.node.view()?);
+        let Topology { charter, change_keys, shard_maps: maps, .. } = &view.topology;
+        // A shard without a range holds up no slice, but it must hear of a handover before that begins.
+        let (shards, spread) = match maps.due_at(next) {
+            Some(_) => (maps.extent(), Duration::ZERO),
+            None => (maps.current.shards(), self.until_close(next) / 3),
+        };
         let retained_from = self.control.machine.state.lock().fixes_retained_from();
         let keep_from_ms = self.charter.settings.start_of(retained_from);
-        let view = node.view()?;
-        let Topology { charter, change_keys, .. } = &view.topology;
+
         let changes = Vec::from_iter(charter.iter().flat_map(|charter| &charter.changes));
-        let changes = Bytes::from(encode(&(changes, change_keys)));
-        let advance = async |shard: usize| {
-            sleep(spread.mul_f64(shard as f64 / shards as f64)).await;
+        let advance = |shard: usize| {
+            let payload = encode(&(&changes, change_keys, Some(Ownership::of(maps, shard, next))));
             let call = Propose { shard, command: shard::Command::Advance { next, keep_from_ms } };
-            node.call_group(node.log_of(shard)?, &call, changes.clone(), PATIENCE).await
+            let node = node.shared();
+            async move {
+                sleep(spread.mul_f64((shard % shards) as f64 / shards as f64)).await;
+                node.call_group(node.log_of(shard)?, &call, payload.into(), PATIENCE).await
+            }
         };
+        for unused in (shards..view.topology.shard_count()).map(advance) {
+            node.spawn(unused.map(drop));
+        }
         try_join(try_join_all((0..shards).map(advance)), self.advance_annexes(next))
             .await
             .map_err(|fault| unavailable(format!("advancing {fault}")))?;
@@ -289,7 +306,8 @@ impl Coordinator<'_> {
     async fn advance_annexes(&self, next: Slice) -> Result<()> {
         let retained_from = self.control.machine.state.lock().alerts.retained_from();
         let command = annex::Command::Advance { next, retained_from };
-        self.node.control.tell_annexes(command, |_| Bytes::new()).await.map(drop)
+        let logs = annex::Partitioning::of(&self.node.view()?.topology).logs_at(next);
+        self.node.control.tell_annexes(logs, command, |_| Bytes::new()).await.map(drop)
     }
 
     /// The nodes that are down, and the slow ones and the suspects as far as they can be spared.

@@ -13,6 +13,7 @@ use convoy_service::{Charter, ClusterVersion};
 use serde::{Deserialize, Serialize};
 
 use super::survey::{Findings, Standpoint};
+use crate::control::annex::Partitioning;
 use crate::topology::{Standing, Topology};
 
 /// Fewer vehicles than this are not worth a part of their own.
@@ -34,6 +35,7 @@ pub struct Layout {
     pub rule: SettingsChange,
     pub plan: Plan,
     pub map: ShardMap,
+    pub partitioning: Partitioning,
     /// Whose rules the slice is judged by. A worker's own charter may not have the latest change.
     pub version: ClusterVersion,
     /// By shard.
@@ -75,6 +77,7 @@ impl Layout {
             owners: owners.iter().map(address).collect(),
             early_work: EARLY_WORK_A_VEHICLE * (findings.vehicles() / owners.len()) as u32,
             version: charter.version_at(slice),
+            partitioning: Partitioning::of(topology),
             map: topology.shard_maps.at(slice).clone(),
             rule,
             plan,

@@ -30,7 +30,7 @@ const LAST_PASS_A_VEHICLE: Duration = Duration::from_nanos(400);
 
 /// The slice's segments as things stand, reusing what an earlier call has worked out.
 pub fn segments(state: &State, slice: Slice) -> Result<Arc<Segments>> {
-    if state.shard.next() != slice {
+    if state.shard.next() != slice || state.shard.map_version().is_none() {
         return Err(superseded());
     }
     let mut kept = state.segments.lock();
@@ -57,12 +57,15 @@ async fn pass(node: &SliceNode, machine: &ShardMachine, slice: Slice) -> Result<
 }
 
 async fn begun(machine: &ShardMachine, slice: Slice) {
-    machine.progress.subscribe().wait_for(|progress| progress.next >= slice).await.ok();
+    machine.progress.subscribe().wait_for(|progress| progress.has_reached(slice)).await.ok();
 }
 
 async fn sealed(machine: &ShardMachine, slice: Slice) {
     let mut progress = machine.progress.subscribe();
-    progress.wait_for(|progress| progress.next >= slice && progress.sealed >= slice).await.ok();
+    progress
+        .wait_for(|progress| progress.has_reached(slice) && progress.sealed >= slice)
+        .await
+        .ok();
 }
 
 /// Returns if a copy cannot expect the seal: it has moved to another node, or has heard from no

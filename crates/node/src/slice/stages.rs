@@ -256,16 +256,11 @@ impl Step<'_> {
     /// Has a reducer decide the blocks in its letters.
     async fn decide(&self, part: usize, post: Post, mut reducer: Reducer) -> Result<(Done, Bytes)> {
         let inputs = self.collect(post, part).await?;
-        let annexes = self.node.view()?.topology.partition_logs.len();
+        let layout = self.layout.clone();
         let decide = move || {
             let (events, wanted) = reducer.reduce(&inputs).map_err(unavailable)?;
-            let mut done = Done { index: part, count: events.len(), bytes: Bytes::new() };
-            let mut dealt = Vec::new();
-            if annexes > 0 {
-                dealt = annex::deal(&events, annexes);
-            } else if !events.is_empty() {
-                done.bytes = encode(&events).into();
-            }
+            let (bytes, dealt) = layout.partitioning.deal(&events);
+            let done = Done { index: part, count: events.len(), bytes };
             Result::Ok((done, Bytes::from(wanted), dealt, reducer))
         };
         let (done, wanted, dealt, reducer) = self.node.env.compute.run(decide).await?;
@@ -346,12 +341,13 @@ impl Step<'_> {
             let chunks = dealt.iter().filter(|(to, _)| *to == annex).map(|(_, chunk)| chunk);
             Bytes::from(encode(&Vec::from_iter(chunks)))
         };
-        let annexes = 0..self.node.view()?.topology.partition_logs.len();
+        let logs = self.layout.partitioning.logs_at(self.run.slice);
+        let annexes = 0..logs.len();
         let shares = self.node.copy(bytes, move || Vec::from_iter(annexes.map(share))).await;
         let part = 2 * self.indices[0] + usize::from(round == Post::Recalled);
         let parts = 2 * self.layout.workers(Stage::Store).len();
         let command = annex::Command::Store { run: self.run, part, parts };
-        self.node.control.tell_annexes(command, |annex| shares[annex].clone()).await
+        self.node.control.tell_annexes(logs, command, |annex| shares[annex].clone()).await
     }
 
     async fn assign(&self, part: usize) -> Result<Vec<Bytes>> {
