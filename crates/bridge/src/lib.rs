@@ -1,165 +1,107 @@
-//! Feeds a cluster from an MQTT 5 broker.
+//! Joins a cluster to a message broker: MQTT 5 or Kafka.
 //!
-//! The broker's session is the bridge's queue. A message is acknowledged only when it is durable: each
-//! of its fixes is stored, or refused for good and recorded, or else it is synced in the spool. So if
+//! The broker is the bridge's queue. It is told that a message is done only once that is durable. So if
 //! the bridge or its connection dies, the rest comes again, and sending a fix twice is harmless.
 
-mod broker;
-mod claim;
-mod intake;
+mod address;
+mod kafka;
+mod mqtt;
 mod payload;
 mod record;
-mod session;
-mod spool;
-mod topics;
-mod window;
 
-use std::cell::RefCell;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-pub use broker::BrokerOptions;
-use convoy_client::{Receipt, SendOptions, Sender, Transport};
-pub use payload::PayloadOptions;
-pub use spool::SpoolOptions;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
-pub use topics::TopicOptions;
+use convoy_client::{Client, Receipt, SendTally, Sender};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
-use self::claim::Claim;
-use self::intake::Intake;
-use self::record::Recorder;
-use self::session::Fault;
+use self::address::{Address, BrokerOptions};
+use self::payload::PayloadOptions;
 
-const TICK: Duration = Duration::from_millis(50);
-const DIAL_TIME_MAX: Duration = Duration::from_secs(10);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+const SETTLE_GAP_MAX: Duration = Duration::from_millis(200);
+/// Longer than a failover.
+const COMPLAIN_AFTER: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct BridgeOptions {
     /// Append refusals to this file, as JSON Lines [default: standard output]
     #[arg(long, value_name = "FILE")]
-    pub refusals: Option<PathBuf>,
+    refusals: Option<PathBuf>,
     #[command(flatten)]
-    pub broker: BrokerOptions,
+    broker: BrokerOptions,
     #[command(flatten)]
-    pub topics: TopicOptions,
+    topics: mqtt::TopicOptions,
     #[command(flatten)]
-    pub spool: SpoolOptions,
+    spool: mqtt::SpoolOptions,
     #[command(flatten)]
-    pub payload: PayloadOptions,
+    kafka: kafka::KafkaOptions,
+    #[command(flatten)]
+    payload: PayloadOptions,
 }
 
-pub struct Bridge {
-    options: BridgeOptions,
-    intake: RefCell<Intake>,
-    receipts: tokio::sync::Mutex<mpsc::UnboundedReceiver<Receipt>>,
-}
-
-impl Bridge {
-    pub fn new(options: BridgeOptions, cluster: impl Transport) -> Result<Self> {
-        options.topics.check()?;
-        let (recorder, urls) = (Recorder::open(options.refusals.as_deref())?, cluster.urls());
-        let BrokerOptions { broker, client_id, .. } = &options.broker;
-        let spool = options.spool.open(&format!("{broker} {client_id}"), urls);
-        let (answered, receipts) = mpsc::unbounded_channel();
-        let sender =
-            Sender::observed(cluster, SendOptions::default(), move |it| _ = answered.send(it));
-        let intake = Intake::new(sender, options.payload.clone(), recorder, spool).into();
-        Ok(Self { options, intake, receipts: receipts.into() })
-    }
-
-    pub fn summary(&self) -> String {
-        let intake = self.intake.borrow();
-        let (tally, recorded) = (intake.sender.tally(), intake.recorder.count());
-        let kept = format!(", of which {} are late but stored", tally.kept);
-        format!(
-            "{} fixes saved, {recorded} refused{}",
-            tally.saved,
-            if tally.kept > 0 { &kept } else { "" }
-        )
-    }
-
-    /// Runs until a fault that no retry can mend, such as a wrong token. It can be dropped at any
-    /// moment without loss.
-    pub async fn run(&self) -> Result<Infallible> {
-        let broker = self.options.broker.broker()?;
-        self.run_over(async || broker.dial().await).await
-    }
-
-    async fn run_over<S: AsyncRead + AsyncWrite>(
-        &self,
-        dial: impl AsyncFn() -> Result<S, Fault>,
-    ) -> Result<Infallible> {
-        self.intake.borrow_mut().resume()?;
-        tokio::select! {
-            biased;
-            ended = self.settle() => ended,
-            ended = self.attend(dial) => ended,
-        }
-    }
-
-    async fn settle(&self) -> Result<Infallible> {
-        let (mut receipts, mut come) = (self.receipts.lock().await, Vec::new());
-        let (mut progress, mut complain_at) = (0, Instant::now());
-        loop {
-            timeout(4 * TICK, receipts.recv_many(&mut come, usize::MAX)).await.ok();
-            let intake = &mut *self.intake.borrow_mut();
-            come.drain(..).for_each(|receipt| intake.settle(&receipt));
-            intake.flush()?;
-            intake.sender.check()?;
-            let tally = intake.sender.tally();
-            if tally.waiting == 0 || tally.saved + tally.refused() > progress {
-                progress = tally.saved + tally.refused();
-                complain_at = complain_at.max(Instant::now() + window::WAIT_MAX);
-            } else if Instant::now() >= complain_at {
-                complain_at = Instant::now() + COMPLAIN_EVERY;
-                let cause = tally.hindrance().unwrap_or_else(|| "no answer yet".into());
-                eprintln!("waiting for the cluster: {cause}");
+/// Runs until `stop` comes, or until a fault that no retry can mend, such as a wrong token.
+pub async fn run(options: BridgeOptions, cluster: Client, stop: impl Future) -> Result<()> {
+    let stopping = CancellationToken::new();
+    let work = async {
+        match options.broker.broker.clone() {
+            Address::Kafka { servers, has_tls } => {
+                kafka::run(&options, (&servers, has_tls), cluster, &stopping).await
+            }
+            Address::Mqtt(url) => {
+                ensure!(options.kafka.group.is_none(), "--group needs a kafka:// broker");
+                let bridge = mqtt::Bridge::new(options, url.as_str(), cluster)?;
+                let ended = stopping.run_until_cancelled(bridge.run(&url)).await;
+                eprintln!("{}", bridge.summary());
+                ended.transpose().map(drop)
             }
         }
+    };
+    let relay = async {
+        stop.await;
+        stopping.cancel();
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = work => ended,
+        never = relay => never,
     }
+}
 
-    /// Keeps connecting to the session.
-    async fn attend<S: AsyncRead + AsyncWrite>(
-        &self,
-        dial: impl AsyncFn() -> Result<S, Fault>,
-    ) -> Result<Infallible> {
-        let (mut last_cause, mut claim) = (String::new(), Claim::default());
-        let mut has_ever_connected = false;
-        loop {
-            let Err(fault) = match timeout(DIAL_TIME_MAX, dial()).await {
-                Ok(Ok(socket)) => {
-                    session::run(socket, &self.options, &self.intake, &mut claim).await
-                }
-                Ok(Err(fault)) => Err(fault),
-                Err(_) => Err(Fault::Passing("it does not answer".into())),
-            };
-            let has_connected = claim.is_connected();
-            has_ever_connected |= has_connected;
-            ensure!(
-                claim.outlasts(matches!(fault, Fault::Closed(_)), Instant::now()),
-                "the broker keeps closing the connection at once, as it does when another client is \
-                 connected as {:?}; give each bridge its own --client-id",
-                self.options.broker.client_id
-            );
-            let cause = match fault {
-                Fault::Passing(cause) | Fault::Closed(cause) => cause,
-                Fault::Certificate(error) if has_ever_connected => error.to_string(),
-                Fault::Certificate(error) | Fault::Final(error) => return Err(error),
-            };
-            if has_connected || cause != last_cause {
-                eprintln!("no connection to the broker ({cause}); retrying");
-            }
-            last_cause = cause;
-            sleep(RECONNECT_PAUSE).await;
+/// Passes on the sender's receipts, and tells when the cluster takes nothing.
+async fn settle(
+    sender: &Sender,
+    receipts: &mut UnboundedReceiver<Receipt>,
+    take: impl Fn(&[Receipt]) -> Result<()>,
+) -> Result<Infallible> {
+    let (mut progress, mut complain_at, mut come) = (0, Instant::now(), Vec::new());
+    loop {
+        timeout(SETTLE_GAP_MAX, receipts.recv_many(&mut come, usize::MAX)).await.ok();
+        take(&come)?;
+        come.clear();
+        sender.check()?;
+        let tally = sender.tally();
+        if tally.waiting == 0 || tally.saved + tally.refused() > progress {
+            progress = tally.saved + tally.refused();
+            complain_at = complain_at.max(Instant::now() + COMPLAIN_AFTER);
+        } else if Instant::now() >= complain_at {
+            complain_at = Instant::now() + COMPLAIN_EVERY;
+            let cause = tally.hindrance().unwrap_or_else(|| "no answer yet".into());
+            eprintln!("waiting for the cluster: {cause}");
         }
     }
 }
 
-#[cfg(test)]
-mod tests;
+fn summary(tally: &SendTally, refused: u64) -> String {
+    let kept = format!(", of which {} are late but stored", tally.kept);
+    format!(
+        "{} fixes saved, {refused} refused{}",
+        tally.saved,
+        if tally.kept > 0 { &kept } else { "" }
+    )
+}

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use convoy_core::Fix;
 use convoy_formats::ReadOptions;
 use convoy_formats::body::{self, BodyFormat, Parsed};
 use convoy_formats::trackers::{self, Report};
 use serde::de::IgnoredAny;
 
-const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+/// Enough for a row's index, since no message has more bytes.
+pub(crate) const INDEX_BITS: u32 = 20;
+const PAYLOAD_BYTES_MAX: usize = 1 << INDEX_BITS;
+const TOGETHER: usize = 500;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Messages")]
@@ -41,7 +45,45 @@ pub(crate) fn refused(reason: String) -> Parsed {
     Parsed::from_iter([Report::Refused { vehicle: None, reason }])
 }
 
+/// Whether a message can stand as a line of JSON Lines, and is not Traccar's.
+fn is_line(payload: &[u8]) -> bool {
+    payload.strip_prefix(b"{").is_some_and(|rest| {
+        memchr::memchr2(b'\n', b'\r', rest).is_none()
+            && (memchr::memchr(b'{', rest).is_none() || !is_forwarded(payload))
+    })
+}
+
+pub(crate) enum Read<'a> {
+    One(&'a [u8], Fix),
+    Any(Parsed),
+}
+
 impl PayloadOptions {
+    /// Gives what [`Self::read`] would for each message, with its place, in order.
+    ///
+    /// To work out what a row's keys mean costs far more than to read it. So messages of one object
+    /// are read together, which cannot change a row's fate. Those that fail there are read alone.
+    pub(crate) fn read_each(&self, payloads: &[&[u8]], mut take: impl FnMut(usize, Read)) {
+        let is_json = !matches!(self.payload, Some(BodyFormat::Csv | BodyFormat::Binary));
+        for (first, payloads) in (0..).step_by(TOGETHER).zip(payloads.chunks(TOGETHER)) {
+            let are_lines = Vec::from_iter(payloads.iter().map(|it| is_json && is_line(it)));
+            let lines = payloads.iter().zip(&are_lines).filter(|it| *it.1).map(|it| *it.0);
+            let lines = Vec::from_iter(lines);
+            let joint = body::parse(BodyFormat::JsonLines, &lines.join(&b'\n'), &self.read).ok();
+            // A line of several objects counts as several rows.
+            let joint = joint.filter(|it| it.fixes.len() + it.refused.len() == lines.len());
+            let (joint, mut line) = (joint.unwrap_or_default(), 0);
+            let mut good = joint.fixes.iter().zip(&joint.indexes).peekable();
+            for (at, (payload, is_line)) in (first..).zip(payloads.iter().zip(are_lines)) {
+                match good.next_if(|(_, index)| is_line && **index == line) {
+                    Some(((vehicle, fix), _)) => take(at, Read::One(vehicle, fix)),
+                    None => take(at, Read::Any(self.read(b"", payload))),
+                }
+                line += u32::from(is_line);
+            }
+        }
+    }
+
     /// A message that cannot be read at all counts as one refused row.
     pub(crate) fn read(&self, topic: &[u8], payload: &[u8]) -> Parsed {
         self.try_read(topic, payload).unwrap_or_else(refused)
@@ -106,6 +148,37 @@ mod tests {
         options.read(b"fleet", format!(r#"{{"vehicle_id":"a",{rest}"#).as_bytes());
         let second = options.read(b"fleet", format!("{{{rest}").as_bytes());
         assert!(second.fixes.is_empty(), "saved under its trip");
+    }
+
+    #[test]
+    fn messages_are_read_together_as_they_are_alone() {
+        let good = r#"{"vehicle":"ID","time":1780300800,"lat":52,"lon":13}"#;
+        let forwarded = r#"{"device":{"uniqueId":"ID"},"position":{"fixTime":1780300800,"latitude":5,"longitude":1}}"#;
+        let odd = [
+            format!("[{good},{good}]"),
+            good.repeat(2),
+            good.replace(',', ",\n"),
+            good.replace("52", "99"),
+        ];
+        let all = Vec::from_iter(
+            [good, forwarded, "", "{", "{\"a", "online"].map(String::from).into_iter().chain(odd),
+        );
+        let options =
+            PayloadOptions { payload: None, vehicle_from_topic: None, read: Default::default() };
+        for choice in 0..1_000 {
+            let texts =
+                [1, 10, 100].map(|unit| all[choice / unit % 10].replace("ID", &unit.to_string()));
+            let (payloads, mut together) = (texts.each_ref().map(|it| it.as_bytes()), Vec::new());
+            options.read_each(&payloads, |_, read| match read {
+                Read::Any(parsed) => together.push(parsed),
+                Read::One(vehicle, fix) => {
+                    let mut parsed = Parsed { indexes: vec![0], ..Parsed::default() };
+                    parsed.fixes.push(vehicle, &fix).unwrap();
+                    together.push(parsed);
+                }
+            });
+            assert_eq!(together, payloads.map(|it| options.read(b"", it)), "{texts:?}");
+        }
     }
 
     #[test]

@@ -10,9 +10,9 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use convoy_core::Fix;
 use convoy_core::time::rfc3339;
+use convoy_formats::body::Parsed;
 use convoy_service::RefusalStatus;
 use convoy_service::stream::Refused;
-use rumqttc::v5::mqttbytes::v5::Publish;
 
 /// How much of a topic or of an unreadable message is kept.
 const SHOWN_BYTES_MAX: usize = 512;
@@ -22,6 +22,8 @@ const KEPT: &str = "its slice had closed, so it is stored but raises no alert";
 pub(crate) struct Line<'a> {
     at: String,
     topic: Cow<'a, str>,
+    #[serde(flatten)]
+    place: Option<Place>,
     index: usize,
     status: RefusalStatus,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -40,6 +42,13 @@ enum Content<'a> {
     Unread { payload: Cow<'a, str> },
 }
 
+/// Where a Kafka record is.
+#[derive(serde::Serialize)]
+struct Place {
+    partition: i32,
+    offset: i64,
+}
+
 fn shown(bytes: &[u8]) -> Cow<'_, str> {
     String::from_utf8_lossy(&bytes[..bytes.len().min(SHOWN_BYTES_MAX)])
 }
@@ -51,21 +60,37 @@ fn now() -> String {
 impl<'a> Line<'a> {
     /// A row that gave no fix.
     pub fn unread(
-        message: &'a Publish,
+        (topic, payload): (&'a [u8], &'a [u8]),
         index: usize,
         vehicle: Option<&'a str>,
         reason: &'a str,
     ) -> Self {
         Self {
             at: now(),
-            topic: shown(&message.topic),
+            topic: shown(topic),
+            place: None,
             index,
             status: RefusalStatus::Invalid,
             kept: false,
             reason,
             vehicle: vehicle.map(Into::into),
-            content: Content::Unread { payload: shown(&message.payload) },
+            content: Content::Unread { payload: shown(payload) },
         }
+    }
+
+    /// Each such row of a message, which is given as its topic and its payload.
+    pub fn all_unread(
+        message: (&'a [u8], &'a [u8]),
+        parsed: &'a Parsed,
+    ) -> impl Iterator<Item = Self> {
+        let rows = parsed.refused.iter().zip(&parsed.refused_vehicles);
+        rows.map(move |((index, why), vehicle)| {
+            Self::unread(message, *index, vehicle.as_deref(), why)
+        })
+    }
+
+    pub fn at(self, partition: i32, offset: i64) -> Self {
+        Self { place: Some(Place { partition, offset }), ..self }
     }
 
     pub fn refused(
@@ -78,6 +103,7 @@ impl<'a> Line<'a> {
         Self {
             at: now(),
             topic: shown(topic),
+            place: None,
             index,
             status: refused.status,
             kept: refused.kept,
@@ -116,6 +142,16 @@ impl Recorder {
             .expect("a line is text and finite numbers");
         self.unwritten.push(b'\n');
         self.count += 1;
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten.len()
+    }
+
+    /// What was added, for a caller that records it elsewhere.
+    pub fn take_lines(&mut self) -> Vec<Vec<u8>> {
+        let lines = std::mem::take(&mut self.unwritten);
+        lines.split(|&byte| byte == b'\n').filter(|it| !it.is_empty()).map(Vec::from).collect()
     }
 
     /// Writes what was added; to a file, durably.

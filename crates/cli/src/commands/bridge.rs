@@ -1,9 +1,9 @@
-//! `convoy bridge`: feeds a cluster from an MQTT broker until it is stopped.
+//! `convoy bridge`: joins a cluster to MQTT or Kafka until it is stopped.
 
-use convoy_bridge::{Bridge, BridgeOptions};
+use convoy_bridge::BridgeOptions;
 use convoy_client::ConnectArgs;
 
-use crate::process::StopSignals;
+use crate::process::{StopSignals, start_logging};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,12 +15,8 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let bridge = Bridge::new(args.bridge, args.connect.connect()?)?;
-    let mut signals = StopSignals::catch()?;
-    let result = tokio::select! {
-        Err(error) = bridge.run() => Err(error),
-        () = signals.next() => Ok(()),
-    };
-    eprintln!("{}", bridge.summary());
-    result
+    // The Kafka client tells of records that the topic's retention has deleted unread.
+    start_logging(&std::env::var("CONVOY_LOG").unwrap_or("warn".into()), Default::default())?;
+    let (cluster, mut signals) = (args.connect.connect()?, StopSignals::catch()?);
+    convoy_bridge::run(args.bridge, cluster, signals.next()).await
 }

@@ -1,7 +1,6 @@
 //! Reaching the broker: its address, TLS, and the login to a lasting session.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -15,30 +14,8 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 use url::Url;
 
-use crate::session::{Fault, KEEP_ALIVE_S, WINDOW};
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Broker")]
-pub struct BrokerOptions {
-    /// The MQTT 5 broker: mqtt://HOST:1883, or mqtts://HOST:8883 for TLS; the port is optional
-    #[arg(long, value_name = "URL")]
-    pub broker: Url,
-    /// Names the session in which the broker keeps messages. Each bridge needs its own
-    #[arg(long, value_name = "ID", default_value = "convoy-bridge")]
-    pub client_id: String,
-    /// How long the broker keeps the session while the bridge is away
-    #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
-    pub session_s: u32,
-    /// The user to log in as
-    #[arg(long, value_name = "NAME")]
-    pub broker_user: Option<String>,
-    /// That user's password
-    #[arg(long, env = "CONVOY_BROKER_PASSWORD", hide_env_values = true, value_name = "PASSWORD")]
-    pub broker_password: Option<String>,
-    /// The broker's CA certificate (PEM), trusted instead of the system's roots
-    #[arg(long, value_name = "FILE")]
-    pub broker_ca: Option<PathBuf>,
-}
+use super::session::{Fault, KEEP_ALIVE_S, WINDOW};
+use crate::address::{BrokerOptions, is_loopback};
 
 pub(crate) struct Broker {
     host: String,
@@ -48,9 +25,8 @@ pub(crate) struct Broker {
 
 impl BrokerOptions {
     /// Checks the flags. Nothing is sent yet.
-    pub(crate) fn broker(&self) -> Result<Broker> {
+    pub(crate) fn broker(&self, url: &Url) -> Result<Broker> {
         const FORM: &str = "--broker must be mqtt://HOST[:PORT] or mqtts://HOST[:PORT]";
-        let url = &self.broker;
         let host = url.host_str().context(FORM)?.trim_matches(['[', ']']).to_owned();
         ensure!(
             url.username().is_empty() && url.password().is_none(),
@@ -63,10 +39,8 @@ impl BrokerOptions {
             ("mqtts", _) => (Some((self.connector()?, host.clone().try_into()?)), 8883),
             _ => bail!(FORM),
         };
-        let is_loopback =
-            host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
         ensure!(
-            tls.is_some() || is_loopback || self.broker_password.is_none(),
+            tls.is_some() || is_loopback(&host) || self.broker_password.is_none(),
             "a password needs mqtts:// beyond loopback"
         );
         Ok(Broker { host, port: url.port().unwrap_or(port), tls })

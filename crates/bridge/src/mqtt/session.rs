@@ -19,10 +19,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use crate::claim::Claim;
-use crate::intake::Intake;
-use crate::window::Window;
-use crate::{BridgeOptions, TICK};
+use super::TICK;
+use super::claim::Claim;
+use super::intake::Intake;
+use super::window::Window;
+use crate::BridgeOptions;
 
 /// How many messages the broker may send before the first is acknowledged.
 pub(crate) const WINDOW: u16 = 16_384;

@@ -6,15 +6,13 @@ use convoy_client::{Receipt, Rows, Sender};
 use rumqttc::v5::mqttbytes::v5::Publish;
 use tokio::sync::watch;
 
-use crate::PayloadOptions;
+use super::spool::{Segment, Spool};
+use crate::payload::{INDEX_BITS, PayloadOptions};
 use crate::record::{Line, Recorder};
-use crate::spool::{Segment, Spool};
 
-/// Counts the messages.
+/// Counts the messages. A row's tag is its message's serial, and then its index.
 pub(crate) type Serial = u64;
 
-/// A row's tag is its message's serial, and in these bits its index. No message has more bytes.
-const INDEX_BITS: u32 = 20;
 const UNWANTED: &str = "no --topic covers it; remove the session's old filter with --unsubscribe";
 
 struct Unsettled {
@@ -60,8 +58,8 @@ impl Intake {
     pub fn take(&mut self, message: &Publish, segment: Option<Segment>) -> Serial {
         self.count += 1;
         let parsed = self.payload.read(&message.topic, &message.payload);
-        for ((index, reason), vehicle) in parsed.refused.iter().zip(&parsed.refused_vehicles) {
-            self.recorder.add(&Line::unread(message, *index, vehicle.as_deref(), reason));
+        for line in Line::all_unread((&message.topic, &message.payload), &parsed) {
+            self.recorder.add(&line);
         }
         for ((vehicle, fix), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
             self.rows.push(vehicle, &fix, self.count << INDEX_BITS | u64::from(index));
@@ -79,7 +77,7 @@ impl Intake {
     }
 
     pub fn refuse_unwanted(&mut self, message: &Publish) -> Serial {
-        self.recorder.add(&Line::unread(message, 0, None, UNWANTED));
+        self.recorder.add(&Line::unread((&message.topic, &message.payload), 0, None, UNWANTED));
         self.count += 1;
         self.count
     }

@@ -11,8 +11,8 @@ use anyhow::Result;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use tokio::time::Instant;
 
-use crate::intake::{Intake, Serial};
-use crate::session::WINDOW;
+use super::intake::{Intake, Serial};
+use super::session::WINDOW;
 
 /// Longer than a failover.
 pub(crate) const WAIT_MAX: Duration = Duration::from_secs(2);

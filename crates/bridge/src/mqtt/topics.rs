@@ -9,10 +9,10 @@ use rumqttc::v5::mqttbytes::{QoS, valid_filter};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Topics")]
 pub struct TopicOptions {
-    /// A topic filter, such as fleet/+/position. Repeat it for several
-    #[arg(long = "topic", value_name = "FILTER", required = true)]
+    /// A Kafka topic, or an MQTT filter such as fleet/+/position. Repeat it for several
+    #[arg(long = "topic", value_name = "FILTER", required_unless_present = "alerts_topic")]
     pub topics: Vec<String>,
-    /// Remove a filter of an earlier run from the session
+    /// Remove a filter of an earlier run from the MQTT session
     #[arg(long, value_name = "FILTER")]
     pub unsubscribe: Vec<String>,
     /// Let a $share/NAME/ filter split the messages among bridges. By default each takes them all

@@ -20,7 +20,7 @@ use crate::record::sync_folder;
 const FILE_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Spool")]
+#[command(next_help_heading = "MQTT spool")]
 pub struct SpoolOptions {
     /// Where messages wait that the cluster cannot take yet. It must outlast the bridge
     /// [default: a folder in $XDG_STATE_HOME/convoy, or in ~/.local/state/convoy]

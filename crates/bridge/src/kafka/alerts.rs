@@ -1,0 +1,126 @@
+//! Writes the alert feed to a topic, in order and at least once.
+//!
+//! The bridges form a second consumer group on that topic, which reads nothing. The member that is
+//! given partition 0 writes, and keeps the feed's cursor in the metadata of that partition's offset.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use convoy_client::{AlertQuery, Client, Start};
+use krafka::consumer::{Consumer, OffsetAndMetadata, TopicPartition};
+use krafka::producer::Producer;
+use krafka::{Kafka, Record};
+use serde_json::{Map, Value};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::{Patience, persist, producer, publish};
+use crate::RECONNECT_PAUSE;
+
+const FEED_WAIT: Duration = Duration::from_secs(10);
+/// A broker takes 1 MiB by default.
+const EVENT_BYTES_MAX: usize = 900_000;
+
+pub async fn write(
+    (kafka, member): (&Kafka, &Consumer),
+    (group, topic): (&str, &str),
+    cluster: &Client,
+    first: Start,
+) -> Result<Infallible> {
+    let (producer, (chosen, mut is_chosen)) = (producer(kafka).await?, watch::channel(false));
+    let write_while_chosen = async {
+        loop {
+            is_chosen.wait_for(|it| *it).await?;
+            tokio::select! {
+                ended = copy((kafka, member, &producer), (group, topic), cluster, first) => return ended,
+                _ = is_chosen.changed() => {}
+            }
+        }
+    };
+    tokio::select! {
+        ended = attend(member, topic, &chosen) => ended,
+        ended = write_while_chosen => ended,
+    }
+}
+
+/// Stays in the group, and tells whether this member is the one to write.
+async fn attend(
+    member: &Consumer,
+    topic: &str,
+    chosen: &watch::Sender<bool>,
+) -> Result<Infallible> {
+    persist(async || member.subscribe([topic]).await).await?;
+    let mut patience = Patience::default();
+    loop {
+        let partitions = member.assignment().await.remove(topic).unwrap_or_default();
+        member.pause(topic, &partitions).await;
+        let is_chosen = partitions.contains(&0);
+        chosen.send_if_modified(|was| std::mem::replace(was, is_chosen) != is_chosen);
+        patience.bear(member.poll(RECONNECT_PAUSE).await).await?;
+    }
+}
+
+async fn copy(
+    (kafka, member, producer): (&Kafka, &Consumer, &Producer),
+    (group, topic): (&str, &str),
+    cluster: &Client,
+    first: Start,
+) -> Result<Infallible> {
+    let (admin, partition) = (kafka.admin(), TopicPartition::new(topic, 0));
+    let committed = async || {
+        let mut all = admin.list_consumer_group_offsets(group, Default::default()).await?;
+        all.remove(&partition).transpose()
+    };
+    let cursor = persist(committed).await?.and_then(|it| it.metadata?.parse().ok());
+    let after = cursor.map_or(String::new(), |cursor| format!(", after {cursor}"));
+    eprintln!("writing alerts to {topic}{after}");
+    let start = cursor.map_or(first, Start::After);
+    let (mut query, mut patience) =
+        (AlertQuery { start, triage: true, ..AlertQuery::default() }, Patience::default());
+    loop {
+        let page = match cluster.alerts(&mut query, FEED_WAIT).await {
+            Err(error) if error.is_retryable() => {
+                eprintln!("waiting for the cluster's alerts: {error}");
+                sleep(RECONNECT_PAUSE).await;
+                continue;
+            }
+            page => page.context("cannot read the alerts")?,
+        };
+        let records = page.events().map(|event| record(topic, event));
+        publish(producer, &records.collect::<Result<Vec<_>>>()?).await?;
+        let place = OffsetAndMetadata::with_metadata(0, page.next.to_string());
+        // If this fails, the next page's commit covers it.
+        patience.bear(member.commit_offsets([(&partition, place)]).await).await?;
+    }
+}
+
+/// The key is the incident's ID, so its events stay in one partition, in order.
+fn record(topic: &str, event: &str) -> Result<Record> {
+    #[derive(serde::Deserialize)]
+    struct Named {
+        id: String,
+    }
+    let Named { id } = serde_json::from_str(event)?;
+    if event.len() <= EVENT_BYTES_MAX {
+        return Ok(Record::new(topic, event.to_owned()).key(id));
+    }
+    let mut fields: Map<String, Value> = serde_json::from_str(event)?;
+    fields.values_mut().filter_map(Value::as_array_mut).for_each(|list| list.truncate(1_000));
+    fields.insert("abridged".into(), true.into());
+    Ok(Record::new(topic, serde_json::to_vec(&fields)?).key(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_event_that_no_broker_would_take_is_abridged() {
+        let event = serde_json::json!({"id": "1-a", "size": 99_000, "vehicles": vec!["truck-12345"; 99_000]});
+        let record = record("t", &event.to_string()).unwrap();
+        let sent: Value = serde_json::from_str(record.value_str().unwrap()).unwrap();
+        assert_eq!((record.key_str(), &sent["size"]), (Some("1-a"), &event["size"]));
+        assert!(sent["abridged"] == true && record.estimated_size() < EVENT_BYTES_MAX);
+    }
+}

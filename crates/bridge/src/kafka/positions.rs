@@ -1,0 +1,157 @@
+//! Reads positions as a consumer group.
+//!
+//! An offset is committed only when each row before it is stored, or is refused for good and recorded.
+//! Fetching, settling and committing go on side by side, so a slow commit holds up no position.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Result;
+use convoy_client::{Receipt, Rows, Sender};
+use krafka::consumer::{Consumer, ConsumerRecord, OffsetAndMetadata, TopicPartition};
+use krafka::{Kafka, Record};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
+
+use super::offsets::Offsets;
+use super::{Patience, persist, producer, publish};
+use crate::payload::Read;
+use crate::record::{Line, Recorder};
+use crate::{BridgeOptions, PayloadOptions};
+
+pub const POLL_RECORDS: i32 = 10_000;
+const POLL_WAIT: Duration = Duration::from_millis(500);
+const COMMIT_GAP: Duration = Duration::from_millis(500);
+/// With more refusals than this unwritten, the bridge stops fetching.
+const UNWRITTEN_BYTES_MAX: usize = 32 << 20;
+
+struct Intake<'a> {
+    offsets: Offsets,
+    recorder: &'a mut Recorder,
+}
+
+impl Intake<'_> {
+    fn take(&mut self, records: &[ConsumerRecord], payload: &PayloadOptions) -> Rows {
+        let (mut rows, values) = (Rows::default(), records.iter().map(|it| it.value.as_deref()));
+        let values = Vec::from_iter(values.map(Option::unwrap_or_default));
+        payload.read_each(&values, |at, read| {
+            let ConsumerRecord { topic, partition, offset, value, .. } = &records[at];
+            let mut add = |rows| self.offsets.add((topic, *partition), *offset, rows);
+            match read {
+                // A tombstone only tells a compacted topic to forget a key.
+                _ if value.is_none() => _ = add(0),
+                Read::One(vehicle, fix) => rows.push(vehicle, &fix, add(1)),
+                Read::Any(parsed) => {
+                    let tag = add(parsed.fixes.len());
+                    for ((vehicle, fix), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
+                        rows.push(vehicle, &fix, tag + u64::from(index));
+                    }
+                    for line in Line::all_unread((topic.as_bytes(), values[at]), &parsed) {
+                        self.recorder.add(&line.at(*partition, *offset));
+                    }
+                }
+            }
+        });
+        self.offsets.close();
+        rows
+    }
+
+    /// A late row that is kept is stored, so it is no dead letter.
+    fn settle(&mut self, receipt: &Receipt) {
+        for ((vehicle, fix, tag), fate) in receipt.rows.iter().zip(receipt.fates()) {
+            if fate.is_some_and(|it| it.is_retry()) {
+                continue;
+            }
+            let ((topic, partition), offset, index) = self.offsets.settle(tag);
+            if let Some(refused) = fate.filter(|it| !it.kept) {
+                let line = Line::refused(topic.as_bytes(), index, vehicle, &fix, refused);
+                self.recorder.add(&line.at(*partition, offset));
+            }
+        }
+    }
+}
+
+pub async fn read(
+    (kafka, consumer): (&Kafka, &Consumer),
+    options: &BridgeOptions,
+    (sender, mut receipts): (&Sender, UnboundedReceiver<Receipt>),
+    recorder: &mut Recorder,
+) -> Result<Infallible> {
+    persist(async || consumer.subscribe(&options.topics.topics).await).await?;
+    eprintln!("subscribed to {}", options.topics.topics.join(", "));
+    let intake = RefCell::new(Intake { offsets: Offsets::default(), recorder });
+    let settle = |receipts: &[Receipt]| {
+        receipts.iter().for_each(|it| intake.borrow_mut().settle(it));
+        Ok(())
+    };
+    tokio::select! {
+        ended = fetch(consumer, &options.payload, sender, &intake) => ended,
+        ended = crate::settle(sender, &mut receipts, settle) => ended,
+        ended = commit((kafka, consumer), options.kafka.dead_letters.as_deref(), &intake) => ended,
+    }
+}
+
+async fn fetch(
+    consumer: &Consumer,
+    payload: &PayloadOptions,
+    sender: &Sender,
+    intake: &RefCell<Intake<'_>>,
+) -> Result<Infallible> {
+    let mut patience = Patience::default();
+    loop {
+        // A consumer that stopped polling would hold up its group's next rebalance.
+        let has_room =
+            sender.has_room() && intake.borrow().recorder.unwritten_bytes() < UNWRITTEN_BYTES_MAX;
+        if has_room {
+            for (topic, partition) in consumer.paused_partitions().await {
+                consumer.resume(&topic, &[partition]).await;
+            }
+        } else {
+            for (topic, partitions) in consumer.assignment().await {
+                consumer.pause(&topic, &partitions).await;
+            }
+        }
+        let records = patience.bear(consumer.poll(POLL_WAIT).await).await?.unwrap_or_default();
+        let rows = intake.borrow_mut().take(&records, payload);
+        if !rows.is_empty() {
+            sender.add(rows)?;
+        }
+        // A poll that finds records at hand does not wait, and the sender needs its turn.
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn commit(
+    (kafka, consumer): (&Kafka, &Consumer),
+    dead_letters: Option<&str>,
+    intake: &RefCell<Intake<'_>>,
+) -> Result<Infallible> {
+    let dead_letters = match dead_letters {
+        Some(topic) => Some((topic, producer(kafka).await?)),
+        None => None,
+    };
+    let (mut due, mut patience) = (BTreeMap::new(), Patience::default());
+    loop {
+        sleep(COMMIT_GAP).await;
+        due.append(&mut intake.borrow_mut().offsets.take_settled());
+        if let Some((topic, producer)) = &dead_letters {
+            let lines = intake.borrow_mut().recorder.take_lines();
+            publish(producer, &Vec::from_iter(lines.into_iter().map(|it| Record::new(*topic, it))))
+                .await?;
+        } else {
+            intake.borrow_mut().recorder.commit()?;
+        }
+        // To commit for a partition's new owner would only set it back.
+        let own = consumer.assignment().await;
+        due.retain(|(topic, number), _| own.get(&**topic).is_some_and(|it| it.contains(number)));
+        let offsets = due.iter().map(|((topic, number), &offset)| {
+            (TopicPartition::new(&**topic, *number), OffsetAndMetadata::new(offset))
+        });
+        if !due.is_empty() && patience.bear(consumer.commit_offsets(offsets).await).await?.is_some()
+        {
+            due.clear();
+        }
+    }
+}
