@@ -171,7 +171,7 @@ async fn read(
         (status = 409, description = "Fixes of the window are lost on every copy", body = ErrorBody),
     ))]
 pub async fn get(
-    caller: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     api: ApiState,
     version: Version,
     Params(ExportQuery { from, until, vehicle, by, late, format }): Params<ExportQuery>,
@@ -185,9 +185,18 @@ pub async fn get(
         return Err(ApiError::bad_request("`from` is later than `until`"));
     }
     let place = api.exports.take(1)?;
-    let id = vehicle.as_deref().map(vehicle_id).transpose()?;
-    let batches = read(&*api.service, id, from_ms..until_ms, (by, late)).await?;
-    log(&api, caller.name, &vehicle.unwrap_or_default(), [from, until], by).await;
+    let stored =
+        |id: &str| caller.tenant.as_ref().map_or_else(|| vehicle_id(id), |it| it.stored(id));
+    let id = vehicle.as_deref().map(stored).transpose()?;
+    let batches = read(&*api.service, id.clone(), from_ms..until_ms, (by, late)).await?;
+    let batches = match caller.tenant {
+        Some(tenant) => {
+            let own = batches.map_ok(move |batch| tenant.select(&batch));
+            own.try_filter(|it| std::future::ready(!it.fixes.is_empty())).boxed()
+        }
+        None => batches,
+    };
+    log(&api, caller.name, &id.unwrap_or_default(), [from, until], by).await;
     let start = Some((batches, 0, Lane::new(1), place));
     let rest = stream::try_unfold(start, move |state| async move {
         let Some((mut batches, rows, lane, place)) = state else { return Ok(None) };

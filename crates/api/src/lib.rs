@@ -32,15 +32,15 @@ use axum::extract::{MatchedPath, Request};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use convoy_service::Service;
 
-pub use access::{Access, Allowed, scope, tokens};
+pub use access::{Access, Allowed, Tenant, scope, tokens};
 pub use budget::{Places, Share};
 pub use change::{Change, log_read};
 pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
-pub use feed::{TriageFeed, Triaged};
+pub use feed::{TenantFeed, TriageFeed, Triaged};
 pub use limits::{Lane, Limits};
 pub use serve::{Stopping, serve};
 
@@ -65,6 +65,7 @@ struct Api {
     service: Arc<dyn Service>,
     node: String,
     access: Access,
+    issued: Arc<access::issued::Issued>,
     feed: feed::Feed,
     groups: groups::Rosters,
     exports: Places,
@@ -83,6 +84,7 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
     let api = Arc::new(Api {
         node,
         access,
+        issued: access::issued::Issued::new(service.clone()),
         feed: feed::Feed::new(service.clone(), triage, &limits),
         groups: groups::Rosters::default(),
         exports: Places::new(limits.exports_max, "exports"),
@@ -118,6 +120,8 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
         .route("/v1/route-checkpoint", get(routes::checkpoint))
         .route("/v1/status", get(status::get))
         .route("/v1/whoami", get(access::whoami))
+        .route("/v1/tokens", get(access::issued::list).post(access::issued::post))
+        .route("/v1/tokens/{id}", delete(access::issued::delete))
         .route("/v1/admin", post(admin::post))
         .route("/v1/openapi.json", openapi)
         .route("/healthz", get(status::healthz))
@@ -134,7 +138,7 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
 async fn around(api: ApiState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let pattern = route.as_ref().map_or("", MatchedPath::as_str);
-    let handler = async |request| api.access.answer(request, next).await;
+    let handler = async |request| api.access.answer(&api, request, next).await;
     let response = api.requests.answer(pattern, request, handler).await.into_response();
     api.metrics.count(route, response.status());
     response

@@ -54,7 +54,7 @@ impl HttpMetrics {
 #[utoipa::path(get, path = "/metrics", operation_id = "metrics", tag = "cluster",
     responses((status = 200, description = "OpenMetrics text", body = String,
         content_type = "application/openmetrics-text")))]
-pub async fn get(_: Allowed<scope::Read>, api: ApiState) -> Response {
+pub async fn get(_: Allowed<scope::Metrics>, api: ApiState) -> Response {
     let status = timeout(STATUS_TIME_MAX, api.service.status()).await.ok().and_then(Result::ok);
     let mut scrape = Scrape(Registry::with_prefix("convoy"));
     scrape.http(&api);

@@ -51,6 +51,9 @@ const BODY_REFUSALS: [(&str, &str); 3] = [
         status::healthz,
         status::readyz,
         access::whoami,
+        access::issued::list,
+        access::issued::post,
+        access::issued::delete,
         admin::post,
         metrics::get,
     )

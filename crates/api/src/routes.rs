@@ -30,9 +30,9 @@ fn entry(by: Option<String>, at_ms: Millis, inputs: &[RouteInput]) -> Change {
 }
 
 /// Checks every line, and saves them all or none.
-async fn save(
+async fn save<N>(
     api: ApiState,
-    by: Option<String>,
+    Allowed { name: by, tenant, .. }: Allowed<N>,
     lines: &[RouteInputLine],
     are_trips: bool,
 ) -> Result<Json<RouteInputsSaved>, ApiError> {
@@ -40,6 +40,10 @@ async fn save(
         let input = line.check().and_then(|input| match input {
             RouteInput::PastTrip(_) if !are_trips => Err("trips go to /v1/history".into()),
             RouteInput::Destination { .. } if are_trips => Err("expected a trip".into()),
+            RouteInput::Destination { vehicle, to } if let Some(tenant) = &tenant => {
+                let vehicle = tenant.stored(&vehicle).map_err(|error| error.message)?;
+                Ok(RouteInput::Destination { vehicle, to })
+            }
             input => Ok(input),
         });
         input.map_err(|why| ApiError::bad_request(format!("item {index}: {why}")))
@@ -65,11 +69,11 @@ async fn save(
         (status = 409, description = "Route alerts are off", body = ErrorBody),
     ))]
 pub async fn declare(
-    caller: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::OrTenant<scope::Dispatch>>,
     api: ApiState,
     JsonBody(lines): JsonBody<Vec<RouteInputLine>>,
 ) -> Result<Json<RouteInputsSaved>, ApiError> {
-    save(api, caller.name, &lines, false).await
+    save(api, caller, &lines, false).await
 }
 
 /// Teach the route model past trips
@@ -86,7 +90,7 @@ pub async fn seed(
     api: ApiState,
     JsonBody(lines): JsonBody<Vec<RouteInputLine>>,
 ) -> Result<Json<RouteInputsSaved>, ApiError> {
-    save(api, caller.name, &lines, true).await
+    save(api, caller, &lines, true).await
 }
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]

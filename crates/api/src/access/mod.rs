@@ -2,11 +2,15 @@
 //!
 //! One layer identifies the caller of every request but refuses nothing, so that health checks and
 //! the console's files stay open. A handler states the scope that it needs by taking an [`Allowed`].
+//! That refuses tenants too, unless the handler says that it confines them, with [`scope::OrTenant`].
 
+pub(crate) mod issued;
 mod loopback;
+pub(crate) mod tenant;
 pub mod tokens;
 
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -17,10 +21,12 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep};
 
-use crate::ApiError;
-use tokens::Scope;
+use crate::{Api, ApiError};
+use issued::Issued;
+pub use tenant::Tenant;
+use tokens::{Grant, Scope};
 
 /// The only paths that take `?token=`: URLs end up in logs, but some trackers can set nothing else.
 const TRACKER_PATHS: [&str; 2] = ["/v1/osmand", "/v1/traccar"];
@@ -50,8 +56,11 @@ pub(crate) struct Caller {
     name: Option<String>,
     /// Every scope that the caller may use.
     scopes: Vec<Scope>,
+    /// The tenant to whose vehicles the caller is confined, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<Tenant>,
     #[serde(skip)]
-    revoked: Option<CancellationToken>,
+    revoked: Revocation,
 }
 
 type Identity = Result<Caller, ApiError>;
@@ -59,14 +68,17 @@ type Identity = Result<Caller, ApiError>;
 impl Access {
     /// Notes in a request who sent it, and answers it. A read may last for ever, so it ends when its
     /// token is revoked. A write is left to finish, since a refusal must mean that nothing was saved.
-    pub(crate) async fn answer(&self, mut request: Request, next: Next) -> Response {
+    pub(crate) async fn answer(&self, api: &Api, mut request: Request, next: Next) -> Response {
         if let Some(refusal) = crate::ingest::trackers::misdirected(request.uri()) {
             return refusal.into_response();
         }
-        let identity = self.identify(&request);
+        let identity = match self.token(&request) {
+            Ok(token) => self.identify(api, &token).await,
+            Err(refusal) => Err(refusal),
+        };
         let reads = request.method() == Method::GET && !is_from_tracker(&request);
         let caller = identity.as_ref().ok().filter(|it| reads && it.scopes.contains(&Scope::Read));
-        let revoked = caller.and_then(|caller| caller.revoked.clone());
+        let revoked = caller.map(|caller| caller.revoked.clone()).filter(|it| it.0.is_some());
         request.extensions_mut().insert(identity);
         let mut response = match revoked {
             Some(revoked) => answer_until(revoked, next.run(request)).await,
@@ -78,23 +90,43 @@ impl Access {
         response
     }
 
-    fn identify(&self, request: &Request) -> Identity {
+    /// The request's token. A node that has no tokens checks where the request is from instead.
+    fn token(&self, request: &Request) -> Result<Vec<u8>, ApiError> {
         let from_tracker = is_from_tracker(request);
-        let Self::Tokens(entries) = self else {
+        if let Self::Loopback = self {
             loopback::check(request, from_tracker && request.method() != Method::POST)
                 .map_err(|why| ApiError::new(StatusCode::FORBIDDEN, why))?;
-            return Ok(Caller { name: None, scopes: Scope::ALL.to_vec(), revoked: None });
-        };
-        let unknown = |why: &str| ApiError::new(StatusCode::UNAUTHORIZED, why);
+            return Ok(Vec::new());
+        }
         let in_url = || path_token(request).map(Into::into).or_else(|| query_token(request));
         let token = header_token(request).or_else(|| in_url().filter(|_| from_tracker));
-        let token =
-            token.ok_or_else(|| unknown("send a token as `Authorization: Bearer TOKEN`"))?;
-        let (entry, revoked) =
-            entries.find(&token).ok_or_else(|| unknown("the token is unknown"))?;
-        let scopes = Scope::ALL.into_iter().filter(|scope| entry.allows(*scope)).collect();
-        Ok(Caller { name: Some(entry.name), scopes, revoked: Some(revoked) })
+        token.ok_or_else(|| unknown("send a token as `Authorization: Bearer TOKEN`"))
     }
+
+    async fn identify(&self, api: &Api, token: &[u8]) -> Identity {
+        let Self::Tokens(in_file) = self else {
+            let (name, tenant, revoked) = (None, None, Revocation(None));
+            return Ok(Caller { name, scopes: Scope::ALL.to_vec(), tenant, revoked });
+        };
+        let grant = match in_file.find(token) {
+            None if token.starts_with(issued::MARK.as_bytes()) => api.issued.find(token).await?,
+            found => found,
+        };
+        let grant @ (entry, _) = &grant.ok_or_else(|| unknown("the token is unknown"))?;
+        if entry.has_expired() {
+            return Err(unknown("the token has expired"));
+        }
+        Ok(Caller {
+            name: Some(entry.name.clone()),
+            scopes: Scope::ALL.into_iter().filter(|scope| entry.allows(*scope)).collect(),
+            tenant: entry.tenant.clone(),
+            revoked: Revocation(Some(Arc::new((grant.clone(), api.issued.clone())))),
+        })
+    }
+}
+
+fn unknown(why: impl ToString) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, why.to_string())
 }
 
 fn is_from_tracker(request: &Request) -> bool {
@@ -108,22 +140,21 @@ fn path_token(request: &Request) -> Option<&str> {
 }
 
 /// A body that has begun ends in an error, which cuts the connection, so that it never looks whole.
-async fn answer_until(
-    revoked: CancellationToken,
-    answer: impl Future<Output = Response>,
-) -> Response {
-    let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, "the token has been revoked");
+async fn answer_until(revoked: Revocation, answer: impl Future<Output = Response>) -> Response {
+    let refusal =
+        || ApiError::new(StatusCode::UNAUTHORIZED, "the token has been revoked, or has expired");
     let response = tokio::select! {
         biased;
-        () = revoked.cancelled() => return refusal().into_response(),
+        () = revoked.wait() => return refusal().into_response(),
         response = answer => response,
     };
     if response.body().size_hint().exact().is_some() {
         return response;
     }
     let (parts, body) = response.into_parts();
-    let allowed = body.into_data_stream().take_until(revoked.clone().cancelled_owned());
-    let end = stream::once(async move { revoked.is_cancelled().then(refusal) });
+    let watched = revoked.clone();
+    let allowed = body.into_data_stream().take_until(async move { watched.wait().await });
+    let end = stream::once(async move { revoked.has_come().then(refusal) });
     let cut = end.filter_map(async |refusal| Some(Err(axum::Error::new(refusal?))));
     Response::from_parts(parts, Body::from_stream(allowed.chain(cut)))
 }
@@ -159,13 +190,26 @@ pub mod scope {
 
     pub trait Needed {
         const SCOPE: Scope;
+        const ADMITS_TENANTS: bool = false;
+    }
+
+    /// Opens a route to tenants. Its handler must then confine itself to [`super::Allowed::tenant`].
+    pub struct OrTenant<N>(N);
+
+    impl<N: Needed> Needed for OrTenant<N> {
+        const SCOPE: Scope = N::SCOPE;
+        const ADMITS_TENANTS: bool = true;
     }
 
     pub struct Ingest;
     pub struct Read;
     pub struct Dispatch;
     pub struct Admin;
+    pub struct Metrics;
 
+    impl Needed for Metrics {
+        const SCOPE: Scope = Scope::Metrics;
+    }
     impl Needed for Ingest {
         const SCOPE: Scope = Scope::Ingest;
     }
@@ -185,6 +229,7 @@ pub mod scope {
 pub struct Allowed<N> {
     /// The token's name. On a node that has no tokens, the name that the caller gives, if any.
     pub name: Option<String>,
+    pub tenant: Option<Tenant>,
     needed: PhantomData<fn() -> N>,
 }
 
@@ -192,21 +237,44 @@ impl<N: scope::Needed, S: Sync> FromRequestParts<S> for Allowed<N> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let Caller { name, scopes, .. } = caller(parts)?;
+        let Caller { name, scopes, tenant, .. } = caller(parts)?;
         if !scopes.contains(&N::SCOPE) {
             let message = format!("this needs a token with the {} scope", N::SCOPE);
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
-        Ok(Self { name: name.or_else(|| claimed_name(parts)), needed: PhantomData })
+        if tenant.is_some() && !N::ADMITS_TENANTS {
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "this is closed to tenants"));
+        }
+        Ok(Self { name: name.or_else(|| claimed_name(parts)), tenant, needed: PhantomData })
     }
 }
 
-/// Tells a handler that outlasts its request when the caller's token is revoked.
-pub(crate) struct Revocation(CancellationToken);
+/// Tells a handler that outlasts its request when the caller's token is revoked, or expires.
+#[derive(Clone)]
+pub(crate) struct Revocation(Option<Arc<(Grant, Arc<Issued>)>>);
 
 impl Revocation {
+    fn has_come(&self) -> bool {
+        self.0
+            .as_deref()
+            .is_some_and(|((entry, signal), _)| entry.has_expired() || signal.is_cancelled())
+    }
+
     pub async fn wait(&self) {
-        self.0.cancelled().await;
+        let Some(((entry, signal), issued)) = self.0.as_deref() else {
+            return std::future::pending().await;
+        };
+        if entry.expires.is_none() && !issued.has(entry) {
+            return signal.cancelled().await;
+        }
+        // The records tell nobody of a change, so a request that lasts has them read as a new one would.
+        let expiry = async {
+            while !entry.has_expired() {
+                sleep(issued::FRESH_FOR).await;
+                issued.read_since(Instant::now() - issued::FRESH_FOR).await;
+            }
+        };
+        signal.run_until_cancelled(expiry).await;
     }
 }
 
@@ -214,7 +282,7 @@ impl<S: Sync> FromRequestParts<S> for Revocation {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        Ok(Self(caller(parts)?.revoked.unwrap_or_default()))
+        Ok(caller(parts)?.revoked)
     }
 }
 

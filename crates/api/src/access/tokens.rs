@@ -8,12 +8,14 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use jiff::Timestamp;
 use parking_lot::RwLock;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use subtle::ConstantTimeEq;
 use tokio_util::sync::CancellationToken;
+
+use super::Tenant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -26,13 +28,22 @@ pub enum Scope {
     Dispatch,
     /// Everything.
     Admin,
+    /// Read the metrics, which name no vehicle.
+    Metrics,
 }
 
 impl Scope {
-    pub const ALL: [Self; 4] = [Self::Ingest, Self::Read, Self::Dispatch, Self::Admin];
+    pub const ALL: [Self; 5] =
+        [Self::Ingest, Self::Read, Self::Dispatch, Self::Admin, Self::Metrics];
 
     pub fn includes(self, other: Self) -> bool {
-        self == other || self == Self::Admin || (self, other) == (Self::Dispatch, Self::Read)
+        self == other
+            || self == Self::Admin
+            || matches!((self, other), (Self::Dispatch | Self::Read, Self::Read | Self::Metrics))
+    }
+
+    pub(super) fn suits_tenants(self) -> bool {
+        matches!(self, Self::Ingest | Self::Read | Self::Dispatch)
     }
 }
 
@@ -59,25 +70,48 @@ pub struct Entry {
     pub scopes: Vec<Scope>,
     #[serde(with = "hex")]
     pub sha256: [u8; 32],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<Tenant>,
+    /// By the clock of the node that it is shown to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires: Option<Timestamp>,
 }
+
+/// An entry, and the signal of its revocation.
+pub(super) type Grant = (Entry, CancellationToken);
 
 /// Makes a new token, and its entry.
 pub fn generate(name: &str, scopes: &[Scope]) -> (String, Entry) {
+    generate_marked("convoy_", name, scopes)
+}
+
+pub(super) fn generate_marked(mark: &str, name: &str, scopes: &[Scope]) -> (String, Entry) {
     // `rand::random` draws from a CSPRNG that the operating system seeds.
-    let token = format!("convoy_{}", hex::encode(rand::random::<[u8; 32]>()));
+    let token = format!("{mark}{}", hex::encode(rand::random::<[u8; 32]>()));
     let sha256 = Sha256::digest(&token).into();
-    (token, Entry { name: name.into(), scopes: scopes.to_vec(), sha256 })
+    (
+        token,
+        Entry { name: name.into(), scopes: scopes.to_vec(), sha256, tenant: None, expires: None },
+    )
 }
 
 impl Entry {
+    pub(super) fn id(&self) -> String {
+        hex::encode(&self.sha256[..8])
+    }
+
+    pub(super) fn has_expired(&self) -> bool {
+        self.expires.is_some_and(|it| it <= Timestamp::now())
+    }
+
     pub(super) fn allows(&self, scope: Scope) -> bool {
         self.scopes.iter().any(|held| held.includes(scope))
     }
 }
 
-/// The entries in force, each with the signal of its revocation. Clones share them.
+/// The entries in force. Clones share them.
 #[derive(Clone, Debug)]
-pub struct List(Arc<RwLock<Vec<(Entry, CancellationToken)>>>);
+pub struct List(Arc<RwLock<HashMap<[u8; 32], Grant>>>);
 
 impl List {
     pub fn new(entries: Vec<Entry>) -> Self {
@@ -90,25 +124,28 @@ impl List {
     /// that may no longer read or ingest.
     pub fn replace(&self, entries: Vec<Entry>) {
         let mut list = self.0.write();
-        let mut old: HashMap<_, _> =
-            list.drain(..).map(|(it, signal)| (it.sha256, (it, signal))).collect();
+        let mut old = std::mem::take(&mut *list);
         for entry in entries {
             // What lasts is a read, or a stream of positions.
             let loses = |before: &Entry| {
-                [Scope::Read, Scope::Ingest]
-                    .into_iter()
-                    .any(|it| before.allows(it) && !entry.allows(it))
+                (&before.tenant, before.expires) != (&entry.tenant, entry.expires)
+                    || [Scope::Read, Scope::Ingest]
+                        .into_iter()
+                        .any(|it| before.allows(it) && !entry.allows(it))
             };
             let is_kept = old.get(&entry.sha256).is_some_and(|(before, _)| !loses(before));
             let kept = is_kept.then(|| old.remove(&entry.sha256)).flatten();
-            list.push((entry, kept.map(|(_, signal)| signal).unwrap_or_default()));
+            list.insert(entry.sha256, (entry, kept.map(|(_, signal)| signal).unwrap_or_default()));
         }
         old.values().for_each(|(_, signal)| signal.cancel());
     }
 
-    /// Finds a token's entry. The time taken says nothing about how near a wrong token came.
-    pub(super) fn find(&self, token: &[u8]) -> Option<(Entry, CancellationToken)> {
-        let sha256 = Sha256::digest(token);
-        self.0.read().iter().find(|(entry, _)| entry.sha256.ct_eq(&sha256).into()).cloned()
+    pub(super) fn has(&self, entry: &Entry) -> bool {
+        self.0.read().contains_key(&entry.sha256)
+    }
+
+    /// Only hashes are compared, so the time taken says nothing about how near a wrong token came.
+    pub(super) fn find(&self, token: &[u8]) -> Option<Grant> {
+        self.0.read().get(&<[u8; 32]>::from(Sha256::digest(token))).cloned()
     }
 }

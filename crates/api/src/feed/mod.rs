@@ -9,9 +9,11 @@ pub mod events;
 mod reader;
 mod rendered;
 pub mod schema;
+mod shares;
 mod source;
+mod tenants;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +36,8 @@ use rendered::{Framing, Name};
 use schema::AlertsPage;
 use source::Source;
 pub use source::{TriageFeed, Triaged};
+use tenants::Dealing;
+pub use tenants::TenantFeed;
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 const ZSTD: &str = "zstd";
@@ -41,9 +45,8 @@ const COMPRESSED_BYTES_MIN: usize = 64 << 10;
 const WAIT_S_MAX: f64 = 60.0;
 
 pub struct Feed {
-    source: Arc<Source>,
-    /// The same slices with the events of triage, each once triage has taken it.
-    triaged: Option<Arc<Source>>,
+    /// By whether they have the events of triage, and so wait for it, and whether they are for tenants.
+    sources: HashMap<(bool, bool), Arc<Source>>,
     compression: Arc<Lane>,
     pub followers: Places,
 }
@@ -56,13 +59,14 @@ impl Feed {
     ) -> Self {
         let followers = Places::new(limits.followers_max, "readers of the feed");
         let compression = Arc::new(Lane::new(body::COMPRESSORS));
-        let source = |triage| Source::new(service.clone(), triage, limits.alert_bytes_max);
-        Self {
-            source: source(None),
-            triaged: triage.map(|it| source(Some(it))),
-            compression,
-            followers,
+        let mut sources = HashMap::new();
+        for (triage, deals) in [None, triage].iter().flat_map(|it| [(it, false), (it, true)]) {
+            let dealing = deals.then(Dealing::default);
+            let source =
+                Source::new(service.clone(), triage.clone(), dealing, limits.alert_bytes_max);
+            sources.insert((triage.is_some(), deals), source);
         }
+        Self { sources, compression, followers }
     }
 }
 
@@ -112,7 +116,7 @@ pub struct AlertsQuery {
         (status = 404, description = "Events after the cursor have been deleted", body = ErrorBody),
     ))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     api: ApiState,
     Params(query): Params<AlertsQuery>,
     stopping: Stopping,
@@ -130,7 +134,7 @@ pub async fn get(
     let (warnings, triage) =
         (query.warnings == Some(true) || types.is_some(), query.triage == Some(true));
     let filter = Filter { warnings, triage, types, kinds, vehicle };
-    let source = if triage { api.feed.triaged.as_ref() } else { Some(&api.feed.source) };
+    let source = api.feed.sources.get(&(triage, caller.tenant.is_some()));
     let source = source.ok_or_else(|| ApiError::bad_request("this node has no triage"))?;
     let first_step = async {
         let (cursor, known_published) = match start {
@@ -143,6 +147,7 @@ pub async fn get(
         };
         let mut reader = Reader {
             source: source.clone(),
+            tenant: caller.tenant,
             settings: api.service.charter()?.settings,
             framing: if streams { Framing::Stream } else { Framing::Array },
             filter,

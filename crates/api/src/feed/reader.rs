@@ -13,7 +13,7 @@ use convoy_service::{Result, ServiceError};
 use super::body::Run;
 use super::rendered::{Class, Framing, Name, Rendered};
 use super::source::{Fetch, Page, Source};
-use crate::Stopping;
+use crate::{Stopping, Tenant};
 
 pub struct Filter {
     pub types: Option<Vec<EventType>>,
@@ -43,6 +43,7 @@ impl Filter {
 
 pub struct Reader {
     pub source: Arc<Source>,
+    pub tenant: Option<Tenant>,
     pub settings: Settings,
     pub framing: Framing,
     pub filter: Filter,
@@ -67,6 +68,11 @@ pub struct Span {
     length: usize,
 }
 
+/// What a reader may see of a slice.
+fn share(slice: &Arc<Rendered>, tenant: Option<&Tenant>) -> Option<Arc<Rendered>> {
+    tenant.map_or(Some(slice), |it| slice.shares.get(it.as_str())).cloned()
+}
+
 impl Reader {
     /// Moves on, waiting up to `wait` for a slice, with or without events, if there is none yet.
     pub async fn step(&mut self, wait: Duration) -> Result<Progress> {
@@ -77,7 +83,10 @@ impl Reader {
             }
         };
         let mut room = self.limit;
-        let stop = page.slices.iter().find_map(|slice| self.take(slice, &mut room));
+        let stop = page
+            .slices
+            .iter()
+            .find_map(|slice| self.take(&share(slice, self.tenant.as_ref())?, &mut room));
         // Another node may have taken the reader further than this one has come.
         let ahead = self.cursor.filter(|cursor| cursor.through() >= page.through);
         let next = stop.or(ahead).unwrap_or(Cursor::after_slice(page.through));
@@ -146,7 +155,10 @@ impl Reader {
         let Some(span) = self.unsent.front_mut() else { return Ok(None) };
         let rendered = match &mut span.rendered {
             Some(rendered) => rendered,
-            none => none.insert(self.source.slice(span.slice, self.framing).await?),
+            none => {
+                let slice = self.source.slice(span.slice, self.framing).await?;
+                none.insert(share(&slice, self.tenant.as_ref()).expect("it renders as before"))
+            }
         };
         let run = if self.filter.is_none() {
             rendered.take(&mut span.bytes)

@@ -1,9 +1,10 @@
 //! A slice's events as the bytes that go on the wire, shared by every reader.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use convoy_core::{Event, EventType, EventWriter, Kind, Settings, Slice, SliceEvents};
@@ -11,6 +12,7 @@ use convoy_service::wire::Cursor;
 use convoy_triage::Entry;
 
 use super::body::{Run, SharedFrame};
+use super::shares::Lines;
 
 /// A block is the unit of compression. Each is an allocation of its own, so a connection that is
 /// stuck in one keeps no more of the slice.
@@ -47,7 +49,7 @@ pub struct Class {
 }
 
 impl Class {
-    fn of(event: &Event) -> Self {
+    pub fn of(event: &Event) -> Self {
         let kind = match event {
             Event::Group(group) => Some(group.kind),
             Event::Trip(_) | Event::Warning(_) => None,
@@ -66,6 +68,8 @@ pub struct Rendered {
     /// The index of the first warning, or the count of events if there is none.
     pub warnings_from: usize,
     pub size_bytes: usize,
+    /// In the tenants' feed, the slice as each of them sees it. It then has no events itself.
+    pub shares: HashMap<String, Arc<Rendered>>,
     blocks: Vec<(Bytes, SharedFrame)>,
 }
 
@@ -79,6 +83,43 @@ impl Rendered {
         let lines = convoy_triage::lines(settings, entries, events.events.len());
         let (slice, count) = (events.slice, events.events.len() + lines.len());
         let writer = EventWriter::new(settings, slice);
+        let write = |index, bytes: &mut Vec<u8>| {
+            if let Some(event) = events.events.get(index) {
+                writer.write(index, event, bytes);
+                return Class::of(event);
+            }
+            let line = &lines[index - events.events.len()];
+            line.write(bytes);
+            let vehicles = line.vehicles().map(|vehicle| Name::of(vehicle)).collect();
+            Class { vehicles, event_type: None, kind: None }
+        };
+        Self::frame(slice, framing, (events.without_warnings().len(), count), write)
+    }
+
+    pub fn of_shares(slice: Slice, framing: Framing, shares: HashMap<String, Lines>) -> Self {
+        let render = |lines: Lines| {
+            let is_plain =
+                |it: &Class| it.event_type.is_some_and(|it| it != EventType::GroupForming);
+            let counts = (lines.partition_point(|it| is_plain(&it.0)), lines.len());
+            let mut lines = lines.into_iter();
+            Self::frame(slice, framing, counts, |_, bytes| {
+                let (class, line) = lines.next().expect("they were counted");
+                bytes.extend(line);
+                class
+            })
+        };
+        let shares =
+            HashMap::from_iter(shares.into_iter().map(|(who, it)| (who, Arc::new(render(it)))));
+        let size_bytes = shares.values().map(|it| it.size_bytes).sum();
+        Self { shares, size_bytes, ..render(Vec::new()) }
+    }
+
+    fn frame(
+        slice: Slice,
+        framing: Framing,
+        (warnings_from, count): (usize, usize),
+        mut write: impl FnMut(usize, &mut Vec<u8>) -> Class,
+    ) -> Self {
         let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
         let (mut offsets, mut classes) = (Vec::with_capacity(count + 1), Vec::with_capacity(count));
         offsets.push(0);
@@ -90,15 +131,7 @@ impl Rendered {
                     write!(bytes, "id: {id}\ndata: ").expect("a Vec takes every write");
                 }
             }
-            if let Some(event) = events.events.get(index) {
-                classes.push(Class::of(event));
-                writer.write(index, event, &mut bytes);
-            } else {
-                let line = &lines[index - events.events.len()];
-                let vehicles = line.vehicles().map(|vehicle| Name::of(vehicle)).collect();
-                classes.push(Class { vehicles, event_type: None, kind: None });
-                line.write(&mut bytes);
-            }
+            classes.push(write(index, &mut bytes));
             if framing == Framing::Stream {
                 bytes.extend_from_slice(b"\n\n");
             }
@@ -117,8 +150,16 @@ impl Rendered {
             + size_of::<Self>()
             + offsets[count]
             + size_of_val(&offsets[..]);
-        let warnings_from = events.without_warnings().len();
-        Self { slice, classes, offsets, warnings_from, size_bytes, blocks }
+        Self { slice, classes, offsets, warnings_from, size_bytes, shares: HashMap::new(), blocks }
+    }
+
+    /// A copy of one event, with its framing.
+    pub fn event(&self, index: usize) -> Bytes {
+        let (mut bytes, mut copy) = (self.offsets[index]..self.offsets[index + 1], Vec::new());
+        while !bytes.is_empty() {
+            copy.extend_from_slice(&self.take(&mut bytes).bytes);
+        }
+        copy.into()
     }
 
     /// Takes the start of some bytes, up to the end of its block, without copying it.

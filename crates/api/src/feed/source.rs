@@ -19,6 +19,8 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::rendered::{Framing, Rendered};
+use super::shares::Dealer;
+use super::tenants::Dealing;
 use crate::limits::Lane;
 use crate::pieces::Evicted;
 
@@ -60,6 +62,8 @@ type Flight = WeakShared<BoxFuture<'static, Result<Page>>>;
 pub struct Source {
     service: Arc<dyn Service>,
     triage: Option<Arc<dyn TriageFeed>>,
+    /// If this is the tenants' feed.
+    dealing: Option<Dealing>,
     flights: Mutex<HashMap<Fetch, Flight>>,
     cache: Mutex<Cache>,
     /// The latest slice that any fetch has seen published.
@@ -74,11 +78,13 @@ impl Source {
     pub fn new(
         service: Arc<dyn Service>,
         triage: Option<Arc<dyn TriageFeed>>,
+        dealing: Option<Dealing>,
         cache_bytes_max: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
             service,
             triage,
+            dealing,
             flights: Mutex::default(),
             cache: Mutex::new(Cache {
                 slices: LruCache::unbounded(),
@@ -155,12 +161,62 @@ impl Source {
         for &slice in entries.keys() {
             all.entry(slice).or_insert_with(|| Arc::new(SliceEvents { slice, events: Vec::new() }));
         }
+        all.retain(|slice, _| *slice <= through);
+        if let Some(dealing) = &self.dealing {
+            let page = Page { slices: Vec::new(), through, published: page.published };
+            return self.deal(dealing, (after, framing), all, entries, page).await;
+        }
         let mut slices = Vec::with_capacity(all.len());
-        for (slice, events) in all.into_iter().take_while(|it| it.0 <= through) {
+        for (slice, events) in all {
             let entries = entries.remove(&slice).unwrap_or_default();
             slices.push(self.render(events, entries, framing, slice == page.published).await?);
         }
         Ok(Page { slices, through, published: page.published })
+    }
+
+    /// Fills a page with the tenants' shares. An event does not list all its members, so this needs rosters.
+    async fn deal(
+        &self,
+        dealing: &Dealing,
+        (after, framing): (Option<Slice>, Framing),
+        all: BTreeMap<Slice, Arc<SliceEvents>>,
+        mut entries: BTreeMap<Slice, Vec<Entry>>,
+        mut page: Page,
+    ) -> Result<Page> {
+        let cached =
+            all.keys().map(|slice| self.cached(*slice, framing)).collect::<Option<Vec<_>>>();
+        if let Some(slices) = cached.filter(|it| !it.is_empty()) {
+            return Ok(Page { slices, ..page });
+        }
+        let (charter, secret) = (self.service.charter()?, dealing.secret(&*self.service).await?);
+        let mut known = after.and_then(|after| dealing.take_roster(after));
+        for (slice, events) in all {
+            let mut roster = match known.take() {
+                Some(roster) => roster,
+                None if slice <= charter.first_slice => Arc::default(),
+                None => self.service.groups(Some(slice - 1)).await?.1,
+            };
+            let (settings, secret) = (charter.settings, secret.clone());
+            let entries = entries.remove(&slice).unwrap_or_default();
+            let job = move || {
+                let shares = Dealer::deal(
+                    (&settings, &secret),
+                    &events,
+                    &entries,
+                    Arc::make_mut(&mut roster),
+                );
+                (Arc::new(Rendered::of_shares(slice, framing, shares)), roster)
+            };
+            let lane = if slice == page.published { &self.head_lane } else { &self.backlog_lane };
+            let (rendered, roster) = lane.run(job).await;
+            self.cache.lock().put(framing, rendered.clone());
+            page.slices.push(rendered);
+            known = Some(roster);
+        }
+        if let Some(roster) = known.filter(|_| after <= Some(page.through)) {
+            dealing.keep_roster(page.through, roster);
+        }
+        Ok(page)
     }
 
     async fn render(

@@ -86,7 +86,7 @@ async fn save(
 /// The same, with the answer in the form that `render` gives it.
 async fn save_as(
     api: &Arc<Api>,
-    Received { ticket, body, mut charge }: Received,
+    Received { ticket, body, mut charge, tenant }: Received,
     push_back: PushBack,
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
     render: impl FnOnce(IngestAnswer, &Parsed) -> Vec<u8> + Send + 'static,
@@ -95,6 +95,9 @@ async fn save_as(
     let bytes = body.len();
     let parse = move || {
         let mut parsed = parse(&body)?;
+        if let Some(tenant) = tenant {
+            parsed = tenant.claim(parsed);
+        }
         parsed.put_winners_first();
         Ok::<_, ApiError>(parsed)
     };

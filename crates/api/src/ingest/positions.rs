@@ -119,7 +119,7 @@ enum Instant {
     )),
     responses((status = 200, description = "Each row's fate", body = IngestAnswer)))]
 pub async fn post(
-    _: Allowed<scope::Ingest>,
+    _: Allowed<scope::OrTenant<scope::Ingest>>,
     api: ApiState,
     Params(query): Params<ReadQuery>,
     upload: Upload,

@@ -84,11 +84,12 @@ pub struct RefusalQuery {
     params(RefusalQuery),
     responses((status = 200, description = "What this node remembers", body = RefusalLookup)))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     api: ApiState,
     Params(RefusalQuery { vehicle }): Params<RefusalQuery>,
 ) -> Json<RefusalLookup> {
-    let last = api.gateway.refusals.0.lock().peek(vehicle.as_str()).cloned();
+    let stored = caller.tenant.map_or(Ok(vehicle.as_str().into()), |it| it.stored(&vehicle));
+    let last = stored.ok().and_then(|it| api.gateway.refusals.0.lock().peek(&it).cloned());
     let last = last.map(|(at_ms, status, reason)| LastRefusal {
         at: rfc3339(at_ms),
         status,

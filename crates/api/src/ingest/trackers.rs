@@ -58,7 +58,7 @@ struct OsmandFields {
 #[utoipa::path(get, path = "/v1/osmand", tag = "positions", params(OsmandFields),
     responses((status = 200, description = "Saved, or refused for good", body = IngestAnswer)))]
 pub async fn osmand_get(
-    allowed: Allowed<scope::Ingest>,
+    allowed: Allowed<scope::OrTenant<scope::Ingest>>,
     api: ApiState,
     query: RawQuery,
     upload: Result<Upload, ApiError>,
@@ -84,7 +84,7 @@ pub async fn osmand_head() -> Response {
     )),
     responses((status = 200, description = "Saved, or refused for good", body = IngestAnswer)))]
 pub async fn osmand_post(
-    _: Allowed<scope::Ingest>,
+    _: Allowed<scope::OrTenant<scope::Ingest>>,
     api: ApiState,
     RawQuery(query): RawQuery,
     upload: Result<Upload, ApiError>,
@@ -105,7 +105,7 @@ pub async fn osmand_post(
     }})),
     responses((status = 200, description = "Saved, or refused for good", body = IngestAnswer)))]
 pub async fn traccar(
-    _: Allowed<scope::Ingest>,
+    _: Allowed<scope::OrTenant<scope::Ingest>>,
     api: ApiState,
     RawQuery(query): RawQuery,
     upload: Result<Upload, ApiError>,

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::Gateway;
 use crate::budget::Client;
 use crate::extract::slow_body;
-use crate::{Allowed, Api, ApiError, Share, scope};
+use crate::{Allowed, Api, ApiError, Share, Tenant, scope};
 
 const UNPACK_STEP_BYTES: u64 = 256 << 10;
 /// For a guess at a body's fixes, until it is parsed.
@@ -66,10 +66,16 @@ pub struct Upload {
     /// In lower case and without parameters; empty if the request names none.
     pub media_type: String,
     gzipped: bool,
-    /// Its name; empty on a node that has none.
+    origin: Origin,
+    body: Body,
+}
+
+/// Who sends positions.
+pub struct Origin {
+    /// The token's name, or for a tenant its own, so that its tokens share one turn. It may be empty.
     token: String,
     host: u64,
-    body: Body,
+    tenant: Option<Tenant>,
 }
 
 /// A body that has been read and unpacked.
@@ -77,20 +83,21 @@ pub struct Received {
     pub ticket: Ticket,
     pub body: Vec<u8>,
     pub charge: Charge,
+    pub tenant: Option<Tenant>,
 }
 
 impl Received {
     /// Waits for the admission of a body that is already in hand.
     pub async fn admit(
         api: &Api,
-        (token, host): (&str, u64),
+        &Origin { ref token, host, ref tenant }: &Origin,
         body: Vec<u8>,
     ) -> Result<Self, ApiError> {
         let mut charge = Charge::new(&api.gateway)?;
         charge.add(body.len())?;
         let ticket =
             api.service.admit(Source { token, host }, 1 + body.len() / BYTES_A_FIX).await?;
-        Ok(Self { ticket, body, charge })
+        Ok(Self { ticket, body, charge, tenant: tenant.clone() })
     }
 }
 
@@ -99,7 +106,8 @@ impl FromRequest<Arc<Api>> for Upload {
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
-        let caller = Allowed::<scope::Ingest>::from_request_parts(&mut parts, api).await?;
+        let caller =
+            Allowed::<scope::OrTenant<scope::Ingest>>::from_request_parts(&mut parts, api).await?;
         let gzipped = match first_word(&parts.headers, header::CONTENT_ENCODING).as_str() {
             "" | "identity" => false,
             "gzip" | "x-gzip" => true,
@@ -109,23 +117,31 @@ impl FromRequest<Arc<Api>> for Upload {
         Ok(Self {
             media_type: first_word(&parts.headers, header::CONTENT_TYPE),
             gzipped,
-            token: caller.name.unwrap_or_default(),
-            host: BuildHasherDefault::<DefaultHasher>::default().hash_one(peer),
+            origin: Origin {
+                token: caller
+                    .tenant
+                    .as_ref()
+                    .map(|it| format!("{it}::"))
+                    .or(caller.name)
+                    .unwrap_or_default(),
+                host: BuildHasherDefault::<DefaultHasher>::default().hash_one(peer),
+                tenant: caller.tenant,
+            },
             body,
         })
     }
 }
 
 impl Upload {
-    /// The token's name and the host, for admission.
-    pub fn into_source(self) -> (String, u64) {
-        (self.token, self.host)
+    pub fn into_source(self) -> Origin {
+        self.origin
     }
 
     /// Waits for admission, then reads and unpacks the body, which may have up to `bytes_max` both
     /// before and after.
     pub async fn read(self, api: &Arc<Api>, bytes_max: usize) -> Result<Received, ApiError> {
-        let (Self { gzipped, token, host, body, .. }, gateway) = (self, &api.gateway);
+        let (Self { gzipped, origin: Origin { token, host, tenant }, body, .. }, gateway) =
+            (self, &api.gateway);
         let announced = body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX));
         check_size(announced.unwrap_or(0), bytes_max)?;
         let fixes_in = |bytes| 1 + bytes / if gzipped { BYTES_A_PACKED_FIX } else { BYTES_A_FIX };
@@ -149,7 +165,7 @@ impl Upload {
             (bytes, charge) =
                 gateway.parsers.run(move || unpack(&bytes, bytes_max, charge)).await?;
         }
-        Ok(Received { ticket, body: bytes, charge })
+        Ok(Received { ticket, body: bytes, charge, tenant })
     }
 }
 

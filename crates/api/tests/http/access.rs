@@ -12,7 +12,8 @@ use crate::{json, status, until};
 const OSMAND: &str = "/v1/osmand?id=a0&lat=52.5&lon=13.4";
 
 pub async fn with_tokens() -> (Node, [String; 4]) {
-    let made = Scope::ALL.map(|scope| generate(&scope.to_string(), &[scope]));
+    let made = [Scope::Ingest, Scope::Read, Scope::Dispatch, Scope::Admin]
+        .map(|scope| generate(&scope.to_string(), &[scope]));
     let entries = List::new(made.iter().map(|(_, entry)| entry.clone()).collect());
     let node = Node::start(ApiConfig::new("node-0".into(), Access::Tokens(entries)), None).await;
     (node, made.map(|(token, _)| token))
@@ -31,7 +32,9 @@ async fn every_documented_route_asks_for_its_scope() {
                 ("healthz" | "readyz", _) => [true; 5],
                 ("whoami", _) => [false, true, true, true, true],
                 ("positions" | "osmand" | "traccar", _) => [false, true, false, false, true],
-                ("admin" | "history" | "webhooks", _) => [false, false, false, false, true],
+                ("admin" | "history" | "webhooks" | "tenant-webhooks" | "tokens", _) => {
+                    [false, false, false, false, true]
+                }
                 ("priorities", "put") => [false, false, false, false, true],
                 (_, "get") => [false, false, true, true, true],
                 _ => [false, false, false, true, true],

@@ -1,13 +1,15 @@
 //! Writes the alert feed to a topic, in order and at least once.
 //!
 //! The bridges form a second consumer group on that topic, which reads nothing. The member that is
-//! given partition 0 writes, and keeps the feed's cursor in the metadata of that partition's offset.
+//! given partition 0 writes, and commits the last slice that it has written as that partition's offset.
+//! Not every broker keeps an offset's metadata.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use convoy_client::{AlertQuery, Client, Start};
+use convoy_service::wire::Cursor;
 use krafka::consumer::{Consumer, OffsetAndMetadata, TopicPartition};
 use krafka::producer::Producer;
 use krafka::{Kafka, Record};
@@ -24,7 +26,7 @@ const EVENT_BYTES_MAX: usize = 900_000;
 
 pub async fn write(
     (kafka, member): (&Kafka, &Consumer),
-    (group, topic): (&str, &str),
+    topic: &str,
     cluster: &Client,
     first: Start,
 ) -> Result<Infallible> {
@@ -33,7 +35,7 @@ pub async fn write(
         loop {
             is_chosen.wait_for(|it| *it).await?;
             tokio::select! {
-                ended = copy((kafka, member, &producer), (group, topic), cluster, first) => return ended,
+                ended = copy((member, &producer), topic, cluster, first) => return ended,
                 _ = is_chosen.changed() => {}
             }
         }
@@ -62,17 +64,14 @@ async fn attend(
 }
 
 async fn copy(
-    (kafka, member, producer): (&Kafka, &Consumer, &Producer),
-    (group, topic): (&str, &str),
+    (member, producer): (&Consumer, &Producer),
+    topic: &str,
     cluster: &Client,
     first: Start,
 ) -> Result<Infallible> {
-    let (admin, partition) = (kafka.admin(), TopicPartition::new(topic, 0));
-    let committed = async || {
-        let mut all = admin.list_consumer_group_offsets(group, Default::default()).await?;
-        all.remove(&partition).transpose()
-    };
-    let cursor = persist(committed).await?.and_then(|it| it.metadata?.parse().ok());
+    let committed = persist(async || member.committed(&[(topic, 0)]).await).await?;
+    let slice = committed.into_values().map(|it| it.offset).find(|it| *it > 0);
+    let (cursor, partition) = (slice.map(Cursor::after_slice), TopicPartition::new(topic, 0));
     let after = cursor.map_or(String::new(), |cursor| format!(", after {cursor}"));
     eprintln!("writing alerts to {topic}{after}");
     let start = cursor.map_or(first, Start::After);
@@ -89,7 +88,7 @@ async fn copy(
         };
         let records = page.events().map(|event| record(topic, event));
         publish(producer, &records.collect::<Result<Vec<_>>>()?).await?;
-        let place = OffsetAndMetadata::with_metadata(0, page.next.to_string());
+        let place = OffsetAndMetadata::new(page.next.through());
         // If this fails, the next page's commit covers it.
         patience.bear(member.commit_offsets([(&partition, place)]).await).await?;
     }

@@ -138,7 +138,7 @@ pub(crate) async fn run(
     let write = async {
         let Some(topic) = alerts_topic else { return std::future::pending().await };
         let first = if *alerts_from_now { Start::Now } else { Start::Oldest };
-        alerts::write((&kafka, &writer), (&writers, topic), &cluster, first).await
+        alerts::write((&kafka, &writer), topic, &cluster, first).await
     };
     let both = async { tokio::try_join!(read, write) };
     let ended: Option<Result<(Infallible, Infallible)>> = stop.run_until_cancelled(both).await;
@@ -159,12 +159,9 @@ async fn connect(
 ) -> krafka::Result<Kafka> {
     let builder = Kafka::builder(servers).client_id("convoy-bridge").security(security.clone());
     let kafka = builder.request_timeout(REQUEST_TIME_MAX).connect().await?;
-    let asker = kafka.consumer_without_group().metrics_push(false).build().await?;
-    for topic in topics {
-        let found = asker.fetch_metadata(Some(topic)).await?.topics;
-        if found.iter().all(|it| it.partitions.is_empty()) {
-            return Err(KrafkaError::unknown_topic(*topic));
-        }
+    let known = kafka.admin().list_topics(Default::default()).await?;
+    if let Some(topic) = topics.iter().find(|it| !known.contains(it)) {
+        return Err(KrafkaError::unknown_topic(*topic));
     }
     eprintln!("connected to Kafka");
     Ok(kafka)

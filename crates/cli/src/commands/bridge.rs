@@ -16,7 +16,10 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     // The Kafka client tells of records that the topic's retention has deleted unread.
-    start_logging(&std::env::var("CONVOY_LOG").unwrap_or("warn".into()), Default::default())?;
+    start_logging(
+        &std::env::var("CONVOY_LOG").unwrap_or("warn,krafka::consumer::group=error".into()),
+        Default::default(),
+    )?;
     let (cluster, mut signals) = (args.connect.connect()?, StopSignals::catch()?);
     convoy_bridge::run(args.bridge, cluster, signals.next()).await
 }

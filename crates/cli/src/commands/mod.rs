@@ -14,6 +14,7 @@ mod seed;
 mod send;
 mod sim;
 mod status;
+mod token;
 mod up;
 mod verify;
 
@@ -47,7 +48,9 @@ pub enum Command {
     Admin(Box<admin::Args>),
     /// Make the certificates and tokens for a cluster
     Keys(Box<keys::Args>),
-    /// Feed a cluster from an MQTT broker
+    /// Make, list or revoke tokens on a running cluster
+    Token(Box<token::Args>),
+    /// Join a cluster to Kafka or an MQTT broker
     Bridge(Box<bridge::Args>),
     /// Measure a cluster under load
     Bench(Box<bench::Args>),
@@ -70,6 +73,7 @@ impl Command {
             Self::Status(args) => status::run(*args),
             Self::Admin(args) => admin::run(*args),
             Self::Keys(args) => keys::run(*args),
+            Self::Token(args) => token::run(*args),
             Self::Bridge(args) => bridge::run(*args),
             Self::Bench(args) => bench::run(*args),
         }

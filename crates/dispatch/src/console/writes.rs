@@ -78,7 +78,8 @@ fn terms(service: &dyn Service, request: &Request) -> std::result::Result<Terms,
     // A coordinator of 0.4.0 would never sweep them.
     let has_receipts = service.charter()?.version() >= SECOND_VERSION;
     let receipt = headers.get("idempotency-key").filter(|_| has_receipts).map(|key| {
-        let name = format!("{} {} {key:?}", request.method(), request.uri());
+        let token = headers.get("authorization");
+        let name = format!("{} {} {key:?} {token:?}", request.method(), request.uri());
         store::swap(format!("{PREFIX}{:032x}", xxh3_128(name.as_bytes())), 0, &service.now_ms())
     });
     Ok(Terms { receipt, if_rules: if_rules.transpose()? })

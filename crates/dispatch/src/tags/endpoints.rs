@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, Change, ErrorBody, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, Tenant, scope};
 use convoy_service::{RecordChange, ServiceError};
 use futures::StreamExt;
 use serde::Serialize;
@@ -118,7 +118,7 @@ async fn save(
         (status = 409, description = "The tags would pass their limit", body = ErrorBody),
     ))]
 pub async fn post(
-    caller: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::OrTenant<scope::Dispatch>>,
     dispatch: Shared,
     headers: HeaderMap,
     upload: Upload,
@@ -126,20 +126,37 @@ pub async fn post(
     let _turn = dispatch.tagging.lock().await;
     let media_type = headers.get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok());
     let is_json = media_type.is_some_and(|it| it.starts_with("application/json"));
-    let body = upload.bytes.clone();
-    let read = move || if is_json { rows::read_json(&body) } else { rows::read_csv(&body) };
+    let (body, tenant) = (upload.bytes.clone(), caller.tenant.clone());
+    let read = move || {
+        let edits = if is_json { rows::read_json(&body) } else { rows::read_csv(&body) };
+        if let Some(tenant) = tenant { edits?.of_tenant(&tenant) } else { edits }
+    };
     let edits = Arc::new(dispatch.bulk.run(read).await.map_err(ApiError::bad_request)?);
     let tags = store::retry(|| save(&dispatch, &edits, &caller.name)).await?;
-    let (rows, tagged, watched) = (edits.count(), tags.count(), tags.watched().count());
-    dispatch.bulk.run(move || drop(edits)).await;
+    let count = move || {
+        let (tagged, watched) = counts(&tags, caller.tenant.as_ref());
+        TagsSaved { rows: edits.count(), tagged, watched }
+    };
+    let saved = dispatch.bulk.run(count).await;
     dispatch.triage.want();
     board::show_own_change(&dispatch).await;
-    Ok(Json(TagsSaved { rows, tagged, watched }))
+    Ok(Json(saved))
 }
 
-pub(super) fn to_csv(bucket: &Bucket) -> Vec<u8> {
+/// How many vehicles have any tag, and how many are watched.
+fn counts(tags: &Tags, tenant: Option<&Tenant>) -> (usize, usize) {
+    let Some(tenant) = tenant else { return (tags.count(), tags.watched().count()) };
+    let rows = tags.buckets.iter().flat_map(|(_, bucket)| bucket.rows());
+    let own = rows.filter(|(vehicle, _)| tenant.own(vehicle).is_some());
+    own.fold((0, 0), |(tagged, watched), row| (tagged + 1, watched + usize::from(row.1.watched)))
+}
+
+pub(super) fn to_csv(bucket: &Bucket, tenant: Option<&Tenant>) -> Vec<u8> {
     let mut out = csv::Writer::from_writer(Vec::new());
     for (vehicle, tagged) in bucket.rows() {
+        let Some(vehicle) = tenant.map_or(Some(vehicle.as_str()), |it| it.own(vehicle)) else {
+            continue;
+        };
         let watched = if tagged.watched { "true" } else { "false" };
         let cells = [vehicle, tagged.owner, tagged.cargo, watched].map(rows::to_cell);
         out.write_record(cells.iter().map(|cell| cell.as_bytes())).expect("a vector has room");
@@ -150,14 +167,17 @@ pub(super) fn to_csv(bucket: &Bucket) -> Vec<u8> {
 /// Read all tags, as CSV
 #[utoipa::path(get, path = "/v1/tags", operation_id = "tags", tag = "vehicles",
     responses((status = 200, description = "In no order", content((String = "text/csv")))))]
-pub async fn get(caller: Allowed<scope::Read>, dispatch: Shared) -> Result<Response, ApiError> {
+pub async fn get(
+    caller: Allowed<scope::OrTenant<scope::Read>>,
+    dispatch: Shared,
+) -> Result<Response, ApiError> {
     let service = &*dispatch.service;
     let buckets = dispatch.rules.current(service).await?.tags.buckets.clone();
     let logged = Change::new(caller.name, service.stamp_ms().await?, "tags.exported", "");
     service.append(Vec::new(), logged.append()).await?;
     let rows = futures::stream::iter(buckets).then(move |(_, bucket)| {
-        let dispatch = dispatch.clone();
-        async move { dispatch.bulk.run(move || to_csv(&bucket)).await }
+        let (dispatch, tenant) = (dispatch.clone(), caller.tenant.clone());
+        async move { dispatch.bulk.run(move || to_csv(&bucket, tenant.as_ref())).await }
     });
     let chunks = futures::stream::iter([b"vehicle,owner,cargo,watched\n".to_vec()]).chain(rows);
     let body = Body::from_stream(chunks.map(Ok::<_, ServiceError>));

@@ -52,6 +52,16 @@ impl Edits {
         Ok(())
     }
 
+    /// The same rows, of a tenant's own vehicles.
+    pub fn of_tenant(self, tenant: &convoy_api::Tenant) -> Result<Self, String> {
+        let mut edits = Self::new();
+        for row in self.0.into_iter().flatten() {
+            let vehicle = tenant.stored(&row.vehicle).map_err(|why| why.to_string())?;
+            edits.push(Row { vehicle, ..row })?;
+        }
+        Ok(edits)
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(Vec::len).sum()
     }
@@ -202,7 +212,8 @@ mod tests {
         let rows = texts.iter().map(|it| serde_json::json!({ "vehicle": it, "owner": it }));
         let edits = read_json(&serde_json::to_vec(&Vec::from_iter(rows)).unwrap()).unwrap();
         let tags = Tags::default().edited(&edits, 0..BUCKETS).unwrap();
-        let lines = tags.buckets.iter().flat_map(|(_, it)| super::super::endpoints::to_csv(it));
+        let lines =
+            tags.buckets.iter().flat_map(|(_, it)| super::super::endpoints::to_csv(it, None));
         let file =
             format!("{}\n{}", COLUMNS.join(","), String::from_utf8(lines.collect()).unwrap());
         let imported = Tags::from_csv(&file);

@@ -96,11 +96,12 @@ fn checked(vehicle: &str) -> Result<Vehicle, ApiError> {
     params(("id" = String, Path)),
     responses((status = 200, description = "What is known of it", body = VehicleDetail)))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Named(id): Named,
 ) -> Result<Response, ApiError> {
-    let (service, vehicles) = (&*dispatch.service, [checked(&id)?]);
+    let stored = caller.tenant.as_ref().map_or_else(|| checked(&id), |it| it.stored(&id))?;
+    let (service, vehicles) = (&*dispatch.service, [stored]);
     let (tracks, unseen_since) = match last_seen::find(&dispatch, &vehicles[0]).await? {
         LastSeen::At(tracks) => (tracks, None),
         LastSeen::NotSince(time_ms) => (Tracks::new(), Some(stamp(time_ms))),
@@ -110,11 +111,14 @@ pub async fn get(
         (dispatch.rules.current(service).await?, tracks.values().flatten().last().copied());
     let detail = VehicleDetail {
         vehicle: &id,
-        tags: rules.tags.of(&id),
+        tags: rules.tags.of(&vehicles[0]),
         last_fix: last.map(LastFix::from),
         unseen_since,
         motion: last.and_then(|fix| motion(&tracks, &vehicles, fix.time_ms)),
-        zones: last.map(|fix| rules.zones_at(fix.point)).unwrap_or_default(),
+        zones: last
+            .filter(|_| caller.tenant.is_none())
+            .map(|fix| rules.zones_at(fix.point))
+            .unwrap_or_default(),
     };
     Ok(Json(detail).into_response())
 }

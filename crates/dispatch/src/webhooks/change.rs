@@ -24,7 +24,7 @@ use convoy_triage::IncidentKind;
 
 const ENDPOINTS_MAX: usize = 32;
 const URL_BYTES_MAX: usize = 2_000;
-const CA_BYTES_MAX: usize = 16 << 10;
+pub(super) const CA_BYTES_MAX: usize = 16 << 10;
 const FILTER_ITEMS_MAX: usize = 100;
 /// Each message in flight takes a connection.
 const PARALLEL_MAX: u8 = 64;
@@ -178,7 +178,7 @@ fn in_words(endpoint: &Endpoint) -> String {
     format!("filter {}", serde_json::json!(endpoint.filter))
 }
 
-fn check_url(url: &str, allow_plain_http: bool) -> Result<(), ApiError> {
+pub(super) fn check_url(url: &str, allow_plain_http: bool) -> Result<(), ApiError> {
     check_length("url", url, URL_BYTES_MAX)?;
     let url = Url::parse(url).map_err(|why| ApiError::bad_request(format!("url: {why}")))?;
     Err(ApiError::bad_request(match url.scheme() {
@@ -192,7 +192,7 @@ fn check_url(url: &str, allow_plain_http: bool) -> Result<(), ApiError> {
 #[derive(Serialize, ToSchema)]
 pub struct WebhookSecret {
     /// For the receiver to verify messages with.
-    secret: String,
+    pub secret: String,
 }
 
 /// Create or replace a webhook
@@ -273,7 +273,11 @@ async fn commit(
     Ok(Json(store::change(service, &logged.with(change.fields()), plan).await?))
 }
 
-async fn check_cursor(service: &dyn Service, after: Cursor, now: Cursor) -> Result<(), ApiError> {
+pub(super) async fn check_cursor(
+    service: &dyn Service,
+    after: Cursor,
+    now: Cursor,
+) -> Result<(), ApiError> {
     if after.slice > now.slice {
         return Err(ServiceError::NotFound(format!("the feed ends at {now}")).into());
     }
@@ -281,7 +285,7 @@ async fn check_cursor(service: &dyn Service, after: Cursor, now: Cursor) -> Resu
     Ok(())
 }
 
-fn unknown() -> ServiceError {
+pub(super) fn unknown() -> ServiceError {
     ServiceError::NotFound("there is no such webhook".into())
 }
 

@@ -17,7 +17,7 @@ use super::message::{Message, Receipt};
 use super::send::Sender;
 use super::state::State;
 
-const RETRY_GAP_FIRST: Duration = Duration::from_millis(100);
+pub const RETRY_GAP_FIRST: Duration = Duration::from_millis(100);
 const RETRY_GAP_MAX: Duration = Duration::from_secs(15);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
 
@@ -73,12 +73,17 @@ impl Delivery {
         let mut gap = RETRY_GAP_FIRST;
         while let Err(failure) = self.sender.post(&id, &body).await {
             failures.send_replace(failure.cause);
-            let asked = failure.retry_after.unwrap_or_default().min(RETRY_AFTER_MAX);
-            sleep(gap.mul_f64(rand::random_range(0.8..1.0)).max(asked)).await;
-            gap = (gap * 2).min(RETRY_GAP_MAX);
+            back_off(&mut gap, failure.retry_after).await;
         }
         receipt
     }
+}
+
+/// Waits for about `gap`, or for as long as the receiver has asked, and lengthens the gap.
+pub async fn back_off(gap: &mut Duration, asked: Option<Duration>) {
+    let asked = asked.unwrap_or_default().min(RETRY_AFTER_MAX);
+    sleep(gap.mul_f64(rand::random_range(0.8..1.0)).max(asked)).await;
+    *gap = (*gap * 2).min(RETRY_GAP_MAX);
 }
 
 fn note_taken(state: &mut State, receipt: Receipt) {

@@ -17,6 +17,7 @@ mod rosters;
 mod runner;
 mod send;
 mod state;
+pub mod tenants;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -32,8 +33,12 @@ const RETRY_GAP: Duration = Duration::from_millis(50);
 /// How soon the coordinator notices a changed endpoint.
 const ENDPOINTS_GAP: Duration = Duration::from_secs(1);
 
-/// Keeps one task running for the current version of each endpoint, and reports how they are doing.
 pub async fn run_endpoints(dispatch: &Arc<Dispatch>) {
+    tokio::join!(run_own(dispatch), tenants::runner::run(dispatch));
+}
+
+/// Keeps one task running for the current version of each endpoint, and reports how they are doing.
+async fn run_own(dispatch: &Arc<Dispatch>) {
     let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
     loop {

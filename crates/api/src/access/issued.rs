@@ -1,0 +1,253 @@
+//! `/v1/tokens`: tokens that are made and revoked on a running cluster, and kept in its records.
+//!
+//! A node reads them when one is shown to it, and goes by what it last read while it cannot. So a
+//! failover shuts nobody out, and a node that is cut off does not hear of a revocation.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use convoy_service::{RecordChange, Service, ServiceError};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout};
+
+use super::tokens::{self, Entry, Grant, List, Scope};
+use super::{Access, Allowed, Tenant, scope};
+use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
+
+/// The start of each such token.
+pub(super) const MARK: &str = "convoy_i_";
+const PREFIX: &str = "token/";
+/// Its version changes with every change of the tokens.
+const HEAD_KEY: &str = "tokens";
+const TOKENS_MAX: usize = 50_000;
+const NAME_BYTES_MAX: usize = 200;
+/// So soon a revocation holds on every node.
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(2);
+const READ_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long a known token waits to hear whether it has been revoked.
+const CHECK_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// This node's copy of the tokens.
+pub(crate) struct Issued {
+    service: Arc<dyn Service>,
+    list: List,
+    /// That of the copy. It is locked while the records are read.
+    version: Arc<Mutex<u64>>,
+    /// When the last finished read began, and whether it succeeded.
+    read: watch::Sender<Option<(Instant, bool)>>,
+}
+
+async fn head(service: &dyn Service) -> convoy_service::Result<u64> {
+    Ok(service.records(HEAD_KEY, None, 1).await?.first().map_or(0, |it| it.version))
+}
+
+async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Entry>> {
+    let (mut entries, mut after) = (Vec::new(), None);
+    loop {
+        let page = service.records(PREFIX, after.as_deref(), 2_000).await?;
+        let Some(last) = page.last() else { return Ok(entries) };
+        after = Some(last.key.clone());
+        // One that this release cannot read grants nothing.
+        entries.extend(page.iter().filter_map(|it| serde_json::from_slice(&it.value).ok()));
+    }
+}
+
+impl Issued {
+    pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
+        let (version, read) = Default::default();
+        Arc::new(Self { service, list: List::new(Vec::new()), version, read })
+    }
+
+    pub(super) fn has(&self, entry: &Entry) -> bool {
+        self.list.has(entry)
+    }
+
+    /// Waits for a read that began at or after an instant, and returns whether it succeeded.
+    pub(super) async fn read_since(self: &Arc<Self>, since: Instant) -> bool {
+        let outcome = || self.read.borrow().filter(|it| it.0 >= since).map(|it| it.1);
+        if let Some(succeeded) = outcome() {
+            return succeeded;
+        }
+        let mut version = self.version.clone().lock_owned().await;
+        if let Some(succeeded) = outcome() {
+            return succeeded;
+        }
+        let (issued, began) = (self.clone(), Instant::now());
+        let read = async move {
+            let update = async {
+                let latest = head(&*issued.service).await?;
+                if latest != *version {
+                    issued.list.replace(all(&*issued.service).await?);
+                    *version = latest;
+                }
+                convoy_service::Result::Ok(())
+            };
+            let succeeded = matches!(timeout(READ_TIME_MAX, update).await, Ok(Ok(())));
+            issued
+                .read
+                .send_replace(Some((if succeeded { began } else { Instant::now() }, succeeded)));
+            succeeded
+        };
+        tokio::spawn(read).await.unwrap_or(false)
+    }
+
+    pub(super) async fn find(self: &Arc<Self>, token: &[u8]) -> Result<Option<Grant>, ApiError> {
+        let now = Instant::now();
+        if self.list.find(token).is_some() {
+            let is_failing = self.read.borrow().is_some_and(|it| !it.1);
+            let patience = if is_failing { Duration::ZERO } else { CHECK_TIME_MAX };
+            timeout(patience, self.read_since(now - FRESH_FOR)).await.ok();
+        } else if !self.read_since(now).await {
+            return Err(ServiceError::Unavailable("the tokens cannot be read yet".into()).into());
+        }
+        Ok(self.list.find(token))
+    }
+}
+
+fn record(entry: &Entry, stays: bool) -> RecordChange {
+    let value = stays.then(|| serde_json::to_vec(entry).expect("it is text").into());
+    RecordChange { key: format!("{PREFIX}{}", hex::encode(entry.sha256)), if_version: None, value }
+}
+
+/// Removes the tokens that have expired or are `doomed`, and adds one if it is given.
+pub(super) async fn change(
+    api: &Api,
+    logged: Change,
+    doomed: impl Fn(&Entry) -> bool,
+    new: Option<&Entry>,
+) -> Result<(), ApiError> {
+    if matches!(api.access, Access::Loopback) {
+        return Err(
+            ServiceError::Rejected("a cluster without `keys` asks for no tokens".into()).into()
+        );
+    }
+    let old = all(&*api.service).await?;
+    if new.is_none() && !old.iter().any(&doomed) {
+        return Err(ServiceError::NotFound("there is no such token".into()).into());
+    }
+    let gone = old.iter().filter(|it| doomed(it) || it.has_expired());
+    let mut changes = Vec::from_iter(gone.map(|it| record(it, false)));
+    if new.is_some() && old.len() - changes.len() >= TOKENS_MAX {
+        return Err(ServiceError::Rejected(format!("a cluster holds {TOKENS_MAX} tokens")).into());
+    }
+    changes.extend(new.map(|it| record(it, true)));
+    changes.push(RecordChange { key: HEAD_KEY.into(), if_version: None, value: Some("1".into()) });
+    api.service.append(changes, logged.append()).await?;
+    api.issued.read_since(Instant::now()).await;
+    Ok(())
+}
+
+#[derive(Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewToken {
+    /// Who holds it, as the log will say. Several tokens may share a name.
+    pub name: String,
+    pub scopes: Vec<Scope>,
+    /// Confines it to this tenant's vehicles.
+    pub tenant: Option<Tenant>,
+    /// By default it never expires.
+    pub expires_in_s: Option<u32>,
+}
+
+#[derive(Serialize, utoipa::ToSchema)]
+pub(crate) struct Token {
+    /// Only in the answer that makes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
+    id: String,
+    name: String,
+    scopes: Vec<Scope>,
+    tenant: Option<Tenant>,
+    #[schema(value_type = Option<String>)]
+    expires: Option<Timestamp>,
+}
+
+impl From<Entry> for Token {
+    fn from(entry: Entry) -> Self {
+        let (id, Entry { name, scopes, tenant, expires, .. }) = (entry.id(), entry);
+        Self { token: None, id, name, scopes, tenant, expires }
+    }
+}
+
+/// Makes a token, and enters it in the log as `what`.
+pub(super) async fn make(
+    api: &Api,
+    new: NewToken,
+    by: Option<String>,
+    what: &str,
+) -> Result<Token, ApiError> {
+    let NewToken { name, scopes, tenant, expires_in_s } = new;
+    if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(ApiError::bad_request(format!(
+            "a name is 1 to {NAME_BYTES_MAX} bytes on one line"
+        )));
+    } else if !(1..=Scope::ALL.len()).contains(&scopes.len()) {
+        return Err(ApiError::bad_request("give at least one scope, and each once"));
+    } else if tenant.is_some() && !scopes.iter().all(|it| it.suits_tenants()) {
+        return Err(ApiError::bad_request("a tenant's token may have ingest, read and dispatch"));
+    }
+    let (token, entry) = tokens::generate_marked(MARK, &name, &scopes);
+    let expires = expires_in_s.map(|it| Timestamp::now() + Duration::from_secs(it.into()));
+    let entry = Entry { tenant, expires, ..entry };
+    let made = Token::from(entry.clone());
+    let logged = Change::new(by, api.service.stamp_ms().await?, what, &name);
+    change(api, logged.with(serde_json::json!(made).to_string()), |_| false, Some(&entry)).await?;
+    Ok(Token { token: Some(token), ..made })
+}
+
+/// Make a token
+#[utoipa::path(post, path = "/v1/tokens", operation_id = "make_token", tag = "cluster",
+    request_body = NewToken,
+    responses(
+        (status = 200, description = "It holds on every node", body = Token),
+        (status = 409, description = "There are too many, or no keys", body = ErrorBody),
+    ))]
+pub(crate) async fn post(
+    caller: Allowed<scope::Admin>,
+    api: ApiState,
+    JsonBody(new): JsonBody<NewToken>,
+) -> Result<Json<Token>, ApiError> {
+    make(&api, new, caller.name, "token.made").await.map(Json)
+}
+
+#[derive(Serialize, utoipa::ToSchema)]
+pub(crate) struct Tokens {
+    tokens: Vec<Token>,
+}
+
+/// List the tokens, but for those in the nodes' files
+#[utoipa::path(get, path = "/v1/tokens", operation_id = "tokens", tag = "cluster",
+    responses((status = 200, description = "By tenant and name", body = Tokens)))]
+pub(crate) async fn list(
+    _: Allowed<scope::Admin>,
+    api: ApiState,
+) -> Result<Json<Tokens>, ApiError> {
+    let entries = all(&*api.service).await?.into_iter().filter(|it| !it.has_expired());
+    let mut tokens = Vec::from_iter(entries.map(Token::from));
+    tokens.sort_by(|a, b| (&a.tenant, &a.name).cmp(&(&b.tenant, &b.name)));
+    Ok(Json(Tokens { tokens }))
+}
+
+/// Revoke a token, or all of one name
+#[utoipa::path(delete, path = "/v1/tokens/{id}", operation_id = "revoke_token", tag = "cluster",
+    params(("id" = String, Path, description = "An ID or a name")),
+    responses(
+        (status = 204, description = "Every node refuses it within seconds"),
+        (status = 404, description = "There is no such token", body = ErrorBody),
+        (status = 409, description = "The cluster has no keys", body = ErrorBody),
+    ))]
+pub(crate) async fn delete(
+    caller: Allowed<scope::Admin>,
+    api: ApiState,
+    id: Result<Path<String>, axum::extract::rejection::PathRejection>,
+) -> Result<StatusCode, ApiError> {
+    let Path(id) = id.map_err(ApiError::bad_request)?;
+    let logged = Change::new(caller.name, api.service.stamp_ms().await?, "token.revoked", &id);
+    change(&api, logged, |it| it.name == id || it.id() == id, None).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,100 @@
+//! Tenants: customers who see only their own vehicles. `journal/tenants.md` has the design.
+//!
+//! A tenant's vehicle is stored as `TENANT::ID`. The prefix is put on as a request comes in, and taken
+//! off as its answer goes out, so nothing behind the interface knows of tenants.
+
+use std::fmt;
+
+use convoy_core::{ReceivedBatch, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
+use convoy_formats::body::Parsed;
+use serde::{Deserialize, Serialize};
+
+use crate::ApiError;
+
+const SEPARATOR: &str = "::";
+const NAME_BYTES_MAX: usize = 40;
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, utoipa::ToSchema,
+)]
+#[serde(try_from = "String")]
+#[schema(pattern = "^[a-z0-9_-]{1,40}$")]
+pub struct Tenant(String);
+
+fn is_name(text: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&text.len())
+        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'))
+}
+
+impl TryFrom<String> for Tenant {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        const FORM: &str =
+            "a tenant's name is 1 to 40 small letters, digits, hyphens or underscores";
+        if is_name(&name) { Ok(Self(name)) } else { Err(FORM) }
+    }
+}
+
+impl fmt::Display for Tenant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// A stored ID's tenant, and the ID as that tenant knows it.
+pub(crate) fn split(stored: &str) -> Option<(&str, &str)> {
+    let (tenant, rest) = stored.split_at(stored.find(':')?);
+    Some((tenant, rest.strip_prefix(SEPARATOR)?)).filter(|it| is_name(it.0) && !it.1.is_empty())
+}
+
+impl Tenant {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The ID under which one of its vehicles is stored.
+    pub fn stored(&self, own: &str) -> Result<Vehicle, ApiError> {
+        check_vehicle(own.as_bytes()).map_err(ApiError::bad_request)?;
+        let room = VEHICLE_BYTES_MAX - self.0.len() - SEPARATOR.len();
+        if own.len() > room {
+            return Err(ApiError::bad_request(format!("the vehicle's ID has over {room} bytes")));
+        }
+        Ok(Vehicle::from_iter([self.as_str(), SEPARATOR, own]))
+    }
+
+    /// The ID by which it knows a stored vehicle, if that is its own.
+    pub fn own<'a>(&self, stored: &'a str) -> Option<&'a str> {
+        stored.strip_prefix(self.as_str())?.strip_prefix(SEPARATOR).filter(|it| !it.is_empty())
+    }
+
+    /// Makes the rows that it has sent its own.
+    pub(crate) fn claim(&self, sent: Parsed) -> Parsed {
+        let vehicles = sent.refused_vehicles.iter().map(|it| self.stored(it.as_ref()?).ok());
+        let (mut refused, mut claimed) =
+            (Vec::from_iter(sent.refused.into_iter().zip(vehicles)), Parsed::default());
+        for ((vehicle, fix), index) in sent.fixes.iter().zip(sent.indexes) {
+            match self.stored(&String::from_utf8_lossy(vehicle)) {
+                Ok(stored) => {
+                    claimed.fixes.push(stored.as_bytes(), &fix).expect("both are checked");
+                    claimed.indexes.push(index);
+                }
+                Err(error) => refused.push(((index as usize, error.message), None)),
+            }
+        }
+        refused.sort_by_key(|((index, _), _)| *index);
+        (claimed.refused, claimed.refused_vehicles) = refused.into_iter().unzip();
+        claimed
+    }
+
+    /// Its own of some stored fixes.
+    pub(crate) fn select(&self, stored: &ReceivedBatch) -> ReceivedBatch {
+        let mut own = ReceivedBatch::default();
+        for (vehicle, fix, received_ms) in stored.iter() {
+            if let Some(id) = str::from_utf8(vehicle).ok().and_then(|it| self.own(it)) {
+                own.push(id.as_bytes(), &fix, received_ms).expect("it was in a batch");
+            }
+        }
+        own
+    }
+}

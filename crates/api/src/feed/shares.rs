@@ -1,0 +1,193 @@
+//! Each tenant's share of a slice: the events of its own vehicles, with nothing that names another's.
+//!
+//! Events are built anew from what may be told, or cut down to listed keys. So a field that is added
+//! elsewhere reaches no tenant until it is added here. This does no I/O.
+
+use std::collections::{BTreeMap, HashMap};
+
+use convoy_core::{
+    Ending, Event, EventWriter, GroupChange, GroupEvent, GroupId, Roster, Settings, SliceEvents,
+    TripEvent, Vehicle, Warning,
+};
+use convoy_triage::{Entry, IncidentId};
+use hmac::{Hmac, Mac};
+use serde_json::json;
+use sha2::Sha256;
+
+use super::rendered::{Class, Name};
+use crate::access::tenant::split;
+
+/// Those of triage's events that say nothing of other vehicles, or of the service's zones.
+const TRIAGE_KEYS: [&str; 10] =
+    ["slice_end", "type", "kind", "concern", "last_fix", "lat", "lon", "motion", "muted", "slice"];
+
+/// One tenant's events, in order.
+pub type Lines = Vec<(Class, Vec<u8>)>;
+
+pub struct Dealer<'a> {
+    settings: &'a Settings,
+    secret: &'a [u8],
+    shares: HashMap<String, Lines>,
+}
+
+/// Sorted vehicles by their tenants, under the IDs that those know.
+fn by_tenant(vehicles: &[Vehicle]) -> BTreeMap<&str, Vec<Vehicle>> {
+    let mut owned = BTreeMap::<_, Vec<_>>::new();
+    for (tenant, own) in vehicles.iter().filter_map(|it| split(it)) {
+        owned.entry(tenant).or_default().push(own.into());
+    }
+    owned
+}
+
+fn members<'a>(roster: &'a Roster, id: &GroupId) -> &'a [Vehicle] {
+    roster.groups.get(id).map_or(&[], |it| &it.vehicles)
+}
+
+impl<'a> Dealer<'a> {
+    /// Deals out a slice, and carries the roster of the slice before past it.
+    pub fn deal(
+        (settings, secret): (&'a Settings, &'a [u8]),
+        events: &SliceEvents,
+        entries: &[Entry],
+        roster: &mut Roster,
+    ) -> HashMap<String, Lines> {
+        let mut dealer = Self { settings, secret, shares: HashMap::new() };
+        let writer = EventWriter::new(settings, events.slice);
+        for event in &events.events {
+            for (tenant, event, strangers) in dealer.views(event, roster) {
+                let (lines, mut line) =
+                    (dealer.shares.entry(tenant.into()).or_default(), Vec::new());
+                writer.write(lines.len(), &event, &mut line);
+                line.pop();
+                line.extend(format!(r#","strangers":{strangers}}}"#).bytes());
+                lines.push((Class::of(&event), line));
+            }
+        }
+        let group = |entry: &Entry| entry.assessment.incident.group();
+        let before =
+            Vec::from_iter(entries.iter().map(|it| Some(members(roster, &group(it)?).to_vec())));
+        roster.apply(&events.events);
+        for (entry, before) in entries.iter().zip(&before) {
+            let now = group(entry).map(|id| members(roster, &id)).filter(|it| !it.is_empty());
+            let alone = std::slice::from_ref(&entry.assessment.incident.vehicle);
+            dealer.add_entry(entry, now.or(before.as_deref()).unwrap_or(alone));
+        }
+        dealer.shares
+    }
+
+    /// A group's ID holds a member's. Vehicles' IDs can be guessed, so its stand-in needs a secret.
+    fn alias(&self, tenant: &str, id: &GroupId) -> GroupId {
+        let mac = Hmac::<Sha256>::new_from_slice(self.secret).expect("HMAC takes any length");
+        let digest = mac.chain_update(format!("{tenant} {id}")).finalize().into_bytes();
+        GroupId { born: id.born, vehicle: hex::encode(&digest[..8]).into() }
+    }
+
+    /// An event as each tenant sees it, with the count of others' vehicles in it.
+    fn views<'e>(&self, event: &'e Event, before: &'e Roster) -> Vec<(&'e str, Event, usize)> {
+        match event {
+            Event::Group(group) => self.group_views(group, before),
+            Event::Trip(TripEvent {
+                vehicle,
+                event_type,
+                since,
+                reason,
+                explanation,
+                place,
+                origin,
+            }) => {
+                let Some((tenant, own)) = split(vehicle) else { return Vec::new() };
+                let (vehicle, reason, explanation) =
+                    (own.into(), reason.clone(), explanation.clone());
+                let (event_type, since, place, origin) = (*event_type, *since, *place, *origin);
+                let trip =
+                    TripEvent { vehicle, event_type, since, reason, explanation, place, origin };
+                vec![(tenant, Event::Trip(trip), 0)]
+            }
+            Event::Warning(Warning { id, vehicles: all, place }) => {
+                let view = |(tenant, vehicles): (&'e str, Vec<_>)| {
+                    let (id, strangers) = (self.alias(tenant, id), all.len() - vehicles.len());
+                    (tenant, Event::Warning(Warning { id, vehicles, place: *place }), strangers)
+                };
+                by_tenant(all).into_iter().map(view).collect()
+            }
+        }
+    }
+
+    /// For a tenant, a group starts when its first vehicle joins.
+    fn group_views<'e>(
+        &self,
+        event: &'e GroupEvent,
+        before: &'e Roster,
+    ) -> Vec<(&'e str, Event, usize)> {
+        let (joined, left, from): (&[_], &[_], &[_]) = match &event.change {
+            GroupChange::Started { vehicles, from, .. } => (vehicles, &[], from),
+            GroupChange::Changed { joined, left, .. } => (joined, left, &[]),
+            GroupChange::Ended(_) => Default::default(),
+        };
+        let [mut had, mut joined, mut left] =
+            [members(before, &event.id), joined, left].map(by_tenant);
+        joined.keys().for_each(|tenant| _ = had.entry(tenant).or_default());
+        let from = Vec::from_iter(from.iter().map(|id| (id, by_tenant(members(before, id)))));
+        let view = |(tenant, had): (&'e str, Vec<_>)| {
+            let [joined, left] =
+                [&mut joined, &mut left].map(|it| it.remove(tenant).unwrap_or_default());
+            let strangers =
+                (event.size as usize).saturating_sub(had.len() + joined.len() - left.len());
+            let change = match &event.change {
+                GroupChange::Ended(Ending::Merged(heir)) => {
+                    GroupChange::Ended(Ending::Merged(self.alias(tenant, heir)))
+                }
+                GroupChange::Ended(Ending::Dispersed | Ending::Silent) => event.change.clone(),
+                &GroupChange::Changed { was, .. } if !had.is_empty() => {
+                    GroupChange::Changed { joined, left, was }
+                }
+                change => {
+                    let known = from.iter().filter(|(_, owners)| owners.contains_key(tenant));
+                    let from = known.map(|(id, _)| self.alias(tenant, id)).collect();
+                    let suspect = matches!(change, GroupChange::Started { suspect: true, .. });
+                    GroupChange::Started { vehicles: joined, from, suspect }
+                }
+            };
+            let (id, &GroupEvent { kind, size, place, .. }) =
+                (self.alias(tenant, &event.id), event);
+            (tenant, Event::Group(GroupEvent { id, kind, size, place, change }), strangers)
+        };
+        had.into_iter().map(view).collect()
+    }
+
+    /// A priority rests on the members' tags, so it is told only of a tenant's own.
+    fn add_entry(&mut self, entry: &Entry, members: &[Vehicle]) {
+        let (incident, owners) = (&entry.assessment.incident, by_tenant(members));
+        if owners.is_empty() {
+            return;
+        }
+        for line in convoy_triage::lines(self.settings, std::slice::from_ref(entry), 0) {
+            let line = json!(line);
+            for (tenant, own) in &owners {
+                let strangers = members.len() - own.len();
+                if strangers > 0 && line["type"] == "alert.ranked" {
+                    continue;
+                }
+                let (vehicle, whose) = match incident.group() {
+                    Some(group) => (self.alias(tenant, &group).vehicle, ("vehicles", json!(own))),
+                    None => (own[0].clone(), ("vehicle", json!(own[0]))),
+                };
+                let id = IncidentId { vehicle, ..incident.clone() }.to_string();
+                let lines = self.shares.entry(tenant.to_string()).or_default();
+                let keys = TRIAGE_KEYS.into_iter().chain((strangers == 0).then_some("priority"));
+                let told = keys.filter_map(|key| Some((key, line.get(key)?.clone())));
+                let more = [
+                    ("id", json!(id)),
+                    whose,
+                    ("index", json!(lines.len())),
+                    ("strangers", json!(strangers)),
+                ];
+                let fields =
+                    Vec::from_iter(told.chain(more).map(|(key, it)| format!(r#""{key}":{it}"#)));
+                let vehicles = own.iter().map(|it| Name::of(it)).collect();
+                let class = Class { vehicles, event_type: None, kind: None };
+                lines.push((class, format!("{{{}}}", fields.join(",")).into()));
+            }
+        }
+    }
+}

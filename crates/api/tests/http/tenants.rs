@@ -1,0 +1,243 @@
+//! Tenants, and the tokens that are made on a running cluster.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use convoy_api::tokens::List;
+use convoy_api::{Access, ApiConfig};
+use convoy_core::{Ending, Event, GroupChange, GroupEvent, GroupId, Kind, Point, Vehicle};
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::access::with_tokens;
+use crate::fake::{FIRST, Fake, NOW_MS, Node};
+use crate::{json, status};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+async fn issue(node: &Node, admin: &str, new: Value) -> String {
+    let made =
+        json(node.request(Method::POST, "/v1/tokens").bearer_auth(admin).json(&new), 200).await;
+    made["token"].as_str().unwrap().into()
+}
+
+async fn tenant(node: &Node, admin: &str, name: &str) -> String {
+    issue(node, admin, json!({"name": name, "scopes": ["ingest", "dispatch"], "tenant": name}))
+        .await
+}
+
+async fn other_node(fake: &Arc<Fake>) -> Node {
+    Node::over(
+        fake.clone(),
+        ApiConfig::new("n".into(), Access::Tokens(List::new(Vec::new()))),
+        None,
+    )
+    .await
+}
+
+async fn text(request: RequestBuilder) -> String {
+    request.send().await.unwrap().text().await.unwrap()
+}
+
+fn ids(text: &str) -> Vec<Vehicle> {
+    text.split_whitespace().map(Into::into).collect()
+}
+
+/// A rival's convoy, which one of Bee's trucks joins. It ends in the third slice.
+fn story() -> [Vec<Event>; 3] {
+    let id = GroupId { born: FIRST, vehicle: "a-secret::SECRET0".into() };
+    let vehicles =
+        ids("a-secret::SECRET0 a-secret::SECRET1 a-secret::truck beeSECRET bees::SECRET");
+    let changes = [
+        (5, GroupChange::Started { vehicles, from: Vec::new(), suspect: false }),
+        (
+            6,
+            GroupChange::Changed {
+                joined: ids("bee::truck c::SECRET"),
+                left: ids("beeSECRET"),
+                was: Kind::Convoy,
+            },
+        ),
+        (6, GroupChange::Ended(Ending::Merged(GroupId { born: 1, vehicle: "SECRET".into() }))),
+    ];
+    let (kind, place) = (Kind::Convoy, Point::from_degrees(52.0, 13.0));
+    changes.map(|(size, change)| {
+        vec![Event::Group(GroupEvent { id: id.clone(), kind, size, place, change })]
+    })
+}
+
+#[tokio::test]
+async fn no_route_shows_a_tenant_anything_of_another() {
+    let (node, [.., admin]) = with_tokens().await;
+    let (rival, bee) =
+        (tenant(&node, &admin, "a-secret").await, tenant(&node, &admin, "bee").await);
+    for (token, vehicle, lat, cargo) in [
+        (&rival, "SECRET0", 41.5, "SECRET"),
+        (&rival, "truck", 41.5, "SECRET"),
+        (&bee, "truck", 52.5, "honey"),
+    ] {
+        let post =
+            |path, body| json(node.request(Method::POST, path).bearer_auth(token).json(&body), 200);
+        let fix = |time, lat| json!({"vehicle": vehicle, "time": time, "lat": lat, "lon": 13});
+        post("/v1/positions", json!([fix(NOW_MS, json!(lat)), fix(NOW_MS, json!(cargo))])).await;
+        let saved =
+            post("/v1/tags", json!([{"vehicle": vehicle, "cargo": cargo, "watched": true}])).await;
+        assert!(token != &bee || saved == json!({"rows": 1, "tagged": 1, "watched": 1}), "{saved}");
+    }
+    story().into_iter().for_each(|events| node.fake.publish(events));
+    let triaged = format!("/v1/alerts?triage=true&wait=30&after={}", FIRST + 1);
+    assert!(text(node.get(&triaged).bearer_auth(&bee)).await.contains("alert.closed"));
+
+    let (document, mut open) = (json(node.get("/v1/openapi.json"), 200).await, BTreeSet::new());
+    let (incident, mut seen) = (format!("{FIRST}-a-secret::SECRET0"), String::new());
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys().map(|it| it.to_uppercase()) {
+            let tries = [
+                ("truck", ""),
+                ("a-secret::truck", ""),
+                (&incident, ""),
+                ("truck", "?triage=true"),
+            ];
+            for (id, query) in tries
+                .into_iter()
+                .chain([("truck", "?vehicle={id}"), ("a-secret::truck", "?vehicle={id}")])
+            {
+                let url = format!("{path}{query}").replace("{id}", id);
+                let answer = node
+                    .request(method.parse().unwrap(), &url)
+                    .bearer_auth(&bee)
+                    .send()
+                    .await
+                    .unwrap();
+                open.extend((answer.status() != 403).then_some(path.as_str()));
+                let said =
+                    format!("{:?} {}", answer.headers().clone(), answer.text().await.unwrap());
+                let said = said.replace(&format!(r#""vehicle":"{id}""#), "");
+                assert!(
+                    !said.to_lowercase().contains("secret") && !said.contains("41.5"),
+                    "{url}: {said}"
+                );
+                seen += &said;
+            }
+        }
+    }
+    assert!(
+        ["\ntruck,,honey,true", "52.5", "group.started"].iter().all(|it| seen.contains(it)),
+        "{seen}"
+    );
+    let confined = "/healthz /readyz /v1/alerts /v1/destinations /v1/export /v1/osmand /v1/positions \
+        /v1/positions/stream /v1/refusals /v1/tags /v1/traccar /v1/vehicles/{id} /v1/whoami";
+    assert_eq!(open, confined.split(' ').collect());
+    let whole = text(node.get("/v1/export").bearer_auth(&admin)).await;
+    assert!(whole.contains("a-secret::truck,") && whole.contains("bee::truck,"), "{whole}");
+}
+
+#[tokio::test]
+async fn a_tenant_hears_of_a_group_from_when_it_joins_and_how_many_strangers_are_in_it() {
+    let (node, [.., admin]) = with_tokens().await;
+    let bee = tenant(&node, &admin, "bee").await;
+    story().into_iter().for_each(|events| node.fake.publish(events));
+    let events = json(node.get("/v1/alerts").bearer_auth(&bee), 200).await["events"].take();
+    let told = |at: usize| {
+        json!(["type", "vehicles", "size", "strangers", "index"].map(|it| &events[at][it]))
+    };
+    assert_eq!(told(0), json!(["group.started", ["truck"], 6, 5, 0]));
+    assert_eq!(told(1), json!(["group.ended", null, 6, 5, 0]));
+    assert_eq!(events[0]["id"], events[1]["id"]);
+    let elsewhere = other_node(&node.fake).await.get(&format!("/v1/alerts?after={}", FIRST + 1));
+    assert_eq!(json(elsewhere.bearer_auth(&bee), 200).await["events"], json!([events[1]]));
+}
+
+#[tokio::test]
+async fn an_id_that_leaves_no_room_for_its_tenant_costs_only_its_row() {
+    let (node, [.., admin]) = with_tokens().await;
+    let rows = ["x".repeat(124), "y".repeat(123)]
+        .map(|id| json!({"vehicle": id, "time": NOW_MS, "lat": 1, "lon": 2}));
+    let request = node.request(Method::POST, "/v1/positions").json(&rows);
+    let answer = json(request.bearer_auth(tenant(&node, &admin, "bee").await), 200).await;
+    assert!(answer["saved"] == 1 && answer["refused"][0]["index"] == 0, "{answer}");
+}
+
+#[tokio::test]
+async fn a_token_holds_on_every_node_until_it_is_revoked_or_expires_and_then_its_streams_end() {
+    let (node, [.., admin]) = with_tokens().await;
+    let (other, mut streams) = (other_node(&node.fake).await, Vec::new());
+    for (name, life) in [("ana", None), ("ben", Some(4))] {
+        let token =
+            issue(&node, &admin, json!({"name": name, "scopes": ["read"], "expires_in_s": life}))
+                .await;
+        let request =
+            other.get("/v1/alerts").bearer_auth(&token).header("accept", "text/event-stream");
+        streams.push((request.send().await.unwrap().error_for_status().unwrap(), token));
+    }
+    assert_eq!(
+        status(node.request(Method::DELETE, "/v1/tokens/ana").bearer_auth(&admin)).await,
+        204
+    );
+    for (stream, token) in streams {
+        timeout(PATIENCE, stream.bytes()).await.unwrap().unwrap_err();
+        assert_eq!(status(other.get("/v1/whoami").bearer_auth(&token)).await, 401);
+    }
+}
+
+#[tokio::test]
+async fn a_known_token_outlasts_an_outage_of_the_records_and_an_unknown_one_may_be_tried_again() {
+    let (node, [.., admin]) = with_tokens().await;
+    let token = issue(&node, &admin, json!({"name": "prometheus", "scopes": ["metrics"]})).await;
+    node.fake.script.lock().stalled = Some("token");
+    assert_eq!(status(other_node(&node.fake).await.get("/metrics").bearer_auth(&token)).await, 503);
+    assert_eq!(status(node.get("/metrics").bearer_auth(&token)).await, 200);
+    assert_eq!(status(node.get("/v1/export").bearer_auth(&token)).await, 403);
+}
+
+#[tokio::test]
+async fn a_dead_endpoint_delays_no_other_tenant_and_catches_up_after_a_failover() {
+    let ((node, [.., admin]), (taken, mut messages)) =
+        (with_tokens().await, mpsc::unbounded_channel());
+    let (mend, is_mended) = tokio::sync::watch::channel(false);
+    let receive = async move |uri: axum::http::Uri, axum::Json(body): axum::Json<Value>| {
+        if uri.path() == "/c" && !*is_mended.borrow() {
+            return StatusCode::BAD_GATEWAY;
+        }
+        taken.send(format!("{} {}", uri.path(), body["type"].as_str().unwrap())).unwrap();
+        StatusCode::OK
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+    for name in ["bee", "c"] {
+        let request =
+            node.request(Method::PUT, &format!("/v1/tenant-webhooks/{name}")).bearer_auth(&admin);
+        json(request.json(&json!({"url": format!("http://{address}/{name}")})), 200).await;
+    }
+    story().into_iter().for_each(|events| node.fake.publish(events));
+    let mut expect = async |name| {
+        for event in ["group.started", "group.ended", "alert.closed"] {
+            assert_eq!(
+                timeout(PATIENCE, messages.recv()).await.unwrap().unwrap(),
+                format!("/{name} {event}")
+            );
+        }
+    };
+    expect("bee").await;
+    let is_saved = async || {
+        let list = json(node.get("/v1/tenant-webhooks").bearer_auth(&admin), 200).await;
+        list["webhooks"][0]["lag_slices"] == 0 && list["webhooks"][1]["problem"].is_string()
+    };
+    timeout(PATIENCE, async {
+        while !is_saved().await {
+            sleep(PATIENCE / 300).await
+        }
+    })
+    .await
+    .unwrap();
+    node.duties.abort();
+    crate::until(|| node.duties.is_finished()).await;
+    mend.send_replace(true);
+    let _successor = other_node(&node.fake).await;
+    expect("c").await;
+}

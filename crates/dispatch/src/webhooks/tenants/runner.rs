@@ -1,0 +1,199 @@
+//! The coordinator's task for each tenant's endpoint, and the saving of their progress.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use convoy_api::{Tenant, TenantFeed};
+use convoy_service::wire::Cursor;
+use convoy_service::{Result, Service, ServiceError};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::super::delivery::{RETRY_GAP_FIRST, back_off};
+use super::super::send::{Failure, Sender};
+use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
+use crate::{Dispatch, store};
+
+const SAVE_GAP: Duration = Duration::from_secs(2);
+const CONNECTIONS_MAX: usize = 1_024;
+const RETRIES_MAX: usize = 128;
+
+struct Shared {
+    service: Arc<dyn Service>,
+    feed: TenantFeed,
+    connections: Semaphore,
+    /// Endpoints that have failed wait only for each other.
+    retries: Semaphore,
+}
+
+struct Running {
+    endpoint: Endpoint,
+    place: Arc<Mutex<Place>>,
+    _task: JoinSet<()>,
+}
+
+pub async fn run(dispatch: &Arc<Dispatch>) {
+    let shared = Arc::new(Shared {
+        service: dispatch.service.clone(),
+        feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
+        connections: Semaphore::new(CONNECTIONS_MAX),
+        retries: Semaphore::new(RETRIES_MAX),
+    });
+    let mut tasks = Tasks::default();
+    loop {
+        if let Err(error) = tasks.tend(&shared).await {
+            tracing::debug!(%error, "cannot tend the tenants' webhooks");
+        }
+        sleep(SAVE_GAP).await;
+    }
+}
+
+#[derive(Default)]
+struct Tasks {
+    /// That of the head, when the endpoints were last read.
+    version: u64,
+    running: BTreeMap<u64, Running>,
+}
+
+impl Tasks {
+    /// Runs each endpoint as it now is, and saves how far they have come. A deposed coordinator's
+    /// save is true as well, and so costs only repeats.
+    async fn tend(&mut self, shared: &Arc<Shared>) -> Result<()> {
+        let service = &*shared.service;
+        let (version, Head { last_serial, .. }) = store::get_or_default(service, HEAD_KEY).await?;
+        if version == 0 {
+            return Ok(());
+        }
+        let (saved_version, saved) =
+            store::get_or_default::<Progress>(service, PROGRESS_KEY).await?;
+        if version != self.version {
+            let endpoints = store::all::<Endpoint>(service, PREFIX).await?;
+            let mut old = std::mem::take(&mut self.running);
+            for store::Stored { name, value: endpoint, .. } in endpoints {
+                let Ok(tenant) = Tenant::try_from(name) else { continue };
+                let running = match old.remove(&endpoint.serial) {
+                    Some(running) if running.endpoint == endpoint => running,
+                    Some(running) => start(shared, tenant, running.place.lock().clone(), endpoint),
+                    None => start(shared, tenant, saved.of(&endpoint), endpoint),
+                };
+                self.running.insert(running.endpoint.serial, running);
+            }
+            self.version = version;
+        }
+        let places = self.running.iter().map(|(serial, it)| (*serial, it.place.lock().clone()));
+        let mut others = BTreeMap::from_iter(places);
+        let through = others.values().map(|it| it.after.through()).max().unwrap_or_default();
+        others.retain(|id, it| *id > last_serial || *it != Place::at(Cursor::after_slice(through)));
+        let progress = Progress { last_serial, through, others };
+        if progress == saved {
+            return Ok(());
+        }
+        service.change_records(vec![store::swap(PROGRESS_KEY, saved_version, &progress)]).await
+    }
+}
+
+fn start(shared: &Arc<Shared>, tenant: Tenant, place: Place, endpoint: Endpoint) -> Running {
+    let (place, mut task) = (Arc::new(Mutex::new(place)), JoinSet::new());
+    let follower = Follower {
+        shared: shared.clone(),
+        tenant,
+        endpoint: endpoint.clone(),
+        place: place.clone(),
+    };
+    task.spawn(follower.follow());
+    Running { endpoint, place, _task: task }
+}
+
+struct Follower {
+    shared: Arc<Shared>,
+    tenant: Tenant,
+    endpoint: Endpoint,
+    place: Arc<Mutex<Place>>,
+}
+
+fn failure(cause: impl ToString) -> Failure {
+    Failure { cause: cause.to_string(), retry_after: None }
+}
+
+impl Follower {
+    async fn follow(self) {
+        let mut gap = RETRY_GAP_FIRST;
+        loop {
+            let after = self.place.lock().after;
+            let outcome = match self.shared.feed.page(&self.tenant, after).await {
+                Ok((_, through)) if through <= after.through() => {
+                    sleep(RETRY_GAP_FIRST).await;
+                    continue;
+                }
+                Ok((events, through)) => {
+                    self.deliver(&events).await;
+                    Ok(through)
+                }
+                Err(error @ ServiceError::NotFound(_)) => {
+                    self.skip_expired(after).await.ok_or(error)
+                }
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Ok(through) => {
+                    self.reach(Cursor::after_slice(through));
+                    gap = RETRY_GAP_FIRST;
+                }
+                Err(error) => self.suffer(failure(error), &mut gap).await,
+            }
+        }
+    }
+
+    fn reach(&self, cursor: Cursor) {
+        let mut place = self.place.lock();
+        (place.after, place.problem) = (cursor, None);
+    }
+
+    async fn suffer(&self, failure: Failure, gap: &mut Duration) {
+        self.place.lock().problem = Some(failure.cause);
+        back_off(gap, failure.retry_after).await;
+    }
+
+    async fn skip_expired(&self, after: Cursor) -> Option<convoy_core::Slice> {
+        let through = self.shared.service.status().await.ok()?.retained_from - 1;
+        let lost_slices = Some(through - after.through()).filter(|it| *it > 0)?;
+        tracing::warn!(tenant = %self.tenant, lost_slices, "undelivered alerts have expired");
+        self.place.lock().lost_slices += lost_slices;
+        Some(through)
+    }
+
+    async fn deliver(&self, mut events: &[(Cursor, impl AsRef<[u8]>)]) {
+        let mut gap = RETRY_GAP_FIRST;
+        while !events.is_empty()
+            && let Err(failure) = self.try_to_deliver(&mut events).await
+        {
+            self.suffer(failure, &mut gap).await;
+        }
+    }
+
+    /// Posts events over one connection, which is closed afterwards.
+    async fn try_to_deliver(
+        &self,
+        events: &mut &[(Cursor, impl AsRef<[u8]>)],
+    ) -> std::result::Result<(), Failure> {
+        let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &self.shared);
+        let has_failed = self.place.lock().problem.is_some();
+        let _turn = if has_failed { &shared.retries } else { &shared.connections }.acquire().await;
+        let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
+        let cluster = &shared.service.charter().map_err(failure)?.cluster;
+        while let [(cursor, event), rest @ ..] = events {
+            let data: Value = serde_json::from_slice(event.as_ref()).map_err(failure)?;
+            let id = format!("{cluster}_{}_{}_{}", self.tenant, cursor.slice, data["index"]);
+            let body =
+                json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
+            sender.post(&id, body.to_string().as_bytes()).await?;
+            self.reach(*cursor);
+            *events = rest;
+        }
+        Ok(())
+    }
+}
