@@ -111,6 +111,9 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     webhooks::change::put,
     webhooks::change::patch,
     webhooks::change::delete,
+    webhooks::tenants::list,
+    webhooks::tenants::put,
+    webhooks::tenants::delete,
 ))]
 struct Document;
 
@@ -152,7 +155,7 @@ impl Dispatch {
 
     /// The routes to pass to [`convoy_api::router`] as `extra`.
     pub fn routes(self: &Arc<Self>) -> Router {
-        use webhooks::{change, endpoints};
+        use webhooks::{change, endpoints, tenants};
         Router::new()
             .route("/v1/incidents", get(incidents::list))
             .route("/v1/incidents/{id}", get(incidents::get))
@@ -180,6 +183,8 @@ impl Dispatch {
                 put(change::put).patch(change::patch).delete(change::delete),
             )
             .route("/v1/webhooks/{name}/test", post(change::test))
+            .route("/v1/tenant-webhooks", get(tenants::list))
+            .route("/v1/tenant-webhooks/{tenant}", put(tenants::put).delete(tenants::delete))
             .route("/v1/search", get(incidents::search::get))
             .route("/v1/triage", get(triage::feed::get))
             .route("/v1/triage/inputs/{after}", get(triage::inputs::get))
