@@ -190,9 +190,13 @@ def check_faults(broker, nodes):
     kill(nodes[0])
     for node in nodes[1:]:
         node.send_signal(signal.SIGCONT)
-    until("the other resumes the alerts", lambda: "alerts, after" in said("bridge-b"))
     nodes[0] = start_node(0)
+    # tansu drops a dead member after 10 s, but rebalances only when another joins.
+    time.sleep(12)
     bridges.append(start_bridge("c"))
+    until(
+        "alerts resume", lambda: "alerts, after" in said("bridge-b") + said("bridge-c")
+    )
     time.sleep(5)
 
     kill(broker)
