@@ -70,6 +70,9 @@ pub struct Common {
     /// Nodes with the same name may fail together, so they never hold copies of the same data
     #[arg(long, env = "CONVOY_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
+    /// The machine's availability zone or rack. With three or more, the cluster survives the loss of one
+    #[arg(long, env = "CONVOY_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
     /// The cores that a node may use
     #[arg(long, env = "CONVOY_CORES", value_name = "N")]
     pub cores: Option<usize>,

@@ -1,19 +1,16 @@
 //! Decoders of what earlier releases have stored. Nothing writes these forms.
 
 use std::collections::BTreeMap;
-use std::{fmt, io};
+use std::io;
 
 use bytes::Bytes;
 use convoy_core::{SettingsChange, Slice};
 use convoy_history::Catalog;
-use convoy_replica::GroupId;
 use convoy_routes::{Format2Knowledge, Knowledge};
-use serde::de::{Error, SeqAccess, Visitor};
 
 use crate::codec::{decode, decode_stored, split_entry};
 use crate::control::State;
 use crate::shard::archive::{Bounds, FileList};
-use crate::topology::{Fields, Placement, STORED_MARK, Topology};
 
 /// The control log's checkpoint in release 0.2.0, which has the whole route model in it.
 const WHOLE_STATE_VERSION: u8 = 4;
@@ -72,61 +69,4 @@ pub fn changes_and_keys(payload: &Bytes) -> (Vec<SettingsChange>, BTreeMap<Slice
     }
     let (changes, keys) = split_entry(payload);
     (changes, if keys.is_empty() { BTreeMap::new() } else { decode(&keys) })
-}
-
-/// Reads a topology in today's form, or in that of releases up to 0.5.0. There shard `s` has log
-/// `s + 1`, and the event partitions have the last ones.
-pub struct AnyTopology;
-
-impl<'de> Visitor<'de> for AnyTopology {
-    type Value = Topology;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a topology")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Topology, A::Error> {
-        let cut_short = || A::Error::custom("the topology is cut short");
-        let version = parts.next_element()?.ok_or_else(cut_short)?;
-        if version == STORED_MARK {
-            return parts.next_element()?.map(|Fields(topology)| topology).ok_or_else(cut_short);
-        }
-        let (charter, nodes, groups, partitions, retention_s): (_, _, Vec<Placement>, GroupId, _) =
-            parts.next_element()?.ok_or_else(cut_short)?;
-        let end = groups.len() as GroupId;
-        let first_partition = end.checked_sub(partitions).ok_or_else(cut_short)?;
-        let (shard_logs, partition_logs) =
-            ((1..first_partition).collect(), (first_partition..end).collect());
-        Ok(Topology {
-            version,
-            charter,
-            nodes,
-            groups,
-            shard_logs,
-            partition_logs,
-            retention_s,
-            shard_maps: convoy_core::ShardMaps::new((1..first_partition).len()).into(),
-            ..Topology::default()
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::codec::encode;
-
-    #[test]
-    fn an_earlier_topology_keeps_its_logs_numbers_and_a_new_shard_takes_none_of_them() {
-        let (no_charter, no_nodes, groups) = (0u8, 0u8, vec![Placement::new(vec![7]); 6]);
-        let stored = encode(&(9u64, no_charter, no_nodes, groups, 2usize, 60u64, "next"));
-        let (mut topology, next): (Topology, String) = decode(&stored);
-        assert_eq!((topology.version, topology.retention_s, &*next), (9, 60, "next"));
-        topology.add_shard(Placement::new(vec![7]));
-        assert_eq!(
-            Vec::from_iter((0..8).map(|log| topology.name(log))).join(" "),
-            "control shard-0 shard-1 shard-2 annex-0 annex-1 shard-3 log-7"
-        );
-        assert_eq!(decode::<Topology>(&encode(&topology)), topology);
-    }
 }

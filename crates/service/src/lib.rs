@@ -39,7 +39,7 @@ pub use phrase::Phrase;
 pub use records::{Record, RecordChange};
 pub use status::{
     CellStatus, ClusterStatus, Health, HistoryStatus, LostFile, NodeStatus, ReplicaSetStatus,
-    RouteStatus, SliceStatus,
+    RouteStatus, SliceStatus, ZoneStatus,
 };
 pub use warnings::{Report, WebhookStatus};
 
@@ -161,6 +161,10 @@ pub enum Order {
     Init,
     /// Begin these logs anew, if every disk that held them has been replaced. What they held is lost.
     StartEmpty { logs: Vec<String> },
+    /// Like `trust_disk`, on every node that answers and has a log without a leader.
+    TrustDisks,
+    /// Keep 3 or 5 copies of every log.
+    Copies { count: usize },
 }
 
 /// The header in which `/v1/status` and `/v1/admin` give [`Service::timeline`].

@@ -1,6 +1,6 @@
 //! How a node and its cluster are doing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use convoy_core::Millis;
@@ -74,6 +74,8 @@ pub struct NodeStatus {
     /// Where clients reach it.
     pub url: String,
     pub machine: String,
+    #[serde(default)]
+    pub zone: Option<String>,
     pub up: bool,
     pub draining: bool,
     /// The release that it runs, if it is up.
@@ -83,6 +85,39 @@ pub struct NodeStatus {
     #[serde(default)]
     pub newest_version: Option<u8>,
     pub health: Health,
+}
+
+/// The nodes that have one `zone`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ZoneStatus {
+    pub name: String,
+    pub nodes: usize,
+    pub nodes_up: usize,
+    /// The logs that have no majority of current copies outside it. Any such log stops the alerts.
+    pub loss_would_stop: Vec<String>,
+}
+
+impl ZoneStatus {
+    pub fn of_all(nodes: &[NodeStatus], logs: &[ReplicaSetStatus]) -> Vec<Self> {
+        let zone = |name: &String| {
+            let nodes = nodes.iter().filter(|node| node.zone.as_ref() == Some(name));
+            let addresses = BTreeSet::from_iter(nodes.clone().map(|node| &node.address));
+            let stopped = logs.iter().filter(|log| {
+                log.current.iter().filter(|at| !addresses.contains(at)).count()
+                    <= log.wanted.len() / 2
+            });
+            Self {
+                name: name.clone(),
+                nodes: addresses.len(),
+                nodes_up: nodes.filter(|node| node.up).count(),
+                loss_would_stop: stopped.map(|log| log.name.clone()).collect(),
+            }
+        };
+        BTreeSet::from_iter(nodes.iter().flat_map(|node| &node.zone))
+            .into_iter()
+            .map(zone)
+            .collect()
+    }
 }
 
 /// The copies of the control log or of one vehicle shard. Nodes are named by address.
@@ -173,6 +208,8 @@ pub struct ClusterStatus {
     /// Those of the `problems` that leave the cluster whole, so that a restart or a backup may go ahead.
     #[serde(default)]
     pub warnings: Vec<String>,
+    #[serde(default)]
+    pub zones: Vec<ZoneStatus>,
     pub nodes: Vec<NodeStatus>,
     pub replicas: Vec<ReplicaSetStatus>,
     pub cells: Vec<CellStatus>,

@@ -27,6 +27,8 @@ pub const PLAIN_SEEDS: u64 = 6;
 pub struct Server {
     pub address: String,
     pub machine: usize,
+    /// The zone that its next node names.
+    pub zone: Mutex<Option<String>>,
     pub disk: SimDisk,
     memory_bytes_max: u64,
     /// What its node's gauge shows.
@@ -126,6 +128,15 @@ impl Cluster {
         Self { founding_nodes: machines, ..cluster }.found_on(machines).await
     }
 
+    /// Likewise, on the first `founders` of machines that lie in three zones, by turns.
+    pub async fn found_in_zones(seed: u64, machines: usize, founders: usize) -> Arc<Self> {
+        let cluster = Self::new(seed, machines, 1, usize::MAX);
+        for server in &cluster.servers {
+            *server.zone.lock() = Some(format!("zone-{}", server.machine % 3));
+        }
+        Self { founding_nodes: founders, ..cluster }.found_on(founders).await
+    }
+
     /// A cluster that waits for all its machines before it places the shards. None is started.
     pub fn unfounded(seed: u64, machines: usize) -> Arc<Self> {
         Arc::new(Self { founding_nodes: machines, ..Self::new(seed, machines, 1, usize::MAX) })
@@ -146,6 +157,7 @@ impl Cluster {
         let server = |index| Server {
             address: format!("machine{}:{}", index % machines, 1 + index / machines),
             machine: index % machines,
+            zone: Mutex::default(),
             doomed: Arc::default(),
             memory_bytes_max: u64::MAX - 1,
             disk: SimDisk::new(seed << 8 | index as u64),
@@ -223,6 +235,7 @@ impl Cluster {
             address: server.address.clone(),
             url: String::new(),
             machine: server.machine.to_string(),
+            zone: server.zone.lock().clone(),
             cores: 2,
             seeds: self.servers[self.seeds.lock().clone()]
                 .iter()

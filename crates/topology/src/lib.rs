@@ -13,12 +13,12 @@ use std::fmt;
 use std::sync::Arc;
 
 use convoy_core::{ShardMaps, Slice};
-use convoy_service::Charter;
+use convoy_service::{Charter, ClusterVersion};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::absences::{Absences, OUTAGE_MAX, REPLACE_AFTER};
 pub use self::placement::Placement;
-pub use self::plan::{Presence, place_first_logs, place_log, plan};
+pub use self::plan::{Presence, place_first_logs, place_log, plan, shard_holders};
 
 /// A node's ID, which is on its disk.
 pub type NodeId = u64;
@@ -157,6 +157,16 @@ impl Topology {
         self.nodes.get(&id).is_some_and(|node| node.standing == Standing::Active)
     }
 
+    /// There is none until the shards are placed.
+    pub fn version_in_force(&self) -> Option<ClusterVersion> {
+        self.charter.as_ref().map(|charter| charter.version())
+    }
+
+    pub fn member_ids(&self) -> impl Iterator<Item = &NodeId> {
+        let present = self.nodes.iter().filter(|(_, node)| node.standing != Standing::Replaced);
+        present.map(|(id, _)| id)
+    }
+
     pub fn zone_of(&self, id: NodeId) -> Option<&str> {
         self.nodes.get(&id)?.zone.as_deref()
     }
@@ -218,6 +228,15 @@ impl Topology {
     pub fn by_address(&self) -> BTreeMap<&Address, NodeId> {
         let present = self.nodes.iter().filter(|(_, node)| node.standing != Standing::Replaced);
         present.map(|(id, node)| (&node.address, *id)).collect()
+    }
+
+    /// Gives a member another address. One that has left that address gets the first one's in exchange,
+    /// until it says where it is.
+    pub fn relocate(&mut self, id: NodeId, address: Address) {
+        let (former, other) = (self.nodes[&id].address.clone(), self.node_at(&address));
+        for (id, address) in other.map(|other| (other, former)).into_iter().chain([(id, address)]) {
+            self.nodes.entry(id).and_modify(|node| node.address = address);
+        }
     }
 
     /// Adds a node, or updates what it says of itself. It replaces any other at its address.

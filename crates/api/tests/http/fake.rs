@@ -431,6 +431,7 @@ impl Service for Fake {
     async fn status(&self) -> Result<ClusterStatus> {
         let retained_from = self.script.lock().retained_from;
         Ok(ClusterStatus {
+            zones: Vec::new(),
             fixes_retained_from: 0,
             fixes_retention_s: 0,
             charter: Charter::clone(&*self.charter()?),

@@ -36,9 +36,17 @@ enum Action {
         /// The node's address, as `convoy status` shows it
         node: String,
     },
+    /// Set how many copies every log has. With five, any two machines may fail at once
+    Copies {
+        /// 3 or 5
+        count: usize,
+    },
     /// Let the node at --url vote although it cannot hear from all its peers, and let its logs go on
     /// without a majority whose disks have been replaced
     TrustDisk {
+        /// Trust every node that answers and has a log without a leader, as after a power loss
+        #[arg(long)]
+        all: bool,
         /// Accept that saved fixes are lost if no trusted disk has them
         #[arg(long, required = true)]
         accept_loss: bool,
@@ -171,6 +179,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Undrain { node } => (format!("{node} takes work again"), Order::Undrain { node }),
         Action::Remove { node } => (format!("{node} is removed"), Order::Remove { node }),
+        Action::Copies { count } => (
+            format!("every log is to have {count} copies; `convoy status --wait` waits for that"),
+            Order::Copies { count },
+        ),
+        Action::TrustDisk { all: true, .. } => {
+            ("the nodes that answered now vote".into(), Order::TrustDisks)
+        }
         Action::TrustDisk { .. } => ("the node now votes".into(), Order::TrustDisk),
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
         Action::Retain { period, only } => retain(period, only),

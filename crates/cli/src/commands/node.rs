@@ -110,6 +110,7 @@ fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
         address,
         url: options.url()?,
         machine: common.machine()?,
+        zone: common.zone.clone().filter(|zone| !zone.is_empty()),
         cores: common.cores(),
         founding: Founding {
             annexes: None,

@@ -41,8 +41,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (None, true) => serde_json::to_string(&status?)?,
         (None, false) => {
             let status = status?;
-            let parts = [summary(&status), nodes(&status), replicas(&status), problems(&status)];
-            parts.join("\n\n")
+            let parts = [summary, zones, nodes, replicas, problems].map(|part| part(&status));
+            Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty())).join("\n\n")
         }
     };
     Ok(writeln!(io::stdout(), "{text}")?)
@@ -250,6 +250,24 @@ fn history(status: &ClusterStatus) -> Vec<String> {
     lines
 }
 
+fn zones(status: &ClusterStatus) -> String {
+    if status.zones.is_empty() {
+        return String::new();
+    }
+    let rows = status.zones.iter().map(|zone| {
+        let stopped = match zone.loss_would_stop.len() {
+            0 => "nothing".into(),
+            logs => format!("ALL ALERTS: {logs} of {} logs", status.replicas.len()),
+        };
+        [zone.name.clone(), format!("{} of {}", zone.nodes_up, zone.nodes), stopped]
+    });
+    let others = Vec::from_iter(status.nodes.iter().filter(|node| node.zone.is_none()));
+    let up = format!("{} of {}", others.iter().filter(|node| node.up).count(), others.len());
+    let others =
+        others.first().map(|_| ["(none)".into(), up, "unknown: give each a `zone`".into()]);
+    table(["ZONE", "NODES UP", "ITS LOSS WOULD STOP"], rows.chain(others))
+}
+
 fn nodes(status: &ClusterStatus) -> String {
     let row = |node: &NodeStatus| {
         let NodeStatus { address, health, .. } = node;
@@ -273,7 +291,7 @@ fn nodes(status: &ClusterStatus) -> String {
         [
             address.clone(),
             node.url.clone(),
-            node.machine.clone(),
+            node.zone.iter().fold(node.machine.clone(), |name, zone| format!("{name} ({zone})")),
             state.into(),
             (node.release.as_ref().zip(node.newest_version))
                 .map_or("-".into(), |(release, newest)| format!("{release} ({newest})")),

@@ -23,6 +23,8 @@ pub struct NodeConfig {
     pub url: String,
     /// Nodes with the same machine name never hold copies of the same shard.
     pub machine: String,
+    /// With three zones or more, none holds a majority of any log.
+    pub zone: Option<String>,
     pub cores: usize,
     /// Nodes to ask about the cluster. If they are all empty, an order has them found it.
     pub seeds: Vec<Address>,

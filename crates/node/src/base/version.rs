@@ -100,18 +100,6 @@ pub async fn promise(node: &BaseNode, version: ClusterVersion) {
     }
 }
 
-impl Topology {
-    /// There is none until the shards are placed.
-    pub fn version_in_force(&self) -> Option<ClusterVersion> {
-        self.charter.as_ref().map(|charter| charter.version())
-    }
-
-    fn member_ids(&self) -> impl Iterator<Item = &NodeId> {
-        let present = self.nodes.iter().filter(|(_, node)| node.standing != Standing::Replaced);
-        present.map(|(id, _)| id)
-    }
-}
-
 /// The promise to ask of a node, if there is one. `newest_of` knows only the nodes that are up.
 pub fn promise_due(
     topology: &Topology,
@@ -151,6 +139,7 @@ mod tests {
     /// Nodes 0 to 2 are members, at a version. BaseNode 3 has been replaced.
     fn cluster(version: ClusterVersion) -> Topology {
         let member = |id| Member {
+            zone: None,
             address: format!("node-{id}"),
             url: String::new(),
             machine: String::new(),

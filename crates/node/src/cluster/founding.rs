@@ -17,7 +17,7 @@ use convoy_replica::{NodeId, Store};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::ClusterNode;
 use super::{init, restore};
@@ -31,6 +31,8 @@ use crate::{Founding, NodeConfig};
 pub(super) const VIEW_NOTE: &str = "view-2";
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long the answer is waited for at an address that a node claims.
+const GREETING_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello;
@@ -52,7 +54,7 @@ impl Call for Hello {
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Greeting> {
         // Such a node must pass neither for an empty seed nor for one that has a cluster to join.
-        if restore::is_pending(node) {
+        if restore::is_pending(node.host.store()) {
             return Err(unavailable("it is looking for its cluster"));
         }
         let set_aside = match node.view() {
@@ -76,6 +78,7 @@ impl NodeConfig {
             address: self.address.clone(),
             url: self.url.clone(),
             machine: self.machine.clone(),
+            zone: self.zone.clone(),
             cores: self.cores,
             standing: Standing::Active,
         }
@@ -87,12 +90,21 @@ pub fn recall(store: &Store, config: &NodeConfig) -> anyhow::Result<Option<View>
     let Some(note) = store.note(VIEW_NOTE) else { return Ok(None) };
     let view: View = postcard::from_bytes(&note).context("the stored topology is unreadable")?;
     check_same_rules(config, &view)?;
-    if let Some(known) = view.topology.nodes.get(&store.node_id()) {
+    if let Some(known) = view.topology.nodes.get(&store.node_id())
+        && restore::is_pending(store)
+    {
         let (was, is) = (&known.address, &config.address);
-        ensure!(was == is, "this folder belongs to the node at {was}, and cannot move to {is}");
+        ensure!(
+            was == is,
+            "this backup belongs to the node at {was}, and cannot be restored at {is}"
+        );
     }
-    let other = view.topology.by_address().into_keys().find(|at| !config.expects(at));
-    if let Some(other) = other.filter(|_| config.stands_alone()) {
+    let other = view
+        .topology
+        .by_address()
+        .into_iter()
+        .find(|(at, id)| *id != store.node_id() && !config.expects(at));
+    if let Some((other, _)) = other.filter(|_| config.stands_alone()) {
         bail!(
             "this node is its own only seed, but its cluster also has {other}. On an empty folder \
              it would found a second cluster: name three of the members in `seeds`"
@@ -151,6 +163,7 @@ pub async fn enter(node: Arc<ClusterNode>) {
         node.fail(error);
         std::future::pending().await
     }
+    super::whereabouts::begin(&node).await;
     if is_recalled {
         rule_out_growth(&node).await;
     }
@@ -168,13 +181,21 @@ pub(super) async fn greet<'a>(
     join_all(Vec::from_iter(addresses.into_iter().map(ask))).await
 }
 
+/// Whether the node with this ID answers at an address, and calls it its own.
+pub(super) async fn answers_as(node: &ClusterNode, address: &str, id: NodeId) -> bool {
+    let greeting = timeout(GREETING_TIME_MAX, node.call(address, &Hello, Bytes::new())).await;
+    matches!(greeting, Ok(Ok(it)) if it.id == id && it.member.address == address)
+}
+
 /// Returns once no seed, member or caller can know of more copies than this node does.
 async fn rule_out_growth(node: &ClusterNode) {
     let is_alone = |view: &Arc<View>| view.topology.groups.iter().any(|it| it.holders == [node.id]);
     let mut heard = BTreeSet::from([node.config.address.clone()]);
     while let Some(view) = node.view().ok().filter(is_alone) {
-        let members = view.topology.nodes.values().filter(|it| it.standing != Standing::Replaced);
-        let mut awaited = BTreeSet::from_iter(members.map(|member| member.address.clone()));
+        let members = view.topology.by_address().into_iter().filter(|(_, id)| *id != node.id);
+        let moved = super::whereabouts::sighted(node, &view.topology);
+        let mut awaited =
+            BTreeSet::from_iter(members.map(|(at, id)| moved.get(&id).unwrap_or(at).clone()));
         awaited.extend(node.config.seeds.iter().cloned());
         awaited.extend(node.inviter.lock().clone());
         awaited.retain(|address| !heard.contains(address));

@@ -232,7 +232,8 @@ pub async fn run(node: Arc<ClusterNode>) {
 /// Asks another node for its topology, in case the control log has moved.
 async fn ask_around(node: &ClusterNode, view: &View, round: usize) {
     let members = view.topology.nodes.values().map(|member| &member.address);
-    let addresses: Vec<_> = node.config.seeds.iter().chain(members).collect();
+    let inviter = node.inviter.lock().clone();
+    let addresses: Vec<_> = node.config.seeds.iter().chain(&inviter).chain(members).collect();
     let greeting = node.call(addresses[round % addresses.len()], &Hello, Bytes::new()).await;
     let theirs = greeting.ok().and_then(|greeting| greeting.view);
     if let Some(theirs) = theirs.filter(|theirs| theirs.cluster == view.cluster) {

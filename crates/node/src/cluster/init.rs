@@ -19,11 +19,10 @@ use tokio::time::timeout;
 
 use super::ClusterNode;
 use super::founding::{Greeting, adopt, ask_seeds, common_view};
-use super::placement::COPIES;
 use crate::NodeConfig;
 use crate::codec::encode;
 use crate::rpc::{Call, Result, unavailable};
-use crate::topology::{CONTROL, Placement, Topology, View};
+use crate::topology::{CONTROL, Placement, Topology, USUAL_COPIES, View};
 
 /// How long the node that took the order waits until it has joined too.
 const JOINING_TIME_MAX: Duration = Duration::from_secs(10);
@@ -97,7 +96,7 @@ pub(super) async fn found(node: &ClusterNode, seeds: &[&Greeting]) -> anyhow::Re
             set_aside.join(", ")
         );
     }
-    let copies = if seeds.len() < COPIES { 1 } else { COPIES };
+    let copies = if seeds.len() < USUAL_COPIES { 1 } else { USUAL_COPIES };
     let mut machines = BTreeSet::new();
     let apart = seeds.iter().filter(|seed| machines.insert(&seed.member.machine));
     let voters: Vec<NodeId> = apart.map(|seed| seed.id).take(copies).collect();

@@ -1,5 +1,5 @@
-//! Logs without a majority: naming them to those who need them, and starting one empty if every copy
-//! is lost.
+//! Logs without a majority: naming them to those who need them, trusting the disks that are left, and
+//! starting one empty if every copy is lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,6 +78,32 @@ pub async fn require_leaders(node: &ClusterNode, groups: Vec<GroupId>) -> Result
         Some(advice) => rejected(format!("{lack}; {advice}")),
         None => unavailable(lack),
     })
+}
+
+/// Has a node trust its disk, if one of its logs is waiting.
+#[derive(Serialize, Deserialize)]
+pub struct TrustDisk;
+
+impl Call for TrustDisk {
+    type Reply = ();
+
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
+        let waits = |log| node.replica(log).is_none_or(|copy| copy.state().leader.is_none());
+        if node.view()?.topology.held_by(node.id).any(|(log, _)| waits(log)) {
+            tracing::warn!("trusting this disk on the operator's order");
+            node.host.trust_disk();
+        }
+        Ok(())
+    }
+}
+
+/// Passes that order to every member that answers. It needs no coordinator.
+pub async fn trust_disks(node: &ClusterNode) -> Result<()> {
+    let mut topology = node.view()?.topology.clone();
+    super::whereabouts::record(node, &mut topology);
+    let members = topology.by_address().into_keys();
+    join_all(Vec::from_iter(members.map(|at| node.call(at, &TrustDisk, Bytes::new())))).await;
+    Ok(())
 }
 
 /// Asks a holder whether its copy of a log has no entry, and may have it begin that log.

@@ -1,7 +1,7 @@
 //! Who is in the cluster, and which node holds which copy.
 //!
 //! The control log holds the topology. Its leader, the coordinator, hears every node's
-//! [`heartbeat`], and its [`steward`] changes the topology as [`placement`] advises. Each node
+//! [`heartbeat`], and its [`steward`] changes the topology as [`convoy_topology::plan`] advises. Each node
 //! acts on the topology by itself: [`hosting`] starts and discards its copies, and [`leadership`]
 //! moves the voters and the lead of the groups that it leads, also away from its own [lag](crate::base::lag). Only nodes
 //! that share a group exchange pulses ([peers](crate::base::peers)), so calls grow in step with the nodes. Calls take
@@ -21,11 +21,11 @@ pub mod invitations;
 pub mod leadership;
 pub mod losses;
 pub mod lost_logs;
-pub mod placement;
 mod readiness;
 pub mod restore;
 pub mod route_memory;
 pub mod steward;
+mod whereabouts;
 
 use std::sync::{Arc, Weak};
 
@@ -53,6 +53,8 @@ crate::rpc::calls! {
     14 => hosting::AskLatestEpoch,
     15 => lost_logs::FindLeader,
     16 => lost_logs::StartEmpty,
+    30 => lost_logs::TrustDisk,
+    31 => whereabouts::Announce,
 }
 
 /// A node's part in keeping the cluster.
@@ -70,6 +72,9 @@ pub struct ClusterNode {
     joining: tokio::sync::Mutex<()>,
     /// What the nodes last told this one, while it is the coordinator.
     reports: Mutex<heartbeat::Reports>,
+    sightings: Mutex<whereabouts::Sightings>,
+    /// Tells of a new one.
+    sighting: tokio::sync::Notify,
     backup: backup::Held,
     consents: restore::Consents,
 }
@@ -95,6 +100,8 @@ impl ClusterNode {
             inviter: Default::default(),
             joining: Default::default(),
             reports: Default::default(),
+            sightings: Default::default(),
+            sighting: Default::default(),
             backup: Default::default(),
             consents: Default::default(),
         })

@@ -49,7 +49,8 @@ impl ClusterNode {
             }
         }
         let waiting = "restarted, and waiting to hear from the other copies (if one is lost for \
-                       good, see `convoy admin trust-disk`)";
+                       good, and no node runs on an old copy of its disk, give `convoy admin \
+                       trust-disk --all --accept-loss`)";
         let lists = [
             (waiting, recovering),
             ("catching up, or without a leader", behind),

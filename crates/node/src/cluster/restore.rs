@@ -72,8 +72,8 @@ fn read_mark(node: &ClusterNode) -> Option<Mark> {
 }
 
 /// Whether the folder has been restored, and has yet to pass the check.
-pub(super) fn is_pending(node: &ClusterNode) -> bool {
-    read_mark(node).is_some_and(|mark| mark.companions.is_none())
+pub(super) fn is_pending(store: &convoy_replica::Store) -> bool {
+    store.note(NOTE).is_some_and(|note| decode::<Mark>(&note).companions.is_none())
 }
 
 /// Asks where a node's folder comes from. It is answered across clusters.

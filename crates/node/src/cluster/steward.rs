@@ -11,37 +11,40 @@ use convoy_replica::NodeId;
 use convoy_service::{Charter, ClusterVersion, Order, ServiceError, VersionChange};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
 use super::ClusterNode;
-use super::founding::Hello;
+use super::founding::answers_as;
 use super::heartbeat::Heartbeat;
-use super::{placement, route_memory};
+use super::{lost_logs, route_memory, whereabouts};
 use crate::base::heartbeat_interval;
 use crate::base::version;
 use crate::control::receipts::{Effect, OrderNumber};
 use crate::control::retention::Periods;
 use crate::control::{self, ControlCopy, reconfigure};
 use crate::rpc::{Call, Fault, Result, unavailable};
-use crate::topology::{CONTROL, Standing, Topology, View};
+use crate::topology::{
+    Absences, CONTROL, Member, Presence, Standing, Topology, View, place_first_logs, plan,
+};
 
-/// How long a node may be silent before its copies are made again elsewhere.
-const REPLACE_AFTER: Duration = Duration::from_secs(60);
 const ORDER_TRIES_MAX: usize = 8;
-/// How long the coordinator waits for the answer at an address that a new node claims.
-const GREETING_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// When each machine that has a node up came back, or was first heard by this coordinator.
-type Returns = BTreeMap<String, Instant>;
+/// What a coordinator remembers while it is in office.
+#[derive(Default)]
+struct Tenure {
+    absences: Absences,
+    /// The topology's version and the nodes' presence, when a plan last found nothing to do.
+    at_rest: Option<(u64, Presence)>,
+}
 
 pub async fn run(node: Arc<ClusterNode>) {
-    let (mut in_office_since, mut returns) = (Instant::now(), Returns::new());
+    let mut tenure = Tenure::default();
     while let Ok(view) = node.view() {
         match node.control.leading() {
-            Err(_) => in_office_since = Instant::now(),
+            Err(_) => tenure = Tenure::default(),
             Ok(control) => {
                 let heirs = find_heirs(&node, &view.topology).await;
-                let next = review(&node, &control, &view, heirs, (in_office_since, &mut returns));
+                let next = review(&node, &control, &view, heirs, &mut tenure);
                 if next != view.topology {
                     control.change_topology(next).await.ok();
                 }
@@ -57,10 +60,11 @@ async fn find_heirs(node: &ClusterNode, topology: &Topology) -> Vec<Arc<Heartbea
     let members = topology.by_address();
     let mut claims = node.recent_reports();
     claims.retain(|it| members.get(&it.member.address).is_some_and(|id| *id != it.id));
+    // A member that has moved there replaces nobody.
+    claims
+        .retain(|it| topology.nodes.get(&it.id).is_none_or(|it| it.standing == Standing::Replaced));
     let checks = claims.into_iter().map(async |claim| {
-        let hello = node.call(&claim.member.address, &Hello, Bytes::new());
-        let greeting = timeout(GREETING_TIME_MAX, hello).await.ok()?.ok()?;
-        (greeting.id == claim.id).then_some(claim)
+        answers_as(node, &claim.member.address, claim.id).await.then_some(claim)
     });
     join_all(checks).await.into_iter().flatten().collect()
 }
@@ -71,9 +75,14 @@ fn review(
     control: &ControlCopy,
     view: &View,
     heirs: Vec<Arc<Heartbeat>>,
-    (in_office_since, returns): (Instant, &mut Returns),
+    tenure: &mut Tenure,
 ) -> Topology {
     let mut next = view.topology.clone();
+    whereabouts::record(node, &mut next);
+    if next.nodes != view.topology.nodes {
+        // Heartbeats count only from their nodes' addresses.
+        return next;
+    }
     let mut reports = node.fresh_reports();
     for heir in heirs {
         reports.retain(|_, report| report.member.address != heir.member.address);
@@ -88,44 +97,27 @@ fn review(
     }
     admit_nodes(&mut next, &reports);
     settle_groups(&mut next, &reports);
-    let active =
-        |id: &NodeId| next.nodes.get(id).is_some_and(|node| node.standing == Standing::Active);
-    let usable: BTreeSet<_> = reports.keys().copied().filter(active).collect();
-    // A machine's nodes return one by one, and the first must not be given the others' copies.
-    let up = BTreeSet::from_iter(reports.values().map(|report| &report.member.machine));
-    *returns = Returns::from_iter(up.into_iter().map(|machine| {
-        (machine.clone(), returns.get(machine).copied().unwrap_or_else(Instant::now))
-    }));
-    let heard = |id: &NodeId| {
-        let own = node.reports.lock().get(id).map(|(at, _)| *at);
-        let machine = returns.get(&next.nodes[id].machine).copied();
-        own.into_iter().chain(machine).fold(in_office_since, Instant::max)
-    };
-    let lost = next.nodes.keys().filter(|id| !active(id) || heard(id).elapsed() > REPLACE_AFTER);
-    let lost: BTreeSet<_> = lost.copied().collect();
-    placement::repair(&mut next, &usable, &lost);
-    placement::refill(&mut next, &reports.keys().copied().collect());
+    let up = reports.keys().copied().filter(|id| next.nodes.contains_key(id)).collect();
+    let presence = tenure.absences.observe(&next, up, node.started.elapsed());
+    let inputs = Some((next.version, presence.clone()));
+    if inputs != tenure.at_rest || next != view.topology {
+        plan(&mut next, &presence);
+        tenure.at_rest = inputs.filter(|_| next == view.topology);
+    }
 
+    let (shards, partitions) = (view.founding.shard_count(), view.founding.annex_count());
     if next.charter.is_some() {
         let promised = reports.iter().map(|(id, it)| (*id, it.versions.promised)).collect();
         let from = control.machine.state.lock().first_free_slice();
         version::raise(&mut next, &promised, from);
-        placement::replicate(&mut next, &usable);
-        let moving = next.groups.iter().filter(|placement| !placement.is_settled()).count();
-        let all_heard = next.nodes.keys().all(|id| usable.contains(id) || lost.contains(id));
-        if all_heard && moving <= usable.len() / 12 {
-            placement::balance(&mut next, &usable);
-            placement::follow_shards(&mut next, &usable);
-        }
-    } else if usable.len() >= view.founding.nodes
+    } else if presence.up.difference(&presence.lost).count() >= view.founding.nodes
         && let Some(wall_ms) = node.agreed_wall_ms(&control.replica.state().voters)
-        && placement::place_shards(&mut next, &usable, view.founding.shard_count()).is_some()
+        && place_first_logs(&mut next, &presence.up, shards, partitions).is_some()
     {
-        placement::place_annexes(&mut next, view.founding.annex_count());
         let common = reports.values().map(|report| report.versions.newest).min();
         next.charter = Some(Arc::new(charter(view, wall_ms, common.unwrap_or(version::OLDEST))));
     }
-    route_memory::choose(&mut next, &reports, &lost);
+    route_memory::choose(&mut next, &reports, &presence.lost);
     let held: BTreeSet<_> = next.groups.iter().flat_map(|placement| &placement.holders).collect();
     next.nodes.retain(|id, node| node.standing != Standing::Replaced || held.contains(id));
     node.reports
@@ -158,9 +150,10 @@ fn admit_nodes(topology: &mut Topology, reports: &BTreeMap<NodeId, Arc<Heartbeat
             continue;
         }
         let unchanged = topology.nodes.get(&report.id).is_some_and(|known| {
+            let said = Member { standing: known.standing, ..report.member.clone() };
+            // Only a sighting changes an address.
             known.standing != Standing::Replaced
-                && (&known.url, &known.machine, known.cores)
-                    == (&report.member.url, &report.member.machine, report.member.cores)
+                && (said == *known || said.address != known.address)
         });
         if !unchanged {
             topology.admit(report.id, report.member.clone());
@@ -201,6 +194,9 @@ pub struct Command {
 }
 
 pub async fn give_order(node: &ClusterNode, order: Order, key: &[u8]) -> Result<()> {
+    if let Order::TrustDisks = order {
+        return lost_logs::trust_disks(node).await;
+    }
     let topology = &node.view()?.topology;
     let number = node.control.number_order(&order, key);
     let removes_member =
@@ -271,6 +267,18 @@ fn obey(
     let (id, standing) = match order {
         Order::Drain { node } => (find(&node)?, Standing::Draining),
         Order::Undrain { node } => (find(&node)?, Standing::Active),
+        Order::Copies { count } => {
+            let machines = BTreeSet::from_iter(topology.active().map(|(_, it)| &it.machine)).len();
+            if ![3, 5].contains(&count) {
+                return reject(format!("copies is {count}; allowed: 3 or 5"));
+            } else if count > machines.max(topology.copies) {
+                return reject(format!(
+                    "{count} copies need {count} machines; there are {machines}"
+                ));
+            }
+            topology.copies = count;
+            return Ok(());
+        }
         Order::Remove { node } => {
             let id = find(&node)?;
             if topology.held_by(id).next().is_some() {

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_replica::{GroupId, NodeId};
-use convoy_service::{CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus};
+use convoy_service::{
+    CellStatus, ClusterStatus, HistoryStatus, NodeStatus, ReplicaSetStatus, ZoneStatus,
+};
 
 use super::ReadNode;
 use crate::clock::since_close;
@@ -53,7 +55,9 @@ impl Call for ReadStatus {
         let history = node.slices.history.lock();
         let mut problems = problems(&nodes, &replicas);
         // The coordinator logs that copies are in place a moment after they are.
-        if problems.is_empty() && !topology.groups.iter().all(Placement::is_settled) {
+        let copies = if topology.has_one_copy() { 1 } else { topology.copies };
+        let is_in_place = |it: &Placement| it.is_settled() && it.wanted.len() == copies;
+        if problems.is_empty() && !topology.groups.iter().all(is_in_place) {
             problems.push("copies are being placed or moved".into());
         }
         problems.extend(name_the_missed(topology, &reports, &mut replicas));
@@ -88,6 +92,7 @@ impl Call for ReadStatus {
             retention_s: topology.retention_s,
             problems,
             warnings: Vec::new(),
+            zones: ZoneStatus::of_all(&nodes, &replicas),
             nodes,
             replicas,
             cells: history.layout.as_deref().map(cells).unwrap_or_default(),
@@ -116,6 +121,7 @@ fn nodes(topology: &Topology, reports: &Fresh) -> Vec<NodeStatus> {
             address: node.address.clone(),
             url: node.url.clone(),
             machine: node.machine.clone(),
+            zone: node.zone.clone(),
             up: reports.contains_key(id),
             draining: node.standing == Standing::Draining,
             release: reports.get(id).map(|report| report.versions.release.clone()),
@@ -216,7 +222,7 @@ fn problems(nodes: &[NodeStatus], replicas: &[ReplicaSetStatus]) -> Vec<String> 
     };
     count("have no leader", &|set| set.leader.is_none());
     count("are still copying history", &|set| set.history.missing_bytes > 0);
-    count("have two copies on one machine, for want of a third machine", &is_crowded);
+    count("have two copies on one machine, for want of machines", &is_crowded);
     count("lack a current copy", &|set| set.wanted.iter().any(|node| !set.current.contains(node)));
     problems
 }

@@ -211,6 +211,7 @@ mod tests {
     /// Three nodes of two cores with twelve shards, which they lead in turn.
     fn healthy() -> (Findings, Topology) {
         let member = |id| Member {
+            zone: None,
             address: format!("node-{id}"),
             url: String::new(),
             machine: String::new(),

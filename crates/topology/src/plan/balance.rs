@@ -64,8 +64,8 @@ impl Planner<'_> {
         vacancy: &[NodeId],
     ) -> Option<(impl Ord + use<>, Vec<NodeId>)> {
         let from = &self.topology.groups[log].wanted;
-        // Shards make way for the control log, whose move would change the coordinator.
-        let load = |id| if log == CONTROL as usize { 0 } else { self.other_load(id, from) };
+        // Only busy shards move for load. They make way for the control log too.
+        let load = |id| if self.busy_logs.contains(&log) { self.other_load(id, from) } else { 0 };
         let copied = |to: &[NodeId]| to.iter().filter(|id| !from.contains(id)).count();
         let own_teams = BTreeSet::from_iter(from.iter().filter_map(|id| self.team_of.get(id)));
         let seats = |team: &usize| self.seats(*team, |id| (load(id), !from.contains(&id)));

@@ -78,6 +78,7 @@ pub fn place_first_logs(
         let mut nodes = seats(&planner, teams[team_of(shard, teams.len())])?;
         planner.rank(None, &mut nodes);
         nodes.iter().for_each(|id| *planner.shards_held.entry(*id).or_default() += 1);
+        planner.busy_logs.insert(planner.topology.groups.len());
         planner.topology.add_shard(Placement::new(nodes));
     }
     while planner.balance(|_| true) {}
@@ -96,10 +97,16 @@ pub fn place_log(topology: &Topology, up: &BTreeSet<NodeId>) -> Option<Placement
     let (mut topology, presence) =
         (topology.clone(), Presence { up: up.clone(), ..<_>::default() });
     let mut planner = Planner::new(&mut topology, &presence, true);
-    planner.spare_coordinator(planner.topology.shard_count() + 1);
+    planner.spare_coordinator(planner.busy_logs.len() + 1);
     let mut nodes = planner.vacancy()?;
     planner.rank(None, &mut nodes);
     Some(Placement::new(nodes))
+}
+
+/// How many nodes hold shards, if there are shards enough.
+pub fn shard_holders(topology: &Topology) -> usize {
+    let spared = if topology.teams.len() >= LARGE_TEAMS_MIN { topology.copies } else { 0 };
+    topology.active().count().saturating_sub(spared)
 }
 
 /// Deals shards out to the teams in rounds. The deal moves on by one team whenever a team would get
@@ -116,6 +123,8 @@ struct Planner<'a> {
     /// The nodes that may be given copies.
     usable: BTreeSet<NodeId>,
     team_of: BTreeMap<NodeId, usize>,
+    /// The logs of the shards that hold vehicles. Only they count as load.
+    busy_logs: BTreeSet<usize>,
     shards_held: BTreeMap<NodeId, usize>,
     spares_coordinator: bool,
 }
@@ -129,8 +138,14 @@ impl<'a> Planner<'a> {
         let teams = topology.teams.iter().enumerate();
         let team_of = teams.flat_map(|(at, team)| team.iter().map(move |id| (*id, at))).collect();
         let usable = presence.up.iter().copied().filter(|id| topology.is_active(*id)).collect();
+        // A shard that has never had a range is about to get one.
+        let maps = &topology.shard_maps;
+        let in_use =
+            (0..topology.shard_count()).filter(|it| *it >= maps.extent() || maps.is_in_use(*it));
+        let busy_logs =
+            BTreeSet::from_iter(in_use.map(|shard| topology.shard_logs[shard] as usize));
         let mut shards_held = BTreeMap::new();
-        for id in topology.shard_placements().flat_map(|placement| &placement.wanted) {
+        for id in busy_logs.iter().flat_map(|log| &topology.groups[*log].wanted) {
             *shards_held.entry(*id).or_default() += 1;
         }
         let mut planner = Self {
@@ -139,10 +154,11 @@ impl<'a> Planner<'a> {
             domains,
             usable,
             team_of,
+            busy_logs,
             shards_held,
             spares_coordinator: false,
         };
-        planner.spare_coordinator(planner.topology.shard_count());
+        planner.spare_coordinator(planner.busy_logs.len());
         planner
     }
 
@@ -168,7 +184,7 @@ impl<'a> Planner<'a> {
     }
 
     fn want(&mut self, log: usize, nodes: Vec<NodeId>) {
-        if self.topology.shard_logs.binary_search(&(log as _)).is_ok() {
+        if self.busy_logs.contains(&log) {
             let former = self.topology.groups[log].wanted.iter();
             former.for_each(|id| *self.shards_held.entry(*id).or_default() -= 1);
             nodes.iter().for_each(|id| *self.shards_held.entry(*id).or_default() += 1);

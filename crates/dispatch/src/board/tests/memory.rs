@@ -248,6 +248,7 @@ impl Service for Memory {
 
     async fn status(&self) -> Result<ClusterStatus> {
         Ok(ClusterStatus {
+            zones: Vec::new(),
             charter: Charter::clone(&*self.charter()?),
             now_ms: self.now_ms(),
             coordinator: String::new(),
