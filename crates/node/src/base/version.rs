@@ -28,7 +28,7 @@ use convoy_service::{
 use serde::{Deserialize, Serialize};
 
 use super::BaseNode;
-use crate::topology::{Standing, Topology, View};
+use crate::topology::{Topology, View};
 
 pub const OLDEST: ClusterVersion = *CLUSTER_VERSIONS.start();
 pub const NEWEST: ClusterVersion = *CLUSTER_VERSIONS.end();
@@ -134,7 +134,7 @@ mod tests {
     use convoy_service::Charter;
 
     use super::*;
-    use crate::topology::Member;
+    use crate::topology::{Member, Standing};
 
     /// Nodes 0 to 2 are members, at a version. BaseNode 3 has been replaced.
     fn cluster(version: ClusterVersion) -> Topology {

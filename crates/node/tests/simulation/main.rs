@@ -25,6 +25,7 @@ mod stale;
 mod stories;
 mod timelines;
 mod versions;
+mod zones;
 
 use std::sync::Arc;
 

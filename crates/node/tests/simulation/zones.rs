@@ -94,7 +94,8 @@ fn with_five_copies_any_two_may_die_pause_or_lose_their_disks() {
         let clients = Clients::start(&cluster, seed);
         for log in 0..2 {
             let holders = cluster.heal().await.replicas.remove(log).wanted;
-            let find = |rank: usize| cluster.servers.iter().position(|it| it.address == holders[rank]);
+            let find =
+                |rank: usize| cluster.servers.iter().position(|it| it.address == holders[rank]);
             let pair = [0, 1 + seed as usize % 4].map(|rank| find(rank).unwrap());
             until_close(&cluster, 0).await;
             if seed % 3 == 0 {
@@ -126,7 +127,8 @@ fn five_copies_need_five_machines() {
     run_all(0..1, async |seed| {
         let cluster = Cluster::found(seed, 4).await;
         for (count, why) in [(5, "need 5 machines"), (4, "allowed: 3 or 5")] {
-            let refusal = cluster.node(0).unwrap().order(Order::Copies { count }).await.unwrap_err();
+            let refusal =
+                cluster.node(0).unwrap().order(Order::Copies { count }).await.unwrap_err();
             assert!(refusal.to_string().contains(why), "{refusal}");
         }
     });
@@ -182,7 +184,10 @@ fn each_node_in_turn_takes_the_address_that_the_last_has_left() {
         let (clients, before) = (Clients::start(&cluster, seed), ids(cluster.heal().await));
         for step in [(0, 6), (3, 0), (6, 3)] {
             relocate(&cluster, &[step]).await;
-            assert_eq!(ids(cluster.within(seconds(10.0), "it is whole", Cluster::is_whole).await), before);
+            assert_eq!(
+                ids(cluster.within(seconds(10.0), "it is whole", Cluster::is_whole).await),
+                before
+            );
         }
         check_in_time(&cluster, clients).await;
     });
