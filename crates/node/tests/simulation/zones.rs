@@ -16,11 +16,12 @@ const ALERT_MS_MAX: i64 = 2_000;
 /// A fix that is sent longer before its close counts as timely.
 const STALL_MS_MAX: i64 = 3_000;
 
-async fn nine(seed: u64, count: usize) -> Arc<Cluster> {
+async fn nine(seed: u64, count: usize) -> (Arc<Cluster>, Clients) {
     let cluster = Cluster::found_in_zones(seed, 9, 9).await;
+    let clients = Clients::start(&cluster, seed);
     cluster.node(0).unwrap().order(Order::Copies { count }).await.unwrap();
     assert!(cluster.heal().await.replicas.iter().all(|set| set.current.len() == count));
-    cluster
+    (cluster, clients)
 }
 
 async fn check_in_time(cluster: &Cluster, clients: Clients) {
@@ -41,8 +42,8 @@ fn wanted(status: ClusterStatus) -> Vec<BTreeSet<String>> {
 #[test]
 fn alerts_go_on_while_the_coordinators_zone_is_dead_paused_or_cut_off() {
     run_all(6..12, async |seed| {
-        let cluster = nine(seed, [3, 5][seed as usize % 2]).await;
-        let (clients, before) = (Clients::start(&cluster, seed), cluster.heal().await);
+        let (cluster, clients) = nine(seed, [3, 5][seed as usize % 2]).await;
+        let before = cluster.heal().await;
         assert!(survives_any_zone(&before));
         let zone = cluster.coordinator().unwrap() % 3;
         let (inside, outside): (Vec<_>, Vec<_>) = (0..9).partition(|server| server % 3 == zone);
@@ -90,8 +91,7 @@ fn labels_on_a_running_cluster_part_the_copies() {
 #[test]
 fn with_five_copies_any_two_may_die_pause_or_lose_their_disks() {
     run_all(6..12, async |seed| {
-        let cluster = nine(seed, 5).await;
-        let clients = Clients::start(&cluster, seed);
+        let (cluster, clients) = nine(seed, 5).await;
         for log in 0..2 {
             let holders = cluster.heal().await.replicas.remove(log).wanted;
             let find =
@@ -138,8 +138,8 @@ fn five_copies_need_five_machines() {
 fn a_blackout_that_costs_a_machine_needs_one_order_and_with_five_copies_none() {
     run_all(6..12, async |seed| {
         let copies = [3, 5][seed as usize % 2];
-        let cluster = nine(seed, copies).await;
-        let (clients, dead) = (Clients::start(&cluster, seed), cluster.coordinator().unwrap());
+        let (cluster, clients) = nine(seed, copies).await;
+        let dead = cluster.coordinator().unwrap();
         sleep(seconds(10.0 + 0.3 * seed as f64)).await;
         (0..9).for_each(|server| cluster.crash(server));
         cluster.net.isolate(&cluster.servers[dead].address);

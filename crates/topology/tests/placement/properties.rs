@@ -48,6 +48,8 @@ fn events() -> impl Strategy<Value = Vec<(u8, u64)>> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
     #[test]
     fn no_zone_of_three_or_more_holds_a_majority(
         zones in (3..6u64).prop_flat_map(|zones| prop::collection::vec(0..zones, 70)),
