@@ -46,7 +46,7 @@ impl Planner<'_> {
     ) -> Option<Vec<NodeId>> {
         let mut members = self.topology.teams[team].clone();
         members.retain(|id| self.usable.contains(id));
-        members.sort_by_key(|id| key(*id));
+        members.sort_by_key(|id| (key(*id), &self.topology.nodes[id].machine));
         self.domains.pick(&members)
     }
 
