@@ -20,6 +20,11 @@ const SPAN_MS_MIN: Millis = 4_000;
 /// The side of a square of the grid: 0.026 degrees, which spans [`AROUND_M`] up to 84 degrees north.
 const SQUARE_BITS: u32 = 18;
 
+/// How far behind a follower can seem: 50 to 500 m, and what slow trackers add at a corner.
+const BEHIND_M: Range<f64> = 20.0..600.0;
+/// Only so many are named, the first by ID.
+const BEHIND_MAX: usize = 32;
+
 /// Each vehicle's fixes, in order. One that has none is missing.
 pub type Tracks = BTreeMap<Vehicle, Vec<Fix>>;
 
@@ -32,9 +37,40 @@ pub struct Ask {
     pub vehicles: BTreeSet<Vehicle>,
     /// Where to count the vehicles at the slice's end.
     pub places: Vec<Point>,
+    /// Whom to look behind at the slice's end.
+    pub leads: Vec<Lead>,
     /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
     pub with_alarms: bool,
+}
+
+/// A vehicle that may be followed: where it is, and where it was a little earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lead {
+    pub from: Point,
+    pub place: Point,
+}
+
+impl Lead {
+    fn is_ahead_of(&self, other: Point) -> bool {
+        let [east, north] = self.place.offset_m(other);
+        let is_behind =
+            |[back_east, back_north]: [f64; 2]| east * back_east + north * back_north > 0.0;
+        BEHIND_M.contains(&(east * east + north * north).sqrt())
+            && is_behind(self.place.offset_m(self.from))
+    }
+}
+
+/// Where a vehicle was at an instant between two of its fixes, or at the nearest if there is none on one side.
+pub fn place_at(track: &[Fix], time_ms: Millis) -> Option<Point> {
+    let next = track.partition_point(|fix| fix.time_ms < time_ms);
+    match (track[..next].last(), track.get(next)) {
+        (Some(from), Some(to)) => {
+            let part = (time_ms - from.time_ms) as f64 / (to.time_ms - from.time_ms) as f64;
+            Some(from.point.moved_m(from.point.offset_m(to.point).map(|m| m * part)))
+        }
+        (from, to) => from.or(to).map(|fix| fix.point),
+    }
 }
 
 /// How many vehicles are within [`AROUND_M`] of a place, and how many of them stand or crawl.
@@ -52,6 +88,8 @@ pub struct Evidence {
     pub alarms: Tracks,
     /// One for each place.
     pub around: Vec<Around>,
+    /// For each lead, the vehicles that drive behind it, in order.
+    pub behind: Vec<Vec<Vehicle>>,
     /// Whether any fix was saved between the close before and this slice's.
     pub has_saved: bool,
     /// The vehicles asked for whose shards saved none in that time.
@@ -62,7 +100,12 @@ pub struct Evidence {
 
 impl Ask {
     pub fn is_empty(&self) -> bool {
-        self.vehicles.is_empty() && self.places.is_empty()
+        self.vehicles.is_empty() && !self.needs_all()
+    }
+
+    /// Whether any vehicle may bear on the answer.
+    pub fn needs_all(&self) -> bool {
+        !self.places.is_empty() || !self.leads.is_empty()
     }
 
     /// When the fixes that count were received.
@@ -76,8 +119,18 @@ impl Ask {
     pub fn nothing(&self) -> Evidence {
         let (around, unreached) =
             (vec![Around::default(); self.places.len()], self.vehicles.clone());
-        Evidence { around, unreached, ..Evidence::default() }
+        Evidence {
+            around,
+            unreached,
+            behind: vec![Vec::new(); self.leads.len()],
+            ..Evidence::default()
+        }
     }
+}
+
+fn add_behind(all: &mut Vec<Vehicle>, vehicle: Vehicle) {
+    all.insert(all.partition_point(|it| *it < vehicle), vehicle);
+    all.truncate(BEHIND_MAX);
 }
 
 impl Evidence {
@@ -98,6 +151,9 @@ impl Evidence {
         self.unreached.append(&mut other.unreached);
         for (around, more) in self.around.iter_mut().zip(other.around) {
             (around.all, around.slow) = (around.all + more.all, around.slow + more.slow);
+        }
+        for (all, more) in self.behind.iter_mut().zip(other.behind) {
+            more.into_iter().for_each(|vehicle| add_behind(all, vehicle));
         }
         self.has_saved |= other.has_saved;
         self.empty_through = self.empty_through.min(other.empty_through);
@@ -160,6 +216,8 @@ pub struct Collector {
     end_ms: Millis,
     /// The places in and beside each square.
     grid: HashMap<[i32; 2], Vec<usize>>,
+    /// The same for the leads, from south to north.
+    leads: HashMap<[i32; 2], Vec<(i32, usize)>>,
     evidence: Evidence,
 }
 
@@ -172,7 +230,18 @@ impl Collector {
                 grid.entry(near).or_default().push(index);
             }
         }
-        Self { end_ms: settings.end_of(ask.slice), grid, evidence: ask.nothing(), ask }
+        let mut leads = HashMap::<_, Vec<_>>::new();
+        for (index, Lead { place, .. }) in ask.leads.iter().enumerate() {
+            let corners =
+                [[-1.0, -1.0], [-1.0, 1.0], [1.0, -1.0], [1.0, 1.0], [0.0, -1.0], [0.0, 1.0]];
+            for near in BTreeSet::from(
+                corners.map(|it| square(place.moved_m(it.map(|it| it * BEHIND_M.end)))),
+            ) {
+                leads.entry(near).or_default().push((place.lat_e7, index));
+            }
+        }
+        leads.values_mut().for_each(|it| it.sort_unstable());
+        Self { end_ms: settings.end_of(ask.slice), leads, grid, evidence: ask.nothing(), ask }
     }
 
     pub fn ask(&self) -> &Ask {
@@ -187,8 +256,23 @@ impl Collector {
         self.evidence.tracks.extend((!track.is_empty()).then(|| (vehicle.clone(), track)));
     }
 
-    /// Takes each vehicle once, if there are places.
-    pub fn count(&mut self, track: &[Fix]) {
+    /// Takes each vehicle once, if the question [needs all](Ask::needs_all).
+    pub fn count(&mut self, track: &[Fix], vehicle: impl Fn() -> Vehicle) {
+        if !self.leads.is_empty()
+            && let Some(place) = place_at(track, self.end_ms)
+            && let Some(leads) = self.leads.get(&square(place))
+            && Course::of(track, self.end_ms)
+                .is_some_and(|it| it.speed_kmh() >= CRAWLING_KMH_MAX / 3.0)
+        {
+            let [south, north] =
+                [-BEHIND_M.end, BEHIND_M.end].map(|m| place.moved_m([0.0, m]).lat_e7);
+            let near = leads[leads.partition_point(|it| it.0 < south)..].iter();
+            for &(_, index) in near.take_while(|it| it.0 <= north) {
+                if self.ask.leads[index].is_ahead_of(place) {
+                    add_behind(&mut self.evidence.behind[index], vehicle());
+                }
+            }
+        }
         let near =
             nearest(track, self.end_ms).and_then(|at| self.grid.get(&square(track[at].point)));
         for &index in near.into_iter().flatten() {
@@ -247,8 +331,8 @@ impl Recording {
         for (vehicle, rows) in ask.vehicles.iter().filter_map(|it| self.0.get_key_value(it)) {
             collector.keep(vehicle, view(rows));
         }
-        if !ask.places.is_empty() {
-            self.0.values().for_each(|rows| collector.count(&view(rows)));
+        if ask.needs_all() {
+            self.0.iter().for_each(|(id, rows)| collector.count(&view(rows), || id.clone()));
         }
         let epoch = settings.close_of(ask.slice - 1)..close_ms;
         let has_saved =

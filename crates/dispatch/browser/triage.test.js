@@ -38,6 +38,8 @@ const many = (prefix, count) => Array.from({ length: count }, (_, number) => `${
 const arriving =
   (north, east = 0, atS = ARRIVAL_S) =>
   (s) => [east + 15 * Math.min(0, s - atS), north];
+// Anywhere else, a watched vehicle that is switched off has gone dark.
+await cluster.ask("PUT", "/v1/zones/yard", square([0, -45_000]));
 const fleet = new Fleet(cluster);
 fleet.add(five("plain-"), (s) => [15 * s, 0]);
 fleet.add(five("Gold-"), (s) => [0, 5000 + 20 * s]);

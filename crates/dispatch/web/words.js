@@ -60,6 +60,7 @@ const REASONS = {
   dark: "Gone dark",
   frozen: "Position frozen",
   leap: "Position leapt",
+  tail: "Being followed",
   alarm: "Tracker alarm",
 };
 

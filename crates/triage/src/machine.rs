@@ -276,6 +276,7 @@ impl Turn {
             }
             Stage::Surroundings(stands, alerts) => {
                 let (of_stands, of_alerts) = evidence.around.split_at(stands.len());
+                state.follow_tails(round, evidence.behind);
                 state.settle_doubts(round, &of_alerts[alerts.len()..]);
                 for ((id, place), around) in alerts.into_iter().zip(of_alerts) {
                     let Some(mut case) = round.cases.remove(&id) else { continue };
@@ -403,7 +404,8 @@ impl State {
         let stands = Vec::from_iter(stands.into_iter().filter_map(see));
         let places = stands.iter().map(|it| it.1.place).chain(alerts.iter().map(|it| it.1));
         let places = places.chain(round.patrol.doubts.iter().map(|it| it.2.point)).collect();
-        (Stage::Surroundings(stands, alerts), Ask { places, ..round.ask() })
+        let leads = round.patrol.glances.iter().map(|it| it.1.0).collect();
+        (Stage::Surroundings(stands, alerts), Ask { places, leads, ..round.ask() })
     }
 
     fn conclude(&mut self, round: &mut Round, earlier: Earlier) -> Vec<Entry> {

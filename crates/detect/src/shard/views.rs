@@ -39,7 +39,8 @@ impl Shard {
     /// Has the vehicles in some slots counted.
     pub fn collect_counts(&self, slots: Range<usize>, collector: &mut Collector) {
         for slot in slots.start..slots.end.min(self.slots()) {
-            collector.count(&self.view_for(slot as Slot, collector.ask()));
+            let vehicle = || Vehicle::from_utf8_lossy(self.fleet.records[slot].vehicle.as_bytes());
+            collector.count(&self.view_for(slot as Slot, collector.ask()), vehicle);
         }
     }
 }

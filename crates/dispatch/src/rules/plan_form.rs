@@ -131,6 +131,7 @@ impl TryFrom<PlanForm> for Assignment {
             secure_zones,
             forbidden_zones,
             alarms,
+            is_team: tag.is_none(),
         };
         Ok(Self { vehicles, tag, note, plan })
     }

@@ -45,7 +45,7 @@ async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
         copy.machine.glance(|state| state.shard.collect_tracks(vehicles, &mut collector)).await;
         tokio::task::yield_now().await;
     }
-    for first in (0..slots).step_by(STEP_VEHICLES).filter(|_| !ask.places.is_empty()) {
+    for first in (0..slots).step_by(STEP_VEHICLES).filter(|_| ask.needs_all()) {
         let slots = first..first + STEP_VEHICLES;
         copy.machine.glance(|state| state.shard.collect_counts(slots, &mut collector)).await;
         tokio::task::yield_now().await;
@@ -67,7 +67,7 @@ fn record(
     for block in blocks {
         for (vehicle, rows) in decode_block(block).map_err(unavailable)?.iter() {
             has_saved = has_saved || rows.iter().any(|it| epoch.contains(&it.1));
-            if !ask.places.is_empty() || asked.contains(vehicle) {
+            if ask.needs_all() || asked.contains(vehicle) {
                 let received_ms = filter.floor_ms(vehicle)..epoch.end;
                 let counts = |(fix, at_ms): &&(convoy_core::Fix, Millis)| {
                     ask.times_ms.contains(&fix.time_ms) && received_ms.contains(at_ms)
@@ -83,7 +83,7 @@ impl ReadEvidence {
     async fn read_archive(self, node: &ReadNode, copy: &ShardCopy) -> Result<Evidence> {
         let (Self { shard, ask }, settings) = (self, copy.machine.charter.settings);
         // Only a question about the past can do without the other vehicles' blocks.
-        let is_past = ask.times_ms.end <= settings.end_of(ask.slice) && ask.places.is_empty();
+        let is_past = ask.times_ms.end <= settings.end_of(ask.slice) && !ask.needs_all();
         let vehicles = is_past.then(|| ask.vehicles.iter().cloned().collect());
         let query =
             Query { shard, kind: Kind::Fixes, window: ask.received_ms(&settings), vehicles };

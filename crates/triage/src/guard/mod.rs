@@ -7,6 +7,7 @@
 mod alarms;
 pub mod plan;
 pub mod rule;
+mod tail;
 mod track;
 
 use std::cmp::Reverse;
@@ -50,6 +51,7 @@ pub struct Guard {
     is_parked: bool,
     trace: Trace,
     alarms: alarms::Heard,
+    tail: tail::Tail,
 }
 
 /// The guard's part of one slice.
@@ -62,6 +64,7 @@ pub struct Patrol {
     /// What is raised unless the vehicle has company.
     pub doubts: Vec<Breach>,
     waits: usize,
+    pub glances: Vec<(Vehicle, tail::Glance)>,
 }
 
 impl Patrol {
@@ -194,6 +197,10 @@ impl State {
             && guard.deaf_ms < DARK_MS_DEFAULT
             && evidence.unreached.contains(vehicle);
         guard.remember(round, &track, self.head.deaf_slice == Some(round.slice) || is_turned_away);
+        round
+            .patrol
+            .glances
+            .extend(guard.tail.glance(seen, round.end_ms()).map(|it| (vehicle.clone(), it)));
         let scene = Scene { round, plans: &plans, track: &track };
         let findings = [
             (Rule::Alarm, (alarm, false)),
@@ -262,6 +269,34 @@ impl State {
                     Rule::Stop => guard.trace.stand = Some(Fix::new(now_ms, fix.point)),
                     _ => guard.is_parked = true,
                 }
+            }
+        }
+    }
+
+    /// Takes the vehicles behind each one that has turned. Those on one plan by name are its escorts.
+    pub fn follow_tails(&mut self, round: &mut Round, behind: Vec<Vec<Vehicle>>) {
+        let (plans, now_ms) = (round.rules.plans(), round.end_ms());
+        let teams = |it: &Vehicle| {
+            plans
+                .get(it)
+                .into_iter()
+                .flatten()
+                .filter(|it| it.is_team && it.span_ms.contains(&now_ms))
+        };
+        for ((vehicle, glance), mut behind) in
+            std::mem::take(&mut round.patrol.glances).into_iter().zip(behind)
+        {
+            behind
+                .retain(|other| !teams(other).any(|a| teams(&vehicle).any(|b| Arc::ptr_eq(a, b))));
+            let mut guard = self.guards[&vehicle].clone();
+            let finding = guard.tail.take(glance, &behind, now_ms);
+            self.guards.put(vehicle.clone(), guard);
+            match finding {
+                Some(Broken(fix, words)) => {
+                    self.weigh(round, (vehicle, Rule::Tail, fix, words), false)
+                }
+                Some(Kept) => self.clear(round, &vehicle, Rule::Tail, None),
+                None => {}
             }
         }
     }

@@ -23,6 +23,8 @@ pub struct Plan {
     pub forbidden_zones: Vec<String>,
     /// Those that raise an alert, besides the ones that always do.
     pub alarms: Alarms,
+    /// Whether it names its vehicles, which may then follow each other.
+    pub is_team: bool,
 }
 
 /// The places within half a width of a line.

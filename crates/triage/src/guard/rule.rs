@@ -13,12 +13,13 @@ pub enum Rule {
     Frozen,
     Leap,
     Alarm,
+    Tail,
 }
 
 impl Rule {
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use Rule::*;
-        [Corridor, Stop, Exit, Entry, Dark, Frozen, Leap, Alarm]
+        [Corridor, Stop, Exit, Entry, Dark, Frozen, Leap, Alarm, Tail]
     };
 
     /// An alert's `reason`, with which its ID begins too.
@@ -41,6 +42,7 @@ impl Rule {
             Self::Frozen => ["frozen", "its position changes again"],
             Self::Leap => ["leap", "it is where it could have driven by now"],
             Self::Alarm => ["alarm", "no alarm has come for ten minutes"],
+            Self::Tail => ["tail", "it is no longer followed"],
         }
     }
 }

@@ -212,12 +212,18 @@ fn a_truck_that_drives_as_it_should_adds_nothing_to_a_checkpoint() {
     }
 }
 
-/// One in thirty is watched, with no plan and no zone.
+/// One in thirty is watched, with no plan and no zone. Stops at their trips' ends are counted apart, since zones would excuse those.
 #[test]
 #[ignore = "it measures a day, which takes minutes"]
 fn a_day_of_honest_trips() {
     let hours: i64 = std::env::var("CORPUS_HOURS").map_or(24, |it| it.parse().unwrap());
-    let options = TrafficOptions { vehicles: Some(3_000), seed: 77 + seed(), ..Default::default() };
+    let options = TrafficOptions {
+        vehicles: Some(3_000),
+        seed: 77 + seed(),
+        convoys: Some(0),
+        anomaly_share: Some(0.0),
+        ..Default::default()
+    };
     let world = World::new(&options).unwrap();
     let rows = |span_ms| {
         let reports = world.stream(START_MS..START_MS + span_ms).flatten();
@@ -227,11 +233,23 @@ fn a_day_of_honest_trips() {
     let mut rules = Watched::default();
     rules.0.extend(BTreeSet::from_iter(rows(120_000).map(|it| it.0)).into_iter().step_by(30));
     let (watched, mut counts) = (rules.0.len(), BTreeMap::<_, u32>::new());
+    let ends =
+        world.trips(START_MS - 7_200_000..START_MS + 3_600_000 * hours, true).filter_map(|it| {
+            match it {
+                convoy_traffic::Planted::Trip(trip) => {
+                    Some(Point::from_degrees(trip.to[0], trip.to[1]))
+                }
+                _ => None,
+            }
+        });
+    let (ends, mut calls) = (BTreeSet::from_iter(ends), 0);
     for entry in triage(rows(3_600_000 * hours + 60_000), 3_600 * hours, rules, false) {
         if let Some(rule) = entry.raised.and(entry.assessment.incident.subject.rule()) {
-            *counts.entry(rule).or_default() += 1;
+            let is_at = |end: &Point| end.distance_m(entry.assessment.place) < 300.0;
+            let is_call = rule == convoy_triage::Rule::Stop && ends.iter().any(is_at);
+            *if is_call { &mut calls } else { counts.entry(rule).or_default() } += 1;
         }
     }
-    println!("{watched} watched vehicles in {hours} hours: {counts:?}");
+    println!("{watched} watched vehicles in {hours} hours: {calls} long calls, and {counts:?}");
     assert!(i64::from(counts.values().sum::<u32>()) * 240 <= watched as i64 * hours);
 }

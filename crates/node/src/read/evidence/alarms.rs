@@ -25,7 +25,7 @@ pub async fn add(
     let query = |kind, window| Query { shard, kind, window, vehicles: None };
     let queries = [Kind::Fixes, Kind::Late].map(|kind| query(kind, epoch.clone()));
     let history = node.histories.of(node.log_of(shard)?)?;
-    let look = copy.machine.peek(|state| {
+    let look = copy.machine.glance(|state| {
         // A slice without timely fixes must not be skipped if it has kept ones.
         let empty_through = evidence.empty_through.map(|through| {
             let later = query(Kind::Late, epoch.start..Millis::MAX).sources(state, &history).0;
