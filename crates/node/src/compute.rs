@@ -109,14 +109,30 @@ impl Turn {
             }
         };
         let ((sender, receiver), began) = (oneshot::channel(), Instant::now());
+        let (threads, process_before) = (pool.count(), cpu(ClockId::ProcessCPUTime));
         pool.spawn(move || {
-            let cpu_before = cpu(ClockId::ThreadCPUTime);
+            let own_before = cpu(ClockId::ThreadCPUTime);
             sender.send(work()).ok();
-            note(began.elapsed().saturating_sub(cpu(ClockId::ThreadCPUTime) - cpu_before));
+            let (own, process) = (
+                cpu(ClockId::ThreadCPUTime) - own_before,
+                cpu(ClockId::ProcessCPUTime) - process_before,
+            );
+            note(lost_to_other_programs(began.elapsed(), own, process, threads));
             drop(permit);
         });
         receiver.await.expect("work ends or aborts")
     }
+}
+
+/// The part of a job's time in which neither it ran, nor the process had half of its cores. A job that
+/// gives way to the node's own ingest shows that the node is busy, and not that it is slow.
+fn lost_to_other_programs(
+    took: Duration,
+    own_cpu: Duration,
+    process_cpu: Duration,
+    cores: usize,
+) -> Duration {
+    took.saturating_sub(own_cpu.max(process_cpu / cores.div_ceil(2) as u32))
 }
 
 fn cpu(clock: ClockId) -> Duration {
@@ -132,6 +148,16 @@ mod tests {
     use super::*;
 
     const JOBS: u64 = 20;
+
+    #[test]
+    fn a_wait_for_the_nodes_own_threads_is_no_starvation() {
+        let ms = Duration::from_millis;
+        let lost =
+            |process_ms, cores| lost_to_other_programs(ms(100), ms(10), ms(process_ms), cores);
+        assert_eq!(lost(100, 2), ms(0), "busy on one of its two cores");
+        assert_eq!(lost(10, 2), ms(90));
+        assert_eq!(lost(100, 8), ms(75));
+    }
 
     /// Linux counts each yield to another thread as an involuntary switch.
     #[tokio::test]

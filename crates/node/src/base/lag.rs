@@ -85,8 +85,10 @@ impl Lag {
         self.share += (used.min(span).as_secs_f64() - self.share * span.as_secs_f64())
             / SHARE_MEMORY.as_secs_f64();
         let proofs = if self.share > BUSY_SHARE { BUSY_PROOFS } else { 1 };
-        let lags =
-            exceeds_distance(self.latest, sample.round_trip) && stands_out(self.latest, peers);
+        // With a single peer left, that one would get all the work.
+        let lags = peers.len() > 1
+            && exceeds_distance(self.latest, sample.round_trip)
+            && stands_out(self.latest, peers);
         self.evidence = match lags {
             true => (self.evidence + span / proofs).min(PROOF),
             false => self.evidence.saturating_sub(span / 4),
@@ -153,6 +155,7 @@ mod tests {
         assert_eq!(slow_from_ms(&[1, 1], |_| link(110)), None, "alone at its site");
         assert_eq!(slow_from_ms(&[30, 30], |_| link(100)), None, "three sites");
         assert_eq!(slow_from_ms(&[1, 900], |_| link(900)), None, "two of three");
+        assert_eq!(slow_from_ms(&[1], |_| link(900)), None, "one of two");
         assert_eq!(slow_from_ms(&[], |_| link(900)), None);
     }
 

@@ -21,13 +21,18 @@ impl ClusterNode {
     }
 
     /// Whether the last close's alerts are out, and the next is far enough off, so that a handover
-    /// delays none.
-    fn is_between_closes(&self) -> bool {
+    /// delays none. For the control log the slice must be settled too, or the next coordinator would
+    /// run it again.
+    fn is_between_closes(&self, group: GroupId) -> bool {
         let Ok(charter) = self.known_charter() else { return false };
         let (settings, now_ms) = (&charter.settings, self.guessed_ms());
         let since_ms = now_ms - settings.close_of(settings.closed_at(now_ms));
         let brief = real_span(settings.slice_ms, charter.clock_speed) < 12 * INTERVAL;
-        let is_out = self.meters.published.load(Relaxed) >= settings.closed_at(now_ms);
+        let done = match self.control.copy() {
+            Ok(control) if group == CONTROL => *control.machine.settled.borrow(),
+            _ => self.meters.published.load(Relaxed),
+        };
+        let is_out = done >= settings.closed_at(now_ms);
         // Only the coordinator hears of so brief a slice's alerts in time to wait for them.
         (brief && (is_out || self.control.leading().is_err()))
             || (is_out && (6..8).contains(&(10 * since_ms / settings.slice_ms)))
@@ -50,7 +55,7 @@ pub async fn hand_over_misplaced(node: &ClusterNode) -> usize {
     let Ok(view) = node.view() else { return 0 };
     let handovers = view.topology.held_by(node.id).filter_map(|(group, placement)| {
         let replica = node.replica(group)?;
-        let heir = better_leader(node, placement, &replica)?;
+        let heir = better_leader(node, group, placement, &replica)?;
         tracing::info!(
             group = view.topology.name(group),
             to = view.topology.nodes[&heir].address,
@@ -61,14 +66,19 @@ pub async fn hand_over_misplaced(node: &ClusterNode) -> usize {
     join_all(handovers).await.len()
 }
 
-fn better_leader(node: &ClusterNode, placement: &Placement, replica: &Replica) -> Option<NodeId> {
+fn better_leader(
+    node: &ClusterNode,
+    group: GroupId,
+    placement: &Placement,
+    replica: &Replica,
+) -> Option<NodeId> {
     let state = replica.state();
     if !state.leading || state.joint {
         return None;
     }
     let fit = node.is_fit_to_lead();
     // An election waits for the disks, and a lead that is only misplaced can wait for them.
-    if fit && !(node.is_between_closes() && node.disk_is_prompt()) {
+    if fit && !(node.is_between_closes(group) && node.disk_is_prompt()) {
         return None;
     }
     // A peer that has just become slow still seems steady, since its word on that is slow too.

@@ -22,6 +22,7 @@ use super::hedge::{Adopt, Offer};
 use super::layout::Layout;
 use super::mailbox::Run;
 use super::patience::until_lost;
+use super::spare_time::spare_time;
 use super::survey::Findings;
 use super::suspicion::{Suspicion, spare};
 use super::{rehearsal, survey};
@@ -61,6 +62,8 @@ struct Coordinator<'a> {
     runs: u64,
     /// How long before a close the sources start on their segments.
     head_start: Duration,
+    /// How long after its close the last slice was published.
+    alerts_took: Duration,
 }
 
 pub async fn run(node: Arc<SliceNode>) {
@@ -88,6 +91,7 @@ pub async fn run(node: Arc<SliceNode>) {
             failures: 0,
             runs: node.meters.calls.load(std::sync::atomic::Ordering::Relaxed),
             head_start: Duration::from_secs(1),
+            alerts_took: Duration::ZERO,
         };
         tokio::select! {
             biased;
@@ -141,6 +145,10 @@ impl Coordinator<'_> {
         // Pauses come out of this, and a clock may be far behind for a moment.
         let a_slice = real_span(self.charter.settings.slice_ms, self.charter.clock_speed);
         until_close(&self.charter, slice, self.now_ms()).min(self.head_start + a_slice)
+    }
+
+    fn spare_time(&self, next: Slice) -> Duration {
+        spare_time(self.until_close(next), self.head_start, self.alerts_took)
     }
 
     /// Runs the next slice to its end, or skips empty ones.
@@ -210,7 +218,8 @@ impl Coordinator<'_> {
                 self.publish(&mut attempt, detected).await?;
             }
         }
-        let spread = self.until_close(slice + 1) / 8;
+        self.alerts_took = since_close(&self.charter, slice, self.now_ms());
+        let spread = self.spare_time(slice + 1) / 8;
         // Readers are fetching and rendering the alerts, on the threads that the commit needs.
         sleep(spread / 3).await;
         attempt.commit(spread).await
@@ -277,7 +286,7 @@ impl Coordinator<'_> {
         // A shard without a range holds up no slice, but it must hear of a handover before that begins.
         let (shards, spread) = match maps.due_at(next) {
             Some(_) => (maps.extent(), Duration::ZERO),
-            None => (maps.current.shards(), self.until_close(next) / 3),
+            None => (maps.current.shards(), self.spare_time(next) / 3),
         };
         let retained_from = self.control.machine.state.lock().fixes_retained_from();
         let keep_from_ms = self.charter.settings.start_of(retained_from);

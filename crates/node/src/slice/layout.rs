@@ -98,8 +98,15 @@ struct Casting<'a> {
     median_segments_per_s: f64,
 }
 
+/// Whether a copy that is merely behind can be passed over. One of only two cannot: it is behind
+/// because both are busy, and the other would get twice the work.
+fn can_spare_one(copies: &[(NodeId, Standpoint)]) -> bool {
+    copies.len() > 2
+}
+
 fn lags(copy: &Standpoint, copies: &[(NodeId, Standpoint)]) -> bool {
-    copies.iter().any(|(_, other)| copy.applied + LAG_ENTRIES_MAX < other.applied)
+    can_spare_one(copies)
+        && copies.iter().any(|(_, other)| copy.applied + LAG_ENTRIES_MAX < other.applied)
 }
 
 impl<'a> Casting<'a> {
@@ -146,16 +153,18 @@ impl<'a> Casting<'a> {
         // A copy that is on its way out may be dropped from its group at any moment.
         let leaving =
             !self.topology.groups[self.topology.shard_logs[shard] as usize].wanted.contains(id);
+        let copies = &self.findings.copies[shard];
         [
-            copy.next != self.slice || lags(copy, &self.findings.copies[shard]),
+            copy.next != self.slice || lags(copy, copies),
             !self.fit.contains(id),
-            !copy.in_step || leaving,
+            !copy.in_step || leaving || (copy.disk_is_behind && can_spare_one(copies)),
         ]
     }
 
     /// The follower that could best be a shard's source, other than `source`.
     fn spare(&self, shard: usize, source: NodeId) -> Option<NodeId> {
-        let mut copies = self.findings.copies[shard].iter();
+        // A shard with two copies left could not go on after the loss of its source.
+        let mut copies = Some(&self.findings.copies[shard]).filter(|it| can_spare_one(it))?.iter();
         let suits = |held: &&(NodeId, Standpoint)| {
             held.0 != source && !held.1.leading && !self.flaws(shard, held).contains(&true)
         };
@@ -280,6 +289,18 @@ mod tests {
         assert_eq!(shares(&findings, &topology), [[2, 2, 2], [2, 5, 5]]);
         let sources = Casting::new(&findings, &topology, 0).sources();
         assert!((0..).zip(sources).all(|(shard, source)| source != shard % 3));
+    }
+
+    #[test]
+    fn two_survivors_share_the_work_even_if_one_is_behind() {
+        let (mut findings, topology) = healthy();
+        findings.answered.remove(&2);
+        for (shard, copies) in (0..).zip(&mut findings.copies) {
+            copies.pop();
+            copies.iter_mut().for_each(|(id, copy)| copy.leading = shard % 2 == *id);
+            (copies[1].1.applied, copies[1].1.disk_is_behind) = (500, true);
+        }
+        assert_eq!(shares(&findings, &topology), [[2, 2, 0], [6, 6, 0]]);
     }
 
     #[test]

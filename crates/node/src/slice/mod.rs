@@ -21,6 +21,7 @@ pub mod patience;
 pub mod post;
 pub mod progress;
 pub mod rehearsal;
+mod spare_time;
 pub mod stages;
 pub mod survey;
 pub mod suspicion;

@@ -51,8 +51,9 @@ pub struct Outlook {
 pub struct Standpoint {
     pub shard: usize,
     pub leading: bool,
-    /// Whether it can expect to hear of the seal promptly.
+    /// Whether it hears its leader over a sound link.
     pub in_step: bool,
+    pub disk_is_behind: bool,
     pub applied: u64,
     pub next: Slice,
     /// The first slice that is not known to be empty.
@@ -79,9 +80,8 @@ impl Call for Survey {
                 let look = copy.machine.glance(|state| Standpoint {
                     shard,
                     leading: replica.leading,
-                    in_step: replica.leader.is_some()
-                        && !node.follows_from_afar(&copy.replica)
-                        && node.disk_delay() <= DISK_DELAY_MAX,
+                    in_step: replica.leader.is_some() && !node.follows_from_afar(&copy.replica),
+                    disk_is_behind: node.disk_delay() > DISK_DELAY_MAX,
                     applied: replica.applied,
                     next: state.shard.next(),
                     idle_until: state.idle_until(),
