@@ -77,3 +77,17 @@ The step `known_bugs` ran ten scripts of open bugs, for up to 600 s each, and pa
 
 Changes that were tested only in their own crates left two tests red elsewhere: one had the peer protocol's number in it, and one asked `verify` for
 slices that another change had made it refuse. Only the whole suite showed them.
+
+## From 33 minutes
+
+A run on 32 cores had grown to 932 s of `test`, with the other steps beside it, then 800 s of `faults`, then 241 s of `known_bugs`.
+`bridge`, which shares the tests' build, ended after 333 s. So most of `test` was 55 test programs in turn, on a machine that was mostly idle.
+
+| change | its own gain, estimated |
+|---|---|
+| Each test program has its own `cargo test --workspace --test NAME`, all at once. Those without a real clock run at the lowest priority. | 300 s |
+| `overload` counted as twelve scenarios, which was every slot, and all others queued behind it while it waited for `burst`. It now counts as six, waits only for its pinned cores, and may be passed. | 130 s |
+| 14 scenarios at a time on 32 cores, not 11. | 140 s |
+| `known_bugs`, whose clusters mostly wait, runs beside `faults`, four scripts at a time. | 240 s |
+
+Left alone: less optimisation in the tests' build, since the longest tests are simulations; and scenarios beside the builds, which failed before.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -53,6 +52,35 @@ impl Args {
     }
 }
 
+/// Decides when each scenario starts.
+struct Queue {
+    waiting: Vec<Scenario>,
+    playing: Vec<Arc<Scenario>>,
+    jobs: usize,
+}
+
+impl Queue {
+    fn new(waiting: Vec<Scenario>, jobs: usize) -> Self {
+        Self { waiting, playing: Vec::new(), jobs }
+    }
+
+    /// Others pass one that waits for its cores, but not one that waits for room, or it would starve.
+    fn start_next(&mut self) -> Option<Arc<Scenario>> {
+        let has_cores = |it: &Scenario| !self.playing.iter().any(|other| it.shares_a_core(other));
+        let next = self.waiting.iter().position(has_cores)?;
+        let taken: usize = self.playing.iter().map(|it| it.weight()).sum();
+        if taken + self.waiting[next].weight().min(self.jobs) > self.jobs {
+            return None;
+        }
+        self.playing.push(Arc::new(self.waiting.remove(next)));
+        self.playing.last().cloned()
+    }
+
+    fn end(&mut self, scenario: &Scenario) {
+        self.playing.retain(|it| it.name != scenario.name);
+    }
+}
+
 /// Returns whether every scenario passed.
 pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
     let mut chosen = scenarios::all();
@@ -75,14 +103,22 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
     let jobs = args
         .jobs
         .map_or((2 * std::thread::available_parallelism()?.get()).div_ceil(3), usize::from);
-    let (room, mut playing) = (Arc::new(Semaphore::new(jobs)), JoinSet::new());
-    for (scenario, port) in chosen.into_iter().zip((args.port..).step_by(machine::PORTS.into())) {
+    let mut queue = Queue::new(chosen, jobs);
+    let (mut playing, mut outcomes, mut port) = (JoinSet::new(), Vec::new(), args.port);
+    loop {
+        let Some(scenario) = queue.start_next() else {
+            let Some(ended) = playing.join_next().await else { break };
+            let (scenario, failure): (Arc<Scenario>, Option<Failure>) = ended?;
+            queue.end(&scenario);
+            outcomes.push(failure);
+            continue;
+        };
         let name = &scenario.name;
         if scenario.shape.small_disks && !SmallDisk::is_allowed(&tools.path().join("disk")).await {
             println!("{name} SKIPPED: this machine allows no mount in a user namespace");
+            queue.end(&scenario);
             continue;
         }
-        let share = room.clone().acquire_many_owned(scenario.weight().min(jobs) as u32).await?;
         let folder = TempDir::with_prefix_in(format!("{name}-"), &scratch)?;
         let mut player = Command::new(std::env::current_exe()?);
         player.args(["play", name, &format!("--seed={}", args.seed), &format!("--port={port}")]);
@@ -91,11 +127,10 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
         let args = args.clone();
         playing.spawn(async move {
             let failure = report(&scenario, player, folder, &args).await;
-            drop(share);
-            failure
+            (scenario, failure)
         });
+        port += machine::PORTS;
     }
-    let outcomes = playing.join_all().await;
     let played = outcomes.len();
     let failures: Vec<Failure> = outcomes.into_iter().flatten().collect();
     print!("{}", postmortem::write(&failures));
@@ -133,6 +168,21 @@ mod tests {
     use clap::{Args as _, FromArgMatches};
 
     use super::*;
+
+    #[test]
+    fn every_scenario_starts_and_one_that_waits_for_its_cores_holds_up_no_other() {
+        let (mut queue, mut order) = (Queue::new(scenarios::all(), 14), Vec::new());
+        loop {
+            order.extend(std::iter::from_fn(|| queue.start_next()).map(|it| it.name.clone()));
+            let plays = |name| queue.playing.iter().any(|it| it.name == name);
+            assert!(!(plays("burst") && plays("overload")));
+            assert!(queue.playing.iter().map(|it| it.weight().min(14)).sum::<usize>() <= 14);
+            let Some(oldest) = queue.playing.first().cloned() else { break };
+            queue.end(&oldest);
+        }
+        let place = |name| order.iter().position(|it| it == name).unwrap();
+        assert!(order.len() == scenarios::all().len() && place("swamped") < place("overload"));
+    }
 
     #[test]
     fn only_the_scenarios_of_overload_may_be_slow() {

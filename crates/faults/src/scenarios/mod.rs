@@ -34,7 +34,12 @@ pub struct Scenario {
 impl Scenario {
     /// About how many ordinary scenarios' CPU it takes.
     pub fn weight(&self) -> usize {
-        if self.shape.cores.is_empty() { self.shape.nodes / 3 } else { self.shape.nodes }
+        if self.shape.cores.is_empty() { self.shape.nodes / 3 } else { self.shape.nodes.min(6) }
+    }
+
+    /// Whether both hold nodes to the same core.
+    pub fn shares_a_core(&self, other: &Self) -> bool {
+        self.shape.cores.iter().any(|core| other.shape.cores.contains(core))
     }
 }
 
