@@ -56,9 +56,10 @@ pub fn sockets_for_clients() -> usize {
     files - (files / 4).max(OWN_FILES_MIN).min(files / 2)
 }
 
-/// For the node and its network. Two threads at least, so that one busy task is not silence.
+/// For the node and its network. Its tasks are short, and a thread that has two ready wakes another
+/// for the second, which costs more than the task. So it has a thread for every two cores.
 pub fn node_runtime(cores: usize) -> io::Result<Runtime> {
-    runtime("node", cores.max(2)).build()
+    runtime("node", cores.div_ceil(2)).build()
 }
 
 /// For clients' requests. Its threads give way to the node's, so that no load delays a heartbeat.

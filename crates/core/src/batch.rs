@@ -16,6 +16,7 @@ const FIXED_BYTES: usize = 15;
 pub struct FixBatch {
     bytes: Vec<u8>,
     len: usize,
+    span_ms: Option<(Millis, Millis)>,
 }
 
 /// Fixes with the time at which each was received.
@@ -55,7 +56,19 @@ impl FixBatch {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.len = 0;
+        (self.len, self.span_ms) = (0, None);
+    }
+
+    /// The earliest and the latest time of its fixes.
+    pub fn span_ms(&self) -> Option<(Millis, Millis)> {
+        self.span_ms
+    }
+
+    #[inline]
+    fn count(&mut self, rows: usize, (first_ms, last_ms): (Millis, Millis)) {
+        let known = self.span_ms.unwrap_or((first_ms, last_ms));
+        self.span_ms = Some((known.0.min(first_ms), known.1.max(last_ms)));
+        self.len += rows;
     }
 
     /// Checks a fix and adds it.
@@ -79,13 +92,13 @@ impl FixBatch {
         if !fix.alarms.is_empty() {
             self.bytes.extend_from_slice(&fix.alarms.bits().to_le_bytes());
         }
-        self.len += 1;
+        self.count(1, (fix.time_ms, fix.time_ms));
         Ok(())
     }
 
     pub fn append(&mut self, other: &Self) {
         self.bytes.extend_from_slice(&other.bytes);
-        self.len += other.len;
+        other.span_ms.inspect(|&span_ms| self.count(other.len, span_ms));
     }
 
     /// Each fix with its vehicle's ID, which is UTF-8.
@@ -103,13 +116,13 @@ impl FixBatch {
     /// Deals the fixes out to `count` batches, keeping their order.
     pub fn split(&self, count: usize, mut choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
         let capacity = self.bytes.len() / count * 5 / 4;
-        let part = |_| Self { bytes: Vec::with_capacity(capacity), len: 0 };
+        let part = |_| Self { bytes: Vec::with_capacity(capacity), ..Self::default() };
         let mut parts: Vec<Self> = (0..count).map(part).collect();
         let (mut row, mut rest) = (self.as_bytes(), self.as_bytes());
-        while let Some((vehicle, _)) = Self::read_row(&mut rest) {
+        while let Some((vehicle, fix)) = Self::read_row(&mut rest) {
             let part = &mut parts[choose(vehicle)];
             part.bytes.extend_from_slice(&row[..row.len() - rest.len()]);
-            part.len += 1;
+            part.count(1, (fix.time_ms, fix.time_ms));
             row = rest;
         }
         parts
@@ -123,13 +136,14 @@ impl FixBatch {
 
     /// Reads back what [`Self::as_bytes`] gave, checking every row.
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Self, BatchError> {
-        let (mut rest, mut len) = (bytes.as_slice(), 0);
+        let (mut rest, mut batch) = (bytes.as_slice(), Self::default());
         while !rest.is_empty() {
+            let len = batch.len;
             let (vehicle, fix) = Self::read_row(&mut rest).ok_or(BatchError::Malformed(len))?;
             check_vehicle(vehicle).and(fix.check()).map_err(|why| BatchError::Invalid(len, why))?;
-            len += 1;
+            batch.count(1, (fix.time_ms, fix.time_ms));
         }
-        Ok(Self { bytes, len })
+        Ok(Self { bytes, ..batch })
     }
 
     /// Takes one row, unchecked, off the front of `rest`; `None` if no whole row is there.

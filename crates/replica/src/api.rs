@@ -50,6 +50,8 @@ pub struct Checkpoint {
     /// More of a large state, for [`Files::read_part`]. Each is made once the one before it is on
     /// disk, so they never take much memory, and the log's fsyncs never queue behind much.
     pub parts: Vec<BoxFuture<'static, Vec<u8>>>,
+    /// How many of the last checkpoint's parts stay. The new ones are numbered after them.
+    pub kept_parts: usize,
     /// Immutable files. A name is made of ASCII letters, digits, `.`, `-` and `_`, and means the
     /// same bytes on every replica.
     pub add_files: Vec<(String, Vec<u8>)>,

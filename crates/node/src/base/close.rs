@@ -80,8 +80,9 @@ impl BaseNode {
         let Ok(charter) = self.known_charter() else { return Duration::MAX };
         let (settings, now_ms) = (&charter.settings, charter.clock_ms(self.guessed_wall_ms()));
         let open_from_ms = settings.end_of(settings.closed_at(now_ms));
-        let times_ms = fixes.iter().map(|(_, fix)| fix.time_ms);
-        let first_ms = times_ms.filter(|time_ms| *time_ms >= open_from_ms).min();
+        let is_open = |time_ms: &Millis| *time_ms >= open_from_ms;
+        let first_ms = (fixes.span_ms().map(|(first_ms, _)| first_ms).filter(is_open))
+            .or_else(|| fixes.iter().map(|(_, fix)| fix.time_ms).filter(is_open).min());
         first_ms.map_or(Duration::MAX, |ms| until_close(&charter, settings.slice_of(ms), now_ms))
     }
 }

@@ -63,6 +63,9 @@ pub async fn run(node: Arc<IngestNode>, is_light: bool) {
     let (node, forwarder) = (&*node, &node.forwarder);
     let start = |wave: Wave| {
         let wait_max = forwarder.interval(node) / 2 * u32::from(!wave.is_urgent);
+        if !wave.is_urgent {
+            forwarder.interval.lock().load.note_wave(wave.fixes(), wave.callers, Instant::now());
+        }
         let terms = Terms { wait_max, is_light, is_for_hub: false };
         let hubs = node.view().map(|view| hubs_for(node, &view, &wave)).unwrap_or_default();
         if !hubs.is_empty() {

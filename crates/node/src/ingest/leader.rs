@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::IngestNode;
+use super::interval::{LOADED, Load};
 use super::newcomers;
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use crate::base::replicas::require_leading;
@@ -31,11 +32,17 @@ pub struct Leader {
     queue: Queue,
     /// When the last wave was proposed, and whether it had several calls.
     last: Mutex<Option<(Instant, bool)>>,
+    load: Mutex<Load>,
 }
 
 impl Leader {
     /// Waves are at least `gap` apart. A call waits for others only if they have been coming together.
-    fn due(&self, gap: Duration) -> Instant {
+    /// Under load, one that has not waited at its gateway waits for the round time of all leaders.
+    fn due(&self, node: &IngestNode, gap: Duration) -> Instant {
+        if gap < LOADED / 2 && self.load.lock().is_heavy(Instant::now()) {
+            let left_ms = LINGER.as_millis() as Millis - node.guessed_wall_ms();
+            return Instant::now() + real_span(left_ms.rem_euclid(LOADED.as_millis() as Millis), 1);
+        }
         let Some((last, was_merged)) = *self.last.lock() else { return Instant::now() };
         (last + gap).max(Instant::now() + LINGER * u32::from(was_merged))
     }
@@ -113,7 +120,7 @@ pub async fn append(
     }
     if !parts.is_empty() {
         let leader = &node.leader;
-        let due = (!wait_max.is_zero()).then(|| leader.due(wait_max));
+        let due = (!wait_max.is_zero()).then(|| leader.due(node, wait_max));
         outcomes.extend(leader.queue.push(parts, due).await);
     }
     let outcome = |shard| {
@@ -135,6 +142,9 @@ pub async fn commit_fixes(node: Arc<IngestNode>) {
     };
     let start = |wave: Wave| {
         *leader.last.lock() = Some((Instant::now(), wave.callers > 1));
+        if !wave.is_urgent {
+            leader.load.lock().note_wave(wave.fixes(), wave.callers, Instant::now());
+        }
         wave.batches.into_values().map(commit_one).collect()
     };
     leader.queue.run(start).await;

@@ -179,7 +179,8 @@ impl Files {
     /// Makes one of this replica's own checkpoints durable.
     pub(crate) async fn save(&self, meta: SnapshotMeta, checkpoint: Checkpoint) -> io::Result<()> {
         let mut files = self.manifest().map(|previous| previous.files.clone()).unwrap_or_default();
-        files.retain(|_, blob| !blob.is_part());
+        let kept = BTreeSet::from_iter((0..checkpoint.kept_parts).map(Blob::part_name));
+        files.retain(|name, blob| !blob.is_part() || kept.contains(name));
         let freed =
             checkpoint.remove_files.iter().filter(|it| !checkpoint.handed_over.contains(*it));
         let removed = freed.filter_map(|name| files.get(name)).map(|blob| blob.length as i64);
@@ -192,7 +193,7 @@ impl Files {
             files.remove(name);
         }
         let state = self.write("state".to_owned(), checkpoint.state).await?;
-        for (number, part) in checkpoint.parts.into_iter().enumerate() {
+        for (number, part) in (checkpoint.kept_parts..).zip(checkpoint.parts) {
             let blob = self.write(Blob::part_name(number), part.await).await?;
             files.insert(blob.name.clone(), blob);
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
@@ -21,9 +21,11 @@ use crate::{Disk, DiskFile, GroupId, NodeId};
 
 /// How many segments' worth of dead entries is never worth copying for.
 const SLACK_SEGMENTS: u64 = 2;
-/// The least time from one fsync to the next. Entries that share one also share the wake-ups and
-/// socket writes that follow it, which cost more than their bytes do.
-const SYNC_GAP: Duration = Duration::from_millis(4);
+/// How long bulk waits for more. Entries that share an fsync also share the wake-ups and socket writes
+/// that follow it, which cost more than their bytes. All leaders' batches come within about this time.
+const LINGER: Duration = Duration::from_millis(2);
+/// Less is a vote, an order or a light load, and is written at once.
+const BULK_BYTES_MIN: usize = 2 << 10;
 
 pub(super) const SPARES: [&str; 2] = ["data/wal/spare-0", "data/wal/spare-1"];
 
@@ -109,10 +111,12 @@ impl Wal {
     pub(super) fn start_writing(self: Arc<Self>) {
         if self.disk.simulated_delay().is_none() {
             tokio::task::spawn_blocking(move || {
-                while let Some(batch) = self.next_batch() {
-                    let began = Instant::now();
+                loop {
+                    if self.unsynced_bytes() >= BULK_BYTES_MIN {
+                        std::thread::sleep(LINGER);
+                    }
+                    let Some(batch) = self.next_batch() else { return };
                     self.settle(batch);
-                    std::thread::sleep(SYNC_GAP.saturating_sub(began.elapsed()));
                 }
             });
             return;

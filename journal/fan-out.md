@@ -1,0 +1,32 @@
+# How a gateway reaches the leaders
+
+## A shard with no leader
+
+**The problem (N26).** Each batch looked for its shard's leader by itself: it was offered whole to each holder, every 15 ms, for 2 s. A steady sender thus multiplied the cluster's calls by 35 to 190,
+and every request with a row for that shard waited the 2 s.
+
+**The design.** A gateway has one *search* for each shard, with a call that has no body. For 2 s, which covers an election, batches wait for its result. After that they get `retry` at once, and the search asks
+one holder every 200 ms. A gateway with a copy of the shard also wakes when that copy hears of a leader. The search ends after 30 s without a fix for it.
+This replaces the rule that a leaderless shard's batches give up their place in the admission window.
+
+**Cost.** After a change of leader, the first batch takes one more round trip. So does each batch of late fixes.
+
+## A large cluster
+
+**The problem.** Each gateway called each leader. 300 nodes made 178,000 sockets, and at 1,000 nodes nearly every call would carry one fix.
+
+These are counts by arithmetic, for 1,000 gateways, 200 leaders, the brief's load and five waves a second.
+
+| option | calls a second | connections | verdict |
+|---|---|---|---|
+| each gateway calls each leader | 220,000 | 200,000 | |
+| two steps, through 14 blocks of 14 leaders | 82,000 | 17,000 | The first step alone is too much. |
+| senders go straight to the leaders | few | none | Trackers and other people's programs cannot. |
+| 15 hubs: half the square root of the nodes | 20,000 | 4,000 | **Built.** |
+
+In a cluster of over 32 nodes, a wave with under 32 fixes for each leader goes whole to one hub, which merges it into its own wave. A larger wave goes straight to the leaders, so a hub's work has a bound that does not depend on the fleet.
+The hubs are the nodes with the lowest IDs that seem well to the gateway and hold no control log. Gateways need not agree on them: a wave that has another node's fixes is never passed to a hub, so there is no loop.
+
+**Cost.** A second batch interval, of up to 200 ms. And in the first 2 s of a shard's failure, a hub's answer for the other shards waits with it.
+
+**Tests.** `node/tests/simulation/fan_out.rs`: with 36 nodes and 4 shards, a request costs under 2 calls, and none gets `retry` when a third of the nodes die. **Hubs have not been run on real processes.**
