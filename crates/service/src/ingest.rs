@@ -31,12 +31,19 @@ pub struct Refusal {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub kept: bool,
     /// The cause, in words for people.
-    pub reason: String,
+    #[schema(value_type = String)]
+    pub reason: std::sync::Arc<str>,
 }
 
 impl Refusal {
     pub fn new(index: usize, code: Code, reason: String) -> Self {
-        Self { index, status: code.status(), code, kept: code == Code::Closed, reason }
+        Self {
+            index,
+            status: code.status(),
+            code,
+            kept: code == Code::Closed,
+            reason: reason.into(),
+        }
     }
 }
 

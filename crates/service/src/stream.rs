@@ -96,14 +96,14 @@ impl Answer {
         for it in &answer.refused {
             let is_retry = it.status == RefusalStatus::Retry;
             let shard = if is_retry { shard_of(it.index) } else { 0 };
-            let words = if is_retry || it.kept { "" } else { it.reason.as_str() };
+            let words = if is_retry || it.kept { "" } else { &*it.reason };
             let group =
                 groups.entry((it.status, it.code, shard, words)).or_insert_with(|| Refused {
                     status: it.status,
                     code: it.code,
                     kept: it.kept,
                     shard,
-                    reason: it.reason.clone(),
+                    reason: it.reason.to_string(),
                     rows: Vec::new(),
                 });
             group.rows.push(it.index.try_into().unwrap_or(u32::MAX));

@@ -9,6 +9,7 @@ pub mod stream;
 pub mod trackers;
 mod upload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::http::{StatusCode, header};
@@ -175,16 +176,19 @@ fn list_refusals(
         (vehicle, Refusal::new(index, Code::Invalid, for_http(reason)))
     });
     let judged = parsed.fixes.iter().zip(parsed.indexes.iter().copied()).zip(&ingested.verdicts);
+    // A backlog brings many refusals just when the processors are short, so each reason is worded once.
+    let mut wordings = BTreeMap::new();
+    let judged = judged.filter(|(_, verdict)| **verdict != Verdict::Saved);
     let judged = judged.filter_map(|(((vehicle, fix), index), &verdict)| {
-        let (code, reason) = refusals::word(verdict, &fix, now_ms, ingested.retry_cause.as_ref())?;
-        Some((Some(vehicle), Refusal::new(index as usize, code, reason)))
+        let age_s = (now_ms - fix.time_ms) / 1_000 * Millis::from(!verdict.must_be_retried());
+        let wording = wordings.entry((verdict as u8, age_s)).or_insert_with(|| {
+            let worded = refusals::word(verdict, &fix, now_ms, ingested.retry_cause.as_ref());
+            worded.map(|(code, reason)| Refusal::new(0, code, reason))
+        });
+        Some((Some(vehicle), Refusal { index: index as usize, ..wording.clone()? }))
     });
     let mut refused: Vec<_> = unreadable.chain(judged).collect();
     refused.sort_by_key(|(_, refusal)| refusal.index);
-    for (vehicle, refusal) in &refused {
-        if let Some(vehicle) = vehicle {
-            gateway.refusals.note(vehicle, now_ms, refusal.status, &refusal.reason);
-        }
-    }
+    gateway.refusals.note(&refused, now_ms);
     refused.into_iter().map(|(_, refusal)| refusal).collect()
 }

@@ -3,20 +3,20 @@
 //! A tracker throws its answer away, so this is the only place where its owner can learn why it
 //! does not show up. The memory is this process's own: refusals are not worth a write to a log.
 
-use std::num::NonZeroUsize;
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use axum::Json;
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Vehicle, Verdict};
 use convoy_service::wire::{LastRefusal, RefusalLookup};
-use convoy_service::{Code, RefusalStatus, ServiceError};
-use lru::LruCache;
+use convoy_service::{Code, Refusal, RefusalStatus, ServiceError};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::{Allowed, ApiState, Params, scope};
 
-const VEHICLES_MAX: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
+const VEHICLES_A_GENERATION: usize = 100_000;
 const REASON_BYTES_MAX: usize = 200;
 
 /// What the client is told of a verdict; `None` if the fix is saved.
@@ -50,25 +50,33 @@ fn zone_hint(error_ms: Millis) -> &'static str {
 }
 
 /// When, what and why.
-type Remembered = (Millis, RefusalStatus, Box<str>);
+type Remembered = (Millis, RefusalStatus, Arc<str>);
 
-/// The last final refusal of the vehicles that were refused most recently.
-pub struct Memory(Mutex<LruCache<Vehicle, Remembered>>);
-
-impl Default for Memory {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::sparse(VEHICLES_MAX)))
-    }
-}
+/// The last final refusal of the vehicles that were refused most recently, in two generations, the
+/// newer first. An exact order of use would cost several cache misses for each refusal.
+#[derive(Default)]
+pub struct Memory(Mutex<[HashMap<Vehicle, Remembered>; 2]>);
 
 impl Memory {
-    pub fn note(&self, vehicle: &[u8], at_ms: Millis, status: RefusalStatus, reason: &str) {
-        if status != RefusalStatus::Retry
-            && let Ok(vehicle) = Vehicle::from_utf8(vehicle)
-        {
-            let reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].into();
-            self.0.lock().put(vehicle, (at_ms, status, reason));
+    pub fn note(&self, refused: &[(Option<&[u8]>, Refusal)], at_ms: Millis) {
+        let [newer, older] = &mut *self.0.lock();
+        for (vehicle, Refusal { status, reason, .. }) in refused {
+            let vehicle = vehicle.filter(|_| *status != RefusalStatus::Retry);
+            let Some(Ok(vehicle)) = vehicle.map(Vehicle::from_utf8) else { continue };
+            if newer.len() == VEHICLES_A_GENERATION {
+                std::mem::swap(newer, older);
+                newer.clear();
+            }
+            let reason = match reason.len() <= REASON_BYTES_MAX {
+                true => reason.clone(),
+                false => reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].into(),
+            };
+            newer.insert(vehicle, (at_ms, *status, reason));
         }
+    }
+
+    fn last(&self, vehicle: &str) -> Option<Remembered> {
+        self.0.lock().iter().find_map(|generation| generation.get(vehicle).cloned())
     }
 }
 
@@ -89,11 +97,32 @@ pub async fn get(
     Params(RefusalQuery { vehicle }): Params<RefusalQuery>,
 ) -> Json<RefusalLookup> {
     let stored = caller.tenant.map_or(Ok(vehicle.as_str().into()), |it| it.stored(&vehicle));
-    let last = stored.ok().and_then(|it| api.gateway.refusals.0.lock().peek(&it).cloned());
+    let last = stored.ok().and_then(|it| api.gateway.refusals.last(&it));
     let last = last.map(|(at_ms, status, reason)| LastRefusal {
         at: rfc3339(at_ms),
         status,
-        reason: reason.into(),
+        reason: reason.to_string(),
     });
     Json(RefusalLookup { node: api.node.clone(), vehicle, last })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_keeps_the_latest_refusal_of_the_latest_vehicles() {
+        let (memory, refusal) = (Memory::default(), Refusal::new(0, Code::Closed, String::new()));
+        let refuse = |vehicles: std::ops::Range<usize>, at_ms| {
+            for vehicle in vehicles.map(|it| it.to_string()) {
+                memory.note(&[(Some(vehicle.as_bytes()), refusal.clone())], at_ms);
+            }
+        };
+        let when = |vehicle| memory.last(vehicle).map(|it| it.0);
+        refuse(0..VEHICLES_A_GENERATION + 1, 1);
+        refuse(1..2, 2);
+        assert_eq!([when("0"), when("1")], [Some(1), Some(2)]);
+        refuse(2..VEHICLES_A_GENERATION + 2, 3);
+        assert_eq!([when("0"), when("1")], [None, Some(2)]);
+    }
 }
