@@ -9,6 +9,7 @@ pub mod evidence;
 mod fix;
 pub mod geo;
 mod json;
+pub mod nearby;
 pub mod prefetch;
 mod roster;
 mod route_input;

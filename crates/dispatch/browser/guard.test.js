@@ -30,7 +30,10 @@ await cluster.ask("PUT", "/v1/webhooks/all", { url: receiver.url, secret: receiv
 await cluster.ask("PUT", "/v1/zones/yard", square([0, -10_000]));
 await cluster.ask("PUT", "/v1/zones/port", square([3000, -20_000]));
 await cluster.ask("POST", "/v1/mutes", { zone: "port", duration_s: 9000 });
-const watched = ["frozen", "leaps", "honest"].map((vehicle) => ({ vehicle, watched: true }));
+const watched = ["frozen", "leaps", "honest", "tailed"].map((vehicle) => ({
+  vehicle,
+  watched: true,
+}));
 await cluster.ask("POST", "/v1/tags", [...watched, { vehicle: "gold", cargo: "Gold" }]);
 const plans = {
   night: { vehicles: ["taken"], secure_zones: ["yard"] },
@@ -51,6 +54,13 @@ fleet.add(["frozen"], (s) => [20 * Math.min(s, 150), -50_000]);
 fleet.add(["leaps"], (s) => [10 * s + (s > 150 ? 150_000 : 0), -60_000]);
 fleet.add(["gone"], (s) => (s < 30 ? [20 * s, -70_000] : null));
 fleet.add(["honest"], (s) => [15 * s, -80_000]);
+/** Turns at every 30 s. @param {number} s @returns {Pair} */
+const zigzag = (s) => [
+  450 * Math.floor(s / 60) + 15 * Math.min(30, s % 60),
+  -100_000 + 450 * Math.floor(s / 60) + 15 * Math.max(0, (s % 60) - 30),
+];
+fleet.add(["tailed"], (s) => zigzag(s + 6));
+fleet.add(["car"], zigzag);
 
 const heard = () =>
   receiver.distinct.map(({ type, data }) => `${type} ${data.id.replace(/\d+-/, "")}`);
@@ -98,15 +108,32 @@ test("each theft raises its alert once, across a failover", async () => {
     "frozen-frozen",
     "leap-leaps",
     "stop-stands",
+    "tail-tailed",
   ];
   const expected = ["guard.ended entry-gold", ...owed.map((id) => `guard.started ${id}`)];
   await eventually("all are sent", () => heard().length >= expected.length || fleet.seconds > 600);
-  assert.deepEqual(heard().sort(), expected);
+  assert.deepEqual(heard().sort(), expected.sort());
   await cluster.up();
   assert.match(
     await convoy("verify", "--triage", "--url", cluster.nodes[0].url),
     /so do the \d\d+ events of triage/,
   );
+});
+
+test("a contact is found, and followed in the replay", async () => {
+  const found = await convoy("nearby", "--vehicle", "tailed", "--url", cluster.nodes[0].url);
+  const { vehicle, nearest_m, together_s } = JSON.parse(found);
+  assert(vehicle === "car" && nearest_m > 55 && nearest_m < 75 && together_s > 200, found);
+  await page.goto(`${cluster.nodes[0].url}/#/vehicle/tailed`);
+  await page.getByText(/^Tracks from/).waitFor();
+  await page.getByText("Who was near").click();
+  await click("Find contacts");
+  const track = page.waitForResponse(/track\/id-car/);
+  await click("Replay");
+  assert((await (await track).json()).features[0].properties.times_ms.length > 40);
+  await page.locator("canvas").click({ position: { x: 80, y: 80 } });
+  await click("Find contacts");
+  await page.getByText("Nobody came that near.").waitFor();
 });
 
 test("the board explains a breach, which ends with its plan", async () => {

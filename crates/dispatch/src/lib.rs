@@ -43,6 +43,7 @@ pub use self::triage::inputs::TriageInputs;
 /// Replays that may run or wait at once.
 const REPLAYS_MAX: usize = 64;
 const SEARCHES_MAX: usize = 32;
+const SCANS_MAX: usize = 2;
 const PULSES_MAX: usize = 1024;
 /// How soon a node notices that it has become the coordinator.
 const ROLE_GAP: Duration = Duration::from_millis(50);
@@ -65,6 +66,7 @@ pub struct Dispatch {
     periods: incidents::period::Periods,
     triage: triage::Shared,
     searches: Places,
+    scans: Places,
     pulses: Places,
     uploads: Places,
     /// For reading files and the past.
@@ -100,6 +102,7 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     triage::weights::put,
     vehicles::search,
     vehicles::get,
+    vehicles::nearby::get,
     webhooks::change::test,
     rules::plans::list,
     rules::plans::put,
@@ -138,6 +141,7 @@ impl Dispatch {
             memory_bytes: u64::MAX.into(),
             periods: Default::default(),
             triage: Default::default(),
+            scans: Places::new(SCANS_MAX, "searches by place"),
             searches: Places::new(SEARCHES_MAX, "searches"),
             lane: Lane::new(1),
         })
@@ -195,6 +199,7 @@ impl Dispatch {
                     .post(tags::endpoints::post)
                     .layer(DefaultBodyLimit::max(tags::endpoints::BODY_BYTES_MAX)),
             )
+            .route("/v1/nearby", get(vehicles::nearby::get).post(vehicles::nearby::get))
             .route("/v1/vehicles", get(vehicles::search))
             .route("/v1/vehicles/{id}", get(vehicles::get))
             .merge(console::routes())

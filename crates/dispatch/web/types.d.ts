@@ -11,6 +11,15 @@ type Bounds = [number, number, number, number];
 /** Draws a page into `main`. The signal ends whatever the page has started. */
 type Page = (main: HTMLElement, signal: AbortSignal, argument: string) => void;
 
+interface Contact {
+  vehicle: string;
+  first: string;
+  last: string;
+  together_s: number;
+  nearest_m: number;
+  nearest_at: string;
+}
+
 interface Plan {
   vehicles: string[];
   tag: string | null;

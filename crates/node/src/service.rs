@@ -140,6 +140,13 @@ impl Service for Node {
         Ok(read::sight::gather(&self.reads, area, limit).await?)
     }
 
+    async fn nearby(
+        &self,
+        question: convoy_core::nearby::Nearby,
+    ) -> Result<convoy_core::nearby::Contacts> {
+        Ok(read::nearby::gather(&self.reads, question).await?)
+    }
+
     async fn evidence(&self, ask: Ask) -> Result<Evidence> {
         Ok(read::evidence::gather(&self.reads, ask).await?)
     }

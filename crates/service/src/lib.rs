@@ -293,6 +293,14 @@ pub trait Service: Send + Sync + 'static {
     /// At most `limit` of the vehicles last seen in an area.
     async fn sight(&self, area: Area, limit: usize) -> Result<Sighting>;
 
+    /// Who came near a vehicle or a place, by the timely and the kept fixes.
+    async fn nearby(
+        &self,
+        _: convoy_core::nearby::Nearby,
+    ) -> Result<convoy_core::nearby::Contacts> {
+        Err(ServiceError::Rejected("this service cannot search by place".into()))
+    }
+
     /// What the saved fixes say of a slice that has closed. The answer never changes, unless
     /// fixes are erased or lost, or expire.
     async fn evidence(&self, ask: Ask) -> Result<Evidence>;

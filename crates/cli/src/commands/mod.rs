@@ -7,6 +7,7 @@ mod bridge;
 mod demo;
 mod export;
 mod keys;
+mod nearby;
 pub mod node;
 mod reference;
 mod scan;
@@ -38,6 +39,8 @@ pub enum Command {
     Seed(Box<seed::Args>),
     /// Print every saved fix
     Export(Box<export::Args>),
+    /// Print the vehicles that came near a vehicle or a place, as JSON Lines
+    Nearby(Box<nearby::Args>),
     /// Print a cluster's alerts
     Alerts(Box<alerts::Args>),
     /// Check a cluster's alerts against the reference
@@ -68,6 +71,7 @@ impl Command {
             Self::Seed(args) => seed::run(*args),
             Self::Send(args) => send::run(*args),
             Self::Export(args) => export::run(*args),
+            Self::Nearby(args) => nearby::run(*args),
             Self::Alerts(args) => alerts::run(*args),
             Self::Verify(args) => verify::run(*args),
             Self::Status(args) => status::run(*args),

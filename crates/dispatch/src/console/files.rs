@@ -36,6 +36,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/fields.js",
     "pages/incident.js",
     "pages/log.js",
+    "pages/nearby.js",
     "pages/outline.js",
     "pages/pages.css",
     "pages/plans.js",

@@ -1,6 +1,7 @@
 //! `/v1/vehicles`: finding a vehicle, and where it is and has been.
 
 pub mod last_seen;
+pub mod nearby;
 
 use std::ops::Range;
 

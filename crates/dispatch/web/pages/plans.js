@@ -97,10 +97,12 @@ function planForm(vehicle, map, onSaved) {
     h("div", "row", field("Longest stop (min)", stop), field("Longest silence (min)", dark)),
     ZONES.map(([, label], index) => field(label, zones[index])),
   );
-  const element = h("details", {}, h("summary", {}, "Give it a plan"));
+  const element = h("details", { name: "map tool" }, h("summary", {}, "Give it a plan"));
+  const pick = (/** @type {Pair} */ place) => route.push(place) && map.redraw();
   element.ontoggle = () => {
     element.append(fields);
-    map.onPick = element.open ? (place) => route.push(place) && map.redraw() : null;
+    if (element.open) map.onPick = pick;
+    else if (map.onPick === pick) map.onPick = null;
     map.redraw();
   };
   map.layers.push(() => {

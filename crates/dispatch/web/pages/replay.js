@@ -63,6 +63,8 @@ export class Replay {
   #lastFix = Infinity;
   /** Counts the windows loaded, so that a late answer for an earlier one is dropped. */
   #epoch = 0;
+  /** @type {Set<string>} The vehicles that have been added. */
+  #added = new Set();
   #frame = 0;
   #slider = h("input", { type: "range", step: "1000", ariaLabel: "Replay time" });
   #flag = h("span", "flag", "Alert");
@@ -115,11 +117,11 @@ export class Replay {
     on("rules", signal, () => this.map.redraw());
   }
 
-  /** @param {number} [from] @param {number} [until] */
-  async #fetch(from, until) {
+  /** @param {number} [from] @param {number} [until] @returns {Promise<{tracks: Track[], normalPaths: Pair[][], from: number, until: number}>} */
+  async #fetch(from, until, path = this.path) {
     const query = { from: from && Math.floor(from), until: until && Math.floor(until) };
     /** @type {{features: ReplayFeature[]}} */
-    const { features } = await json(this.path, {
+    const { features } = await json(path, {
       query,
       timeoutMs: TRACKS_TIMEOUT_MS,
     });
@@ -137,7 +139,24 @@ export class Replay {
       } else if (about.role === "normal_path") found.normalPaths.push(places);
       else [found.from, found.until] = [Date.parse(about.from), Date.parse(about.until)];
     }
+    for (const vehicle of path === this.path ? this.#added : []) {
+      const own = `/console/track/id-${encodeURIComponent(vehicle)}`;
+      found.tracks.push(...(await this.#fetch(found.from, found.until, own)).tracks);
+    }
     return found;
+  }
+
+  /** Shows another vehicle too, and goes to an instant. @param {string} vehicle @param {number} time */
+  async add(vehicle, time) {
+    if (!this.tracks.some((it) => it.vehicle === vehicle)) {
+      this.#added.add(vehicle);
+      const epoch = ++this.#epoch;
+      const { tracks } = await this.#fetch(this.from, this.until);
+      if (epoch !== this.#epoch) return;
+      this.tracks = tracks;
+    }
+    if (time < this.from || time > this.until) await this.#loadUntil(time);
+    this.#seek(time);
   }
 
   /**

@@ -18,6 +18,7 @@ import { Edit, asText, asTick } from "../edit.js";
 import { clusterNow, watch } from "../live.js";
 import { clock, motionWords, span, whereabouts } from "../words.js";
 import { readOnlyHint } from "./fields.js";
+import { nearbyPanel } from "./nearby.js";
 import { plansPanel } from "./plans.js";
 import { Replay } from "./replay.js";
 import { Results } from "./search.js";
@@ -137,6 +138,7 @@ export function vehiclePage(main, signal, vehicle) {
     tagging,
     plans.element,
     form("Show track", showTrack, field("Track from", from)),
+    nearbyPanel(() => vehicle, replay),
     h("div", "stack", h("h2", {}, "Its alerts"), results.element),
   );
   main.append(h("aside", {}, bar, body), replay.element);

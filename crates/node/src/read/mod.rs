@@ -7,6 +7,7 @@ pub mod feed;
 pub mod find;
 pub mod groups;
 pub mod late;
+pub mod nearby;
 pub mod pages;
 pub mod paths;
 pub mod published;
@@ -39,6 +40,7 @@ crate::rpc::calls! {
     149 => find::Find,
     169 => paths::ReadPaths,
     150 => evidence::ReadEvidence,
+    160 => nearby::SearchNearby,
 }
 
 /// A node's part in serving readers.

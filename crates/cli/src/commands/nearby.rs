@@ -1,0 +1,60 @@
+//! `convoy nearby`: the vehicles that came near a vehicle or a place.
+
+use std::io::Write;
+
+use anyhow::Result;
+use convoy_client::{ConnectArgs, Method};
+use convoy_core::Millis;
+use convoy_core::time::rfc3339;
+use serde_json::value::RawValue;
+
+use crate::detection::parse_time;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The vehicle to search around
+    #[arg(long, value_name = "ID", required_unless_present = "lat", conflicts_with_all = ["lat", "lon"])]
+    vehicle: Option<String>,
+    /// The latitude of the place to search around
+    #[arg(long, requires = "lon", allow_negative_numbers = true)]
+    lat: Option<f64>,
+    /// Its longitude
+    #[arg(long, requires = "lat", allow_negative_numbers = true)]
+    lon: Option<f64>,
+    /// How near, up to 5000
+    #[arg(long, default_value_t = 100)]
+    radius_m: u32,
+    /// RFC 3339, or Unix seconds or milliseconds [default: an hour before --until]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    from: Option<Millis>,
+    /// At most 24 hours after --from [default: now]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Millis>,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(serde::Deserialize)]
+struct Found {
+    contacts: Vec<Box<RawValue>>,
+    total: usize,
+    from: String,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> Result<()> {
+    let mut query = vec![("radius_m", args.radius_m.to_string())];
+    query.extend(args.vehicle.map(|it| ("vehicle", it)));
+    query.extend(args.lat.map(|it| ("lat", it.to_string())));
+    query.extend(args.lon.map(|it| ("lon", it.to_string())));
+    query.extend(args.from.map(|it| ("from", rfc3339(it))));
+    query.extend(args.until.map(|it| ("until", rfc3339(it))));
+    let client = args.connect.connect()?;
+    // A slow GET would be made again at every node.
+    let answer = client.request(Method::POST, "/v1/nearby", |it| it.query(&query)).await?;
+    let Found { contacts, total, from } = serde_json::from_slice(&answer.bytes().await?)?;
+    let mut out = std::io::stdout().lock();
+    contacts.iter().try_for_each(|it| writeln!(out, "{it}"))?;
+    eprintln!("{} of {total} contacts from {from} on", contacts.len());
+    Ok(())
+}
