@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::group::Message;
-use crate::{GroupId, NodeId, Replica, Store, Timing};
+use crate::{GroupId, NodeId, REST_PERIOD, Replica, Store, Timing};
 
 pub(crate) struct Engine {
     pub store: Arc<Store>,
@@ -27,6 +27,8 @@ pub(crate) struct Engine {
     pub wake: Arc<Notify>,
     /// Whether other voters should stand first.
     pub is_reluctant: AtomicBool,
+    /// Whether the groups that are led here may rest.
+    pub may_rest: AtomicBool,
     /// The number of the latest sync that has ended.
     synced: Arc<AtomicU64>,
 }
@@ -36,8 +38,8 @@ type Envelopes = BTreeMap<NodeId, (Arc<Replica>, Address, Vec<Message>)>;
 
 impl Engine {
     pub fn new(store: Arc<Store>, network: Arc<dyn Network>, timing: Timing) -> Self {
-        let (replicas, wake, is_reluctant, synced) = Default::default();
-        Self { store, network, timing, replicas, wake, is_reluctant, synced }
+        let (replicas, wake, is_reluctant, may_rest, synced) = Default::default();
+        Self { store, network, timing, replicas, wake, is_reluctant, may_rest, synced }
     }
 
     pub fn replica(&self, group: GroupId) -> Option<Arc<Replica>> {
@@ -46,6 +48,7 @@ impl Engine {
 
     pub async fn run(self: Arc<Self>) {
         let (mut next_tick, mut syncs) = (Instant::now(), 0);
+        let mut rest_ends = next_tick;
         let mut timer = pin!(sleep_until(next_tick));
         loop {
             tokio::select! {
@@ -61,7 +64,14 @@ impl Engine {
                 next_tick = now + self.timing.heartbeat;
             }
             let tick = late.map(|late| late.saturating_sub(self.timing.stagger));
-            let due = self.turn(&mut syncs, tick, now).map_or(next_tick, |due| due.min(next_tick));
+            let is_rest_over = now >= rest_ends;
+            if is_rest_over {
+                rest_ends = self.store.next_multiple(REST_PERIOD);
+            }
+            let (due, is_still) = self.turn(&mut syncs, tick, is_rest_over, now);
+            next_tick =
+                if is_still { rest_ends } else { next_tick.min(now + self.timing.heartbeat) };
+            let due = due.into_iter().fold(next_tick.min(rest_ends), Instant::min);
             if due != timer.deadline() {
                 timer.as_mut().reset(due);
             }
@@ -69,8 +79,15 @@ impl Engine {
     }
 
     /// `tick` is set once a heartbeat, to the time that the process has lost. Returns when the next
-    /// election is due.
-    fn turn(&self, syncs: &mut u64, tick: Option<Duration>, now: Instant) -> Option<Instant> {
+    /// election is due, and whether every group can do without ticks.
+    fn turn(
+        &self,
+        syncs: &mut u64,
+        tick: Option<Duration>,
+        is_rest_over: bool,
+        now: Instant,
+    ) -> (Option<Instant>, bool) {
+        let (may_rest, mut is_still) = (self.may_rest.load(Ordering::Relaxed), true);
         let replicas = Vec::from_iter(self.replicas.lock().values().cloned());
         let (synced, is_reluctant) =
             (self.synced.load(Ordering::Acquire), self.is_reluctant.load(Ordering::Relaxed));
@@ -87,9 +104,11 @@ impl Engine {
             if group.election_due(is_reluctant).is_some_and(|due| due <= now) {
                 group.stand(now, is_reluctant);
             }
+            group.review_rest(may_rest, is_rest_over, now);
             let output = group.flush(synced, *syncs + 1, now);
             dues.extend(group.election_due(is_reluctant));
             replica.publish(&mut group, now);
+            is_still &= group.is_still();
             drop(group);
             needs_sync |= output.needs_sync;
             for (node, address, message) in output.messages {
@@ -109,7 +128,7 @@ impl Engine {
                 replicas.iter().for_each(|it| it.group.lock().note_unreachable(node, now));
             }
         }
-        dues.into_iter().min()
+        (dues.into_iter().min(), is_still)
     }
 
     fn start_sync(&self, number: u64) {

@@ -169,6 +169,12 @@ impl Host {
         self.engine.is_reluctant.store(is_reluctant, Ordering::Relaxed);
     }
 
+    /// Says whether the groups that this node leads may rest while they have nothing to replicate.
+    pub fn allow_rest(&self, may_rest: bool) {
+        self.engine.may_rest.store(may_rest, Ordering::Relaxed);
+        self.engine.wake.notify_one();
+    }
+
     /// Names the peers that are too slow to lead, although they are heard. If a majority of a group
     /// says so of its leader, it elects another.
     pub fn set_shunned(&self, peers: BTreeSet<Address>) {

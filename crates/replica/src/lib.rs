@@ -50,6 +50,7 @@ pub use api::{
 pub use backup::Cut;
 pub use disk::{Disk, DiskFile, RealDisk};
 pub use files::{Files, Loss};
+pub use group::REST_PERIOD;
 pub use host::Host;
 pub use replica::Replica;
 pub use sealed::is_damage;

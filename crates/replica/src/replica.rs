@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -293,7 +294,15 @@ impl Replica {
     /// For a follower that cannot wait: gives up on a leader that has been quiet for a third of the
     /// silence. The leader's next message undoes that, unless a majority has done the same.
     pub fn desert_quiet_leader(&self) {
+        self.rouse(self.context.timing.silence);
         if self.group.lock().desert_quiet_leader(Instant::now()) {
+            self.context.wake.notify_one();
+        }
+    }
+
+    /// Has a follower give up on a resting leader, unless that answers within `patience`.
+    pub fn rouse(&self, patience: Duration) {
+        if self.group.lock().rouse(patience, Instant::now()) {
             self.context.wake.notify_one();
         }
     }

@@ -16,9 +16,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::offload;
@@ -58,6 +60,7 @@ pub(crate) struct Knowledge {
 }
 
 pub struct Store {
+    opened: Instant,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) failure: Failure,
     pub(crate) wal: Arc<Wal>,
@@ -108,6 +111,7 @@ impl Store {
         disk.remove(&format!("{DATA}/{UNFINISHED}"))?;
         disk.sync_folder(DATA)?;
         Ok(Self {
+            opened: Instant::now(),
             disk,
             failure,
             wal,
@@ -129,6 +133,11 @@ impl Store {
 
     pub fn node_id(&self) -> NodeId {
         self.node
+    }
+
+    /// When a duty with this period is next due. All count from one instant, and so share their wake-ups.
+    pub fn next_multiple(&self, period: Duration) -> Instant {
+        convoy_net::next_multiple(self.opened, period)
     }
 
     /// The bytes of archive files that this node's checkpoints have added since the start, less those

@@ -16,12 +16,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_net::Address;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::entry::{LogId, Membership};
 use crate::recovery::{Floor, Report};
 use crate::wire::{CallError, Progress, Request};
-use crate::{Members, NodeId, Replica};
+use crate::{Members, NodeId, REST_PERIOD, Replica};
 
 impl Replica {
     pub(crate) async fn look_after_the_absent(&self) {
@@ -29,7 +29,9 @@ impl Replica {
         // An order is for the outage in which it is given.
         let mut orders_spent = 0;
         loop {
-            sleep(context.timing.silence).await;
+            let period =
+                if self.group.lock().is_still() { REST_PERIOD } else { context.timing.silence };
+            sleep_until(context.store.next_multiple(period)).await;
             let (orders, state) = (context.trust.load(Relaxed), self.state());
             if state.leader.is_some() {
                 orders_spent = orders;

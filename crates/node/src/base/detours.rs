@@ -83,11 +83,17 @@ impl BaseNode {
         if peer == self.config.address {
             return;
         }
+        if !self.is_up(peer) {
+            self.stir();
+        }
         let mut watches = self.detours.0.lock();
         match watches.get_mut(peer) {
             Some(watch) => watch.is_doubted = true,
             None => {
                 watches.insert(peer.into(), Watch::default());
+                if self.env.network.silence(peer) == Duration::MAX {
+                    self.rouse_followers_of(peer);
+                }
                 self.spawn(watch(self.shared(), peer.into()));
             }
         }
@@ -96,7 +102,11 @@ impl BaseNode {
     /// Runs beside a direct call, and returns if that had better be made again by a detour.
     pub(crate) async fn until_bypassed(&self, peer: &str) {
         loop {
-            sleep(self.config.silence).await;
+            sleep(self.config.silence / 3).await;
+            if !self.is_up(peer) {
+                self.rouse_followers_of(peer);
+            }
+            sleep(self.config.silence * 2 / 3).await;
             if self.detour(peer).is_some() {
                 return;
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use convoy_core::Verdict;
-use convoy_replica::GroupId;
+use convoy_replica::{GroupId, REST_PERIOD};
 use convoy_service::{Health, LostFile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -134,6 +134,7 @@ pub async fn watch(node: Arc<BaseNode>, history_bytes: impl Fn() -> i64) {
         };
         *meters.readings.lock() = readings;
         node.note_leaders();
+        node.rest_if_calm();
         node.next_tick(INTERVAL).await;
     }
 }
@@ -209,7 +210,10 @@ impl BaseNode {
         let Ok(view) = self.view() else { return };
         let is_led = |group: &_| self.replica(*group).is_some_and(|it| it.state().leader.is_some());
         let led = view.topology.held_by(self.id).map(|(group, _)| group).filter(is_led);
-        let seen: Vec<_> = led.map(|group| (group, Instant::now())).collect();
+        // A look during a rest holds until the next.
+        let at = Instant::now() + REST_PERIOD * u32::from(self.is_resting());
+        let seen: Vec<_> = led.map(|group| (group, at)).collect();
+        self.meters.led.lock().values_mut().for_each(|at| *at = Instant::now().min(*at));
         self.meters.led.lock().extend(seen);
     }
 

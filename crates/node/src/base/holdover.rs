@@ -357,7 +357,7 @@ pub async fn run(node: Arc<BaseNode>) {
         node.holdover.lock().doubt = doubt.map(|doubt| format!("{doubt}; {ADVICE}"));
         // An error is the node's failure, and is reported as that.
         node.write_notes().await.ok();
-        sleep(heartbeat_interval(&view)).await;
+        node.next_tick(heartbeat_interval(&view)).await;
     }
 }
 

@@ -109,6 +109,11 @@ impl Lag {
         self.slow_since.is_some()
     }
 
+    /// Whether it has lately lagged at all.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.evidence.is_zero()
+    }
+
     pub fn slow_since(&self) -> Option<Instant> {
         self.slow_since
     }

@@ -12,6 +12,7 @@ pub mod lag;
 pub mod liveness;
 pub mod peers;
 pub mod replicas;
+mod rest;
 pub mod rpc;
 pub mod run;
 pub mod version;
@@ -27,7 +28,7 @@ use convoy_replica::{GroupId, Host, NodeId, Replica, Store, Timing};
 use convoy_service::Charter;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -45,6 +46,7 @@ rpc::calls! {
     BaseNode, 220..230;
     220 => peers::Pulse,
     221 => holdover::AskTime,
+    222 => rest::Rouse,
 }
 
 /// Lets a part with the fields `this` and `base` be used as the [`BaseNode`], and be shared.
@@ -81,6 +83,9 @@ pub struct BaseNode {
     pub view: watch::Sender<Option<Arc<View>>>,
     /// The copies that are running.
     pub replicas: Mutex<BTreeMap<GroupId, Arc<Replica>>>,
+    /// Tells when a copy has started.
+    pub replica_started: Notify,
+    rest: rest::Rest,
     pub peers: Peers,
     detours: Detours,
     /// Whom to call first for each group.
@@ -114,6 +119,8 @@ impl BaseNode {
             env,
             view: watch::Sender::new(view.map(Arc::new)),
             replicas: Mutex::default(),
+            replica_started: Notify::new(),
+            rest: rest::Rest::default(),
             peers: Peers::default(),
             detours: Detours::default(),
             leaders: Mutex::default(),
@@ -189,6 +196,7 @@ impl BaseNode {
                     && (view.topology.has_one_copy() || !topology.has_one_copy()) =>
             {
                 Arc::make_mut(view).topology = topology.clone();
+                self.stir();
                 true
             }
             _ => false,

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::Millis;
-use convoy_net::{Address, next_multiple};
+use convoy_net::Address;
 use convoy_replica::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, Sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::BaseNode;
 use super::lag::{Lag, Sample, stands_out};
@@ -33,12 +33,6 @@ const BACKLOG_MAX: u64 = 8;
 const STEADY: Duration = Duration::from_secs(10);
 
 impl BaseNode {
-    /// Waits for the next round of a duty. All duties count from the node's start, so that they
-    /// share their wake-ups.
-    pub(crate) fn next_tick(&self, period: Duration) -> Sleep {
-        sleep_until(next_multiple(self.started, period))
-    }
-
     pub(crate) fn state_of(&self, peer: &str) -> PeerState {
         let (silence, lags_by_every_way) = (self.silence(peer), self.is_lagging(peer));
         Signs { silence, lags_by_every_way, ..self.peers.signs(peer) }.state()
@@ -70,6 +64,9 @@ impl BaseNode {
         let mut lag = self.peers.own_lag.lock();
         let was_slow = lag.is_slow();
         lag.note(sample, lags, Instant::now());
+        if lag.is_in_doubt() {
+            self.stir();
+        }
         if lag.is_slow() != was_slow {
             let is_slow = lag.is_slow();
             tracing::warn!(is_slow, ?sample, "this node's pace against its peers has changed");

@@ -21,6 +21,9 @@ use crate::clock::{Reading, since_close};
 use crate::rpc::{Call, Result};
 use crate::topology::{CONTROL, Member, Role, Topology, View};
 
+/// It bounds how long status takes a resting node for up after its death.
+const INTERVAL_AT_REST: Duration = Duration::from_secs(1);
+
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
     pub id: NodeId,
@@ -34,6 +37,9 @@ pub struct Heartbeat {
     /// Whether it has work in hand that would go faster without ingest.
     is_busy: bool,
     is_slow: bool,
+    /// Whether one of its shards has recent fixes.
+    has_fixes: bool,
+    is_resting: bool,
     pub copies: BTreeMap<GroupId, CopyReport>,
 }
 
@@ -69,6 +75,8 @@ pub struct News {
     published: Slice,
     /// Whether gateways should let nothing in until the next news.
     give_way: bool,
+    /// Whether the coordinator rests.
+    is_resting: bool,
 }
 
 /// The latest heartbeat of each node, and when it came.
@@ -76,6 +84,12 @@ pub type Reports = BTreeMap<NodeId, (Instant, Arc<Heartbeat>)>;
 
 fn age_max(view: &View) -> Duration {
     Duration::from_secs(1) + 2 * heartbeat_interval(view)
+}
+
+fn is_recent(view: &View, (at, beat): &(Instant, Arc<Heartbeat>)) -> bool {
+    let rest =
+        INTERVAL_AT_REST.saturating_sub(heartbeat_interval(view)) * u32::from(beat.is_resting);
+    at.elapsed() < age_max(view) + rest
 }
 
 impl Call for Heartbeat {
@@ -100,9 +114,11 @@ impl Call for Heartbeat {
         });
         let newest_of = |id: &NodeId| {
             let reports = node.reports.lock();
-            let (at, beat) = reports.get(id)?;
-            (at.elapsed() < age_max(&view)).then_some(beat.versions.newest)
+            reports.get(id).filter(|it| is_recent(&view, it)).map(|(_, beat)| beat.versions.newest)
         };
+        if self.has_fixes || !self.health.ready {
+            node.stir();
+        }
         let news = News {
             postmark,
             counted,
@@ -110,6 +126,7 @@ impl Call for Heartbeat {
             promise: version::promise_due(topology, &self.versions, newest_of),
             wall_ms: node.agreed_wall_ms(&state.voters),
             published,
+            is_resting: node.is_resting(),
             give_way: node.ingest.should_pause(self.is_busy, overdue),
         };
         if counted {
@@ -124,8 +141,7 @@ impl ClusterNode {
     pub(crate) fn slow_nodes(&self) -> BTreeSet<Address> {
         let Ok(view) = self.view() else { return BTreeSet::new() };
         let reports = self.reports.lock();
-        let slow =
-            reports.values().filter(|(at, beat)| beat.is_slow && at.elapsed() < age_max(&view));
+        let slow = reports.values().filter(|it| it.1.is_slow && is_recent(&view, it));
         slow.map(|(_, beat)| beat.member.address.clone()).collect()
     }
 
@@ -134,7 +150,7 @@ impl ClusterNode {
         let Ok(view) = self.view() else { return Vec::new() };
         let reports = self.reports.lock();
         let mut recent = Vec::from_iter(reports.values());
-        recent.retain(|(at, _)| at.elapsed() < age_max(&view));
+        recent.retain(|it| is_recent(&view, it));
         recent.sort_by_key(|(at, _)| *at);
         recent.into_iter().map(|(_, beat)| beat.clone()).collect()
     }
@@ -175,16 +191,23 @@ fn compose(node: &ClusterNode, view: &View, postmark: Option<Postmark>) -> Heart
         };
         copies.insert(group, report);
     }
+    let health = node.own_health();
+    let has_fixes = node.shards.copies().iter().any(|it| it.machine.progress.borrow().fixes > 0);
+    if has_fixes || health.problems.len() > health.warnings.len() {
+        node.stir();
+    }
     Heartbeat {
         id: node.id,
         member: node.config.member(),
         versions: Versions::of(node),
         topology_version: view.topology.version,
         postmark,
-        health: node.own_health(),
+        health,
         memory_bytes_max: node.config.memory_bytes_max,
         is_busy: node.env.compute.is_busy() || node.has_backlog(),
         is_slow: node.peers.is_slow(),
+        has_fixes,
+        is_resting: node.is_resting(),
         copies,
     }
 }
@@ -214,6 +237,10 @@ pub async fn run(node: Arc<ClusterNode>) {
                 if let Some(version) = news.promise {
                     version::promise(&node, version).await;
                 }
+                // Whoever may have to take over keeps the coordinator's pace.
+                if !news.is_resting && node.replica(CONTROL).is_some_and(|it| !it.state().leading) {
+                    node.stir();
+                }
                 postmark = Some(news.postmark);
                 is_repeat = !news.counted && !is_repeat;
                 if is_repeat {
@@ -225,7 +252,7 @@ pub async fn run(node: Arc<ClusterNode>) {
                 ask_around(&node, &view, round).await;
             }
         }
-        node.next_tick(heartbeat_interval(&view)).await;
+        node.next_round(heartbeat_interval(&view), INTERVAL_AT_REST).await;
     }
 }
 

@@ -123,6 +123,14 @@ async fn discard(node: &ClusterNode, group: GroupId) {
     node.host.discard(group).await;
 }
 
+async fn stir_at_changes(node: Arc<ClusterNode>, replica: Arc<Replica>) {
+    loop {
+        let changed = replica.changed();
+        node.stir();
+        changed.await;
+    }
+}
+
 /// Has a copy that gave up a snapshot started again, to try the leader's next one.
 async fn restart_if_given_up(node: Arc<ClusterNode>, group: GroupId, replica: Arc<Replica>) {
     replica.given_up().await;
@@ -216,7 +224,10 @@ async fn start(
     node.spawn(stop.clone().run_until_cancelled_owned(voters).map(drop));
     let restart = restart_if_given_up(node.clone(), group, replica.clone());
     node.spawn(stop.clone().run_until_cancelled_owned(restart).map(drop));
+    let stir = stir_at_changes(node.clone(), replica.clone());
+    node.spawn(stop.clone().run_until_cancelled_owned(stir).map(drop));
     node.replicas.lock().insert(group, replica);
+    node.replica_started.notify_waiters();
     node.copies.lock().guards.insert(group, stop.drop_guard());
     Ok(())
 }

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use convoy_net::Address;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::ClusterNode;
 use crate::rpc::{Call, Result};
 use crate::topology::{CONTROL, View};
 
-const INTERVAL: Duration = Duration::from_millis(250);
+const INTERVAL: Duration = Duration::from_millis(200);
 
 /// Tells a node whom to ask about its cluster.
 #[derive(Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub async fn run(node: Arc<ClusterNode>) {
     while let Ok(view) = node.view() {
         let silent = silent(&node, &view);
         let calls = silent.iter().map(|address| node.call(address, &invite, Bytes::new()));
-        timeout(4 * INTERVAL, join_all(calls)).await.ok();
-        sleep(INTERVAL).await;
+        timeout(5 * INTERVAL, join_all(calls)).await.ok();
+        node.next_tick(INTERVAL).await;
     }
 }

@@ -77,10 +77,6 @@ fn better_leader(
         return None;
     }
     let fit = node.is_fit_to_lead();
-    // An election waits for the disks, and a lead that is only misplaced can wait for them.
-    if fit && !(node.is_between_closes(group) && node.disk_is_prompt()) {
-        return None;
-    }
     // A peer that has just become slow still seems steady, since its word on that is slow too.
     let is_doubtful = |at: &str| if fit { !node.is_up(at) } else { node.is_down(at) };
     let is_able = |id: &NodeId| {
@@ -88,7 +84,14 @@ fn better_leader(
             && replica.keeps_up(*id)
             && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || !fit)
     };
-    placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)
+    let heir =
+        placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)?;
+    node.stir();
+    // An election waits for the disks, and a lead that is only misplaced can wait for them.
+    if fit && !(node.is_between_closes(group) && node.disk_is_prompt()) {
+        return None;
+    }
+    Some(heir)
 }
 
 /// Whether each newcomer has acted on this placement, and there is no later one.

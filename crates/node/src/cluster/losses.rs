@@ -9,7 +9,6 @@ use convoy_core::Millis;
 use convoy_history::{Kind, overlaps};
 use convoy_replica::Loss;
 use convoy_service::{ClusterStatus, LostFile, ServiceError};
-use tokio::time::sleep;
 
 use super::ClusterNode;
 use crate::history::read::read_file;
@@ -32,7 +31,7 @@ pub async fn run(node: Arc<ClusterNode>) {
             files.extend(node.histories.lost_files(&view.topology).into_iter().take(LISTED_MAX));
         }
         *node.meters.lost_files.lock() = files;
-        sleep(INTERVAL).await;
+        node.next_tick(INTERVAL).await;
     }
 }
 

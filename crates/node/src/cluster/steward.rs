@@ -11,7 +11,6 @@ use convoy_replica::NodeId;
 use convoy_service::{Charter, ClusterVersion, Order, ServiceError, VersionChange};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
 use super::ClusterNode;
 use super::founding::answers_as;
@@ -50,7 +49,7 @@ pub async fn run(node: Arc<ClusterNode>) {
                 }
             }
         }
-        sleep(heartbeat_interval(&view)).await;
+        node.next_tick(heartbeat_interval(&view)).await;
     }
 }
 

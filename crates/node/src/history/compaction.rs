@@ -77,7 +77,9 @@ pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica
             Ok(false) => {}
             Err(fault) => tracing::debug!(group = history.group, %fault, "compaction failed"),
         }
-        timeout(INTERVAL, history.uploaded.notified()).await.ok();
+        timeout_at(node.host.store().next_multiple(INTERVAL), history.uploaded.notified())
+            .await
+            .ok();
     }
 }
 

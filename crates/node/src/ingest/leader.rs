@@ -237,6 +237,6 @@ pub async fn seal_slices(node: Arc<IngestNode>, copy: Arc<ShardCopy>) {
             Err(_) => RETRY_PAUSE,
         };
         // The agreed time can jump, so it is read again often.
-        sleep(pause.min(Duration::from_millis(100))).await;
+        tokio::time::timeout(pause, node.next_tick(Duration::from_millis(100))).await.ok();
     }
 }

@@ -13,7 +13,7 @@ use convoy_net::Address;
 use convoy_routes::Knowledge;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::RoutesNode;
 use crate::base::run::superseded;
@@ -184,7 +184,7 @@ async fn fetch(node: &RoutesNode, slice: Slice, head: Bytes, teacher: &str) -> R
 /// Keeps the knowledge level with this node's shards.
 pub async fn run(node: Arc<RoutesNode>) {
     loop {
-        sleep(INTERVAL).await;
+        node.next_tick(INTERVAL).await;
         node.pupil.lent.lock().take_if(|(.., asked)| asked.elapsed() > LOAN);
         let shards = node.view().map_or(0, |view| view.topology.shard_count());
         let copies = (0..shards).filter_map(|shard| node.shards.copy(shard).ok());

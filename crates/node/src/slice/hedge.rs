@@ -94,7 +94,7 @@ fn due(node: &SliceNode) -> Option<(Arc<ControlCopy>, Slice, Duration)> {
     let slice = *control.machine.settled.borrow() + 1;
     let left = until_close(&charter, slice, node.readers_ms());
     let is_due = slice > *control.machine.published.borrow() && control.replica.state().current;
-    (is_due && node.view().ok()?.is_small()).then_some((control, slice, left))
+    (is_due && !node.is_resting() && node.view().ok()?.is_small()).then_some((control, slice, left))
 }
 
 /// Starts hedges as they are called for, until one has run its course or the slice is published.

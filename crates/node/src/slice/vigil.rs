@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::SliceNode;
 use super::patience::STRICT_FOR;
@@ -28,7 +28,10 @@ pub async fn run(node: Arc<SliceNode>) {
         let mut waiting = node.shards.copies();
         waiting.retain(|copy| copy.machine.progress.borrow().sealed < closed);
         if waiting.is_empty() || since_close(&charter, closed, now_ms) > STRICT_FOR {
-            sleep(until_close(&charter, closed + 1, now_ms).clamp(POLL, IDLE_POLL)).await;
+            // A resting node lets a prompt seal come first, which spares it a question to the leader.
+            let left = until_close(&charter, closed + 1, now_ms).max(POLL)
+                + POLL * u32::from(node.is_resting());
+            timeout(left, node.next_tick(IDLE_POLL)).await.ok();
         } else {
             waiting.iter().for_each(|copy| copy.replica.desert_quiet_leader());
             sleep(POLL).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_net::{Address, Lane};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::Files;
 use super::loss::is_lost;
@@ -187,7 +187,7 @@ impl Files {
                 // What cannot be repaired now stays missing, and is tried again.
                 drop(self.read_or_repair(blob).await);
             }
-            sleep(SCRUB_STEP).await;
+            sleep_until(self.0.store.next_multiple(SCRUB_STEP)).await;
             self.keep_marks(&mut marks).await;
             if Instant::now() < due {
                 continue;

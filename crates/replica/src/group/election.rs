@@ -59,12 +59,12 @@ impl Election {
         }
     }
 
-    pub fn follow(&mut self, leader: NodeId, now: Instant, timing: Timing) {
+    pub fn follow(&mut self, leader: NodeId, until: Instant) {
         (self.followed, self.voted_at, self.failures) = (Some(leader), None, 0);
-        (self.loyal_until, self.vacant_at) = (now + timing.silence, now + timing.silence);
+        (self.loyal_until, self.vacant_at) = (until, until);
     }
 
-    /// Gives up on the leader without waiting for its silence.
+    /// Gives up on the leader at that instant, without waiting for its silence.
     pub fn desert(&mut self, now: Instant) {
         if self.loyal_until > now {
             (self.loyal_until, self.vacant_at) = (now, now);
@@ -102,8 +102,8 @@ impl Group {
     }
 
     pub(super) fn has_answered(&self, node: NodeId, now: Instant) -> bool {
-        let answered = self.peers.get(&node).and_then(|peer| peer.answered);
-        answered.is_some_and(|at| now < at + self.timing.silence)
+        let Some(peer) = self.peers.get(&node) else { return false };
+        peer.answered.is_some_and(|at| now < at + peer.said.silence_max(self.timing))
     }
 
     pub(super) fn is_in_touch(&self, now: Instant) -> bool {
@@ -223,7 +223,8 @@ impl Group {
                 *at = now.min(*at + lost);
             }
             if election.loyal_until + lost > now {
-                election.loyal_until = (now + timing.silence).min(election.loyal_until + lost);
+                election.loyal_until =
+                    (now + timing.silence).clamp(election.loyal_until, election.loyal_until + lost);
                 election.vacant_at = election.vacant_at.max(election.loyal_until);
             }
         }
@@ -232,7 +233,9 @@ impl Group {
         if is_quiet && leader.is_some_and(|leader| is_down(&leader.address)) {
             election.desert(now);
         }
-        self.send_heartbeats();
+        if !self.is_still() {
+            self.send_heartbeats();
+        }
         self.review_requests(now);
         self.leave_joint_membership(now);
         self.review_pair(now);

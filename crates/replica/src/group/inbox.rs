@@ -10,6 +10,7 @@ use raft::{Progress, ProgressState};
 use tokio::time::Instant;
 
 use super::message::{Message, Sender};
+use super::rest::asks_for_heartbeat;
 use super::storage::raft_id;
 use super::{APPENDS_IN_FLIGHT_MAX, Group, Peer};
 use crate::NodeId;
@@ -57,7 +58,10 @@ impl Group {
             {
                 self.note_answer(from, sender, &message, now);
             }
-            MsgRequestPreVote if self.leader(now).is_some() => return,
+            MsgRequestPreVote if self.leader(now).is_some() => {
+                self.rouse(self.timing.silence / 2, now);
+                return;
+            }
             MsgRequestPreVote | MsgRequestVote
                 if term <= floor.term || senders_last < floor.last =>
             {
@@ -78,12 +82,16 @@ impl Group {
         {
             (message.log_term, message.index) = (self.last().term, self.last().index);
         }
+        if asks_for_heartbeat(&message) {
+            self.send_heartbeats();
+        }
         self.step(message, now);
         if matches!(kind, MsgAppend | MsgHeartbeat) && term == self.raft.term {
             self.cluster_committed = self.cluster_committed.max(sender.committed);
             self.note_awaited(sender.awaited, now);
+            self.is_resting = sender.is_resting;
             match sender.in_touch && !is_shunned {
-                true => self.election.follow(from, now, self.timing),
+                true => self.election.follow(from, now + sender.silence_max(self.timing)),
                 false => self.election.desert(now),
             }
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::storage::{from_raft, raft_id, to_raft};
 use crate::entry::Entry;
-use crate::{GroupId, NodeId};
+use crate::{GroupId, NodeId, REST_PERIOD, Timing};
 
 /// The kinds that may come from a peer. A message carries its kind's place in this list.
 const KINDS: [MessageType; 9] = {
@@ -36,9 +36,17 @@ pub(crate) struct Sender {
     /// From a leader: its commit index, once that is in its own term. Otherwise 0.
     pub committed: u64,
     pub current: bool,
+    pub is_resting: bool,
     pub applied: u64,
     /// From a leader: the voter that it misses, and how long it is until the others pair up.
     pub awaited: Option<(NodeId, Duration)>,
+}
+
+impl Sender {
+    /// How long it may be quiet from now on, without being taken for gone.
+    pub fn silence_max(&self, timing: Timing) -> Duration {
+        timing.silence + REST_PERIOD * u32::from(self.is_resting)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

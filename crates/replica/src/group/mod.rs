@@ -14,6 +14,7 @@ mod message;
 mod outbox;
 mod pair;
 mod requests;
+mod rest;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,7 @@ use self::message::Sender;
 pub(crate) use self::outbox::Errand;
 use self::pair::Absence;
 use self::requests::Requests;
+pub use self::rest::REST_PERIOD;
 use self::storage::{Storage, from_raft, node_id, raft_id};
 use crate::entry::{LogId, Membership, Payload};
 use crate::recovery::Floor;
@@ -86,6 +88,7 @@ pub(crate) struct Group {
     voters: Arc<Members>,
     peers: BTreeMap<NodeId, Peer>,
     election: Election,
+    is_resting: bool,
     requests: Requests,
     /// The present leader's commit index, if it has one in its own term.
     cluster_committed: u64,
@@ -135,6 +138,7 @@ impl Group {
             voters: Arc::default(),
             peers: BTreeMap::new(),
             election: Election::new(now),
+            is_resting: false,
             requests: Requests::default(),
             cluster_committed: 0,
             staged_vote: (raft.term, raft.vote),

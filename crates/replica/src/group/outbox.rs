@@ -80,6 +80,7 @@ impl Group {
             in_touch: self.is_leader() && self.is_in_touch(now),
             committed: self.cluster_committed(),
             current: self.current,
+            is_resting: self.is_resting,
             applied: self.applied.index,
             awaited: self.awaited(now).filter(|_| self.is_leader()),
         }
