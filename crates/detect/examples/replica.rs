@@ -90,10 +90,10 @@ fn ingest(shards: &mut [Shard], backlogs: &mut [Backlog], second: &[Report], met
         });
         meter.weigh("entries", entries.iter().map(|entry| &entry.0));
         let inputs = shards.iter_mut().zip(&mut *backlogs).zip(entries);
-        meter.map("1 ingest", inputs, |((shard, backlog), (entry, at_ms))| {
+        meter.map("0 judge", inputs, |((shard, backlog), (entry, at_ms))| {
             let fixes = PackedFixes::open(&entry, at_ms);
             match &*role {
-                "leader" => drop(shard.ingest_packed(&fixes, |_, _, _, _| {})),
+                "leader" => drop(shard.judge_packed(backlog, fixes, |_, _, _, _| {})),
                 _ => backlog.push(fixes),
             }
         });
@@ -167,7 +167,7 @@ fn main() {
                 shard.ingest_backlog(backlog, |_, _, _, _| {});
             });
         };
-        if closes || now_ms % 3_000 == 0 {
+        if closes || now_ms % 10_000 == 0 {
             store_backlogs(&mut shards, &mut backlogs, &mut meter);
         }
         if closes {

@@ -341,6 +341,7 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
     for_seeds(|rng, settings, epochs| {
         let mut runs = [(); 3].map(|()| Run::new(settings, 1));
         let (mut backlog, mut saved) = (Backlog::default(), [(); 3].map(|()| Vec::new()));
+        let mut judged = Backlog::default();
         let (mut seen, mut slotted) = (runs[0].local.shards().next().unwrap().clone(), 0);
         for (&epoch, rows) in epochs {
             let lag = rng.random_range(0..3);
@@ -364,12 +365,18 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
                 });
                 let (entry, named) = seen.pack(batch.as_bytes());
                 let fixes = PackedFixes::open(&entry.into(), at_ms);
-                let given = leader.ingest_packed(&fixes, keep(&mut saved[1]));
-                assert_eq!(PackedFixes::reorder(given, &named), verdicts);
+                let given = (!rng.random_bool(0.05))
+                    .then(|| leader.judge_packed(&mut judged, fixes.clone(), keep(&mut saved[1])));
+                match given {
+                    Some(given) => assert_eq!(PackedFixes::reorder(given, &named), verdicts),
+                    // As if another replica led for a moment.
+                    None => judged.push(fixes.clone()),
+                }
                 slotted += rows.len() - named.len();
                 let unpacked = PackedFixes::named(batch.as_bytes().to_vec().into(), at_ms);
                 backlog.push(if rng.random_bool(0.2) { unpacked } else { fixes });
             }
+            leader.ingest_backlog(&mut judged, keep(&mut saved[1]));
             follower.ingest_backlog(&mut backlog, keep(&mut saved[2]));
             for shard in [leader, follower] {
                 assert_eq!(shard.segments().segments(), plain.segments().segments());
@@ -380,6 +387,25 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
         assert!(saved[0] == saved[1] && saved[0] == saved[2]);
         slotted
     });
+}
+
+#[test]
+fn repeats_and_conflicts_are_known_among_any_number_of_fixes_that_are_not_stored_yet() {
+    let (settings, at_ms) = (Settings::default(), 1_000_000);
+    let mut shard = Shard::new(settings, 0, 1, settings.closed_at(at_ms) + 1);
+    let (mut backlog, mut saved) = (Backlog::default(), Vec::new());
+    for (lat_e7, verdict) in [(1, Verdict::Saved), (1, Verdict::Repeat), (2, Verdict::Conflict)] {
+        let mut batch = FixBatch::default();
+        // The last is at the very start of the first open slice.
+        for time_ms in (950_000..950_200).rev() {
+            batch.push(b"van", &Fix::new(time_ms, Point { lat_e7, lon_e7: 1 })).unwrap();
+        }
+        let fixes = PackedFixes::open(&shard.pack(batch.as_bytes()).0.into(), at_ms);
+        assert_eq!(shard.judge_packed(&mut backlog, fixes, keep(&mut saved)), [verdict; 200]);
+    }
+    assert_eq!(saved.len(), 1);
+    shard.ingest_backlog(&mut backlog, keep(&mut saved));
+    assert!(saved.len() == 200 && saved.iter().all(|row| row.1.point.lat_e7 == 1));
 }
 
 #[test]
@@ -397,7 +423,10 @@ fn an_entry_whose_slot_has_gone_to_another_vehicle_saves_nothing() {
     let shard = run.local.shards_mut().next().unwrap();
     assert_eq!(shard.slots(), 1);
     let fixes = PackedFixes::open(&entry.into(), 2_000_001);
-    assert_eq!(shard.ingest_packed(&fixes, |_, _, _, _| ()), [Verdict::Retry]);
+    assert_eq!(
+        shard.judge_packed(&mut Backlog::default(), fixes, |_, _, _, _| ()),
+        [Verdict::Retry]
+    );
     assert_eq!(shard.track(b"second").len(), 1);
 }
 

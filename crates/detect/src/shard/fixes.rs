@@ -9,8 +9,9 @@
 //! be *smooth* (all legs, no excess) gives its segment with no cleaning.
 
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice};
+use fearless_simd::{i32x8, prelude::*};
 
-use super::form::{Form, Stamped};
+use super::form::{Form, NARROW_STAMP_END, Stamped};
 use super::lanes::Lanes;
 use super::page::Place;
 use crate::track::{self, Legs};
@@ -196,6 +197,17 @@ impl Shelf {
         (places.map(|at| &words[at.min(last)]), if moves_others { INSERT_LINES } else { 2 })
     }
 
+    /// Starts loading the tail, and all the fixes if a new one will move them.
+    #[inline(always)]
+    pub fn prefetch_for_insert(&self, words: &[u32], time_ms: Millis) {
+        let used = self.len() * self.form.stride();
+        prefetch(words.as_ptr().wrapping_add(used.saturating_sub(4)));
+        prefetch(words.as_ptr().wrapping_add(used + 1));
+        if (self.len == self.capacity) | self.reaches(time_ms) {
+            self.prefetch_for_segment(words);
+        }
+    }
+
     /// Starts loading all the fixes.
     #[inline]
     pub fn prefetch_for_view(&self, words: &[u32]) {
@@ -306,7 +318,14 @@ impl<'a> Fixes<'a> {
 
     /// The view, if it is smooth.
     #[inline(always)]
-    fn smooth(mut self, window: &Window) -> Option<Smooth<'a>> {
+    fn smooth(self, window: &Window) -> Option<Smooth<'a>> {
+        let fixes = self.visible(window)?;
+        Some(Smooth { fixes, first: fixes.count_before(window.view_from_ms) })
+    }
+
+    /// The fixes up to the end of the view, if that is smooth.
+    #[inline(always)]
+    fn visible(mut self, window: &Window) -> Option<Self> {
         if !self.is_smooth(window) {
             return None;
         }
@@ -320,28 +339,39 @@ impl<'a> Fixes<'a> {
             }
             (self.len, self.words) = (seen, &self.words[..seen * self.form.stride()]);
         }
-        Some(Smooth { fixes: self, first: self.count_before(window.view_from_ms) })
+        Some(self)
     }
 
     /// Appends the segment, if there is one, and says so. That of a usual track is left to `lanes`.
     #[inline(always)]
-    pub fn add_segment(
+    pub fn add_segment<S: Simd>(
         self,
+        simd: S,
         window: &Window,
         lanes: &mut Lanes,
         segments: &mut Vec<Segment>,
     ) -> bool {
-        let usual = if self.form.is_wide() { None } else { self.smooth(window) };
-        let Some(track) = usual else {
+        let usual = if self.form.is_wide() { None } else { self.visible(window) };
+        let Some(fixes) = usual else {
             return self.segment(window).map(|it| segments.push(it)).is_some();
         };
-        let Some(picks) = track::pick(&self.rule.settings, &track, &window.instants) else {
+        // A narrow track that starts further off than this has no fix near the slice.
+        const FAR_MS: Millis = 1 << 30;
+        let base_ms = (self.shelf.base_ms - window.instants.end_ms()).clamp(-FAR_MS, FAR_MS) as i32;
+        let lead_bits = self.rule.lead_bits;
+        let offsets_ms = i32x8::from_slice(simd, &lanes.bounds_ms) - base_ms;
+        let stamps = offsets_ms.max(0).min(NARROW_STAMP_END >> lead_bits) << lead_bits;
+        let counts = self.form.count_each_below(simd, fixes.words, stamps);
+        let (track, mut passed) = (Smooth { fixes, first: counts[7] as usize }, [0; 7]);
+        for at in 0..7 {
+            passed[at] = counts[at] as u32 as usize;
+        }
+        let Some(picks) = track::pick_by(&self.rule.settings, &track, &window.instants, &passed)
+        else {
             return false;
         };
-        let ([south, west], base_ms) =
-            (self.form.corner_e7(), self.shelf.base_ms - window.instants.end_ms());
-        let word = |pick: usize| Form::narrow_word(self.words, picks[pick]);
-        lanes.push(segments.len(), [south, west, base_ms as i32], word);
+        let [south, west] = self.form.corner_e7();
+        lanes.push(segments.len(), [south, west, base_ms], self.words, &picks);
         segments.push(Segment::default());
         true
     }
@@ -392,15 +422,6 @@ impl Legs for Smooth<'_> {
     #[inline(always)]
     fn passed(&self, instant_ms: Millis) -> usize {
         self.fixes.count_before(instant_ms + 1)
-    }
-
-    #[inline(always)]
-    fn passed_each(&self, instants_ms: &[Millis; 7]) -> [usize; 7] {
-        let Fixes { shelf, form, words, rule, .. } = self.fixes;
-        form.count_each_below(
-            words,
-            instants_ms.map(|ms| (ms + 1 - shelf.base_ms) << rule.lead_bits),
-        )
     }
 
     #[inline(always)]

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::{BuildHasher, Hasher};
 
-use convoy_core::{Fix, Millis, Vehicle};
+use convoy_core::{Fix, Millis, Point, Vehicle};
 use foldhash::quality::RandomState;
 
 use super::allocated;
@@ -151,6 +151,30 @@ impl Fleet {
         shelf.read(words, rule)
     }
 
+    /// The position that a slot has for an instant. For one after all its fixes, only the record is read.
+    #[inline(always)]
+    pub fn at(&self, slot: Slot, rule: &Rule, time_ms: Millis) -> Option<Point> {
+        if !self.records[slot as usize].shelf.reaches(time_ms) {
+            return None;
+        }
+        self.fixes(slot, rule).at(time_ms)
+    }
+
+    /// Starts loading what storing a fix would touch.
+    #[inline(always)]
+    pub fn prefetch_for_store(&self, slot: Slot, time_ms: Millis) {
+        let (shelf, words) = self.shelf(slot);
+        shelf.prefetch_for_insert(words, time_ms);
+    }
+
+    /// Lays out the page that starts at a slot, if one does, and that would free a little memory.
+    #[inline]
+    pub fn tidy_page_at(&mut self, slot: usize, rule: &Rule, floor_ms: Millis) {
+        if slot.is_multiple_of(PAGE_SLOTS) && self.pages[slot / PAGE_SLOTS].is_untidy(64) {
+            self.lay_out_page(slot / PAGE_SLOTS, rule, floor_ms);
+        }
+    }
+
     /// Guesses the slots of at most [`RUN`] vehicles, and loads their records. [`Self::confirm`]
     /// turns a guess into an answer.
     #[inline]
@@ -171,7 +195,7 @@ impl Fleet {
 
     /// Loads the records of at most [`RUN`] slots.
     #[inline]
-    pub fn load_records(&self, run: impl Iterator<Item = Slot>) {
+    fn load_records(&self, run: impl Iterator<Item = Slot>) {
         let (mut lines, mut len) = ([&0; RUN], 0);
         for slot in run {
             lines[len] = self.records[slot as usize].shelf.word();
@@ -204,7 +228,7 @@ impl Fleet {
         guess.filter(|&slot| self.holds(slot, vehicle)).or_else(|| self.find(vehicle))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_fixes(&self, slot: Slot) {
         let (shelf, words) = self.shelf(slot);
         shelf.prefetch_for_segment(words);
@@ -255,11 +279,6 @@ impl Fleet {
         track.iter().for_each(|&new| _ = shelf.insert(words, rule, new));
     }
 
-    /// How many slots have been swept since the floor moved.
-    pub fn swept(&self) -> usize {
-        self.swept
-    }
-
     /// Drops the expired fixes of the next so many slots, from the shelves that would soon be full.
     /// In slot order that costs far less than when each one's next fix comes. It also lays out the
     /// pages that it enters, if that would free a little memory.
@@ -267,9 +286,7 @@ impl Fleet {
         let slots = self.swept..self.records.len().min(self.swept + count);
         self.swept = slots.end;
         for slot in slots {
-            if slot.is_multiple_of(PAGE_SLOTS) && self.pages[slot / PAGE_SLOTS].is_untidy(64) {
-                self.lay_out_page(slot / PAGE_SLOTS, rule, floor_ms);
-            }
+            self.tidy_page_at(slot, rule, floor_ms);
             if slot + SWEEP_AHEAD < self.records.len() {
                 self.prefetch_fixes((slot + SWEEP_AHEAD) as Slot);
             }

@@ -6,8 +6,11 @@
 //! south to north, and by default 262 s, which is enough for nearly every vehicle. Both are exact.
 
 use convoy_core::Point;
+use fearless_simd::{i32x8, prelude::*};
 
 const OFFSET_BITS: u32 = 21;
+/// A narrow fix's stamp is below this.
+pub const NARROW_STAMP_END: i32 = 1 << (u32::BITS - NARROW_SHIFT);
 const OFFSET_END: u32 = 1 << OFFSET_BITS;
 /// The bits of position below the stamp, in a narrow fix's first word.
 const NARROW_SHIFT: u32 = 2 * OFFSET_BITS - u32::BITS;
@@ -130,23 +133,19 @@ impl Form {
         words.as_chunks::<2>().0.partition_point(|fix| i64::from(fix[0] >> NARROW_SHIFT) < stamp)
     }
 
-    /// The same for several stamps. On a usual track, one pass for all is quicker than a search for each.
+    /// The same for several stamps, of narrow fixes. On a usual track, one pass for all is quicker than
+    /// a search for each.
     #[inline(always)]
-    pub fn count_each_below(self, words: &[u32], stamps: [i64; 7]) -> [usize; 7] {
-        const PASS_WORDS_MAX: usize = 128;
-        if self.is_wide() || words.len() > PASS_WORDS_MAX {
-            return stamps.map(|stamp| self.count_below(words, stamp));
+    pub fn count_each_below<S: Simd>(self, simd: S, words: &[u32], stamps: i32x8<S>) -> [i32; 8] {
+        const PASS_WORDS_MAX: usize = 512;
+        if words.len() > PASS_WORDS_MAX {
+            return stamps.to_array().map(|stamp| self.count_below(words, stamp.into()) as i32);
         }
-        let (mut limits, mut counts) = ([0; 8], [0_i32; 8]);
-        for (limit, stamp) in limits.iter_mut().zip(stamps) {
-            *limit = stamp.clamp(0, i32::MAX.into()) as i32;
-        }
+        let mut counts = i32x8::splat(simd, 0);
         for [high, _] in words.as_chunks().0 {
-            for (count, limit) in counts.iter_mut().zip(limits) {
-                *count += i32::from(((high >> NARROW_SHIFT) as i32) < limit);
-            }
+            counts -= (i32x8::splat(simd, (high >> NARROW_SHIFT) as i32) - stamps) >> 31;
         }
-        std::array::from_fn(|at| counts[at] as usize)
+        counts.to_array()
     }
 }
 

@@ -3,36 +3,28 @@
 //! A fix costs three dependent cache misses: the index, the record and the fixes. So rows are taken
 //! in runs, and each of the three is loaded for the whole run before any row is judged.
 
-use convoy_core::{Fix, FixBatch, Millis, Slice, Verdict};
+use convoy_core::{Fix, FixBatch, Millis, Point, Slice, Verdict};
 
 use super::Shard;
 use super::fixes::Window;
-use super::fleet::{RUN, Record, Slot};
+use super::fleet::{RUN, Slot};
 use super::history::KEYS_MAX;
 
 /// At the usual rates, this sweeps the fleet in the first half of a slice.
-pub(super) const SWEPT_A_ROW: usize = 2;
+const SWEPT_A_ROW: usize = 2;
 /// How much a core can expect to keep in its caches.
 const CACHE_BYTES: usize = 4 << 20;
 
 /// A fix, its vehicle and its `received` time.
 type Row<'a> = (&'a [u8], Fix, Millis);
 
-/// A fix whose vehicle has a slot.
-#[derive(Clone, Copy)]
-pub(super) struct SlotRow {
-    pub slot: Slot,
-    /// How long after the close of the sealed slice it was received.
-    pub received_after_ms: u32,
-    pub fix: Fix,
-}
-
 /// What is the same for every fix received between two seals.
-struct Epoch {
+pub(super) struct Epoch {
     window: Window,
     /// The earliest open slice: the first whose view holds these fixes.
-    open: Slice,
-    repeats_from_ms: Millis,
+    pub open: Slice,
+    pub open_ms: Millis,
+    pub repeats_from_ms: Millis,
 }
 
 /// Refills `run`, and says whether there was anything left.
@@ -68,6 +60,7 @@ impl Shard {
         rows: impl Iterator<Item = Row<'a>>,
         mut each: impl FnMut(&[u8], &Fix, Verdict, Option<&mut u64>),
     ) {
+        self.pending.forget();
         let (epoch, open) = (self.epoch(), self.sealed + 1);
         let between_closes = self.settings().close_of(self.sealed)..self.settings().close_of(open);
         let (mut rows, mut latest_ms, mut stored) = (rows.fuse(), None, 0);
@@ -95,35 +88,14 @@ impl Shard {
         }
     }
 
-    /// [`Self::ingest_rows`] without the look-ups and the sweep. `each` also gets the `received` time.
-    pub(super) fn ingest_slots(
-        &mut self,
-        rows: &[SlotRow],
-        each: &mut impl FnMut(&[u8], &Fix, Millis, Verdict, Option<&mut u64>),
-    ) {
-        let (epoch, closed_ms) = (self.epoch(), self.settings().close_of(self.sealed));
-        let (mut latest_ms, mut stored) = (None, 0);
-        for run in rows.chunks(RUN) {
-            self.fleet.load_records(run.iter().map(|row| row.slot));
-            self.fleet.load_shelves(run.iter().map(|row| (row.slot, row.fix.time_ms)));
-            for &SlotRow { slot, received_after_ms, fix } in run {
-                let received_ms = closed_ms + Millis::from(received_after_ms);
-                let verdict = self.judge(&epoch, &mut Some(slot), &(&[], fix, received_ms));
-                let is_saved = verdict == Verdict::Saved;
-                latest_ms = latest_ms.max(is_saved.then_some(fix.time_ms));
-                stored += usize::from(is_saved);
-                let Record { vehicle, memo, .. } = &mut self.fleet.records[slot as usize];
-                each(vehicle.as_bytes(), &fix, received_ms, verdict, is_saved.then_some(memo));
-            }
-        }
-        if let Some(latest_ms) = latest_ms {
-            self.note_arrival(epoch.open, latest_ms, stored);
-        }
-    }
-
-    fn epoch(&self) -> Epoch {
+    pub(super) fn epoch(&self) -> Epoch {
         let open = self.sealed + 1;
-        Epoch { window: self.window(), open, repeats_from_ms: self.repeats_from_ms() }
+        Epoch {
+            window: self.window(),
+            open,
+            open_ms: self.settings().start_of(open),
+            repeats_from_ms: self.repeats_from_ms(),
+        }
     }
 
     /// Gets ready for many fixes at once, by making room for them first. And it loads a small shard
@@ -136,29 +108,44 @@ impl Shard {
         self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);
     }
 
+    /// How far into the open slices a fix is, or why it is not to be saved. `known` gives the position
+    /// that its vehicle has for its time.
     #[inline(always)]
-    fn judge(&mut self, epoch: &Epoch, slot: &mut Option<Slot>, row: &Row) -> Verdict {
+    pub(super) fn screen(
+        &self,
+        epoch: &Epoch,
+        fix: &Fix,
+        received_ms: Millis,
+        known: impl FnOnce() -> Option<Point>,
+    ) -> Result<u32, Verdict> {
+        if fix.time_ms > received_ms + self.rule.settings.ahead_ms_max {
+            return Err(Verdict::Ahead);
+        }
+        if fix.time_ms < epoch.repeats_from_ms {
+            return Err(Verdict::Late);
+        }
+        if let Some(point) = known() {
+            return Err(if point == fix.point { Verdict::Repeat } else { Verdict::Conflict });
+        }
+        let into_open_ms = u32::try_from(fix.time_ms - epoch.open_ms).or(Err(Verdict::Late))?;
+        let fits = fix.time_ms - self.floor_ms < self.rule.span_ms();
+        if fits { Ok(into_open_ms) } else { Err(Verdict::Retry) }
+    }
+
+    /// Stores a fix if it is to be saved. Only then does a vehicle without a slot get one.
+    #[inline(always)]
+    pub(super) fn judge(&mut self, epoch: &Epoch, slot: &mut Option<Slot>, row: &Row) -> Verdict {
         let (vehicle, fix, received_ms) = row;
         let rule = &self.rule;
         if slot.is_none() && !self.holding.ranges.has(vehicle) {
             return Verdict::Moved;
         }
-        if fix.time_ms > received_ms + rule.settings.ahead_ms_max {
-            return Verdict::Ahead;
-        }
-        if fix.time_ms < epoch.repeats_from_ms {
-            return Verdict::Late;
-        }
-        if let Some(point) = slot.and_then(|slot| self.fleet.fixes(slot, rule).at(fix.time_ms)) {
-            return if point == fix.point { Verdict::Repeat } else { Verdict::Conflict };
-        }
-        let Ok(into_open_ms) = u32::try_from(fix.time_ms - rule.settings.start_of(epoch.open))
-        else {
-            return Verdict::Late;
+        let known = || self.fleet.at((*slot)?, rule, fix.time_ms);
+        let into_open_ms = match self.screen(epoch, fix, *received_ms, known) {
+            Ok(_) if slot.is_none() && self.is_full() => return Verdict::Retry,
+            Ok(into_open_ms) => into_open_ms,
+            Err(verdict) => return verdict,
         };
-        if fix.time_ms - self.floor_ms >= rule.span_ms() || (slot.is_none() && self.is_full()) {
-            return Verdict::Retry;
-        }
         let slot = *slot.get_or_insert_with(|| self.fleet.add(vehicle));
         let lead = into_open_ms / rule.settings.slice_ms as u32;
         let at = self.fleet.store(slot, rule, fix, lead, self.floor_ms);
@@ -172,7 +159,7 @@ impl Shard {
         (self.fleet.len() + 1) * self.shards as usize > KEYS_MAX
     }
 
-    fn note_arrival(&mut self, open: Slice, time_ms: Millis, fixes: usize) {
+    pub(super) fn note_arrival(&mut self, open: Slice, time_ms: Millis, fixes: usize) {
         *self.arrived.entry(open).or_default() += fixes;
         let latest_ms = self.arrivals.entry(open).or_insert(time_ms);
         *latest_ms = time_ms.max(*latest_ms);
@@ -236,6 +223,7 @@ impl Shard {
 
     /// Frees the memory that [`Self::reload`] has left unused.
     pub fn tidy(&mut self) {
+        self.pending.forget();
         self.fleet.lay_out(&self.rule, self.floor_ms);
     }
 }

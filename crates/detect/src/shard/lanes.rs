@@ -3,7 +3,7 @@
 use convoy_core::{Point, Segment};
 use fearless_simd::{Level, dispatch};
 
-use super::fixes::Rule;
+use super::fixes::{Rule, Window};
 use super::form::Form;
 use crate::track::{Instants, PICKS, Spot, segment_of};
 
@@ -17,22 +17,36 @@ pub struct Lanes {
     /// Where each segment goes.
     targets: [usize; LANES],
     len: usize,
+    /// Just after each instant, and then the view's start, from the slice's end.
+    pub bounds_ms: [i32; 8],
 }
 
 impl Lanes {
-    pub fn new() -> Self {
-        Self { words: [[0; LANES]; PICKS], origins: [[0; LANES]; 3], targets: [0; LANES], len: 0 }
+    pub fn new(window: &Window) -> Self {
+        let bound_ms =
+            |at: usize| window.instants.0.get(at).map_or(window.view_from_ms, |it| it + 1);
+        let bounds_ms = std::array::from_fn(|at| (bound_ms(at) - window.instants.end_ms()) as i32);
+        Self {
+            words: [[0; LANES]; PICKS],
+            origins: [[0; LANES]; 3],
+            targets: [0; LANES],
+            len: 0,
+            bounds_ms,
+        }
     }
 
+    #[inline(always)]
     pub fn is_full(&self) -> bool {
         self.len == LANES
     }
 
     #[inline(always)]
-    pub fn push(&mut self, target: usize, origin: [i32; 3], word: impl Fn(usize) -> u64) {
+    pub fn push(&mut self, target: usize, origin: [i32; 3], words: &[u32], picks: &[usize; PICKS]) {
         let lane = self.len % LANES;
-        (0..PICKS).for_each(|pick| self.words[pick][lane] = word(pick));
-        (0..3).for_each(|axis| self.origins[axis][lane] = origin[axis]);
+        for (column, &pick) in self.words.iter_mut().zip(picks) {
+            column[lane] = Form::narrow_word(words, pick);
+        }
+        [self.origins[0][lane], self.origins[1][lane], self.origins[2][lane]] = origin;
         (self.targets[lane], self.len) = (target, lane + 1);
     }
 

@@ -20,6 +20,7 @@ mod nominate;
 mod outcome;
 mod packed;
 mod page;
+mod pending;
 mod prospects;
 mod segments;
 mod snapshot;
@@ -67,6 +68,7 @@ pub struct Shard {
     /// Fixes before this have expired. It moves only with `next`.
     floor_ms: Millis,
     fleet: Fleet,
+    pending: pending::Pending,
     history: Deferred<History>,
     /// Whether slice `next - 1` has any label, which can so be known without settling the history.
     has_labels: bool,
@@ -108,6 +110,7 @@ impl Shard {
             next: first,
             floor_ms: 0,
             fleet: Fleet::default(),
+            pending: Default::default(),
             history: Deferred::new(History::new(&settings)),
             has_labels: false,
             banners: BTreeMap::new(),
@@ -148,7 +151,7 @@ impl Shard {
 
     /// About how many fixes it holds. Those that came between two closes count until the last expires.
     pub fn fixes(&self) -> usize {
-        self.arrived.values().sum()
+        self.arrived.values().sum::<usize>() + self.pending.len()
     }
 
     pub fn holds(&self, vehicle: &[u8]) -> bool {
@@ -158,7 +161,11 @@ impl Shard {
     /// About how much memory the shard has allocated. It differs between replicas.
     pub fn memory_bytes(&self) -> usize {
         let banners = self.banners.len() * size_of::<(Slot, Banner)>() * 3 / 2;
-        self.fleet.memory_bytes() + self.history.memory_bytes() + banners + allocated(&self.touched)
+        self.fleet.memory_bytes()
+            + self.pending.memory_bytes()
+            + self.history.memory_bytes()
+            + banners
+            + allocated(&self.touched)
     }
 
     /// Whether no closed slice that is still to be detected can have a segment or an event here.

@@ -13,7 +13,7 @@ use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Slice, Verdict};
 use serde::{Deserialize, Serialize};
 
 use super::fleet::{RUN, Slot};
-use super::ingest::{SWEPT_A_ROW, SlotRow, take_run};
+use super::ingest::take_run;
 use super::{REPEAT_MS, Shard};
 use crate::blocks::{BLOCK_LEN, Column, get_block, put_block};
 
@@ -61,7 +61,7 @@ impl PackedFixes {
         self.header.len + self.named.len() / NAMED_BYTES_MIN
     }
 
-    /// Puts the verdicts of [`Shard::ingest_packed`] in the order of the batch that was packed.
+    /// Puts the verdicts of [`Shard::judge_packed`] in the order of the batch that was packed.
     pub fn reorder(mut verdicts: Vec<Verdict>, named_rows: &[usize]) -> Vec<Verdict> {
         let named = verdicts.split_off(verdicts.len() - named_rows.len());
         let mut all = Vec::with_capacity(verdicts.len() + named.len());
@@ -74,8 +74,65 @@ impl PackedFixes {
         all
     }
 
+    /// How many fixes have a slot.
+    pub(super) fn slotted(&self) -> usize {
+        self.header.len
+    }
+
     pub(super) fn named_rows(&self) -> impl Iterator<Item = (&[u8], Fix)> {
         FixBatch::rows_of(&self.named)
+    }
+}
+
+/// Some of an entry's fixes that have a slot, by column.
+pub(super) struct Block<'a> {
+    columns: [Column; COLUMNS],
+    rows: usize,
+    /// How many columns it has.
+    count: usize,
+    from_ms: Millis,
+    /// The rows and the bytes of the blocks that follow.
+    rest: (usize, &'a [u8]),
+}
+
+impl Block<'_> {
+    /// Moves on to the next block, or to the first.
+    pub fn next(&mut self) -> Option<&Self> {
+        let (left, bytes) = &mut self.rest;
+        self.rows = Some(BLOCK_LEN.min(*left)).filter(|&rows| rows > 0)?;
+        *left -= self.rows;
+        self.count = bytes::Buf::get_u8(bytes).into();
+        for column in &mut self.columns[..self.count] {
+            get_block(bytes, &mut column[..self.rows]);
+        }
+        Some(self)
+    }
+
+    #[inline(always)]
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.columns[0][..self.rows].iter().map(|&slot| slot as Slot)
+    }
+
+    /// A row's time and position.
+    #[inline(always)]
+    pub fn bare_fix(&self, row: usize) -> Fix {
+        let [_, after_ms, lat_e7, lon_e7, ..] = &self.columns;
+        let point = Point { lat_e7: lat_e7[row], lon_e7: lon_e7[row] };
+        Fix::new(self.from_ms + Millis::from(after_ms[row]), point)
+    }
+
+    #[inline(always)]
+    pub fn fix(&self, row: usize) -> Fix {
+        let (mut fix, [.., speed, heading, low, high]) = (self.bare_fix(row), &self.columns);
+        if self.count > WITHOUT_MOTION {
+            fix.speed_cms = speed[row].try_into().ok();
+            fix.heading_cdeg = heading[row].try_into().ok();
+        }
+        if self.count > WITHOUT_ALARMS {
+            let quiet = u64::from(low[row] as u32) | u64::from(high[row] as u32) << 32;
+            fix.alarms = Alarms::from_bits(!quiet).expect("they were packed");
+        }
+        fix
     }
 }
 
@@ -150,36 +207,6 @@ impl Shard {
         ([&header, &packer.bytes, named.as_bytes()].concat(), named_rows)
     }
 
-    /// Judges an entry's fixes, and stores those that are [`Verdict::Saved`]. The verdicts of the
-    /// named ones come last. `saved` gets each one's vehicle, memo (see [`Self::ingest_rows`]),
-    /// fix and `received` time.
-    pub fn ingest_packed(
-        &mut self,
-        fixes: &PackedFixes,
-        mut saved: impl FnMut(&[u8], &mut u64, &Fix, Millis),
-    ) -> Vec<Verdict> {
-        let mut rows = Vec::with_capacity(fixes.header.len);
-        self.unpack(fixes, |row| rows.push(row));
-        let mut verdicts = Vec::with_capacity(fixes.len_max());
-        let is_void = self.is_renumbered_since(fixes.header.sealed);
-        let unjudged = if is_void { Verdict::Moved } else { Verdict::Retry };
-        verdicts.resize(fixes.header.len - rows.len(), unjudged);
-        let mut each = |vehicle: &[u8], fix: &Fix, at_ms, verdict, memo: Option<&mut u64>| {
-            verdicts.push(verdict);
-            if let Some(memo) = memo {
-                saved(vehicle, memo, fix, at_ms);
-            }
-        };
-        self.ingest_slots(&rows, &mut each);
-        self.fleet.sweep(&self.rule, self.floor_ms, rows.len() * SWEPT_A_ROW);
-        let at_ms = self.received_ms(fixes);
-        let named = fixes.named_rows().map(|(vehicle, fix)| (vehicle, fix, at_ms));
-        self.ingest_rows(named, |vehicle, fix, verdict, memo| {
-            each(vehicle, fix, at_ms, verdict, memo)
-        });
-        verdicts
-    }
-
     /// Whether a release may have changed the slots since a slice was the latest sealed.
     fn is_renumbered_since(&self, sealed: Slice) -> bool {
         Some(sealed) <= self.holding.renumbered_at
@@ -197,33 +224,22 @@ impl Shard {
         fixes.stamped_ms.clamp(closes[0], closes[1] - 1)
     }
 
-    /// Visits the fixes that have a slot, or none if those slots may have been freed.
-    #[inline]
-    pub(super) fn unpack(&self, fixes: &PackedFixes, mut visit: impl FnMut(SlotRow)) {
+    /// The fixes that have a slot, or none if those slots may have been freed.
+    #[inline(always)]
+    pub(super) fn unpack<'a>(&self, fixes: &'a PackedFixes) -> Block<'a> {
         let Header { sealed, len, .. } = fixes.header;
-        if self.sealed > sealed + self.seals_max() || self.is_renumbered_since(sealed) {
-            return;
+        let is_void = self.sealed > sealed + self.seals_max() || self.is_renumbered_since(sealed);
+        Block {
+            columns: [[0; BLOCK_LEN]; COLUMNS],
+            rows: 0,
+            count: 0,
+            from_ms: self.settings().close_of(sealed),
+            rest: (if is_void { 0 } else { len }, &fixes.columns),
         }
-        let (settings, mut bytes) = (self.settings(), &fixes.columns[..]);
-        let received_after_ms = (self.received_ms(fixes) - settings.close_of(self.sealed)) as u32;
-        let (from_ms, mut columns) = (settings.close_of(sealed), [[0; BLOCK_LEN]; COLUMNS]);
-        for first in (0..len).step_by(BLOCK_LEN) {
-            let (rows, count) = (BLOCK_LEN.min(len - first), bytes::Buf::get_u8(&mut bytes));
-            let (present, absent) = columns.split_at_mut(count.into());
-            present.iter_mut().for_each(|column| get_block(&mut bytes, &mut column[..rows]));
-            absent.fill([-1; BLOCK_LEN]);
-            let [slots, after_ms, lat_e7, lon_e7, speed, heading, low, high] = &columns;
-            for row in 0..rows {
-                let quiet = u64::from(low[row] as u32) | u64::from(high[row] as u32) << 32;
-                let fix = Fix {
-                    time_ms: from_ms + Millis::from(after_ms[row]),
-                    point: Point { lat_e7: lat_e7[row], lon_e7: lon_e7[row] },
-                    speed_cms: speed[row].try_into().ok(),
-                    heading_cdeg: heading[row].try_into().ok(),
-                    alarms: Alarms::from_bits(!quiet).expect("they were packed"),
-                };
-                visit(SlotRow { slot: slots[row] as Slot, received_after_ms, fix });
-            }
-        }
+    }
+
+    /// What those fixes then get.
+    pub(super) fn void_verdict(&self, fixes: &PackedFixes) -> Verdict {
+        if self.is_renumbered_since(fixes.header.sealed) { Verdict::Moved } else { Verdict::Retry }
     }
 }

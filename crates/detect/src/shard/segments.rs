@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use convoy_core::{Fix, Segment, Slice};
+use fearless_simd::{Level, Simd, dispatch};
 
 use super::Shard;
 use super::fleet::Slot;
@@ -107,13 +108,23 @@ impl Shard {
     }
 
     fn segments_of(&self, slice: Slice, judgement: Judgement) -> Segments {
+        dispatch!(Level::new(), simd => self.segments_with(simd, slice, judgement))
+    }
+
+    #[inline(always)]
+    fn segments_with(&self, simd: impl Simd, slice: Slice, judgement: Judgement) -> Segments {
         let (slots, window) = (self.fleet.records.len() as Slot, self.window_on(slice, judgement));
         let mut segments = Vec::with_capacity(self.vehicles());
         let mut keys = Vec::with_capacity(self.vehicles());
-        let mut lanes = Lanes::new();
+        let mut lanes = Lanes::new(&window);
         for slot in 0..slots {
             self.fleet.prefetch_fixes((slot + PREFETCH_AHEAD as Slot).min(slots - 1));
-            if self.fleet.fixes(slot, &self.rule).add_segment(&window, &mut lanes, &mut segments) {
+            if self.fleet.fixes(slot, &self.rule).add_segment(
+                simd,
+                &window,
+                &mut lanes,
+                &mut segments,
+            ) {
                 keys.push(self.key_of(slot));
             }
             if lanes.is_full() {

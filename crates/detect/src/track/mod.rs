@@ -12,8 +12,8 @@ use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 
 pub use outlook::Outlook;
-use picks::RECKON_BASE_MS;
-pub(crate) use picks::{PICKS, base, pick};
+pub(crate) use picks::{PICKS, base, pick_by};
+use picks::{RECKON_BASE_MS, pick};
 use position::Line;
 pub(crate) use position::{Spot, segment_of};
 
@@ -37,7 +37,7 @@ pub enum Judgement {
 
 /// The instants at which a slice's segments place a vehicle: its start, its end, and the five of the mean.
 #[derive(Clone, Copy)]
-pub(crate) struct Instants([Millis; 7]);
+pub(crate) struct Instants(pub [Millis; 7]);
 
 impl Instants {
     pub fn new(settings: &Settings, slice: Slice, judgement: Judgement) -> Self {
@@ -182,11 +182,6 @@ pub(crate) trait Legs {
     fn has_leg(&self, at: usize) -> bool;
     /// How many fixes are at or before an instant.
     fn passed(&self, instant_ms: Millis) -> usize;
-    /// The same for each of several.
-    #[inline(always)]
-    fn passed_each(&self, instants_ms: &[Millis; 7]) -> [usize; 7] {
-        instants_ms.map(|instant_ms| self.passed(instant_ms))
-    }
     /// The first and the last fix that legs join to that one.
     fn run(&self, at: usize) -> [usize; 2];
 }

@@ -1,5 +1,7 @@
 //! Which fixes a segment is worked out from.
 
+use std::hint::select_unpredictable;
+
 use convoy_core::{Millis, Settings};
 
 use super::{Instants, Legs};
@@ -14,31 +16,49 @@ pub const PICKS: usize = 2 * 2 + 5 * 4;
 /// The indexes of those fixes, if the track has a position at both ends.
 #[inline(always)]
 pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<[usize; PICKS]> {
-    let (passed, mut picks) = (track.passed_each(&instants.0), [0; PICKS]);
-    for end in 0..2 {
-        let two = pick_end(settings, track, passed[end], instants.0[end])?;
-        [picks[2 * end], picks[2 * end + 1]] = two;
-    }
+    pick_by(settings, track, instants, &instants.0.map(|instant_ms| track.passed(instant_ms)))
+}
+
+/// The same, given how many fixes are at or before each instant.
+#[inline(always)]
+pub fn pick_by(
+    settings: &Settings,
+    track: &impl Legs,
+    instants: &Instants,
+    passed: &[usize; 7],
+) -> Option<[usize; PICKS]> {
+    let mut picks = [0; PICKS];
+    [picks[0], picks[1]] = pick_end(settings, track, passed[0], instants.0[0])?;
+    [picks[2], picks[3]] = pick_end(settings, track, passed[1], instants.0[1])?;
     let [first, last] = track.run(passed[1] - 1);
-    for (four, &passed) in picks[4..].as_chunks_mut().0.iter_mut().zip(&passed[2..]) {
-        let b = passed.clamp(first + 1, last);
-        let (mut a, mut b, is_on_leg) = (b - 1, b, b == passed);
-        // Only a frequent tracker that has just begun, or stopped, needs more than its outer leg.
-        if !is_on_leg & (track.fix(b).time_ms - track.fix(a).time_ms < RECKON_BASE_MS) {
-            if passed > last {
-                a = base(track, last, (first..last).rev());
-            } else {
-                b = base(track, first, first + 1..=last);
-            }
-        }
-        *four = [
-            a - usize::from(is_on_leg & (a > first)),
-            a,
-            b,
-            b + usize::from(is_on_leg & (b < last)),
-        ];
+    // Only a frequent tracker that has just begun, or stopped, needs more than its outer leg.
+    let (mut after_first, mut before_last) = (first + 1, last - 1);
+    if (passed[2] <= first) & is_short(track, first) {
+        after_first = base(track, first, first + 1..=last);
+    }
+    if (passed[6] > last) && is_short(track, last - 1) {
+        before_last = base(track, last, (first..last).rev());
+    }
+    for which in 1..6 {
+        let passed = passed[which + 1];
+        let (a, b) = select_unpredictable(
+            passed > last,
+            (before_last, last),
+            (passed.wrapping_sub(1), passed),
+        );
+        let (a, b) = select_unpredictable(passed <= first, (first, after_first), (a, b));
+        let is_on_leg = (first < passed) & (passed <= last);
+        picks[4 * which] = a - usize::from(is_on_leg & (a > first));
+        picks[4 * which + 1] = a;
+        picks[4 * which + 2] = b;
+        picks[4 * which + 3] = b + usize::from(is_on_leg & (b < last));
     }
     Some(picks)
+}
+
+#[inline(always)]
+fn is_short(track: &impl Legs, from: usize) -> bool {
+    track.fix(from + 1).time_ms - track.fix(from).time_ms < RECKON_BASE_MS
 }
 
 /// The two fixes whose line an end lies on. `passed` counts the fixes at or before it.

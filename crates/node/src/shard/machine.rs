@@ -3,8 +3,8 @@
 //! Fixes wait behind every entry, so an entry does only what verdicts depend on. The rest of folding
 //! in a slice, and of making a checkpoint, is [`Deferred`] to a compute thread that holds no lock.
 //!
-//! Only the leader needs its verdicts at once. The other copies let fixes gather in a [`Backlog`],
-//! which costs less a fix, and empty it before anything reads or changes the state.
+//! Every copy lets fixes gather in a [`Backlog`], which costs less a fix, and empties it before anything
+//! that they could bear on reads or changes the state. Only the leader works out their verdicts at once.
 //!
 //! A checkpoint leaves out the recent fixes, which are most of the state: the archive files that
 //! it lists hold them anyway, and a restore reads them back from there.
@@ -41,8 +41,10 @@ use crate::codec::{encode, split_entry};
 const CHECKPOINT_EVERY_MS: Millis = 60_000;
 /// A larger batch is applied on an urgent thread, so that it holds up no heartbeat.
 const INLINE_FIXES_MAX: usize = 2_048;
-/// A backlog is stored once it has a fix for one in so many vehicles: usually after about 3 s.
-const SLOTS_A_WAITING_FIX: usize = 3;
+/// A backlog is stored once it has so many fixes for each 100 vehicles: usually after about 6 s.
+const WAITING_FIXES_PERCENT: usize = 75;
+/// Or so many in all, which take about 20 ms. A leader gives no verdict meanwhile.
+const WAITING_FIXES_MAX: usize = 250_000;
 
 pub struct State {
     pub shard: Shard,
@@ -133,11 +135,31 @@ impl State {
         }
     }
 
-    fn ingest(&mut self, fixes: &PackedFixes) -> Bytes {
-        let Self { shard, archive, .. } = self;
-        let verdicts =
-            shard.ingest_packed(fixes, |id, memo, fix, at_ms| archive.push(id, memo, fix, at_ms));
+    /// Under the lock, or this could overwrite the progress of a later change.
+    fn publish(&self, published: &watch::Sender<Progress>) {
+        let progress = self.progress();
+        published.send_if_modified(|known| {
+            let before = std::mem::replace(known, progress);
+            Progress { vehicles: progress.vehicles, fixes: progress.fixes, ..before } != progress
+        });
+    }
+
+    fn judge(&mut self, fixes: PackedFixes) -> Bytes {
+        let Self { shard, backlog, archive, .. } = self;
+        let verdicts = shard.judge_packed(backlog, fixes, |id, memo, fix, at_ms| {
+            archive.push(id, memo, fix, at_ms)
+        });
         encode(&verdicts).into()
+    }
+
+    fn is_backlog_due(&self) -> bool {
+        let fixes_max = self.shard.slots() * WAITING_FIXES_PERCENT / 100;
+        self.backlog.len_max() >= fixes_max.min(WAITING_FIXES_MAX)
+    }
+
+    /// Whether it has stored all that the next slice's views can hold so far.
+    fn has_views(&self) -> bool {
+        self.backlog.is_empty() || self.shard.sealed() >= self.shard.next()
     }
 
     fn store_backlog(&mut self) {
@@ -234,12 +256,13 @@ impl ShardMachine {
         look(&*self.state.read().await)
     }
 
-    /// Works on the state on a compute thread. The log is not applied meanwhile.
+    /// Works on the next slice on a compute thread. The log is not applied meanwhile. Fixes that came
+    /// after that slice's seal may be missing from the state.
     pub async fn study<T: Send + 'static>(
         &self,
         work: impl FnOnce(&State) -> T + Send + 'static,
     ) -> T {
-        study(self.compute.clone(), self.state.clone(), work).await
+        study(self.compute.clone(), self.state.clone(), State::has_views, work).await
     }
 
     /// [`Shard::pack`], unless that would mean waiting for the state.
@@ -252,22 +275,30 @@ impl ShardMachine {
         self.proposers.clone()
     }
 
-    /// Once a copy has begun on the slice's segments it stores fixes as they come, so that none is
-    /// left for after the seal.
     async fn ingest(&self, fixes: PackedFixes, stamp_ms: Millis) -> Bytes {
         self.note_stamp(stamp_ms);
-        let mut state = self.state.write().await;
+        let mut state = self.state.clone().write_owned().await;
         state.archive.bounds.stamp_ms = state.archive.bounds.stamp_ms.max(stamp_ms);
-        if Arc::strong_count(&self.proposers) > 1 || state.segments.get_mut().is_some() {
-            drop(state);
-            return self.change(fixes.len_max(), move |state| state.ingest(&fixes)).await;
+        if Arc::strong_count(&self.proposers) > 1 {
+            let is_long = state.backlog.len_to_judge(&fixes) > INLINE_FIXES_MAX;
+            let published = self.progress.clone();
+            let judge = move || {
+                let verdicts = state.judge(fixes);
+                state.publish(&published);
+                (verdicts, state.is_backlog_due())
+            };
+            let (verdicts, is_due) = if is_long { self.urgent.run(judge).await } else { judge() };
+            if is_due {
+                self.change(0, |_| ()).await;
+            }
+            return verdicts;
         }
         state.backlog.push(fixes);
         let mut storing = self.storing.lock();
-        if state.backlog.len_max() * SLOTS_A_WAITING_FIX >= state.shard.slots()
-            && storing.as_ref().is_none_or(JoinHandle::is_finished)
-        {
-            *storing = Some(tokio::spawn(study(self.compute.clone(), self.state.clone(), |_| ())));
+        if state.is_backlog_due() && storing.as_ref().is_none_or(JoinHandle::is_finished) {
+            let is_stored = |state: &State| state.backlog.is_empty();
+            let store = study(self.compute.clone(), self.state.clone(), is_stored, |_| ());
+            *storing = Some(tokio::spawn(store));
         }
         Bytes::new()
     }
@@ -297,13 +328,8 @@ impl ShardMachine {
         let published = self.progress.clone();
         let work = move || {
             state.store_backlog();
-            let (result, progress) = (work(&mut state), state.progress());
-            // Under the lock, or this could overwrite the progress of a later change.
-            published.send_if_modified(|known| {
-                let before = std::mem::replace(known, progress);
-                let step = |it: Progress| (it.sealed, it.next, it.is_handing_over);
-                step(before) != step(progress)
-            });
+            let result = work(&mut state);
+            state.publish(&published);
             result
         };
         if is_long { self.urgent.run(work).await } else { work() }
@@ -352,10 +378,11 @@ impl ShardMachine {
 async fn study<T: Send + 'static>(
     compute: Compute,
     state: Arc<RwLock<State>>,
+    suffices: fn(&State) -> bool,
     work: impl FnOnce(&State) -> T + Send + 'static,
 ) -> T {
     let turn = compute.turn().await;
-    if let Some(whole) = Some(state.clone().read_owned().await).filter(|it| it.backlog.is_empty()) {
+    if let Some(whole) = Some(state.clone().read_owned().await).filter(|it| suffices(it)) {
         return turn.run(move || work(&whole)).await;
     }
     let mut state = state.write_owned().await;
@@ -389,7 +416,7 @@ impl Machine for ShardMachine {
             }
             Command::Stage(slice) if slice == self.progress.borrow().next => {
                 // The first counts, so nothing that arrives after the slice is settled can matter.
-                self.change(0, move |state| _ = state.staged.get_or_insert(payload)).await;
+                self.state.write().await.staged.get_or_insert(payload);
             }
             Command::Stage(_) => {}
             Command::Advance { next, keep_from_ms } => {
