@@ -148,6 +148,16 @@ impl<'a, S: Simd> Block<'a, S> {
         [near.to_bitmask() as u16 & self.filled, sure.to_bitmask() as u16]
     }
 
+    /// A looser [`Self::test`], which leaves out the ends.
+    #[inline(always)]
+    fn may_be_near(&self, other: &Candidate) -> u16 {
+        let (start, start_reach) = self.points[0].measure(other, 0);
+        let (mean, mean_reach) = self.points[2].measure(other, 2);
+        let near =
+            start.simd_le(start_reach) & mean.simd_le(mean_reach.max(self.reach.face_value[2]));
+        near.to_bitmask() as u16 & self.filled
+    }
+
     /// Settles a lane that may be a neighbour.
     #[inline(always)]
     fn confirm(&self, lane: u32, sure: u16, other: &Candidate) -> bool {
@@ -185,18 +195,17 @@ impl<'a, S: Simd> Block<'a, S> {
     pub fn link(&self, (others, first): Stretch, roots: &mut S::u32s, sets: &mut Sets) {
         for (others, first) in others.chunks(BATCH_LEN).zip((first..).step_by(BATCH_LEN)) {
             // Whether a candidate is a hit cannot be predicted, so this loop does not branch on it.
-            let (mut lanes, mut hits) = ([[0; 2]; BATCH_LEN], 0u64);
+            let mut hits = 0_u64;
             let parents = sets.parents(first, others.len());
             for (at, (other, &parent)) in others.iter().zip(parents).enumerate() {
-                let [near, sure] = self.test(other);
-                let open = near & roots.simd_ne(parent).to_bitmask() as u16;
-                lanes[at % BATCH_LEN] = [open, sure];
+                let open = self.may_be_near(other) & roots.simd_ne(parent).to_bitmask() as u16;
                 hits |= u64::from(open != 0) << at;
             }
             while hits != 0 {
                 let at = hits.trailing_zeros();
                 hits &= hits - 1;
-                let ([near, sure], mut root) = (lanes[at as usize], sets.root(first + at));
+                let ([near, sure], mut root) =
+                    (self.test(&others[at as usize]), sets.root(first + at));
                 let mut open = near & roots.simd_ne(root).to_bitmask() as u16;
                 while open != 0 {
                     let lane = open.trailing_zeros();

@@ -214,6 +214,14 @@ impl Shelf {
         prefetch_slice(&words[..self.len() * self.form.stride()]);
     }
 
+    /// Starts loading the first few lines, after which the processor follows by itself.
+    #[inline(always)]
+    pub fn prefetch_start(words: &[u32]) {
+        for line in 0..4 {
+            prefetch(words.as_ptr().wrapping_add(16 * line));
+        }
+    }
+
     /// Starts loading the fixes that a segment is likely to need: all of a usual track, and a spread of a long one.
     #[inline]
     pub fn prefetch_for_segment(&self, words: &[u32]) {
@@ -362,11 +370,8 @@ impl<'a> Fixes<'a> {
         let offsets_ms = i32x8::from_slice(simd, &lanes.bounds_ms) - base_ms;
         let stamps = offsets_ms.max(0).min(NARROW_STAMP_END >> lead_bits) << lead_bits;
         let counts = self.form.count_each_below(simd, fixes.words, stamps);
-        let (track, mut passed) = (Smooth { fixes, first: counts[7] as usize }, [0; 7]);
-        for at in 0..7 {
-            passed[at] = counts[at] as u32 as usize;
-        }
-        let Some(picks) = track::pick_by(&self.rule.settings, &track, &window.instants, &passed)
+        let track = Smooth { fixes, first: counts[7] as usize };
+        let Some(picks) = track::pick_by(&self.rule.settings, &track, &window.instants, &counts)
         else {
             return false;
         };

@@ -234,6 +234,12 @@ impl Fleet {
         shelf.prefetch_for_segment(words);
     }
 
+    /// For a pass over all the slots.
+    #[inline(always)]
+    pub fn prefetch_start(&self, slot: Slot) {
+        Shelf::prefetch_start(self.shelf(slot).1);
+    }
+
     pub fn prefetch_view(&self, slot: Slot) {
         let (shelf, words) = self.shelf(slot);
         shelf.prefetch_for_view(words);

@@ -5,7 +5,7 @@ use fearless_simd::{Level, dispatch};
 
 use super::fixes::{Rule, Window};
 use super::form::Form;
-use crate::track::{Instants, PICKS, Spot, segment_of};
+use crate::track::{Instants, PICKS, Picks, Spot, segment_of};
 
 const LANES: usize = 32;
 
@@ -41,10 +41,10 @@ impl Lanes {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, target: usize, origin: [i32; 3], words: &[u32], picks: &[usize; PICKS]) {
+    pub fn push(&mut self, target: usize, origin: [i32; 3], words: &[u32], picks: &Picks) {
         let lane = self.len % LANES;
-        for (column, &pick) in self.words.iter_mut().zip(picks) {
-            column[lane] = Form::narrow_word(words, pick);
+        for (pick, column) in self.words.iter_mut().enumerate() {
+            column[lane] = Form::narrow_word(words, picks.get(pick));
         }
         [self.origins[0][lane], self.origins[1][lane], self.origins[2][lane]] = origin;
         (self.targets[lane], self.len) = (target, lane + 1);

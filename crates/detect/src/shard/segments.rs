@@ -118,7 +118,8 @@ impl Shard {
         let mut keys = Vec::with_capacity(self.vehicles());
         let mut lanes = Lanes::new(&window);
         for slot in 0..slots {
-            self.fleet.prefetch_fixes((slot + PREFETCH_AHEAD as Slot).min(slots - 1));
+            prefetch(self.fleet.records.as_ptr().wrapping_add(slot as usize + 4 * PREFETCH_AHEAD));
+            self.fleet.prefetch_start((slot + PREFETCH_AHEAD as Slot).min(slots - 1));
             if self.fleet.fixes(slot, &self.rule).add_segment(
                 simd,
                 &window,

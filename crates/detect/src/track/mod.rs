@@ -12,7 +12,7 @@ use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 
 pub use outlook::Outlook;
-pub(crate) use picks::{PICKS, base, pick_by};
+pub(crate) use picks::{PICKS, Picks, base, pick_by};
 use picks::{RECKON_BASE_MS, pick};
 use position::Line;
 pub(crate) use position::{Spot, segment_of};
@@ -74,7 +74,7 @@ pub(crate) fn segment_on(
     instants: &Instants,
 ) -> Option<Segment> {
     let picks = pick(settings, track, instants)?;
-    let spot = |pick: usize| spot(&track.fix(picks[pick]), instants.end_ms());
+    let spot = |pick: usize| spot(&track.fix(picks.get(pick)), instants.end_ms());
     Some(segment_of(settings.radius_m, instants.after_end_ms(), spot))
 }
 

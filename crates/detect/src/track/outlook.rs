@@ -23,7 +23,7 @@ impl Outlook {
         let (track, mut outlook) = (Cleaned { settings, fixes }, Self::default());
         let instants = Instants::new(settings, slice, Judgement::First);
         let Some(picks) = pick(settings, &track, &instants) else { return outlook };
-        let picked = |pick: usize| spot(&fixes[picks[pick]], instants.end_ms());
+        let picked = |pick: usize| spot(&fixes[picks.get(pick)], instants.end_ms());
         let mean = mean_of(settings.radius_m, instants.after_end_ms(), &picked);
         for (slice, end) in (slice..).zip(&mut outlook.0[..=settings.warning_lead()]) {
             let at_ms = settings.end_of(slice);

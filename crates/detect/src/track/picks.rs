@@ -1,7 +1,5 @@
 //! Which fixes a segment is worked out from.
 
-use std::hint::select_unpredictable;
-
 use convoy_core::{Millis, Settings};
 
 use super::{Instants, Legs};
@@ -13,47 +11,60 @@ pub(super) const RECKON_BASE_MS: Millis = 5_000;
 /// line, between the far ends of the legs on either side. Where there is no such leg, its fix is a repeat.
 pub const PICKS: usize = 2 * 2 + 5 * 4;
 
-/// The indexes of those fixes, if the track has a position at both ends.
-#[inline(always)]
-pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<[usize; PICKS]> {
-    pick_by(settings, track, instants, &instants.0.map(|instant_ms| track.passed(instant_ms)))
+/// The indexes of those fixes: for each of the four, that of each instant.
+pub struct Picks([[i32; 8]; 4]);
+
+impl Picks {
+    #[inline(always)]
+    pub fn get(&self, pick: usize) -> usize {
+        let (which, instant) =
+            if pick < 4 { (1 + pick % 2, pick / 2) } else { (pick % 4, pick / 4 + 1) };
+        self.0[which][instant] as u32 as usize
+    }
 }
 
-/// The same, given how many fixes are at or before each instant.
+/// A track's picks, if it has a position at both ends.
+#[inline(always)]
+pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<Picks> {
+    let passed = |at: usize| instants.0.get(at).map_or(0, |&it| track.passed(it) as i32);
+    pick_by(settings, track, instants, &std::array::from_fn(passed))
+}
+
+/// The same, given how many fixes are at or before each instant. An eighth count fills a vector.
 #[inline(always)]
 pub fn pick_by(
     settings: &Settings,
     track: &impl Legs,
     instants: &Instants,
-    passed: &[usize; 7],
-) -> Option<[usize; PICKS]> {
-    let mut picks = [0; PICKS];
-    [picks[0], picks[1]] = pick_end(settings, track, passed[0], instants.0[0])?;
-    [picks[2], picks[3]] = pick_end(settings, track, passed[1], instants.0[1])?;
-    let [first, last] = track.run(passed[1] - 1);
+    passed: &[i32; 8],
+) -> Option<Picks> {
+    let start = pick_end(settings, track, passed[0] as usize, instants.0[0])?;
+    let end = pick_end(settings, track, passed[1] as usize, instants.0[1])?;
+    let [first, last] = track.run(passed[1] as usize - 1);
     // Only a frequent tracker that has just begun, or stopped, needs more than its outer leg.
-    let (mut after_first, mut before_last) = (first + 1, last - 1);
-    if (passed[2] <= first) & is_short(track, first) {
-        after_first = base(track, first, first + 1..=last);
+    let (mut after_first, mut before_last) = (first as i32 + 1, last as i32 - 1);
+    if (passed[2] as usize <= first) & is_short(track, first) {
+        after_first = base(track, first, first + 1..=last) as i32;
     }
-    if (passed[6] > last) && is_short(track, last - 1) {
-        before_last = base(track, last, (first..last).rev());
+    if passed[6] as usize > last && is_short(track, last - 1) {
+        before_last = base(track, last, (first..last).rev()) as i32;
     }
-    for which in 1..6 {
-        let passed = passed[which + 1];
-        let (a, b) = select_unpredictable(
-            passed > last,
-            (before_last, last),
-            (passed.wrapping_sub(1), passed),
-        );
-        let (a, b) = select_unpredictable(passed <= first, (first, after_first), (a, b));
-        let is_on_leg = (first < passed) & (passed <= last);
-        picks[4 * which] = a - usize::from(is_on_leg & (a > first));
-        picks[4 * which + 1] = a;
-        picks[4 * which + 2] = b;
-        picks[4 * which + 3] = b + usize::from(is_on_leg & (b < last));
+    let (first, last, mut picks) = (first as i32, last as i32, [[0; 8]; 4]);
+    for (at, &passed) in passed.iter().enumerate() {
+        // All ones or none, so that this is one vector's arithmetic.
+        let (is_before, is_after) = ((passed - first - 1) >> 31, (last - passed) >> 31);
+        let is_on_leg = !(is_before | is_after);
+        let a_off_legs = first & is_before | before_last & is_after;
+        let b_off_legs = after_first & is_before | last & is_after;
+        picks[0][at] = (passed - 2).max(first) & is_on_leg | a_off_legs;
+        picks[1][at] = (passed - 1) & is_on_leg | a_off_legs;
+        picks[2][at] = passed & is_on_leg | b_off_legs;
+        picks[3][at] = (passed + 1).min(last) & is_on_leg | b_off_legs;
     }
-    Some(picks)
+    for (at, [a, b]) in [start, end].into_iter().enumerate() {
+        (picks[1][at], picks[2][at]) = (a as i32, b as i32);
+    }
+    Some(Picks(picks))
 }
 
 #[inline(always)]

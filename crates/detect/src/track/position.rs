@@ -19,9 +19,8 @@ const RECKONED_SCALE_MS: f64 = 15e3;
 /// The mean's slack is the pace times the mean of doubt times span, over this.
 const MEAN_SCALE_MS2: f64 = 4_000e6;
 /// Fixes every 30 s stay below this mean of doubt times span. The rest is due to missing fixes, whose
-/// errors do not average out within the minute, so it counts so many times more.
+/// errors do not average out within the minute, so it counts twice.
 const COVERED_MS3: f64 = 4_800e9;
-const UNCOVERED_EXTRA: f64 = 3.0;
 /// In a sum with this, a number below 2^51 is rounded to a whole one, which the low bits then hold.
 const ROUNDER: f64 = (3_u64 << 51) as f64;
 const TURN_E7: f64 = 2.0 * LON_E7_MAX as f64;
@@ -146,7 +145,7 @@ pub(super) fn mean_of(radius_m: f64, instants_ms: [f64; 7], spot: &impl Fn(usize
     Mean {
         leg_scale: if lags { 1.0 / ON_LEG_LAGGING_SCALE_MS2 } else { 1.0 / ON_LEG_SCALE_MS2 },
         point: on_map(plus(origin, mean, 1.0)),
-        unsure_ms: (doubt_ms3 + uncovered_ms3 * UNCOVERED_EXTRA) * (1.0 / MEAN_SCALE_MS2),
+        unsure_ms: (doubt_ms3 + uncovered_ms3) * (1.0 / MEAN_SCALE_MS2),
         steps_per_ms: pace * (f64::from(Segment::STEPS_A_RADIUS) / radius_m),
     }
 }
@@ -162,20 +161,21 @@ fn on_curve(
 ) -> (Vector, f64) {
     let (a, b) = (spot(first + 1), spot(first + 2));
     let line = Line::new(a, b, instant_ms);
-    let offset = plus(between(origin, line.from), line.step, line.share());
-    let offset =
-        pull(offset, &line, &Line::new(spot(first), a, instant_ms), line.span_ms - line.passed_ms);
-    let offset = pull(offset, &line, &Line::new(b, spot(first + 3), instant_ms), -line.passed_ms);
-    (offset, line.doubt_ms2() * line.span_ms)
-}
-
-/// Moves a position on a line by the difference of a neighbour's velocity from the line's, over their two times.
-#[inline(always)]
-fn pull(offset: Vector, line: &Line, other: &Line, weight_ms: f64) -> Vector {
-    let spans_ms4 = line.span_ms * line.span_ms * other.span_ms * (line.span_ms + other.span_ms);
-    let times = line.doubt_ms2() * weight_ms / spans_ms4;
-    let times = if other.span_ms > 0.0 { times } else { 0.0 };
-    plus(plus(offset, other.step, times * line.span_ms), line.step, -times * other.span_ms)
+    let (before, after) =
+        (Line::new(spot(first), a, instant_ms), Line::new(b, spot(first + 3), instant_ms));
+    // Each neighbour pulls by the difference of its velocity from the line's, over their two times. A
+    // missing one has no step and no span, so any divisor will do. One division serves all three.
+    let spans_ms2 = |other: &Line| larger(other.span_ms * (line.span_ms + other.span_ms), 1.0);
+    let (before_ms2, after_ms2) = (spans_ms2(&before), spans_ms2(&after));
+    let per_ms6 = 1.0 / (line.span_ms * line.span_ms * before_ms2 * after_ms2);
+    let (doubt_ms2, left_ms) = (line.doubt_ms2(), line.span_ms - line.passed_ms);
+    let by_before = doubt_ms2 * per_ms6 * left_ms * after_ms2;
+    let by_after = doubt_ms2 * per_ms6 * -line.passed_ms * before_ms2;
+    let share = line.passed_ms * line.span_ms * before_ms2 * after_ms2 * per_ms6;
+    let along = share - by_before * before.span_ms - by_after * after.span_ms;
+    let offset = plus(between(origin, line.from), line.step, along);
+    let offset = plus(offset, before.step, by_before * line.span_ms);
+    (plus(offset, after.step, by_after * line.span_ms), doubt_ms2 * line.span_ms)
 }
 
 /// The mean with the weights 1, 2, 2, 2 and 1.
