@@ -128,6 +128,17 @@ impl Node {
         hosting::forget_all(&self.cluster);
     }
 
+    /// The version of the shard map, as far as this node has heard.
+    pub fn map_version(&self) -> u32 {
+        self.base.view().map_or(0, |view| view.topology.shard_maps.current.version())
+    }
+
+    /// Whether ranges are due to move now, by this node's copy of the control log.
+    pub fn is_handing_over(&self) -> bool {
+        let (Ok(control), Ok(view)) = (self.control.copy(), self.base.view()) else { return false };
+        view.topology.shard_maps.due_at(*control.machine.settled.borrow() + 1).is_some()
+    }
+
     /// Waits for a fault that the node cannot go on from, and names it.
     pub async fn failed(&self) -> String {
         self.base.failed().await

@@ -212,6 +212,12 @@ pub struct ClusterStatus {
     pub zones: Vec<ZoneStatus>,
     pub nodes: Vec<NodeStatus>,
     pub replicas: Vec<ReplicaSetStatus>,
+    /// How many shards hold vehicles. Any others among the `replicas` only keep their history.
+    #[serde(default)]
+    pub active_shards: usize,
+    /// How many there are to be, while shards split or merge.
+    #[serde(default)]
+    pub shards_goal: Option<usize>,
     pub cells: Vec<CellStatus>,
     pub routes: RouteStatus,
     #[serde(default)]

@@ -445,6 +445,8 @@ impl Service for Fake {
             warnings: Vec::new(),
             nodes: Vec::new(),
             replicas: Vec::new(),
+            active_shards: 0,
+            shards_goal: None,
             cells: Vec::new(),
             routes: Default::default(),
             webhooks: vec![WebhookStatus { name: "pager".into(), ..WebhookStatus::default() }],

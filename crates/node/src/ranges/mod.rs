@@ -1,8 +1,12 @@
 //! The coordinator's side of splitting and merging shards.
 //!
-//! The topology names at most one handover that is to come. Before its slice, [`hand_over`] has the
+//! [`steer`] puts at most one handover at a time in the topology. Before its slice, [`hand_over`] has the
 //! donors see it through ([`crate::shard::handover`]), and records that they have. It keeps nothing: a
 //! new coordinator finds the handover pending, and repeats it.
+
+pub mod policy;
+
+pub mod steer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

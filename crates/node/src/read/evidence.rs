@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::evidence::{Ask, Collector, Evidence, Recording};
-use convoy_core::{Millis, Settings};
-use convoy_detect::shard_of;
+use convoy_core::{Millis, RangeSet, Settings, Vehicle, vehicle_hash};
+
 use convoy_formats::archive::{decode_block, split};
 use convoy_history::{Filter, Kind};
 use convoy_service::ServiceError;
@@ -19,9 +19,10 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::ReadNode;
-use super::export::Query;
+use super::export::{Query, fetch_blocks};
 use crate::base::replicas::require_current;
 use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::shard::owners::{Guess, Premise};
 use crate::shard::{ShardCopy, State};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -32,6 +33,9 @@ const STEP_VEHICLES: usize = 2_048;
 pub struct ReadEvidence {
     shard: usize,
     ask: Ask,
+    premise: Premise,
+    /// The vehicles whose alarms it may have received. It need not hold them now.
+    heard: BTreeSet<Vehicle>,
 }
 
 /// `None` if the shard has forgotten some of the fixes, or does so meanwhile.
@@ -57,7 +61,7 @@ async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
 /// Adds what a question needs of some blocks. Returns whether they have a fix that was received
 /// since the close before its slice's.
 fn record(
-    (settings, ask, filter): &(Settings, Ask, Filter),
+    (settings, ask, filter, ranges): &(Settings, Ask, Filter, RangeSet),
     blocks: &[Bytes],
     recording: &mut Recording,
 ) -> Result<bool> {
@@ -67,7 +71,7 @@ fn record(
     for block in blocks {
         for (vehicle, rows) in decode_block(block).map_err(unavailable)?.iter() {
             has_saved = has_saved || rows.iter().any(|it| epoch.contains(&it.1));
-            if ask.needs_all() || asked.contains(vehicle) {
+            if (ask.needs_all() || asked.contains(vehicle)) && ranges.has(vehicle) {
                 let received_ms = filter.floor_ms(vehicle)..epoch.end;
                 let counts = |(fix, at_ms): &&(convoy_core::Fix, Millis)| {
                     ask.times_ms.contains(&fix.time_ms) && received_ms.contains(at_ms)
@@ -81,7 +85,7 @@ fn record(
 
 impl ReadEvidence {
     async fn read_archive(self, node: &ReadNode, copy: &ShardCopy) -> Result<Evidence> {
-        let (Self { shard, ask }, settings) = (self, copy.machine.charter.settings);
+        let (Self { shard, ask, premise, .. }, settings) = (self, copy.machine.charter.settings);
         // Only a question about the past can do without the other vehicles' blocks.
         let is_past = ask.times_ms.end <= settings.end_of(ask.slice) && !ask.needs_all();
         let vehicles = is_past.then(|| ask.vehicles.iter().cloned().collect());
@@ -98,7 +102,7 @@ impl ReadEvidence {
             let unfiled = archive.unfiled_in(&query.window).cloned();
             (query.sources(state, &history), unfiled, empty.min(state.shard.sealed()))
         });
-        let ((sources, erasures), unfiled, empty_through) = look.await;
+        let ((sources, mut erasures), unfiled, empty_through) = look.await;
         let mut blocks = Vec::new();
         for source in sources {
             match query.blocks(node, source).await {
@@ -107,12 +111,19 @@ impl ReadEvidence {
                 found => blocks.extend(found?),
             }
         }
+        for shard in premise.donors {
+            let (more, erased) =
+                fetch_blocks(&node.shared(), Query { shard, ..query.clone() }).await?;
+            blocks.extend(more);
+            erasures.extend(erased);
+        }
         let work = move || {
             if let Some(file) = unfiled.map(|it| Bytes::from(it.encode())) {
                 let places = split(&file).map_err(unavailable)?.into_iter();
                 blocks.extend(places.map(|(_, place)| file.slice(place)));
             }
-            let question = (settings, ask, Filter { keep_from_ms: Millis::MIN, erasures });
+            let question =
+                (settings, ask, Filter { keep_from_ms: Millis::MIN, erasures }, premise.ranges);
             let mut recording = Recording::default();
             let has_saved = record(&question, &blocks, &mut recording)?;
             let mut evidence = recording.answer(&settings, &question.1);
@@ -125,9 +136,10 @@ impl ReadEvidence {
 
 impl Call for ReadEvidence {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
-    type Reply = Evidence;
+    /// `None` if the premise is wrong.
+    type Reply = Option<Evidence>;
 
-    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Evidence> {
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Option<Evidence>> {
         let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let is_sealed = || copy.machine.progress.borrow().sealed >= self.ask.slice;
@@ -137,30 +149,66 @@ impl Call for ReadEvidence {
         if !is_sealed() {
             return Err(unavailable("a shard has yet to close that slice"));
         }
-        let evidence = match recall(&copy, &self.ask).await {
+        let holds = || copy.machine.glance(|state| self.premise.holds(&state.shard));
+        if !holds().await {
+            return Ok(None);
+        }
+        let mut evidence = match recall(&copy, &self.ask).await {
             Some(evidence) => evidence,
             None => self.clone().read_archive(node, &copy).await?,
         };
-        match self.ask.with_alarms && !self.ask.vehicles.is_empty() {
-            true => alarms::add(node, (self.shard, &copy), self.ask, evidence).await,
-            false => Ok(evidence),
+        if !self.heard.is_empty() {
+            let ask = Ask { vehicles: self.heard.clone(), ..self.ask.clone() };
+            evidence = alarms::add(node, (self.shard, &copy), ask, evidence).await?;
         }
+        Ok(holds().await.then_some(evidence))
     }
 }
 
-pub async fn gather(node: &ReadNode, ask: Ask) -> Result<Evidence> {
-    let (settings, shards) = (node.known_charter()?.settings, node.view()?.topology.shard_count());
-    let mut asks = vec![Ask { vehicles: BTreeSet::new(), ..ask.clone() }; shards];
+/// The question for each shard that has a part of the answer.
+fn divide(settings: &Settings, guess: &Guess, ask: &Ask) -> Vec<ReadEvidence> {
+    let closed = settings.closed_at(ask.received_ms(settings).start).min(ask.slice - 1);
+    let bare = Ask { vehicles: BTreeSet::new(), ..ask.clone() };
+    let call = |shard| ReadEvidence {
+        shard,
+        ask: bare.clone(),
+        premise: guess.premise(shard, closed),
+        heard: BTreeSet::new(),
+    };
+    let mut calls = Vec::from_iter((0..guess.maps.extent()).map(call));
     for vehicle in &ask.vehicles {
-        asks[shard_of(vehicle.as_bytes(), shards)].vehicles.insert(vehicle.clone());
+        let (id, holder) = (vehicle.as_bytes(), guess.map().shard_of(vehicle.as_bytes()));
+        calls[holder].ask.vehicles.insert(vehicle.clone());
+        if ask.with_alarms {
+            let moves =
+                guess.moves_after(ask.slice - 1).filter(|it| it.range.has(vehicle_hash(id)));
+            for shard in moves.map(|it| it.from).chain([holder, guess.maps.founder_of(id)]) {
+                calls[shard].heard.insert(vehicle.clone());
+            }
+        }
     }
-    // Of the present, every shard must say whether it has saved anything.
+    // Of the present, every shard that had a range must say whether it has saved anything.
     let is_present = ask.times_ms.end > settings.end_of(ask.slice);
-    let asks = asks.into_iter().enumerate().filter(|(_, ask)| is_present || !ask.is_empty());
-    let calls = asks.map(async |(shard, ask)| {
-        node.call_group(node.log_of(shard)?, &ReadEvidence { shard, ask }, Bytes::new(), PATIENCE)
-            .await
+    let donors = BTreeSet::from_iter(guess.moves_after(closed).map(|it| it.from));
+    calls.retain(|it| {
+        let had_range = it.shard < guess.map().shards() || donors.contains(&it.shard);
+        !it.heard.is_empty() || (had_range && (is_present || !it.ask.is_empty()))
     });
-    let answers = try_join_all(calls).await?.into_iter();
-    Ok(answers.reduce(Evidence::merge).unwrap_or_else(|| ask.nothing()))
+    calls
+}
+
+pub async fn gather(node: &ReadNode, ask: Ask) -> Result<Evidence> {
+    let (settings, mut guess) = (node.known_charter()?.settings, Guess::first(node, PATIENCE)?);
+    loop {
+        let calls = divide(&settings, &guess, &ask).into_iter().map(async |call| {
+            node.call_group(node.log_of(call.shard)?, &call, Bytes::new(), PATIENCE).await
+        });
+        if let Some(answers) = Option::<Vec<_>>::from_iter(try_join_all(calls).await?) {
+            return Ok(answers
+                .into_iter()
+                .reduce(Evidence::merge)
+                .unwrap_or_else(|| ask.nothing()));
+        }
+        guess.revise(node).await?;
+    }
 }

@@ -280,6 +280,23 @@ async fn shards_to_read(
     Ok(pick(&*fresh_maps(node, known[0], PATIENCE).await?))
 }
 
+/// The blocks that another shard has for a query, but for those of files that are lost.
+pub(super) async fn fetch_blocks(
+    node: &Arc<ReadNode>,
+    query: Query,
+) -> Result<(Vec<Bytes>, Vec<Erasure>)> {
+    let (log, call) = (node.log_of(query.shard)?, ListArchive(query.clone()));
+    let Listing { sources, erasures, unfiled: mut blocks, .. } =
+        node.call_group(log, &call, Bytes::new(), PATIENCE).await?;
+    for source in sources {
+        match read_on_a_holder(node.clone(), ReadArchive(query.clone(), source)).await {
+            Err(Fault::Service(ServiceError::Rejected(_))) => {}
+            found => blocks.extend(found?),
+        }
+    }
+    Ok((blocks, erasures))
+}
+
 /// Runs a step as a task of its own. The stream is not polled while its client does not read, and
 /// a step that stood still with it might have just been given a thread that others need.
 fn ahead<T: Send + 'static>(

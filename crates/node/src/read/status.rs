@@ -95,6 +95,8 @@ impl Call for ReadStatus {
             zones: ZoneStatus::of_all(&nodes, &replicas),
             nodes,
             replicas,
+            active_shards: topology.shard_maps.current.shards(),
+            shards_goal: crate::ranges::policy::unmet_goal(&topology.shard_maps),
             cells: history.layout.as_deref().map(cells).unwrap_or_default(),
             routes,
             webhooks: node.meters.webhooks.lock().clone(),

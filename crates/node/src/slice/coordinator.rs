@@ -97,6 +97,7 @@ pub async fn run(node: Arc<SliceNode>) {
             biased;
             () = deposed(&control, state.term) => {}
             () = coordinator.drive() => {}
+            () = ranges::steer::run(&node.cluster, &control) => {}
         }
     }
 }

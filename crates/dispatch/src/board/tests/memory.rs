@@ -262,6 +262,8 @@ impl Service for Memory {
             warnings: Vec::new(),
             nodes: Vec::new(),
             replicas: Vec::new(),
+            active_shards: 0,
+            shards_goal: None,
             cells: Vec::new(),
             routes: Default::default(),
             webhooks: Vec::new(),

@@ -1,0 +1,50 @@
+# Shards split and merge by moving hash ranges
+
+## The problem
+
+A cluster that three nodes founded had 12 shards for ever. Grown to 42 nodes under a million vehicles, its busiest node's CPU did not fall after the twelfth,
+each holder kept a twelfth of the fleet, and six nodes held nothing. A cluster that 1,000 nodes founded had 200 shards at any load, and paid their messages.
+
+## How a range moves
+
+| option | for | against |
+|---|---|---|
+| Found with many shards, and move only copies | Nothing new. | Every shard costs messages in every batch interval and slice, whatever the load. |
+| Split inside Raft, with the new log starting from the old one's state | No data crosses the network. | It changes `replica` and its recovery. A merge needs both logs on the same nodes, and is a second mechanism. |
+| Let new fixes go to the new shard, and read two shards until the old fixes expire | No parcel. | Repeats, conflicts and views would all span two logs, and trips last for hours. |
+| **Hand the range over through the two logs, between two slices** | One mechanism splits and merges. `replica` does not change, and nor does any file of history. | The range's fixes wait for as long as that takes. |
+
+Only the last was built. A handover is put in the topology for a slice that no node has begun, as a change of settings is. We first meant to let the coordinator start one
+at any moment between slices. But a hedge of an earlier coordinator may have detected that slice already, and its outcome goes by slots that a release renumbers.
+
+A donor packs every vehicle, and takes in afresh those that stay. Freeing only the leavers' slots would be quicker, but hashes are scattered over the slots, so
+no page and no row of labels would be given back. It also leaves one way in and one way out of the store, whose layout can then change beneath.
+
+Gateways are not told the moment. A shard answers `moved`, and the gateway tries the maps before and after the handover in turn. Readers do the same.
+
+## What we had not foreseen
+
+- **Trips do not know their vehicles.** They go by a second hash, and a lost trip or a declared destination outlasts the ID by hours. Each state now has 31 bits of the shard hash,
+  in its last two free lanes (72 bytes an entry, from 68), and ranges are cut only between such prefixes. States from before the upgrade have none. Giving those to both shards would
+  let a stale twin come back with a later merge, so a shard gives nothing until they are all seen again or gone, which takes a day at most.
+- **Keys need not be independent of the count.** A fixed spacing of 1,024 would cap a shard at two million vehicles. Labels are compared only within one slice, so the keys
+  may change between any two. The spacing is the next power of two, and version 0 keeps the old keys, for a slice that was half staged at the upgrade.
+- **The random test does not find the trap of the tags.** A lingering group's tag is its bearer's key, which a move can give to another bearer. With the map's version taken out of the tag,
+  200 seeds with moves before 40% of the slices still passed. A story of four vehicles in `detect/tests/events.rs` fails at once.
+- **Late fixes do not move.** They stay with the vehicle's first shard, so that its tombstones are always there, and a repeat is in one series of files. They take no slot, and the first shards' room for them is
+  what it was before. Moving them would have meant moving tombstones, of which some name no vehicle.
+- **An erasure must travel.** A parcel has two minutes of an erased vehicle's fixes. So the receiver logs the donor's unfinished erasures first, and an order asks afterwards whether a handover has begun meanwhile.
+- **A backup must not fall inside a handover.** A donor's cut from before the release and a receiver's from after the adoption would both take the range's fixes.
+
+## How many shards
+
+The hash spreads the load, so shares are equal and only the count is decided: one shard for 32,768 vehicles, at least 12, and no more than gives each node equally many leads.
+It changes only by half or more. The ranges for a count are a function of that count alone. Giving each new shard a piece of every old one would move fewer vehicles,
+but the map would fray with each change. Shards merge from the highest number down, so those in use are always the first, and slices need no list of them.
+
+A shard that has merged away keeps its log, for its history. It is used again at the next split.
+
+## Event partitions
+
+A group's ID has the slice in which it began. So the partition goes by the count at that slice, and a group stays where it is for life. Nothing is handed over,
+and readers already merge all partitions. They are not removed again.
