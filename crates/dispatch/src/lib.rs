@@ -28,7 +28,6 @@ mod webhooks;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
@@ -45,8 +44,6 @@ const REPLAYS_MAX: usize = 64;
 const SEARCHES_MAX: usize = 32;
 const SCANS_MAX: usize = 2;
 const PULSES_MAX: usize = 1024;
-/// How soon a node notices that it has become the coordinator.
-const ROLE_GAP: Duration = Duration::from_millis(50);
 
 pub struct Dispatch {
     service: Arc<dyn Service>,
@@ -221,11 +218,7 @@ impl Dispatch {
 
     /// Does the coordinator's duties, whenever this node is that.
     async fn coordinate(self: &Arc<Self>) {
-        let until = async |coordinating: bool| {
-            while self.service.is_coordinator() != coordinating {
-                tokio::time::sleep(ROLE_GAP).await;
-            }
-        };
+        let until = |is_wanted| self.service.until_coordinator(is_wanted);
         loop {
             until(true).await;
             tokio::select! {

@@ -61,6 +61,10 @@ impl Service for Node {
         self.control.leading().is_ok()
     }
 
+    async fn until_coordinator(&self, is_wanted: bool) {
+        self.base.until_leading(CONTROL, is_wanted).await;
+    }
+
     fn members(&self) -> Vec<(String, String)> {
         let Ok(view) = self.base.view() else { return Vec::new() };
         let present = view.topology.nodes.values().filter(|it| it.standing != Standing::Replaced);
@@ -68,6 +72,7 @@ impl Service for Node {
     }
 
     async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
+        self.base.stir();
         ingest::gateway::admit(&self.ingest, source, fixes).await
     }
 

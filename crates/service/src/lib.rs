@@ -208,6 +208,13 @@ pub trait Service: Send + Sync + 'static {
     /// failover, two nodes may briefly both think so.
     fn is_coordinator(&self) -> bool;
 
+    /// Returns once [`Self::is_coordinator`] gives this answer.
+    async fn until_coordinator(&self, is_wanted: bool) {
+        while self.is_coordinator() != is_wanted {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// The address and URL of each node, as far as this one knows without asking another.
     fn members(&self) -> Vec<(String, String)> {
         Vec::new()

@@ -36,6 +36,7 @@ const HUGE_PAGE_KIB: c_long = 2_048;
 /// A little more than the minute in which a node does everything once.
 const KEEP: Duration = Duration::from_secs(70);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
+const WATCH_WITH_ROOM_EVERY: Duration = Duration::from_secs(1);
 /// Above this, mimalloc would set 4 MiB aside for each size and thread.
 const SMALL_BYTES_MAX: usize = 80 << 10;
 
@@ -115,10 +116,11 @@ pub fn pool_large_blocks(bytes_max: u64) {
 pub fn keep_freed_memory(bytes_max: u64) {
     set_option(PURGE_DELAY, PURGE_DELAY_MS);
     std::thread::spawn(move || {
-        let mut collected = Instant::now();
+        let (mut collected, mut pause) = (Instant::now(), WATCH_EVERY);
         loop {
-            std::thread::sleep(WATCH_EVERY);
+            std::thread::sleep(pause);
             let held = memory_stats::memory_stats().map_or(bytes_max, |m| m.physical_mem as u64);
+            pause = if held < bytes_max / 2 { WATCH_WITH_ROOM_EVERY } else { WATCH_EVERY };
             let is_short = held > bytes_max / 16 * 15;
             if is_short || collected.elapsed() > KEEP {
                 set_option(PURGE_KIB_MIN, if is_short { 0 } else { HUGE_PAGE_KIB });

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_replica::{GroupId, Replica};
+use futures::future::OptionFuture;
 
 use super::BaseNode;
 use crate::rpc::{Fault, Result};
@@ -16,6 +17,23 @@ impl BaseNode {
 
     pub(crate) fn replicas(&self) -> Vec<(GroupId, Arc<Replica>)> {
         self.replicas.lock().iter().map(|(group, replica)| (*group, replica.clone())).collect()
+    }
+
+    /// Returns once this node leads a log, or once it does not.
+    pub(crate) async fn until_leading(&self, group: GroupId, is_wanted: bool) {
+        loop {
+            let started = self.replica_started.notified();
+            let replica = self.replica(group);
+            let changed = OptionFuture::from(replica.as_ref().map(|it| it.changed()));
+            if replica.is_some_and(|it| it.state().leading) == is_wanted {
+                return;
+            }
+            tokio::select! {
+                biased;
+                () = started => {}
+                Some(()) = changed => {}
+            }
+        }
     }
 
     pub(crate) fn is_fit_to_lead(&self) -> bool {
