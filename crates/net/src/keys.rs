@@ -5,17 +5,21 @@
 
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
-use rustls::client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier};
+use rustls::client::{
+    ResolvesClientCert, Resumption, WebPkiServerVerifier, danger::ServerCertVerifier,
+};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use time::{Duration, OffsetDateTime};
 
 use crate::stream::host_of;
@@ -127,11 +131,47 @@ fn server_name(host: &str) -> Result<ServerName<'_>, KeyError> {
     ServerName::try_from(host).map_err(|_| KeyError::Host(host.to_owned()))
 }
 
+/// A source of certificates that can be replaced while it is in use.
+#[derive(Debug)]
+pub struct Renewable<T: ?Sized>(RwLock<Arc<T>>);
+
+impl<T: ?Sized> Renewable<T> {
+    pub fn set(&self, source: Arc<T>) {
+        *self.0.write() = source;
+    }
+}
+
+impl Renewable<dyn ResolvesServerCert> {
+    pub fn put_into(config: &mut ServerConfig) -> Arc<Self> {
+        let renewable = Arc::new(Self(config.cert_resolver.clone().into()));
+        config.cert_resolver = renewable.clone();
+        renewable
+    }
+}
+
+impl ResolvesServerCert for Renewable<dyn ResolvesServerCert> {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.0.read().resolve(hello)
+    }
+}
+
+impl ResolvesClientCert for Renewable<dyn ResolvesClientCert> {
+    fn resolve(&self, roots: &[&[u8]], schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.0.read().resolve(roots, schemes)
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
 /// How one node proves itself to its peers, and checks them.
 #[derive(Clone)]
 pub struct NodeKeys {
     pub(crate) peer_client: Arc<ClientConfig>,
     pub(crate) peer_server: Arc<ServerConfig>,
+    as_client: Arc<Renewable<dyn ResolvesClientCert>>,
+    as_server: Arc<Renewable<dyn ResolvesServerCert>>,
     chain: Vec<CertificateDer<'static>>,
     verifier: Arc<WebPkiServerVerifier>,
 }
@@ -154,6 +194,8 @@ impl NodeKeys {
             .with_webpki_verifier(verifier.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         peer_client.resumption = Resumption::disabled();
+        let as_client = Arc::new(Renewable(peer_client.client_auth_cert_resolver.clone().into()));
+        peer_client.client_auth_cert_resolver = as_client.clone();
 
         let members =
             WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
@@ -164,11 +206,19 @@ impl NodeKeys {
         peer_server.send_tls13_tickets = 0;
 
         Ok(Self {
+            as_client,
+            as_server: Renewable::put_into(&mut peer_server),
             peer_client: Arc::new(peer_client),
             peer_server: Arc::new(peer_server),
             chain,
             verifier,
         })
+    }
+
+    /// Has these keys and their clones show another certificate from now on. The authority stays.
+    pub fn renew(&self, new: &Self) {
+        self.as_client.set(new.peer_client.client_auth_cert_resolver.clone());
+        self.as_server.set(new.peer_server.cert_resolver.clone());
     }
 
     /// Checks this node's certificate as a peer would that called it at `host:port`.

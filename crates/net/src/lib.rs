@@ -22,6 +22,6 @@ mod stream;
 
 pub use call::{Address, Handler, Lane, NetError, Network};
 pub use frame::FRAME_BYTES_MAX;
-pub use keys::{Authority, KeyError, NodeKeys, PemPair};
+pub use keys::{Authority, KeyError, NodeKeys, PemPair, Renewable};
 pub use network::{TcpNetwork, Timing, listen, next_multiple};
 pub use stream::host_of;

@@ -121,8 +121,8 @@ pub fn run(mut args: Args) -> Result<()> {
     }
     let out = out.display();
     eprintln!(
-        "Copy {out}/hosts/HOST to each machine, for its node's --keys. SIGHUP loads new tokens, \
-        and a restart new certificates."
+        "Copy {out}/hosts/HOST to each machine, for its node's --keys. A running node reads \
+        it again on SIGHUP, and on Linux by itself."
     );
     eprintln!("Give each client {out}/{AUTHORITY_FILE} and one token from {out}/tokens.");
     eprintln!("Keep {out}/{AUTHORITY_KEY_FILE} off the nodes: it can admit any machine.");

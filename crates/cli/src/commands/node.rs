@@ -1,8 +1,10 @@
 //! `convoy node`: puts a node together from its options, runs it, and stops it gracefully.
 
+mod renewal;
+
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +15,11 @@ use convoy_net::{NodeKeys, TcpNetwork};
 use convoy_node::{Env, Founding, Node, NodeConfig};
 use convoy_service::{Report, Service};
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{self, NodeOptions};
 use crate::detection::SettingsArgs;
-use crate::key_folder::{KeyFolder, TOKENS_FILE, read_tokens};
+use crate::key_folder::KeyFolder;
 use crate::process::{self, StopSignals};
 
 /// A node that cannot hand over, as when its peers are stopping too, stops anyway.
@@ -143,43 +144,18 @@ fn security(options: &NodeOptions) -> Result<Security> {
     })
 }
 
-/// A file that cannot be read changes nothing.
-fn reread_tokens(folder: &Path, list: &tokens::List) {
-    match read_tokens(&folder.join(TOKENS_FILE)) {
-        Ok(entries) => {
-            let count = entries.len();
-            list.replace(entries);
-            tracing::info!(count, "read the tokens again");
-        }
-        Err(error) => tracing::error!(error = format!("{error:#}"), "kept the old tokens"),
-    }
-}
-
-/// SIGHUP is caught without keys too, or reloading such a node would end it.
-fn reload_on_hangup(keys: Option<PathBuf>, access: Access) -> Result<()> {
-    let mut hangups = signal(SignalKind::hangup())?;
-    tokio::spawn(async move {
-        while hangups.recv().await.is_some() {
-            if let (Some(folder), Access::Tokens(list)) = (&keys, &access) {
-                tokio::task::block_in_place(|| reread_tokens(folder, list));
-            }
-        }
-    });
-    Ok(())
-}
-
 async fn serve(
     options: &NodeOptions,
     data: PathBuf,
     config: NodeConfig,
-    security: Security,
+    mut security: Security,
     http: &Handle,
 ) -> Result<()> {
     let mut signals = StopSignals::catch()?;
     let memory_bytes = config.memory_bytes_max;
     let limits = Limits::within(memory_bytes, process::sockets_for_clients());
     let connections_max = limits.connections_max;
-    reload_on_hangup(options.common.keys.clone(), security.access.clone())?;
+    let renewal = renewal::Renewal::of(options, &mut security)?;
     let (listen, peer_listen) = (options.listen(), options.peer_listen());
     let (address, url) = (config.address.clone(), config.url.clone());
     let listener = {
@@ -199,6 +175,7 @@ async fn serve(
     let ballast = convoy_node::tend_ballast(data.clone()).context(data.display().to_string())?;
     let node = Node::start(config, env).await.context(data.display().to_string())?;
     tokio::spawn(ballast);
+    tokio::spawn(renewal.run(node.clone()));
     if let Some(expiry_ms) = security.expiry_ms {
         node.report(Report::CertificateExpiry(expiry_ms));
     }
