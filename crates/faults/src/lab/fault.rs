@@ -61,8 +61,36 @@ impl Lab {
         let coordinator = status.coordinator.as_ref();
         let others = holders.into_iter().filter(|holder| Some(*holder) != coordinator);
         let address = others.choose(&mut self.dice).or(coordinator).context("no coordinator")?;
-        let node = self.machines.iter().position(|it| it.address().to_string() == *address);
-        node.with_context(|| format!("{address} is no node of ours"))
+        self.node_at(address)
+    }
+
+    /// Strikes several nodes at one instant, and mends them after a while. A cut leaves them each other.
+    pub async fn suffer_together(
+        &mut self,
+        fault: Fault,
+        nodes: &[usize],
+        hold: Duration,
+    ) -> Result<()> {
+        match fault {
+            Fault::PowerLoss => self.cut_power(nodes).await?,
+            Fault::Cut => {
+                self.note(format_args!("nodes {nodes:?} are cut off"));
+                let ip = |node: usize| self.machines[node].ip;
+                let others = (0..self.machines.len()).filter(|it| !nodes.contains(it));
+                let links = others.flat_map(|it| nodes.iter().map(move |node| (ip(*node), ip(it))));
+                self.block(links.flat_map(|(a, b)| [(a, b), (b, a)]).collect())?;
+            }
+            _ => {
+                for &node in nodes {
+                    self.strike(fault, node).await?;
+                }
+            }
+        }
+        sleep(hold).await;
+        for &node in nodes {
+            self.mend(fault, node).await?;
+        }
+        Ok(())
     }
 
     /// Strikes a node, and mends it after a while.

@@ -14,8 +14,9 @@ use super::disk::{self, SmallDisk};
 use super::shim::{self, Control, Knob};
 use super::{KEYS, Shape, Site, names};
 
-/// A node takes this many ports, from its first: HTTP, advertised, and behind the proxy.
-pub const PORTS: u16 = 3;
+/// A node takes this many ports, from its first: HTTP, advertised, behind the proxy, and the one that
+/// it advertises after a change of address.
+pub const PORTS: u16 = 4;
 /// Where power can fail, an fsync takes this long, so that there is usually something to lose.
 const LOSSY_SYNC_MS: i64 = 20;
 
@@ -26,6 +27,7 @@ pub struct Machine {
     pub small_disk: Option<SmallDisk>,
     pub usual_sync_ms: i64,
     first_port: u16,
+    has_moved: bool,
     scheme: &'static str,
     folder: PathBuf,
     command: Command,
@@ -53,7 +55,11 @@ impl Machine {
         let peer_port = first_port + 1 + u16::from(shape.proxied);
         command.args(&launcher[1..]).args(["node", "--data"]).arg(&data);
         command.args(["--listen", &format!("{ip}:{first_port}"), "--host", &ip.to_string()]);
-        command.args(["--peer-listen", &format!("{ip}:{peer_port}"), "--advertise", &peer(number)]);
+        command.args(["--peer-listen", &format!("{ip}:{peer_port}")]);
+        command.env("CONVOY_ADVERTISE", peer(number));
+        if shape.zones > 0 {
+            command.args(["--zone", &format!("zone-{}", number % shape.zones)]);
+        }
         command.args(["--seeds", &[0, 1, 2].map(peer).join(","), "--machine", &ip.to_string()]);
         command.args(["--founding-nodes", &shape.nodes.to_string()]).args(shape.flags);
         command.env("LD_PRELOAD", &site.shim).env("FAULTS_CONTROL", folder.join("control"));
@@ -75,6 +81,7 @@ impl Machine {
             small_disk,
             usual_sync_ms,
             first_port,
+            has_moved: false,
             scheme: if shape.has_keys { "https" } else { "http" },
             folder,
             command,
@@ -87,7 +94,13 @@ impl Machine {
     }
 
     pub fn address(&self) -> SocketAddr {
-        SocketAddr::new(self.ip, self.first_port + 1)
+        SocketAddr::new(self.ip, self.first_port + if self.has_moved { 3 } else { 1 })
+    }
+
+    /// Takes effect at the next start.
+    pub(super) fn change_address(&mut self) {
+        self.has_moved = !self.has_moved;
+        self.command.env("CONVOY_ADVERTISE", self.address().to_string());
     }
 
     pub fn behind_proxy(&self) -> SocketAddr {

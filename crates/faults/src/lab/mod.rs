@@ -73,6 +73,8 @@ pub struct Shape {
     pub nodes: usize,
     /// Machines that are not started at first.
     pub spares: usize,
+    /// The machines lie in so many zones, by turns. With 0 they name none.
+    pub zones: usize,
     pub flags: &'static [&'static str],
     pub traffic: fn() -> TrafficOptions,
     pub proxied: bool,
@@ -102,20 +104,20 @@ pub struct Lab {
     load: Option<Load>,
     network: watch::Sender<proxy::Network>,
     diary: File,
-    _proxies: JoinSet<()>,
+    /// Each machine's, if there are any.
+    proxies: Vec<JoinSet<()>>,
 }
 
 impl Lab {
     /// Founds a cluster, and starts the load.
     pub async fn open(site: Site, shape: Shape, folder: &Path, seed: u64) -> Result<Self> {
         let network = proxy::Network { distances: site.distances(&shape), ..Default::default() };
-        let (network, mut proxies) = (watch::Sender::new(network), JoinSet::new());
+        let (network, mut proxies) = (watch::Sender::new(network), Vec::new());
         let mut machines = Vec::new();
         for number in 0..shape.nodes + shape.spares {
             let machine = Machine::new(&site, &shape, folder, number).await?;
             if shape.proxied {
-                let listener = TcpListener::bind(machine.address()).await?;
-                proxies.spawn(proxy::serve(listener, machine.behind_proxy(), network.subscribe()));
+                proxies.push(start_proxy(&machine, &network).await?);
             }
             machines.push(machine);
         }
@@ -146,7 +148,7 @@ impl Lab {
             load: None,
             network,
             diary: File::create(folder.join("faults.log"))?,
-            _proxies: proxies,
+            proxies,
         };
         lab.recorder.prepare("127.0.0.1", shape.cores.is_empty() && !shape.is_large).await?;
         lab.start_load()?;
@@ -172,6 +174,19 @@ impl Lab {
     pub fn note(&mut self, what: Arguments<'_>) {
         // The diary only helps a reader, so a failure to write it fails nothing.
         let _ = writeln!(self.diary, "{:.3} {what}", jiff::Timestamp::now());
+    }
+
+    /// Gives a node that is down another address, and closes its present one.
+    pub async fn change_address(&mut self, node: usize) -> Result<()> {
+        ensure!(self.shape.proxied, "a change of address needs proxies");
+        self.machines[node].change_address();
+        self.proxies[node] = start_proxy(&self.machines[node], &self.network).await?;
+        Ok(())
+    }
+
+    pub fn node_at(&self, address: &str) -> Result<usize> {
+        let node = self.machines.iter().position(|it| it.address().to_string() == address);
+        node.with_context(|| format!("{address} is no node of ours"))
     }
 
     pub fn running(&self) -> Vec<usize> {
@@ -240,6 +255,14 @@ impl Lab {
             let _ = machine.kill().await;
         }
     }
+}
+
+async fn start_proxy(
+    machine: &Machine,
+    network: &watch::Sender<proxy::Network>,
+) -> Result<JoinSet<()>> {
+    let listener = TcpListener::bind(machine.address()).await?;
+    Ok(JoinSet::from_iter([proxy::serve(listener, machine.behind_proxy(), network.subscribe())]))
 }
 
 async fn health(nodes: &Nodes, running: &[usize]) -> Result<Status> {

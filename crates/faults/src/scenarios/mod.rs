@@ -12,6 +12,7 @@ mod routes;
 mod slow;
 mod strikes;
 mod swamped;
+mod zones;
 
 use anyhow::Result;
 use convoy_traffic::TrafficOptions;
@@ -47,6 +48,7 @@ impl Scenario {
 const PLAIN: Shape = Shape {
     nodes: 3,
     spares: 0,
+    zones: 0,
     flags: &["--cores=2", "--memory=1GiB", "--clock-speed=10", "--duration-ms=60000"],
     traffic: town,
     proxied: false,
@@ -98,6 +100,7 @@ pub fn all() -> Vec<Scenario> {
             strikes::medley(lab).boxed()
         }),
     ];
+    all.extend(zones::all());
     all.extend(slow::all());
     all.extend(links::all());
     all.extend([
