@@ -1,5 +1,7 @@
 # Founding a cluster, and where copies go
 
+Repairs and rebalancing now [keep teams together](zones.md).
+
 ## The problem
 
 An emptied node must never start a second cluster, or vote under its old name. And one shard without

@@ -81,8 +81,5 @@ It checks that no command applied anywhere is ever lost or replaced, and that re
   voter, if it is its own only seed and no member of the real group reaches it.
 - Two disks that lose data at once are survived only if a remaining one holds every acknowledged
   entry.
-- With five voters, a vote cast just before a rollback could be counted in an election that is still
-  open after the replica has recovered from the old leader. Another voter would have to get that
-  candidate's request more than a lease after confirming the old leader. We reasoned this out and
-  have not seen it. With three voters, the confirming majority is everyone else, so it cannot happen.
+- With five voters, a forgotten vote could still be counted. That gap [is now closed](five-voters.md).
 - The old membership above still comes back if [the new disk learns its topology from the other two](bugs/F8-former-members-revive.md).
