@@ -34,7 +34,7 @@ pub struct Args {
     /// Fail no scenario for being slow, which a busy machine can cause
     #[arg(long, conflicts_with = "timed")]
     untimed: bool,
-    /// The first of the loopback ports to use, three a scenario
+    /// The first of the loopback ports to use, four a scenario
     #[arg(long, default_value_t = 22_100)]
     port: u16,
     /// Where to put the clusters. Those that break a promise stay, with their logs
