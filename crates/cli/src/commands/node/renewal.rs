@@ -41,7 +41,7 @@ impl Renewal {
             hangups: signal(SignalKind::hangup())?,
             changes,
             peer: security.peer.clone(),
-            https: https.map(|config| Renewable::put_into(config)),
+            https: https.map(Renewable::put_into),
             access: security.access.clone(),
         })
     }
