@@ -30,7 +30,7 @@ await cluster.ask("PUT", "/v1/webhooks/all", { url: receiver.url, secret: receiv
 await cluster.ask("PUT", "/v1/zones/yard", square([0, -10_000]));
 await cluster.ask("PUT", "/v1/zones/port", square([3000, -20_000]));
 await cluster.ask("POST", "/v1/mutes", { zone: "port", duration_s: 9000 });
-const watched = ["frozen", "leaps", "honest", "tailed"].map((vehicle) => ({
+const watched = ["frozen", "leaps", "honest", "tailed", "twin"].map((vehicle) => ({
   vehicle,
   watched: true,
 }));
@@ -98,7 +98,28 @@ test("each theft raises its alert once, across a failover", async () => {
     "it is kept",
     async () => (await cluster.ask("POST", "/v1/positions", sos)).refused[0].kept,
   );
+  // One has no position at all, one has a bad one, and one gives another place for a saved time.
+  /** @param {string} path @param {unknown} [rows] */
+  const refusal = (path, rows) =>
+    eventually("it is answered", async () => {
+      const [row] = (await cluster.ask(rows ? "POST" : "GET", path, rows)).refused;
+      return row.status !== "retry" && row;
+    });
+  assert.match((await refusal("/v1/osmand?id=jammed&alarm=jamming")).reason, /jamming is stored/);
+  const row = { time: fleet.startMs + 5000 * Math.floor(fleet.seconds / 5 - 2), alarm: "tow" };
+  assert.match(
+    (await refusal("/v1/positions", [{ ...row, vehicle: "stands", lat: 0, lon: 0 }])).reason,
+    /tow is stored/,
+  );
+  const twins = [
+    { ...row, vehicle: "twin", lat: 1, lon: 1, alarm: "" },
+    { ...row, vehicle: "twin", lat: 1.001, lon: 1 },
+  ];
+  assert.equal((await refusal("/v1/positions", twins)).status, "conflict");
   const owed = [
+    "alarm-jammed",
+    "alarm-stands",
+    "alarm-twin",
     "alarm-gold",
     "corridor-load",
     "dark-gone",
@@ -128,9 +149,8 @@ test("a contact is found, and followed in the replay", async () => {
   await page.getByText(/^Tracks from/).waitFor();
   await page.getByText("Who was near").click();
   await click("Find contacts");
-  const track = page.waitForResponse(/track\/id-car/);
   await click("Replay");
-  assert((await (await track).json()).features[0].properties.times_ms.length > 40);
+  await page.locator(".legend").getByText("With car").waitFor();
   await page.locator("canvas").click({ position: { x: 80, y: 80 } });
   await click("Find contacts");
   await page.getByText("Nobody came that near.").waitFor();

@@ -60,6 +60,8 @@ pub struct Parsed {
     pub refused: Vec<(usize, String)>,
     /// The vehicle of each of those rows, where it could be read.
     pub refused_vehicles: Vec<Option<Vehicle>>,
+    /// The alarms of those rows, each with its row.
+    pub refused_alarms: Vec<(usize, convoy_core::Alarms)>,
 }
 
 impl Parsed {
@@ -113,8 +115,10 @@ pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<P
     }
     indexes.extend(next..(rows.batch.fixes.len() + rows.refused.len()) as u32);
     let refused = rows.refused.iter().map(|row| (row.index, row.fault.to_string())).collect();
+    let alarms = rows.refused.iter().map(|row| (row.index, row.alarms));
+    let refused_alarms = alarms.filter(|it| !it.1.is_empty()).collect();
     let refused_vehicles = rows.refused.into_iter().map(|row| row.vehicle).collect();
-    Ok(Parsed { fixes: rows.batch.fixes, indexes, refused, refused_vehicles })
+    Ok(Parsed { fixes: rows.batch.fixes, indexes, refused, refused_vehicles, refused_alarms })
 }
 
 fn parse_rows(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<Rows> {

@@ -44,6 +44,8 @@ pub enum Report {
     Heartbeat,
     /// Final: sending it again will not help.
     Refused { vehicle: Option<Vehicle>, reason: String },
+    /// The same, of a request that has alarms.
+    Unplaced { vehicle: Vehicle, reason: String, alarms: Alarms },
 }
 
 impl FromIterator<Report> for Parsed {
@@ -59,6 +61,11 @@ impl FromIterator<Report> for Parsed {
                 Report::Refused { vehicle, reason } => {
                     parsed.refused.push((index, reason));
                     parsed.refused_vehicles.push(vehicle);
+                }
+                Report::Unplaced { vehicle, reason, alarms } => {
+                    parsed.refused_alarms.push((parsed.refused.len(), alarms));
+                    parsed.refused.push((index, reason));
+                    parsed.refused_vehicles.push(Some(vehicle));
                 }
                 Report::Heartbeat => {}
             }
@@ -426,9 +433,12 @@ impl<'a> Request<'a> {
                     Err(fault) => (Some(vehicle), fault),
                 },
             };
-        let reason = match self.alarms {
-            Alarms::NONE => fault.to_string(),
-            alarms => format!("the alarm {alarms} is not stored, since {fault}"),
+        let reason = match (self.alarms, vehicle.clone()) {
+            (Alarms::NONE, _) => fault.to_string(),
+            (alarms, Some(vehicle)) => {
+                return Report::Unplaced { vehicle, reason: fault.to_string(), alarms };
+            }
+            (alarms, None) => format!("the alarm {alarms} is not stored, since {fault}"),
         };
         Report::Refused { vehicle, reason }
     }

@@ -82,6 +82,7 @@ impl Tenant {
                 Err(error) => refused.push(((index as usize, error.message), None)),
             }
         }
+        claimed.refused_alarms = sent.refused_alarms;
         refused.sort_by_key(|((index, _), _)| *index);
         (claimed.refused, claimed.refused_vehicles) = refused.into_iter().unzip();
         claimed

@@ -3,6 +3,7 @@
 //! Every way in ends in [`save`], so a row has the same fate and the same reason on each. A node
 //! that cannot take a body says so before it reads any of it.
 
+mod alarms;
 pub mod positions;
 pub mod refusals;
 pub mod stream;
@@ -102,7 +103,7 @@ async fn save_as(
         parsed.put_winners_first();
         Ok::<_, ApiError>(parsed)
     };
-    let parsed = match bytes <= INLINE_BYTES_MAX {
+    let mut parsed = match bytes <= INLINE_BYTES_MAX {
         true => parse()?,
         false => gateway.parsers.run(parse).await?,
     };
@@ -115,10 +116,15 @@ async fn save_as(
     }
     charge.add(rows * ANSWER_BYTES_PER_ROW)?;
 
-    let ingested = match parsed.fixes.is_empty() {
+    let mut fixes = parsed.fixes.clone();
+    let rescue = alarms::Rescue::begin(&*api.service, &parsed, &mut fixes).await;
+    let mut ingested = match fixes.is_empty() {
         true => Ingested::default(),
-        false => api.service.save(ticket, parsed.fixes.clone()).await,
+        false => api.service.save(ticket, fixes).await,
     };
+    if !rescue.finish(&mut parsed, &mut ingested) {
+        return Err(ServiceError::Unavailable("an alarm is not known to be saved".into()).into());
+    }
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
     let is_saved = |verdict: &&Verdict| matches!(verdict, Verdict::Saved | Verdict::Repeat);

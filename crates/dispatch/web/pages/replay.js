@@ -278,6 +278,7 @@ export class Replay {
     const positions = this.#positions().sort((a, b) => a[0] - b[0]);
     if (this.#follow.checked && positions.length)
       this.map.centre = positions[positions.length >> 1];
+    const added = this.tracks.filter((it) => this.#added.has(it.vehicle) && it.times.length);
     const hasFixes = this.tracks.some((track) => track.times.length);
     fill(
       this.#legend,
@@ -286,6 +287,7 @@ export class Replay {
         {},
         `${hasFixes ? "Tracks" : "No saved positions"} from ${clock(this.from)} to ${this.#isLive ? "now" : clock(this.until)}`,
       ),
+      added.length > 0 && h("span", {}, `With ${added.map((it) => it.vehicle).join(", ")}`),
       this.normalPaths.length > 0 &&
         h("span", {}, h("span", "symbol normal"), "Normal paths from this origin"),
     );

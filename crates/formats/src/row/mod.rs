@@ -255,6 +255,7 @@ pub(crate) struct Refused {
     pub fault: Fault,
     /// Its vehicle, if that much could be read.
     pub vehicle: Option<Vehicle>,
+    pub alarms: Alarms,
 }
 
 /// What became of a run of rows.
@@ -272,7 +273,7 @@ impl Rows {
     pub fn add(&mut self, fields: &Fields, options: &ReadOptions, unit: SpeedUnit) {
         match fields.read(options, unit) {
             Ok((fix, received_ms)) => self.add_fix(fields.vehicle(), &fix, received_ms),
-            Err(fault) => self.refuse_of(fields.vehicle(), fault),
+            Err(fault) => self.refuse_with(fields.vehicle(), fault, fields.alarms()),
         }
     }
 
@@ -280,7 +281,7 @@ impl Rows {
     pub fn add_fix(&mut self, vehicle: &[u8], fix: &Fix, received_ms: Millis) {
         let pushed: Result<(), Invalid> = self.batch.push(vehicle, fix, received_ms);
         if let Err(why) = pushed {
-            self.refuse_of(vehicle, Cause::from(why).at(vehicle));
+            self.refuse_with(vehicle, Cause::from(why).at(vehicle), fix.alarms);
         }
     }
 
@@ -289,9 +290,13 @@ impl Rows {
     }
 
     pub fn refuse_of(&mut self, vehicle: &[u8], fault: Fault) {
+        self.refuse_with(vehicle, fault, Alarms::NONE);
+    }
+
+    fn refuse_with(&mut self, vehicle: &[u8], fault: Fault, alarms: Alarms) {
         let vehicle = check_vehicle(vehicle).ok().and_then(|()| Vehicle::from_utf8(vehicle).ok());
         let index = self.batch.fixes.len() + self.refused.len();
-        self.refused.push(Refused { index, place: self.place, fault, vehicle });
+        self.refused.push(Refused { index, place: self.place, fault, vehicle, alarms });
     }
 
     /// Whether so many rows are bad that a parser should stop, to bound its memory.

@@ -87,15 +87,17 @@ impl LateLane {
     }
 }
 
-/// A repeat is kept too if it has an alarm, since trackers raise one with their last position.
+/// A repeat or a conflict is kept too if it has an alarm, since trackers raise one with their last time.
 fn is_to_keep(fix: &Fix, verdict: Verdict) -> bool {
-    verdict == Verdict::Late || (verdict == Verdict::Repeat && !fix.alarms.is_empty())
+    verdict == Verdict::Late
+        || (matches!(verdict, Verdict::Repeat | Verdict::Conflict) && !fix.alarms.is_empty())
 }
 
 /// Keeps those of the fixes that have been found late, and gives them their final verdicts.
 pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingested: &mut Ingested) {
     let Ingested { verdicts, retry_cause } = ingested;
-    if !verdicts.iter().any(|it| matches!(it, Verdict::Late | Verdict::Repeat)) {
+    if !verdicts.iter().any(|it| matches!(it, Verdict::Late | Verdict::Repeat | Verdict::Conflict))
+    {
         return;
     }
     let rows = fixes.iter().zip(&*verdicts);
