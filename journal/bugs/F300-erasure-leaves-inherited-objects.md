@@ -22,3 +22,17 @@ every inherited object, and status warns until the takeover. The same journal me
 **Tests.** `a_takeover_deletes_erased_fixes_from_the_originals_objects` and `an_erasure_that_has_been_answered_outlasts_a_restore_on_the_same_machines`, in `simulation/compaction/restored.rs`.
 
 **Cost.** On a drill, a shard's first erasure copies all its inherited objects, where it copied those that held the vehicle. With `--history-local forever` they stay on the disks.
+
+## A second restore of the same backup lost other vehicles' history
+
+**Found by** a tester (a model) on real nodes with a stand-in store, which compared the export with a model after each step of a story.
+
+**How it showed.** Restore a backup, take over, erase a vehicle, and restore the same backup again. The files that the erasure had rewritten were listed as lost.
+A second takeover then deleted the rewritten objects, which were the last copy.
+
+**Cause.** A restore believed a statement about a rewritten object only from an ancestor. The first restore is the second's sibling.
+
+**Fix.** Believing every owner would be wrong: one that came from an older backup never had the later files, and its silence about them would read as "nothing was left".
+So a lineage records how far each ancestor's history had come in its backup, and its statement counts up to there.
+
+**Tests.** `a_backup_can_be_restored_again_after_its_first_restore_has_taken_over_and_erased`, and `another_restore_explains_only_what_its_own_backup_had`.

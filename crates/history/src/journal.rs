@@ -10,7 +10,7 @@ use convoy_core::{Millis, VEHICLE_BYTES_MAX, Vehicle};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Catalog, Erasure, Segment};
+use crate::{Catalog, Erasure, Kind, Segment};
 
 /// The ID that a cluster got when it was founded or restored.
 pub type Timeline = u64;
@@ -123,6 +123,8 @@ pub struct Lineage {
     pub restored_as: Option<Timeline>,
     /// Oldest first.
     pub ancestors: Vec<Timeline>,
+    /// How far each ancestor's history of each kind had come in the backup that left it.
+    pub shared_through_ms: Vec<(Timeline, Kind, Millis)>,
     /// The ancestors whose journals were not found, each with the bound of its backup's erasures.
     pub unheard: BTreeMap<Timeline, Millis>,
     /// The timelines whose objects this one has taken over. Without that order a restore is a drill.
@@ -144,23 +146,50 @@ impl Lineage {
 impl Catalog {
     /// The lineage that this catalog has in a new restore, before any journal has been found.
     pub fn lineage_as(&self, restore: Timeline, founded_as: Timeline) -> Lineage {
-        let Lineage { restored_as, mut ancestors, mut unheard, has_left_fixes, .. } =
-            self.lineage.clone();
+        let Lineage {
+            restored_as,
+            mut ancestors,
+            mut shared_through_ms,
+            mut unheard,
+            has_left_fixes,
+            ..
+        } = self.lineage.clone();
         let parent = restored_as.unwrap_or(founded_as);
         // Earlier releases kept no lineage.
         let uploaders = self.segments.iter().filter_map(|segment| segment.remote);
         for timeline in [parent].into_iter().chain(uploaders) {
             if timeline != restore && !ancestors.contains(&timeline) {
                 ancestors.push(timeline);
+                shared_through_ms
+                    .extend(self.ends_ms().into_iter().map(|(kind, ms)| (timeline, kind, ms)));
             }
         }
         unheard.insert(parent, self.erased_before_ms.unwrap_or(0));
-        Lineage { restored_as: Some(restore), ancestors, unheard, taken: None, has_left_fixes }
+        Lineage {
+            restored_as: Some(restore),
+            ancestors,
+            shared_through_ms,
+            unheard,
+            taken: None,
+            has_left_fixes,
+        }
     }
 
-    /// Whether a segment is in the store under the ID of an ancestor.
+    /// The last instant in the segments of each kind.
+    fn ends_ms(&self) -> Vec<(Kind, Millis)> {
+        let mut ends = Vec::<(Kind, Millis)>::new();
+        for segment in &self.segments {
+            match ends.iter_mut().find(|(kind, _)| *kind == segment.kind) {
+                Some((_, end_ms)) => *end_ms = segment.span_ms.1.max(*end_ms),
+                None => ends.push((segment.kind, segment.span_ms.1)),
+            }
+        }
+        ends
+    }
+
+    /// Whether a restored log has a segment in the store under the ID of another timeline.
     pub fn is_inherited(&self, segment: &Segment) -> bool {
-        segment.remote.is_some_and(|uploader| self.lineage.ancestors.contains(&uploader))
+        segment.remote.zip(self.lineage.restored_as).is_some_and(|(uploader, own)| uploader != own)
     }
 
     /// What the journal of this log must have.
@@ -206,9 +235,7 @@ impl Statement {
         if self.keep_from_ms > first_ms.max(keep_from_ms) {
             return Some(Fate::Expired(self.keep_from_ms.min(last_ms + 1)));
         }
-        // Only a timeline that once listed the segment can have replaced it.
-        let rank = |timeline| heir.lineage.ancestors.iter().position(|it| *it == timeline);
-        if rank(author)? < rank(segment.remote?)? || self.catalog.version < segment.born {
+        if !self.has_held(author, segment, &heir.lineage) {
             return None;
         }
         let overlapping = Vec::from_iter(self.catalog.segments.iter().filter(|it| {
@@ -226,12 +253,24 @@ impl Statement {
             _ => None,
         }
     }
+
+    /// Whether the author once had all that is in a segment. Only then can it have replaced that.
+    fn has_held(&self, author: Timeline, segment: &Segment, heir: &Lineage) -> bool {
+        let Some(uploader) = segment.remote else { return false };
+        let rank = |timeline| heir.ancestors.iter().position(|it| *it == timeline);
+        if author == uploader || rank(uploader).is_some_and(|it| rank(author) > Some(it)) {
+            return self.catalog.version >= segment.born;
+        }
+        // Another restore has taken over. Its backup may be older than the heir's.
+        self.catalog.lineage.shared_through_ms.iter().any(|&(ancestor, kind, through_ms)| {
+            (ancestor, kind) == (uploader, segment.kind) && segment.span_ms.1 <= through_ms
+        })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Kind;
 
     #[test]
     fn an_erasure_comes_back_from_a_file_name_that_does_not_name_its_vehicle() {
@@ -276,5 +315,22 @@ mod tests {
         assert_eq!(fate(1, 3, 0, &[]), None);
         assert_eq!(fate(7, 9, 0, &[&new, &next]), None);
         assert_eq!(fate(1, 9, 0, &[&object((10, 30), 8)]), None);
+    }
+
+    #[test]
+    fn another_restore_explains_only_what_its_own_backup_had() {
+        let object = |span_ms, born, uploader| Segment {
+            remote: Some(uploader),
+            ..Segment::of_log(Kind::Fixes, "fixes", (1, born), span_ms, born)
+        };
+        let restore = |timeline, segments: &[Segment]| {
+            let backup = Catalog { segments: segments.to_vec(), ..Catalog::default() };
+            Catalog { version: 9, lineage: backup.lineage_as(timeline, 1), ..backup }
+        };
+        let (all, new) = ([object((10, 20), 4, 1), object((21, 30), 5, 1)], object((11, 20), 8, 2));
+        let catalog = Catalog { segments: vec![new.clone()], ..restore(2, &all[..1]) };
+        let (statement, heir) = (Statement { keep_from_ms: 0, catalog }, restore(3, &all));
+        let fates = all.map(|segment| statement.fate(2, &segment, &heir, 0));
+        assert_eq!(fates, [Some(Fate::Replaced(Some(new))), None]);
     }
 }

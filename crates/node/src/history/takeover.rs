@@ -114,9 +114,12 @@ impl Call for TakeOver {
             stored.lift_fence().await?;
         }
         heir.edit(|catalog| {
-            let Lineage { restored_as, ancestors, .. } = catalog.lineage.clone();
-            let taken = Some(leases.clone());
-            Some(Edit::Lineage(Lineage { restored_as, ancestors, taken, ..Lineage::default() }))
+            Some(Edit::Lineage(Lineage {
+                taken: Some(leases.clone()),
+                unheard: Default::default(),
+                has_left_fixes: false,
+                ..catalog.lineage.clone()
+            }))
         })
         .await
     }

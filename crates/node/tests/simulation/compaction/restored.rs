@@ -200,6 +200,26 @@ fn a_takeover_deletes_erased_fixes_from_the_originals_objects() {
     });
 }
 
+/// The first restore has rewritten an object of the backup, which had other vehicles too.
+#[test]
+fn a_backup_can_be_restored_again_after_its_first_restore_has_taken_over_and_erased() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        let first = story.restore_elsewhere(2, true).await;
+        first.heal().await;
+        order(&first, TAKE_OVER).await.unwrap();
+        erase(&first).await;
+        (0..3).for_each(|server| first.crash(server));
+
+        let second = story.restore_elsewhere(3, true).await;
+        assert_eq!(first_export(&second).await, story.others());
+        order(&second, TAKE_OVER).await.unwrap();
+        sleep(seconds(60.0)).await;
+        assert_eq!(export(&second).await.unwrap(), story.others());
+    });
+}
+
 #[test]
 fn after_a_drills_erasure_the_originals_folder_of_that_shard_can_be_deleted() {
     run_all(0..1, async |_| {
