@@ -205,6 +205,8 @@ pub struct Statement {
     /// How far its retention had come.
     pub keep_from_ms: Millis,
     pub catalog: Catalog,
+    /// The catalog's own is not stored with it.
+    pub lineage: Lineage,
 }
 
 /// Why an inherited object may be gone.
@@ -262,7 +264,7 @@ impl Statement {
             return self.catalog.version >= segment.born;
         }
         // Another restore has taken over. Its backup may be older than the heir's.
-        self.catalog.lineage.shared_through_ms.iter().any(|&(ancestor, kind, through_ms)| {
+        self.lineage.shared_through_ms.iter().any(|&(ancestor, kind, through_ms)| {
             (ancestor, kind) == (uploader, segment.kind) && segment.span_ms.1 <= through_ms
         })
     }
@@ -305,7 +307,8 @@ mod tests {
         let fate = |author, version, keep_from_ms, segments: &[&Segment]| {
             let segments = segments.iter().copied().cloned().collect();
             let catalog = Catalog { version, segments, ..Catalog::default() };
-            Statement { keep_from_ms, catalog }.fate(author, &old, &heir, 0)
+            Statement { keep_from_ms, catalog, lineage: Lineage::default() }
+                .fate(author, &old, &heir, 0)
         };
         assert_eq!(fate(1, 9, 0, &[&new, &next]), Some(Fate::Replaced(Some(new.clone()))));
         assert_eq!(fate(1, 9, 0, &[&next]), Some(Fate::Replaced(None)));
@@ -329,7 +332,10 @@ mod tests {
         };
         let (all, new) = ([object((10, 20), 4, 1), object((21, 30), 5, 1)], object((11, 20), 8, 2));
         let catalog = Catalog { segments: vec![new.clone()], ..restore(2, &all[..1]) };
-        let (statement, heir) = (Statement { keep_from_ms: 0, catalog }, restore(3, &all));
+        let (statement, heir) = (
+            Statement { keep_from_ms: 0, lineage: catalog.lineage.clone(), catalog },
+            restore(3, &all),
+        );
         let fates = all.map(|segment| statement.fate(2, &segment, &heir, 0));
         assert_eq!(fates, [Some(Fate::Replaced(Some(new))), None]);
     }

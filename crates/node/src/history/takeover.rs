@@ -148,5 +148,6 @@ pub(super) async fn announce_deletion(
         stored.mirror(catalog, &journal).await?;
     }
     let keep_from_ms = history.log.keep_from_ms(&node.known_charter()?.settings).await;
-    stored.state(&Statement { keep_from_ms, catalog: catalog.clone() }).await
+    let lineage = catalog.lineage.clone();
+    stored.state(&Statement { keep_from_ms, catalog: catalog.clone(), lineage }).await
 }
