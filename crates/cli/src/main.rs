@@ -13,6 +13,7 @@ mod node_feeds;
 mod process;
 mod route_checkpoint;
 mod starting_points;
+mod stretches;
 mod triage;
 mod triage_check;
 mod whole_file;

@@ -4,6 +4,8 @@
 //! candidates; the neighbour test decides. A core leaves the tree when a cluster reaches it, so no
 //! list of neighbours is kept and a crowd is not searched again by each of its members.
 
+use std::collections::VecDeque;
+
 use convoy_core::geo::EARTH_RADIUS_M;
 use convoy_core::{Segment, Settings};
 use rayon::prelude::*;
@@ -14,6 +16,7 @@ use rstar::{AABB, Envelope, RTree, SelectionFunction};
 type Entry = GeomWithData<[f64; 3], (Segment, usize)>;
 
 /// Selects the neighbours of one segment, itself included, whose means are in a box around it.
+#[derive(Clone, Copy)]
 struct Near {
     segment: Segment,
     radius_m: f64,
@@ -24,6 +27,11 @@ impl Near {
     /// All of them: the box holds the longest reach, with 1% to spare.
     fn new(settings: &Settings, entry: &Entry) -> Self {
         Self::within(settings, entry, 1.01 * Segment::mean_reach_m(settings.radius_m))
+    }
+
+    /// In a crowd, looking close by first saves passing over thousands that are out of reach.
+    fn close_by(settings: &Settings, entry: &Entry) -> Self {
+        Self::within(settings, entry, settings.radius_m / 2.0)
     }
 
     fn within(settings: &Settings, entry: &Entry, limit_m: f64) -> Self {
@@ -57,8 +65,7 @@ pub fn dbscan(settings: &Settings, segments: &[Segment]) -> Vec<Option<usize>> {
     let density = settings.core_size() as usize;
     let all = RTree::bulk_load(segments.par_iter().enumerate().map(entry).collect());
     let is_core = |entry: &Entry| {
-        // In a crowd, looking close by first saves passing over thousands that are out of reach.
-        [Near::within(settings, entry, settings.radius_m / 4.0), Near::new(settings, entry)]
+        [Near::close_by(settings, entry), Near::new(settings, entry)]
             .into_iter()
             .any(|near| all.locate_with_selection_function(near).take(density).count() == density)
     };
@@ -81,13 +88,21 @@ pub fn dbscan(settings: &Settings, segments: &[Segment]) -> Vec<Option<usize>> {
         if clusters[seed.data.1].is_some() {
             continue;
         }
-        let mut frontier = std::collections::VecDeque::from([*seed]);
-        while let Some(core) = frontier.pop_front() {
-            clusters[core.data.1] = Some(seed.data.1);
-            let near = || Near::new(settings, &core);
+        // Each core looks close by, and then, once no other has yet to do so, as far as it reaches.
+        let (mut reached, mut looked) = (vec![*seed], VecDeque::new());
+        loop {
+            let near = if let Some(core) = reached.pop() {
+                clusters[core.data.1] = Some(seed.data.1);
+                looked.push_back(core);
+                Near::close_by(settings, &core)
+            } else if let Some(core) = looked.pop_front() {
+                Near::new(settings, &core)
+            } else {
+                break;
+            };
             // Draining takes the tree apart even if it finds nothing, as it mostly does.
-            if unreached.locate_with_selection_function(near()).next().is_some() {
-                frontier.extend(unreached.drain_with_selection_function(near()));
+            if unreached.locate_with_selection_function(near).next().is_some() {
+                reached.extend(unreached.drain_with_selection_function(near));
             }
         }
     }

@@ -14,11 +14,13 @@ pub struct Fleet {
     tracks: Vec<Vec<Saved>>,
 }
 
-/// What counts of a fix.
+/// What counts of a fix. Tracks are most of the memory.
+#[repr(Rust, packed(4))]
 struct Saved {
     time_ms: Millis,
     point: Point,
-    received_ms: Millis,
+    /// From its time until it was received. The settings keep that within minutes.
+    delay_ms: i32,
 }
 
 /// Gives a fix its status, and saves it if it should be.
@@ -32,11 +34,12 @@ fn judge(settings: &Settings, track: &mut Vec<Saved>, fix: &Fix, received_ms: Mi
         Some(_) => Verdict::Conflict,
         None if received_ms >= settings.close_of(settings.slice_of(fix.time_ms)) => Verdict::Late,
         None => {
-            // Tracks are most of the memory, so they do not double.
+            // Doubling would waste too much.
             if track.len() == track.capacity() {
                 track.reserve_exact(4 + track.len() / 8);
             }
-            let saved = Saved { time_ms: fix.time_ms, point: fix.point, received_ms };
+            let delay_ms = (received_ms - fix.time_ms) as i32;
+            let saved = Saved { time_ms: fix.time_ms, point: fix.point, delay_ms };
             track.insert(before.map_or(0, |at| at + 1), saved);
             Verdict::Saved
         }
@@ -121,8 +124,9 @@ impl Fleet {
     pub fn view(&self, settings: &Settings, slice: Slice, seen: Slice, number: usize) -> Vec<Fix> {
         let (track, close_ms) = (&self.tracks[number], settings.close_of(seen));
         let from_ms = settings.start_of(slice) - settings.look_back_ms;
-        let in_view =
-            track.iter().filter(|saved| saved.received_ms < close_ms && saved.time_ms >= from_ms);
+        let in_view = track.iter().filter(|saved| {
+            saved.time_ms + Millis::from(saved.delay_ms) < close_ms && saved.time_ms >= from_ms
+        });
         let mut view = Vec::with_capacity(track.len());
         view.extend(in_view.map(|saved| Fix::new(saved.time_ms, saved.point)));
         view

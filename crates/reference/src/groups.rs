@@ -1,24 +1,23 @@
 //! A slice's groups: the intersections of the clusters of the last duration's slices.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
-use convoy_core::{Kind, Point, Segment, Settings, Slice, Vehicle};
+use convoy_core::{Kind, Segment, Settings, Slice, Vehicle};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use crate::dbscan;
+use crate::dbscan_in_bands;
 use crate::fleet::Fleet;
 
-/// One slice's vehicles that have a segment, by number.
-#[derive(Clone)]
-pub struct Snapshot(Vec<Option<Member>>);
+/// The tree of so many fits in a core's cache.
+const BAND_SEGMENTS: usize = 30_000;
 
-#[derive(Clone, Copy)]
-struct Member {
-    cluster: Option<u32>,
-    moving: bool,
-    jumps: bool,
-    place: Point,
+/// One slice's vehicles, by number.
+#[derive(Clone)]
+pub struct Snapshot {
+    clusters: Vec<Option<NonZeroU32>>,
+    moving: Vec<bool>,
 }
 
 /// A group that has no ID yet.
@@ -35,10 +34,10 @@ pub struct Jumps(HashMap<usize, Slice>);
 
 impl Jumps {
     /// Takes in a slice's first judgement.
-    pub fn note(&mut self, settings: &Settings, slice: Slice, snapshot: &Snapshot) {
+    pub fn note(&mut self, settings: &Settings, slice: Slice, segments: &[Option<Segment>]) {
         self.0.retain(|_, last| slice - *last < settings.duration_slices() as Slice);
-        let jumps = |&number: &usize| snapshot.member(number).is_some_and(|member| member.jumps);
-        self.0.extend((0..snapshot.0.len()).filter(jumps).map(|number| (number, slice)));
+        let jumps = |&number: &usize| segments[number].is_some_and(|it| it.jumps > 0);
+        self.0.extend((0..segments.len()).filter(jumps).map(|number| (number, slice)));
     }
 
     pub fn has(&self, number: usize) -> bool {
@@ -48,47 +47,29 @@ impl Jumps {
 
 impl Snapshot {
     pub fn new(settings: &Settings, segments: &[Option<Segment>]) -> Self {
-        let present: Vec<Segment> = segments.iter().flatten().copied().collect();
-        let (clusters, mut sizes) = (dbscan(settings, &present), vec![0; present.len()]);
-        clusters.iter().flatten().for_each(|&cluster| sizes[cluster] += 1);
+        let clusters = dbscan_in_bands(settings, segments, BAND_SEGMENTS);
+        let mut sizes = vec![0; segments.len()];
+        clusters.iter().flatten().for_each(|&cluster| sizes[cluster as usize] += 1);
         // A cluster that is too small for a group now counts for none after a change either.
-        let counts = |&cluster: &usize| sizes[cluster] >= settings.group_size;
-        let mut clusters = clusters.into_iter().map(|cluster| cluster.filter(counts));
-        let member = |segment: &Option<Segment>| {
-            let segment = segment.as_ref()?;
-            let cluster = clusters.next().flatten().map(|cluster| cluster as u32);
-            Some(Member {
-                cluster,
-                moving: segment.is_moving(),
-                jumps: segment.jumps > 0,
-                place: segment.ends[1],
-            })
-        };
-        Self(segments.iter().map(member).collect())
-    }
-
-    /// Where a vehicle was at the slice's end.
-    pub fn place(&self, number: usize) -> Option<Point> {
-        Some(self.member(number)?.place)
+        let counts = |&cluster: &u32| sizes[cluster as usize] >= settings.group_size;
+        let name = |cluster: &Option<u32>| NonZeroU32::new(cluster.filter(counts)? + 1);
+        Self {
+            clusters: clusters.par_iter().map(name).collect(),
+            moving: segments.par_iter().map(|it| it.is_some_and(|it| it.is_moving())).collect(),
+        }
     }
 
     pub fn is_moving(&self, number: usize) -> bool {
-        self.member(number).is_some_and(|member| member.moving)
-    }
-
-    fn member(&self, number: usize) -> Option<Member> {
-        self.0.get(number).copied().flatten()
+        self.moving.get(number) == Some(&true)
     }
 
     /// The intersections of a set of vehicles with each cluster.
     fn intersect(&self, set: Vec<usize>) -> Vec<Vec<usize>> {
-        let mut sets = BTreeMap::<u32, Vec<usize>>::new();
-        for number in set {
-            if let Some(cluster) = self.member(number).and_then(|member| member.cluster) {
-                sets.entry(cluster).or_default().push(number);
-            }
-        }
-        sets.into_values().collect()
+        let with_cluster = |number: usize| Some(((*self.clusters.get(number)?)?, number));
+        let mut members = Vec::from_iter(set.into_iter().filter_map(with_cluster));
+        members.par_sort_unstable();
+        let sets = members.chunk_by(|a, b| a.0 == b.0);
+        sets.map(|set| set.iter().map(|member| member.1).collect()).collect()
     }
 }
 
@@ -118,12 +99,11 @@ pub fn find(
     }
     let sets = refine(settings, (0..fleet.len()).collect(), history.iter());
     let found = |set: &Vec<usize>| {
-        let members = history
-            .iter()
-            .flat_map(|snapshot| set.iter().flat_map(|&number| snapshot.member(number)));
+        let moves =
+            history.iter().flat_map(|it| set.iter().filter(|&&number| it.is_moving(number)));
         let kind = if set.len() > settings.crowd_above as usize {
             Kind::Crowd
-        } else if 2 * members.filter(|member| member.moving).count() >= set.len() * history.len() {
+        } else if 2 * moves.count() >= set.len() * history.len() {
             Kind::Convoy
         } else {
             Kind::Stationary

@@ -7,14 +7,16 @@
 //! |---|---|
 //! | `fleet` | statuses and views |
 //! | `dbscan` | clusters |
+//! | `bands` | the same clusters, from pieces of a large fleet |
 //! | `groups` | groups and kinds, by set intersection |
 //! | `events` | heirs, IDs and events |
 //! | `warnings` | early warnings |
 //! | `trips` | route and pace events, by the production rules |
 //!
 //! Memory follows the fleet, not the length of the run: a fix is dropped once no view can hold it.
-//! Clustering one slice is sequential, so several slices are clustered at once.
+//! A small fleet is one band, so several of its slices are clustered at once.
 
+mod bands;
 mod dbscan;
 mod events;
 mod fleet;
@@ -32,6 +34,7 @@ use convoy_core::{
 use convoy_routes::local::Scorer;
 use rayon::prelude::*;
 
+pub use bands::dbscan_in_bands;
 pub use dbscan::dbscan;
 use fleet::Fleet;
 use groups::Snapshot;
@@ -39,7 +42,7 @@ use groups::Snapshot;
 /// The most slices that are clustered at once.
 const SLICES_AT_ONCE_MAX: usize = 16;
 /// The most vehicles in those slices together, unless there is only one. Each takes about 200 bytes.
-const VEHICLES_AT_ONCE_MAX: usize = 40_000_000;
+const VEHICLES_AT_ONCE_MAX: usize = 4_000_000;
 
 fn slices_at_once(threads: usize, vehicles: usize) -> usize {
     (VEHICLES_AT_ONCE_MAX / vehicles.max(1)).clamp(1, threads.min(SLICES_AT_ONCE_MAX))
@@ -47,6 +50,8 @@ fn slices_at_once(threads: usize, vehicles: usize) -> usize {
 
 /// By vehicle.
 type Segments = Vec<Option<convoy_core::Segment>>;
+type Waiting = (Slice, Segments, Option<Segments>);
+type Snapshots = (Snapshot, Option<Snapshot>);
 
 /// The first slice to cluster. It gives whole histories to all the slices in which a group that
 /// lingers into `first` may last have been found, or a set may have been forming.
@@ -68,9 +73,9 @@ pub struct Reference {
     trips_from: Slice,
     /// The next slice to take views for.
     next: Slice,
-    /// The slices just before `next`, yet to be clustered, each with its segments and with those of
+    /// The slices just before `next`, yet to be scored and clustered, each with its segments and with those of
     /// the slice that is judged again at its close.
-    waiting: Vec<(Slice, Segments, Option<Segments>)>,
+    waiting: Vec<Waiting>,
     /// For how many slices in a row no vehicle has had a fix.
     empty_slices: u32,
     /// The latest slices, oldest first: one duration's worth.
@@ -82,8 +87,6 @@ pub struct Reference {
     /// The groups of the slice before `first`, until they replace those of the warm-up.
     known: Option<Roster>,
     scorer: Scorer,
-    /// The route and pace events of the waiting slices from `first` on.
-    trip_events: VecDeque<Vec<TripEvent>>,
 }
 
 /// One slice's result.
@@ -112,7 +115,6 @@ impl Reference {
             warner: warnings::Warner::default(),
             known: Some(roster),
             scorer: Scorer::new(settings, 1),
-            trip_events: VecDeque::new(),
         }
     }
 
@@ -176,31 +178,47 @@ impl Reference {
             let earliest = self.waiting.first().map_or(next, |(slice, ..)| *slice);
             self.fleet.forget_before(settings, earliest.min(next - lag));
             let segments = self.fleet.segments(settings, next, next);
-            if self.settings.routes && self.next >= self.trips_from {
-                let present =
-                    trips::Present::new(&self.fleet, &self.settings, self.next, &segments);
-                let events = self.scorer.score(self.next, &[present]);
-                self.trip_events.extend((self.next >= self.first).then_some(events));
-            } else if self.next >= self.first {
-                self.trip_events.push_back(Vec::new());
-            }
-            let is_empty = self.empty_slices > settings.linger_slices && self.scorer.idle();
             let judgements = segments.len() * (1 + usize::from(lag > 0));
+            let again = rule.rejudged_at(next).filter(|_| next >= warm_up);
+            let again = again.map(|slice| self.fleet.segments(settings, slice, next));
+            self.waiting.push((next, segments, again));
+            let is_silent = self.empty_slices > settings.linger_slices;
             let at_once = slices_at_once(rayon::current_num_threads(), judgements);
-            if next >= warm_up {
-                let again = rule.rejudged_at(next);
-                let again = again.map(|slice| self.fleet.segments(settings, slice, next));
-                self.waiting.push((next, segments, again));
+            if self.waiting.len() >= at_once || is_silent {
+                self.flush(each)?;
             }
+            let is_empty = is_silent && self.scorer.idle();
             // By now every group has ended, and empty slices change nothing until an input applies.
             let resume =
                 self.scorer.next_input().unwrap_or(Slice::MAX).clamp(next + 1, through + 1);
             self.next = if is_empty && next >= self.first { resume } else { next + 1 };
-            if self.waiting.len() >= at_once || is_empty {
-                self.flush(each)?;
-            }
         }
         Ok(())
+    }
+
+    /// Each slice's route and pace events, and its snapshots unless it is before the warm-up.
+    fn score_and_cluster(
+        &mut self,
+        waiting: &[Waiting],
+    ) -> (Vec<Vec<TripEvent>>, Vec<Option<Snapshots>>) {
+        let warm_up = warm_up_from(&self.settings.longest(&self.changes), self.first);
+        let score = |(slice, segments, _): &Waiting| {
+            if !self.settings.routes || *slice < self.trips_from {
+                return Vec::new();
+            }
+            let present = trips::Present::new(&self.fleet, &self.settings, *slice, segments);
+            self.scorer.score(*slice, &[present])
+        };
+        let cluster = |(slice, first, again): &Waiting| {
+            let settings = &self.settings.at(&self.changes, *slice).settings;
+            let cluster = |segments: &Segments| Snapshot::new(settings, segments);
+            (*slice >= warm_up)
+                .then(|| rayon::join(|| cluster(first), || again.as_ref().map(cluster)))
+        };
+        rayon::join(
+            || waiting.iter().map(score).collect(),
+            || waiting.par_iter().map(cluster).collect(),
+        )
     }
 
     /// Reports every closed slice that is still waiting.
@@ -208,15 +226,12 @@ impl Reference {
         &mut self,
         each: &mut impl FnMut(Report<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let waiting = std::mem::take(&mut self.waiting).into_par_iter();
-        let snapshots: Vec<_> = waiting
-            .map(|(slice, first, again)| {
-                let settings = &self.settings.at(&self.changes, slice).settings;
-                let cluster = |segments: Segments| Snapshot::new(settings, &segments);
-                (slice, rayon::join(|| cluster(first), || again.map(cluster)))
-            })
-            .collect();
-        for (slice, (snapshot, again)) in snapshots {
+        let waiting = std::mem::take(&mut self.waiting);
+        let (trip_events, snapshots) = self.score_and_cluster(&waiting);
+        for (((slice, segments, _), trip_events), snapshots) in
+            waiting.into_iter().zip(trip_events).zip(snapshots)
+        {
+            let Some((snapshot, again)) = snapshots else { continue };
             let settings = &self.settings.at(&self.changes, slice).settings;
             // Slices that a shorter duration has forgotten count as the oldest that it has not.
             while let Some(oldest) = self.history.front()
@@ -226,24 +241,25 @@ impl Reference {
             }
             self.history
                 .drain(..(self.history.len() + 1).saturating_sub(settings.duration_slices()));
-            self.jumps.note(settings, slice, &snapshot);
+            self.jumps.note(settings, slice, &segments);
             self.history.push_back(snapshot);
             if let Some(known) = self.known.take_if(|_| slice >= self.first) {
                 self.roster = known;
             }
             let found = groups::find(settings, &self.fleet, &self.history, &self.jumps);
-            let place = |vehicle: &str| self.history.back()?.place(self.fleet.number(vehicle)?);
+            let place =
+                |vehicle: &str| Some((*segments.get(self.fleet.number(vehicle)?)?)?.ends[1]);
             let lingering = events::lingering(&self.roster, &self.traces);
             let warnings = self.warner.warn(
                 settings,
-                (slice, &self.fleet),
+                (slice, &self.fleet, &segments),
                 (&self.history, &self.jumps),
                 &lingering,
             );
             let groups = (&mut self.roster, &mut self.traces);
             let mut events = events::advance(settings, groups, slice, found, place);
             if slice >= self.first {
-                events.extend(self.trip_events.pop_front().into_iter().flatten().map(Event::Trip));
+                events.extend(trip_events.into_iter().map(Event::Trip));
                 events.extend(warnings.into_iter().map(Event::Warning));
                 each(Report { events: SliceEvents { slice, events }, roster: &self.roster })?;
             }
@@ -263,8 +279,8 @@ mod tests {
 
     #[test]
     fn a_large_fleet_is_clustered_a_few_slices_at_a_time() {
-        let fleets = [0, 2_000_000, 20_000_000, 100_000_000];
+        let fleets = [0, 200_000, 2_000_000, 100_000_000];
         assert_eq!(fleets.map(|vehicles| slices_at_once(32, vehicles)), [16, 16, 2, 1]);
-        assert_eq!(slices_at_once(2, 2_000_000), 2);
+        assert_eq!(slices_at_once(2, 200_000), 2);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use convoy_core::{GroupId, Roster, Settings, Slice, Vehicle, Warning};
+use convoy_core::{GroupId, Roster, Segment, Settings, Slice, Vehicle, Warning};
 use convoy_detect::track::{Outlook, clean};
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -22,7 +22,7 @@ impl Warner {
     pub fn warn(
         &mut self,
         settings: &Settings,
-        (slice, fleet): (Slice, &Fleet),
+        (slice, fleet, segments): (Slice, &Fleet, &[Option<Segment>]),
         (history, jumps): (&VecDeque<Snapshot>, &Jumps),
         lingering: &Roster,
     ) -> Vec<Warning> {
@@ -37,7 +37,7 @@ impl Warner {
                 !vehicles.iter().any(is_known) && !members.iter().any(|&it| jumps.has(it));
             self.forming.extend(vehicles.iter().map(|vehicle| (vehicle.clone(), slice)));
             if is_news {
-                let place = history.back().and_then(|last| last.place(members[0]));
+                let place = segments[members[0]].map(|it| it.ends[1]);
                 let id = GroupId { born: slice, vehicle: vehicles[0].clone() };
                 warnings.push(Warning { id, vehicles, place: place.expect("it is in a cluster") });
             }

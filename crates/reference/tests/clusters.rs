@@ -239,3 +239,18 @@ fn cells_tile_the_map() {
         assert!(cells.iter().all(|c| c.south <= c.north && c.west <= c.east), "seed {seed}");
     }
 }
+
+#[test]
+fn bands_give_the_clusters_of_the_whole() {
+    fn by_first_member<T: Ord>(clusters: Vec<Option<T>>) -> Vec<Option<usize>> {
+        let mut firsts = std::collections::BTreeMap::new();
+        (0..).zip(clusters).map(|(at, it)| Some(*firsts.entry(it?).or_insert(at))).collect()
+    }
+    (0..200).into_par_iter().for_each(|seed| {
+        let Case { settings, segments, .. } = Case::new(seed);
+        let whole = convoy_reference::dbscan(&settings, &segments);
+        let segments = Vec::from_iter(segments.into_iter().map(Some));
+        let in_bands = convoy_reference::dbscan_in_bands(&settings, &segments, 1);
+        assert!(by_first_member(in_bands) == by_first_member(whole), "seed {seed}");
+    });
+}

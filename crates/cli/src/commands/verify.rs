@@ -12,30 +12,29 @@ use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use convoy_client::{AlertQuery, Client, ClientError, ConnectArgs};
+use convoy_client::{AlertQuery, Client, ConnectArgs};
 use convoy_core::time::rfc3339;
 use convoy_core::{Millis, ReceivedBatch, Roster, Settings, Slice, SliceEvents, Verdict};
-use convoy_formats::Replay;
+use convoy_formats::Epochs;
 use convoy_reference::{Reference, Report};
 use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, THIRD_VERSION};
-use futures::TryStreamExt;
+use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
 use crate::detection::{self, parse_time};
 use crate::node_feeds::{self, Digests};
 use crate::route_checkpoint;
 use crate::starting_points::StartingPoints;
+use crate::stretches::{Overtaken, Stretch, Stretches};
 use crate::triage_check::TriageCheck;
 
-/// One export is sized to hold about this many fixes.
-const STRETCH_FIXES: u64 = 20_000_000;
-const STRETCH_SLICES_MAX: Slice = 360;
-/// How often an export may break off, or retention overtake the check, before it gives up.
+/// How often retention or an erasure may overtake the check before it gives up.
 const ATTEMPTS_MAX: u32 = 5;
 /// How long a node may take to learn of a slice that another has called published.
 const FEED_PATIENCE: Duration = Duration::from_secs(60);
 /// How long an erasure may have taken effect before the status tells of it.
 const STATUS_LAG: Duration = Duration::from_secs(2);
+const BATCHES_AT_ONCE: usize = 128;
 const SHOWN_BYTES: usize = 400;
 
 #[derive(clap::Args)]
@@ -60,11 +59,6 @@ pub struct Args {
     #[arg(long, value_name = "DIR", conflicts_with = "no_routes")]
     starting_points: Option<std::path::PathBuf>,
 }
-
-/// Retention deleted fixes before they were read.
-#[derive(Debug, thiserror::Error)]
-#[error("retention deleted fixes before they could be read; give a later --from")]
-struct Overtaken;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -229,23 +223,26 @@ fn verify(
     }
     let longest = settings.longest(&status.charter.changes);
     let mut from_ms = Reference::warm_up_from_ms(&longest, start.min(first));
-    let (mut stretch_slices, mut fixes) = (6, 0);
-    while from_ms < settings.close_of(last) {
-        let through = last.min(settings.closed_at(from_ms) + stretch_slices);
-        let fixes_before = fixes;
+    let mut fixes = 0;
+    for stretch in
+        Stretches::new(args.connect.connect()?, &cluster.runtime, settings, from_ms, last)
+    {
+        let Stretch { through, fixes: count, mut epochs } = stretch?;
         cluster.add_route_inputs(&mut reference, &mut inputs_from, through)?;
         if let Some(triage) = &mut feed.triage {
             triage.add_kept(from_ms, settings.close_of(through))?;
         }
-        for epoch in cluster.export(settings, from_ms, settings.close_of(through))?.finish() {
-            let epoch = epoch?;
+        // Every fix must be saved, so to the reference their order within an epoch is all the same.
+        let next = if args.triage { Epochs::next } else { Epochs::next_unordered };
+        while let Some(epoch) = next(&mut epochs).transpose()? {
             reference.close(epoch.epoch.min(last), &mut |report| feed.expect(report))?;
             feed.triage.iter_mut().for_each(|triage| triage.add(&epoch.batches));
-            fixes += ingest_saved(&mut reference, &epoch.batches)?;
+            epoch
+                .batches
+                .chunks(BATCHES_AT_ONCE)
+                .try_for_each(|it| ingest_saved(&mut reference, it))?;
         }
-        let fitting = stretch_slices as u64 * STRETCH_FIXES / (fixes - fixes_before).max(1);
-        stretch_slices = (fitting as Slice).clamp(1, STRETCH_SLICES_MAX.min(2 * stretch_slices));
-        from_ms = settings.close_of(through);
+        (fixes, from_ms) = (fixes + count, settings.close_of(through));
         if std::io::stderr().is_terminal() {
             eprintln!("read {fixes} fixes; {} slices to go", last - through);
         }
@@ -283,9 +280,9 @@ fn verify(
     Ok(())
 }
 
-/// Gives exported fixes to the reference, which must save them too, and counts them.
-fn ingest_saved(reference: &mut Reference, batches: &[ReceivedBatch]) -> Result<u64> {
-    let rows: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
+/// Gives exported fixes to the reference, which must save them too.
+fn ingest_saved(reference: &mut Reference, batches: &[ReceivedBatch]) -> Result<()> {
+    let rows: Vec<_> = batches.par_iter().flat_map_iter(|batch| batch.iter()).collect();
     for (&(vehicle, fix, received_ms), verdict) in rows.iter().zip(reference.ingest(&rows)) {
         ensure!(
             verdict == Verdict::Saved,
@@ -295,7 +292,7 @@ fn ingest_saved(reference: &mut Reference, batches: &[ReceivedBatch]) -> Result<
             rfc3339(received_ms)
         );
     }
-    Ok(rows.len() as u64)
+    Ok(())
 }
 
 /// A client with the runtime that drives it, since the reference blocks.
@@ -354,29 +351,6 @@ impl Cluster {
             *next = page.next;
         }
         Ok(())
-    }
-
-    /// Every fix received in a stretch of time.
-    fn export(&self, settings: Settings, from_ms: Millis, until_ms: Millis) -> Result<Replay> {
-        let download = async || -> Result<Replay> {
-            let mut replay = Replay::new(settings);
-            let mut batches = self.client.export(from_ms, until_ms).await?;
-            while let Some(batch) = batches.try_next().await? {
-                replay.push(batch)?;
-            }
-            Ok(replay)
-        };
-        let mut outcome = self.runtime.block_on(download());
-        for _ in 1..ATTEMPTS_MAX {
-            match outcome.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>()) {
-                Some(error) if error.is_retryable() => eprintln!("convoy: {error}; trying again"),
-                _ => break,
-            }
-            self.client.move_on();
-            outcome = self.runtime.block_on(download());
-        }
-        ensure!(self.runtime.block_on(self.client.status())?.retains(from_ms), Overtaken);
-        outcome
     }
 }
 

@@ -17,6 +17,7 @@ use self::spill::{Extent, Spill};
 use crate::{Error, ReadOptions, Result, Tally, file};
 
 const MEMORY_BYTES_DEFAULT: usize = 1 << 30;
+const MEMORY_BYTES_FRUGAL: usize = 64 << 20;
 const ROUND_BATCHES: usize = 128;
 /// A batch with fewer rows is topped up with single rows.
 const BATCH_ROWS: usize = 8192;
@@ -66,6 +67,11 @@ impl Replay {
             held_bytes_max,
             spill: Spill::default(),
         }
+    }
+
+    /// Holds few rows in memory, and compresses the rest.
+    pub fn frugal(settings: Settings) -> Self {
+        Self { spill: Spill::compressed(), ..Self::with_memory(settings, MEMORY_BYTES_FRUGAL) }
     }
 
     /// Reads a whole file.
@@ -132,15 +138,22 @@ impl Replay {
     }
 }
 
+impl Epochs {
+    /// The next epoch, with its rows in any order.
+    pub fn next_unordered(&mut self) -> Option<Result<Epoch>> {
+        let (epoch, pile) = self.piles.next()?;
+        Some(self.spill.read(&pile.spilled).map_err(spill_failed).map(|mut batches| {
+            batches.extend(pile.held);
+            Epoch { epoch, batches }
+        }))
+    }
+}
+
 impl Iterator for Epochs {
     type Item = Result<Epoch>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (epoch, pile) = self.piles.next()?;
-        Some(self.spill.read(&pile.spilled).map_err(spill_failed).map(|mut batches| {
-            batches.extend(pile.held);
-            Epoch { epoch, batches: order::arrange(batches) }
-        }))
+        Some(self.next_unordered()?.map(|it| Epoch { batches: order::arrange(it.batches), ..it }))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
