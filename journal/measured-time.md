@@ -64,3 +64,11 @@ Two changes that race may still be committed in the other order than their stamp
 
 "Never goes back" has one exception. An export from a restored backup must be logged while the clocks are doubted, and [F342](bugs/F341-more-on-doubted-clocks.md) wants it under the clocks' date, not the backup's.
 It gets what a majority of clocks show, but that is not logged as a stamp. Otherwise clocks that were wrongly 40 days ahead would date every mute for 40 days.
+
+## Clocks that step back
+
+A tester (a model) set all three clocks back by an hour under load. The cluster followed them, and refused every good position for good, as `ahead`.
+Such a position now gets `retry` while the clocks are before the latest published close, which is also when status says that they are wrong.
+
+Going by the measured time instead would cover smaller steps for longer. But a cluster that was founded on fast clocks keeps that measure after they are corrected,
+so a sender in the wrong time zone would be told to retry until its wrong times were saved.

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Verdict};
@@ -87,6 +88,11 @@ pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
     let (mut passed_ms, mut refused_ms) = (clear_ms, Millis::MAX);
     if let Some((earliest_ms, latest_ms)) = wall_ms.map(Bounds::into_inner) {
         (passed_ms, refused_ms) = (limit_ms(&charter, earliest_ms), limit_ms(&charter, latest_ms));
+        // Clocks that have gone back past a published close are no reason to refuse for good.
+        let published = node.meters.published.load(Relaxed);
+        if charter.clock_ms(latest_ms + TOLERANCE_MS) < charter.settings.close_of(published) {
+            refused_ms = Millis::MAX;
+        }
         // A short doubt is waited out.
         let waitable_ms =
             passed_ms + 1..=refused_ms.min(limit_ms(&charter, earliest_ms + TOLERANCE_MS));

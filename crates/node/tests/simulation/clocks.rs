@@ -167,6 +167,21 @@ fn status_says_when_slices_have_closed_ahead_of_the_clocks() {
     });
 }
 
+#[test]
+fn clocks_that_step_back_put_a_good_fix_off_and_do_not_refuse_it() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(20.0)).await;
+        set_clocks(&cluster, 0..3, -DAY_MS);
+        sleep(seconds(5.0)).await;
+        assert_eq!(report(&cluster, 0).await, Verdict::Retry);
+        set_clocks(&cluster, 0..3, 0);
+        sleep(seconds(5.0)).await;
+        assert_eq!(report(&cluster, 0).await, Verdict::Saved);
+        assert_eq!(report(&cluster, DAY_MS).await, Verdict::Ahead);
+    });
+}
+
 /// Until it has heard the other clocks, a new coordinator goes by its own. That one is put right before
 /// it would have to hand over.
 #[test]

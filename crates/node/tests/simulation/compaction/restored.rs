@@ -203,13 +203,19 @@ fn a_takeover_deletes_erased_fixes_from_the_originals_objects() {
 /// The first restore has rewritten an object of the backup, which had other vehicles too.
 #[test]
 fn a_backup_can_be_restored_again_after_its_first_restore_has_taken_over_and_erased() {
-    run_all(0..1, async |_| {
-        let story = Story::new(1).await;
+    run_all(0..2, async |seed| {
+        let (story, repeats_it) = (Story::new(1).await, seed == 0);
+        if repeats_it {
+            erase(&story.original).await;
+        }
         (0..3).for_each(|server| story.original.crash(server));
         let first = story.restore_elsewhere(2, true).await;
-        first.heal().await;
+        first_export(&first).await;
         order(&first, TAKE_OVER).await.unwrap();
-        erase(&first).await;
+        if !repeats_it {
+            erase(&first).await;
+        }
+        sleep(seconds(60.0)).await;
         (0..3).for_each(|server| first.crash(server));
 
         let second = story.restore_elsewhere(3, true).await;
