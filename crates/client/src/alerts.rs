@@ -48,6 +48,8 @@ pub struct AlertQuery {
     pub triage: bool,
     /// Only events that list this vehicle.
     pub vehicle: Option<String>,
+    /// Only one share of each slice, as `I/N`.
+    pub part: Option<String>,
 }
 
 #[derive(Debug)]
@@ -140,6 +142,7 @@ impl AlertQuery {
         pairs.extend(self.triage.then(|| ("triage", "true".into())));
         pairs.retain(|(_, value)| !value.is_empty());
         pairs.extend(self.vehicle.clone().map(|id| ("vehicle", id)));
+        pairs.extend(self.part.clone().map(|part| ("part", part)));
         request.query(&pairs).header(ACCEPT_ENCODING, "zstd")
     }
 }

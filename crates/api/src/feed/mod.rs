@@ -9,6 +9,7 @@ pub mod events;
 mod reader;
 mod rendered;
 pub mod schema;
+mod selection;
 mod shares;
 mod source;
 mod tenants;
@@ -34,6 +35,7 @@ use body::Run;
 use reader::{Filter, Reader};
 use rendered::{Framing, Name};
 use schema::AlertsPage;
+use selection::Selection;
 use source::Source;
 pub use source::{TriageFeed, Triaged};
 use tenants::Dealing;
@@ -99,6 +101,9 @@ pub struct AlertsQuery {
     /// Only events that list this vehicle: in `vehicle`, `vehicles`, `joined` or `left`.
     #[param(min_length = 1)]
     vehicle: Option<String>,
+    /// `I/N`: only the events whose `index`, divided by N, leaves I. N readers so share the feed.
+    #[param(pattern = r"^[0-9]{1,3}/[0-9]{1,4}$")]
+    part: Option<String>,
 }
 
 /// Read the alert feed
@@ -133,7 +138,12 @@ pub async fn get(
     let (types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
     let (warnings, triage) =
         (query.warnings == Some(true) || types.is_some(), query.triage == Some(true));
-    let filter = Filter { warnings, triage, types, kinds, vehicle };
+    let part = query.part.as_deref().map(str::parse).transpose().map_err(ApiError::bad_request)?;
+    let wanted = Selection::new(types.as_deref(), kinds.as_deref(), part);
+    // The tenants' shares are dealt from whole slices.
+    let [selection, rest] =
+        if caller.tenant.is_some() { [Selection::ALL, wanted] } else { [wanted, Selection::ALL] };
+    let filter = Filter { warnings, triage, selection: rest, vehicle };
     let source = api.feed.sources.get(&(triage, caller.tenant.is_some()));
     let source = source.ok_or_else(|| ApiError::bad_request("this node has no triage"))?;
     let first_step = async {
@@ -150,6 +160,7 @@ pub async fn get(
             tenant: caller.tenant,
             settings: api.service.charter()?.settings,
             framing: if streams { Framing::Stream } else { Framing::Array },
+            selection,
             filter,
             limit: page_limit(query.limit, 10_000, 100_000)?,
             cursor,
@@ -168,7 +179,8 @@ pub async fn get(
     let (progress, reader) = first_step.await?;
     // Some clients that list zstd among other codings read only its first frame. A filtered page
     // would have to be compressed for its reader alone.
-    let compresses = text("accept-encoding") == Some(ZSTD) && reader.filter.is_none();
+    let compresses =
+        text("accept-encoding") == Some(ZSTD) && reader.filter.is_none() && !wanted.filters();
     Ok(json_page(&progress, reader, compresses.then(|| api.feed.compression.clone())))
 }
 

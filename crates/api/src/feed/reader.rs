@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::time::rfc3339;
-use convoy_core::{EventType, Kind, Settings, Slice};
+use convoy_core::{EventType, Settings, Slice};
 use convoy_service::wire::{Cursor, Progress};
 use convoy_service::{Result, ServiceError};
 
 use super::body::Run;
-use super::rendered::{Class, Framing, Name, Rendered};
+use super::rendered::{Framing, Name, Rendered};
+use super::selection::Selection;
 use super::source::{Fetch, Page, Source};
 use crate::{Stopping, Tenant};
 
 pub struct Filter {
-    pub types: Option<Vec<EventType>>,
-    /// Route and pace events and warnings have no kind, and pass.
-    pub kinds: Option<Vec<Kind>>,
+    /// What the source has not left out already.
+    pub selection: Selection,
     /// Without either of these, a slice ends before its warnings.
     pub warnings: bool,
     pub triage: bool,
@@ -27,16 +27,15 @@ pub struct Filter {
 
 impl Filter {
     pub fn is_none(&self) -> bool {
-        self.types.is_none()
-            && self.kinds.is_none()
+        self.selection == Selection::ALL
             && self.vehicle.is_none()
             && (self.warnings || !self.triage)
     }
 
-    fn passes(&self, class: &Class) -> bool {
+    fn passes(&self, slice: &Rendered, at: usize) -> bool {
+        let class = &slice.classes[at];
         (self.warnings || class.event_type != Some(EventType::GroupForming))
-            && self.types.as_ref().zip(class.event_type).is_none_or(|(all, it)| all.contains(&it))
-            && self.kinds.as_ref().zip(class.kind).is_none_or(|(kinds, kind)| kinds.contains(&kind))
+            && self.selection.has(slice.indexes[at] as usize, class.event_type, class.kind)
             && self.vehicle.is_none_or(|vehicle| class.vehicles.contains(&vehicle))
     }
 }
@@ -46,6 +45,8 @@ pub struct Reader {
     pub tenant: Option<Tenant>,
     pub settings: Settings,
     pub framing: Framing,
+    /// What the source renders.
+    pub selection: Selection,
     pub filter: Filter,
     /// The most events in one step.
     pub limit: usize,
@@ -98,7 +99,8 @@ impl Reader {
 
     async fn next_page(&self, wait: Duration) -> Result<Page> {
         let after = self.cursor.map(Cursor::through);
-        let fetch = |waits| self.source.page(Fetch { after, framing: self.framing, waits });
+        let fetch =
+            |waits| self.source.page(Fetch { after, form: (self.framing, self.selection), waits });
         let news = async {
             loop {
                 let page = fetch(true).await?;
@@ -125,8 +127,9 @@ impl Reader {
         } else {
             slice.warnings_from
         };
-        let unread = read.map_or(0, |index| index as usize + 1)..count;
-        let passing = unread.filter(|&index| self.filter.passes(&slice.classes[index]));
+        let unread =
+            read.map_or(0, |index| slice.indexes.partition_point(|&it| it <= index))..count;
+        let passing = unread.filter(|&index| self.filter.passes(slice, index));
         let (mut events, mut length) = (None, 0);
         for index in passing.take(*room) {
             events.get_or_insert(index..index).end = index + 1;
@@ -141,7 +144,7 @@ impl Reader {
             bytes: slice.offsets[start] + comma..slice.offsets[end],
             length: length - comma,
         });
-        let index = (end < count).then_some(end as u32 - 1);
+        let index = (end < count).then_some(slice.indexes[end - 1]);
         (*room == 0).then_some(Cursor { slice: slice.slice, index })
     }
 
@@ -156,14 +159,14 @@ impl Reader {
         let rendered = match &mut span.rendered {
             Some(rendered) => rendered,
             none => {
-                let slice = self.source.slice(span.slice, self.framing).await?;
+                let slice = self.source.slice(span.slice, (self.framing, self.selection)).await?;
                 none.insert(share(&slice, self.tenant.as_ref()).expect("it renders as before"))
             }
         };
         let run = if self.filter.is_none() {
             rendered.take(&mut span.bytes)
         } else {
-            rendered.take_passing(&mut span.bytes, |class| self.filter.passes(class))
+            rendered.take_passing(&mut span.bytes, |at| self.filter.passes(rendered, at))
         };
         if span.bytes.is_empty() {
             self.unsent.pop_front();

@@ -12,6 +12,7 @@ use convoy_service::wire::Cursor;
 use convoy_triage::Entry;
 
 use super::body::{Run, SharedFrame};
+use super::selection::Selection;
 use super::shares::Lines;
 
 /// A block is the unit of compression. Each is an allocation of its own, so a connection that is
@@ -50,22 +51,27 @@ pub struct Class {
 
 impl Class {
     pub fn of(event: &Event) -> Self {
-        let kind = match event {
-            Event::Group(group) => Some(group.kind),
-            Event::Trip(_) | Event::Warning(_) => None,
-        };
         let vehicles = event.vehicles().map(|vehicle| Name::of(vehicle)).collect();
-        Self { vehicles, event_type: Some(event.event_type()), kind }
+        Self { vehicles, event_type: Some(event.event_type()), kind: kind_of(event) }
+    }
+}
+
+fn kind_of(event: &Event) -> Option<Kind> {
+    match event {
+        Event::Group(group) => Some(group.kind),
+        Event::Trip(_) | Event::Warning(_) => None,
     }
 }
 
 pub struct Rendered {
     pub slice: Slice,
+    /// Each event's index in its slice, of which this may be a selection.
+    pub indexes: Vec<u32>,
     /// One for each event.
     pub classes: Vec<Class>,
     /// Where each event starts, and where the last one ends.
     pub offsets: Vec<usize>,
-    /// The index of the first warning, or the count of events if there is none.
+    /// The place of the first warning, or the count of events if there is none.
     pub warnings_from: usize,
     pub size_bytes: usize,
     /// In the tenants' feed, the slice as each of them sees it. It then has no events itself.
@@ -78,7 +84,7 @@ impl Rendered {
         settings: &Settings,
         events: &SliceEvents,
         entries: &[Entry],
-        framing: Framing,
+        (framing, selection): (Framing, Selection),
     ) -> Self {
         let lines = convoy_triage::lines(settings, entries, events.events.len());
         let (slice, count) = (events.slice, events.events.len() + lines.len());
@@ -93,14 +99,20 @@ impl Rendered {
             let vehicles = line.vehicles().map(|vehicle| Name::of(vehicle)).collect();
             Class { vehicles, event_type: None, kind: None }
         };
-        Self::frame(slice, framing, (events.without_warnings().len(), count), write)
+        let is_selected = |&index: &usize| {
+            let event = events.events.get(index);
+            selection.has(index, event.map(Event::event_type), event.and_then(kind_of))
+        };
+        let indexes = (0..count).filter(is_selected).map(|index| index as u32).collect();
+        Self::frame(slice, framing, (events.without_warnings().len(), indexes), write)
     }
 
     pub fn of_shares(slice: Slice, framing: Framing, shares: HashMap<String, Lines>) -> Self {
         let render = |lines: Lines| {
             let is_plain =
                 |it: &Class| it.event_type.is_some_and(|it| it != EventType::GroupForming);
-            let counts = (lines.partition_point(|it| is_plain(&it.0)), lines.len());
+            let counts =
+                (lines.partition_point(|it| is_plain(&it.0)), (0..lines.len() as u32).collect());
             let mut lines = lines.into_iter();
             Self::frame(slice, framing, counts, |_, bytes| {
                 let (class, line) = lines.next().expect("they were counted");
@@ -117,26 +129,28 @@ impl Rendered {
     fn frame(
         slice: Slice,
         framing: Framing,
-        (warnings_from, count): (usize, usize),
+        (first_warning, indexes): (usize, Vec<u32>),
         mut write: impl FnMut(usize, &mut Vec<u8>) -> Class,
     ) -> Self {
+        let count = indexes.len();
+        let warnings_from = indexes.partition_point(|&index| (index as usize) < first_warning);
         let (mut blocks, mut bytes) = (Vec::new(), Vec::new());
         let (mut offsets, mut classes) = (Vec::with_capacity(count + 1), Vec::with_capacity(count));
         offsets.push(0);
-        for index in 0..count {
+        for &index in &indexes {
             match framing {
                 Framing::Array => bytes.push(b','),
                 Framing::Stream => {
-                    let id = Cursor { slice, index: Some(index as u32) };
+                    let id = Cursor { slice, index: Some(index) };
                     write!(bytes, "id: {id}\ndata: ").expect("a Vec takes every write");
                 }
             }
-            classes.push(write(index, &mut bytes));
+            classes.push(write(index as usize, &mut bytes));
             if framing == Framing::Stream {
                 bytes.extend_from_slice(b"\n\n");
             }
             offsets.push(blocks.len() * BLOCK_BYTES + bytes.len());
-            let is_last = index + 1 == count;
+            let is_last = classes.len() == count;
             let ready = if is_last { bytes.len() } else { bytes.len() / BLOCK_BYTES * BLOCK_BYTES };
             blocks.extend(
                 bytes[..ready]
@@ -149,8 +163,18 @@ impl Rendered {
         let size_bytes = classes.iter().map(class_bytes).sum::<usize>()
             + size_of::<Self>()
             + offsets[count]
+            + size_of_val(&indexes[..])
             + size_of_val(&offsets[..]);
-        Self { slice, classes, offsets, warnings_from, size_bytes, shares: HashMap::new(), blocks }
+        Self {
+            slice,
+            indexes,
+            classes,
+            offsets,
+            warnings_from,
+            size_bytes,
+            shares: HashMap::new(),
+            blocks,
+        }
     }
 
     /// A copy of one event, with its framing.
@@ -176,12 +200,12 @@ impl Rendered {
 
     /// Like [`Self::take`], but copies together the events that pass, since a write for each would
     /// cost more.
-    pub fn take_passing(&self, bytes: &mut Range<usize>, passes: impl Fn(&Class) -> bool) -> Run {
+    pub fn take_passing(&self, bytes: &mut Range<usize>, passes: impl Fn(usize) -> bool) -> Run {
         let mut index = self.offsets.partition_point(|&offset| offset <= bytes.start) - 1;
         let mut copy = Vec::new();
         while bytes.start < bytes.end && copy.len() < COPY_BYTES {
             let event_end = self.offsets[index + 1];
-            if passes(&self.classes[index]) {
+            if passes(index) {
                 let end = event_end.min(bytes.start + COPY_BYTES - copy.len());
                 let run = self.take(&mut (bytes.start..end));
                 copy.extend_from_slice(&run.bytes);

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::rendered::{Framing, Rendered};
+use super::selection::Selection;
 use super::shares::Dealer;
 use super::tenants::Dealing;
 use crate::limits::Lane;
@@ -33,6 +34,9 @@ const PAGE_SLICES_MAX: usize = 256;
 const SERVICE_WAIT: Duration = Duration::from_secs(10);
 const BACKLOG_FETCHES_MAX: usize = 4;
 
+/// All that tells two renderings of a slice apart.
+pub type Form = (Framing, Selection);
+
 /// A rendered [`convoy_service::FeedPage`].
 #[derive(Clone)]
 pub struct Page {
@@ -44,7 +48,7 @@ pub struct Page {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Fetch {
     pub after: Option<Slice>,
-    pub framing: Framing,
+    pub form: Form,
     /// Whether to wait, for some seconds, if nothing has been published after `after`.
     pub waits: bool,
 }
@@ -116,7 +120,7 @@ impl Source {
         let next_slices =
             fetch.after.into_iter().flat_map(|after| after + 1..).take(PAGE_SLICES_MAX);
         let slices: Vec<_> =
-            next_slices.map_while(|slice| self.cached(slice, fetch.framing)).collect();
+            next_slices.map_while(|slice| self.cached(slice, fetch.form)).collect();
         if let Some(through) = slices.last().map(|last| last.slice) {
             return Ok(Page { slices, through, published: self.published().await? });
         }
@@ -134,13 +138,13 @@ impl Source {
     }
 
     /// A slice that is known to have events.
-    pub async fn slice(self: &Arc<Self>, slice: Slice, framing: Framing) -> Result<Arc<Rendered>> {
-        let page = self.page(Fetch { after: Some(slice - 1), framing, waits: false }).await?;
+    pub async fn slice(self: &Arc<Self>, slice: Slice, form: Form) -> Result<Arc<Rendered>> {
+        let page = self.page(Fetch { after: Some(slice - 1), form, waits: false }).await?;
         let found = page.slices.into_iter().find(|rendered| rendered.slice == slice);
         found.ok_or_else(|| ServiceError::Unavailable(format!("cannot read slice {slice} again")))
     }
 
-    async fn fetch(self: Arc<Self>, Fetch { after, framing, waits }: Fetch) -> Result<Page> {
+    async fn fetch(self: Arc<Self>, Fetch { after, form, waits }: Fetch) -> Result<Page> {
         let behind = after.is_none_or(|after| after + 1 < self.published.load(Ordering::Relaxed));
         let _turn = if behind { Some(self.backlog_fetches.acquire().await) } else { None };
         if behind && self.cache.lock().is_outgrown() {
@@ -164,12 +168,12 @@ impl Source {
         all.retain(|slice, _| *slice <= through);
         if let Some(dealing) = &self.dealing {
             let page = Page { slices: Vec::new(), through, published: page.published };
-            return self.deal(dealing, (after, framing), all, entries, page).await;
+            return self.deal(dealing, (after, form), all, entries, page).await;
         }
         let mut slices = Vec::with_capacity(all.len());
         for (slice, events) in all {
             let entries = entries.remove(&slice).unwrap_or_default();
-            slices.push(self.render(events, entries, framing, slice == page.published).await?);
+            slices.push(self.render(events, entries, form, slice == page.published).await?);
         }
         Ok(Page { slices, through, published: page.published })
     }
@@ -178,13 +182,12 @@ impl Source {
     async fn deal(
         &self,
         dealing: &Dealing,
-        (after, framing): (Option<Slice>, Framing),
+        (after, form): (Option<Slice>, Form),
         all: BTreeMap<Slice, Arc<SliceEvents>>,
         mut entries: BTreeMap<Slice, Vec<Entry>>,
         mut page: Page,
     ) -> Result<Page> {
-        let cached =
-            all.keys().map(|slice| self.cached(*slice, framing)).collect::<Option<Vec<_>>>();
+        let cached = all.keys().map(|slice| self.cached(*slice, form)).collect::<Option<Vec<_>>>();
         if let Some(slices) = cached.filter(|it| !it.is_empty()) {
             return Ok(Page { slices, ..page });
         }
@@ -205,11 +208,11 @@ impl Source {
                     &entries,
                     Arc::make_mut(&mut roster),
                 );
-                (Arc::new(Rendered::of_shares(slice, framing, shares)), roster)
+                (Arc::new(Rendered::of_shares(slice, form.0, shares)), roster)
             };
             let lane = if slice == page.published { &self.head_lane } else { &self.backlog_lane };
             let (rendered, roster) = lane.run(job).await;
-            self.cache.lock().put(framing, rendered.clone());
+            self.cache.lock().put(form, rendered.clone());
             page.slices.push(rendered);
             known = Some(roster);
         }
@@ -223,34 +226,34 @@ impl Source {
         self: &Arc<Self>,
         events: Arc<SliceEvents>,
         entries: Vec<Entry>,
-        framing: Framing,
+        form: Form,
         at_head: bool,
     ) -> Result<Arc<Rendered>> {
-        if let Some(rendered) = self.cached(events.slice, framing) {
+        if let Some(rendered) = self.cached(events.slice, form) {
             return Ok(rendered);
         }
         let (source, settings) = (self.clone(), self.service.charter()?.settings);
         // The job ahead of this one in the lane may be for the same slice.
         let job = move || {
-            source.cached(events.slice, framing).unwrap_or_else(|| {
-                let rendered = Arc::new(Rendered::new(&settings, &events, &entries, framing));
-                source.cache.lock().put(framing, rendered.clone());
+            source.cached(events.slice, form).unwrap_or_else(|| {
+                let rendered = Arc::new(Rendered::new(&settings, &events, &entries, form));
+                source.cache.lock().put(form, rendered.clone());
                 rendered
             })
         };
         Ok(if at_head { &self.head_lane } else { &self.backlog_lane }.run(job).await)
     }
 
-    fn cached(&self, slice: Slice, framing: Framing) -> Option<Arc<Rendered>> {
+    fn cached(&self, slice: Slice, form: Form) -> Option<Arc<Rendered>> {
         let mut cache = self.cache.lock();
         cache.trim();
-        cache.slices.peek(&(slice, framing)).map(|(rendered, _)| rendered.clone())
+        cache.slices.peek(&(slice, form)).map(|(rendered, _)| rendered.clone())
     }
 }
 
 /// Slices in the order of their rendering, with its time.
 struct Cache {
-    slices: LruCache<(Slice, Framing), (Arc<Rendered>, Instant)>,
+    slices: LruCache<(Slice, Form), (Arc<Rendered>, Instant)>,
     bytes: usize,
     bytes_max: usize,
     evicted: Evicted<Rendered>,
@@ -263,9 +266,9 @@ impl Cache {
         held.len() >= HELD_SLICES_MIN && bytes > self.bytes_max
     }
 
-    fn put(&mut self, framing: Framing, rendered: Arc<Rendered>) {
+    fn put(&mut self, form: Form, rendered: Arc<Rendered>) {
         self.bytes += rendered.size_bytes;
-        let replaced = self.slices.put((rendered.slice, framing), (rendered, Instant::now()));
+        let replaced = self.slices.put((rendered.slice, form), (rendered, Instant::now()));
         self.bytes -= replaced.map_or(0, |(rendered, _)| rendered.size_bytes);
         self.trim();
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::rendered::Framing;
+use super::selection::Selection;
 use super::source::{Fetch, Source, TriageFeed};
 use crate::{Limits, Tenant};
 
@@ -71,7 +72,11 @@ impl TenantFeed {
         tenant: &Tenant,
         after: Cursor,
     ) -> Result<(Vec<(Cursor, Bytes)>, Slice)> {
-        let fetch = Fetch { after: Some(after.through()), framing: Framing::Array, waits: true };
+        let fetch = Fetch {
+            after: Some(after.through()),
+            form: (Framing::Array, Selection::ALL),
+            waits: true,
+        };
         let (page, mut events) = (self.0.page(fetch).await?, Vec::new());
         for share in page.slices.iter().filter_map(|it| it.shares.get(tenant.as_str())) {
             for (index, class) in share.classes.iter().enumerate() {

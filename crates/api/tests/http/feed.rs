@@ -67,7 +67,12 @@ async fn every_limit_and_filter_gives_each_event_once_in_order() {
     let node = Node::open().await;
     story(&node);
     type Wanted = fn(&Value) -> bool;
-    let filters: [(&str, Wanted); 4] = [
+    let filters: [(&str, Wanted); 7] = [
+        ("&part=0/2", |event| event["index"].as_u64().unwrap() % 2 == 0),
+        ("&part=1/2", |event| event["index"].as_u64().unwrap() % 2 == 1),
+        ("&part=1/3&type=group.started", |event| {
+            event["index"].as_u64().unwrap() % 3 == 1 && event["type"] == "group.started"
+        }),
         ("", |_| true),
         ("&kind=convoy", |event| event["kind"] == "convoy" || event["kind"].is_null()),
         ("&type=group.ended,route.started", |event| event["reason"].is_string()),

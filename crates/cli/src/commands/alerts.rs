@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, short)]
     follow: bool,
     /// Print each group in each slice, not events
-    #[arg(long, conflicts_with_all = ["types", "kinds", "warnings", "triage", "vehicle"])]
+    #[arg(long, conflicts_with_all = ["types", "kinds", "warnings", "triage", "vehicle", "part"])]
     groups: bool,
     /// Start after this: `now`, a SLICE, or an event's SLICE.INDEX [default: the oldest retained]
     #[arg(long, value_name = "CURSOR", value_parser = parse_start)]
@@ -39,6 +39,9 @@ pub struct Args {
     /// Only events that list this vehicle
     #[arg(long, value_name = "ID")]
     vehicle: Option<String>,
+    /// Only one share of each slice's events, counted from 0, such as 0/4
+    #[arg(long, value_name = "I/N")]
+    part: Option<String>,
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {
@@ -62,6 +65,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         warnings: args.warnings,
         triage: args.triage,
         vehicle: args.vehicle,
+        part: args.part,
     };
     let mut printer = match args.groups {
         true => Printer::of_groups(&client, &mut query).await?,
