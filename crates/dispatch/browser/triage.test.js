@@ -52,7 +52,7 @@ fleet.add(many("jam-", 60), arriving(-30_000));
 fleet.add(five("queue-head-"), arriving(-35_000));
 fleet.add(many("queue-tail-", 4), arriving(-35_000, -180, 100));
 fleet.add(["lone"], (s) => (s < SILENT_S || s > BACK_S ? [20 * s, -40_000] : null));
-fleet.add(["parker"], (s) => (s < SILENT_S ? arriving(-45_000)(s) : null));
+fleet.add(["parker"], (s) => (s < SILENT_S ? [10 * Math.min(0, s - ARRIVAL_S), -45_000] : null));
 fleet.add(["Nobody-7"], (s) => [10 * s, -50_000]);
 
 const rows = page.locator(".incident");
