@@ -104,7 +104,7 @@ impl State {
                 self.archive.bounds.stamp_ms = self.archive.bounds.stamp_ms.max(stamp_ms);
                 self.shard.adopt(vehicles);
                 self.trips
-                    .defer(move |own| own.absorb(Trips::load(&trips).expect("they are whole")));
+                    .change(move |own| own.absorb(Trips::load(&trips).expect("they are whole")));
             }
         }
     }

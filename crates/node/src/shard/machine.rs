@@ -1,7 +1,7 @@
 //! Applies a shard's log.
 //!
 //! Fixes wait behind every entry, so an entry does only what verdicts depend on. The rest of folding
-//! in a slice, and of making a checkpoint, is [`Deferred`] to a compute thread that holds no lock.
+//! in a slice, and of making a checkpoint, is deferred to a compute thread that holds no lock.
 //!
 //! Every copy lets fixes gather in a [`Backlog`], which costs less a fix, and empties it before anything
 //! that they could bear on reads or changes the state. Only the leader works out their verdicts at once.
@@ -18,7 +18,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{HashRange, Millis, Slice};
-use convoy_detect::{Backlog, Deferred, PackedFixes, Segments, Shard};
+use convoy_detect::{Backlog, PackedFixes, Segments, Shard};
 use convoy_formats::archive::decode_tracks;
 use convoy_history::Kind;
 use convoy_replica::{Applied, Checkpoint, Files, Machine};
@@ -34,6 +34,7 @@ use super::ShardNode;
 use super::archive::Archive;
 use super::handover::Ownership;
 use super::late::LateHeader;
+use super::trips::ShardTrips;
 use super::{Command, TripsOutcome};
 use crate::Compute;
 use crate::codec::{encode, split_entry};
@@ -49,7 +50,7 @@ const WAITING_FIXES_MAX: usize = 250_000;
 pub struct State {
     pub shard: Shard,
     backlog: Backlog,
-    pub trips: Deferred<Trips>,
+    pub trips: ShardTrips,
     /// The outcome of the shard's next slice.
     staged: Option<Bytes>,
     pub archive: Archive,
@@ -103,11 +104,11 @@ pub struct ShardMachine {
 }
 
 impl State {
-    fn new(shard: Shard, trips: Trips, archive: Archive) -> Self {
+    fn new(shard: Shard, trips: ShardTrips, archive: Archive) -> Self {
         Self {
             shard,
             backlog: Backlog::default(),
-            trips: Deferred::new(trips),
+            trips,
             staged: None,
             shipments: BTreeMap::new(),
             archive,
@@ -172,8 +173,7 @@ impl State {
         if let Some(outcome) = self.staged.take() {
             let (trips, groups): (TripsOutcome, _) = split_entry(&outcome);
             self.shard.advance(&groups);
-            let from = self.shard.next();
-            self.trips.defer(move |state| trips.apply(state, from));
+            self.trips.advance(trips, self.shard.next());
         }
         if self.shard.next() < next {
             // Only a log that has gone on from a stale or empty copy lacks a settled slice's outcome.
@@ -196,18 +196,29 @@ impl State {
     }
 
     /// Cuts the archive, and returns the work of making the checkpoint of this instant.
-    fn capture(&mut self, keep_from_ms: Millis) -> impl FnOnce() -> Checkpoint + Send + use<> {
+    fn capture(
+        &mut self,
+        number: i64,
+        keep_from_ms: Millis,
+    ) -> impl FnOnce() -> Checkpoint + Send + use<> {
         let make_files = self.archive.cut();
         let remove_files = self.archive.expire(keep_from_ms.min(self.shard.reload_from_ms()));
         let archive = self.archive.save();
-        let (trips, shard) = (self.trips.clone(), self.shard.capture());
+        let (trips, shard) = (self.trips.capture(number), self.shard.capture());
         move || {
-            let saved_trips = trips.save();
-            // A length and then the bytes are how a `Bytes` is encoded, and spare a copy.
-            let state = [encode(&(archive, saved_trips.len())), saved_trips, shard.save()].concat();
-            // They would have to be copied if the next slice were folded in meanwhile.
-            drop((trips, shard));
-            Checkpoint { state, add_files: make_files(), remove_files, ..Checkpoint::default() }
+            let (kept_parts, (head, part)) = (trips.kept_parts.into(), trips.save());
+            let state = [encode(&(archive, head)), shard.save()].concat();
+            // Its labels would have to be copied if the next slice were folded in meanwhile.
+            drop(shard);
+            let (parts, add_files) = (vec![std::future::ready(part).boxed()], make_files());
+            Checkpoint {
+                state,
+                kept_parts,
+                parts,
+                add_files,
+                remove_files,
+                ..Checkpoint::default()
+            }
         }
     }
 }
@@ -215,7 +226,8 @@ impl State {
 impl ShardMachine {
     pub fn new(node: &ShardNode, charter: Arc<Charter>, index: usize, shards: usize) -> Self {
         let shard = Shard::new(charter.settings, index, shards, charter.first_slice);
-        let state = State::new(shard, Trips::new(charter.settings), Archive::default());
+        let state =
+            State::new(shard, ShardTrips::new(Trips::new(charter.settings)), Archive::default());
         Self {
             charter,
             index,
@@ -351,7 +363,7 @@ impl ShardMachine {
         // Shards take their checkpoints in turn.
         let every = (CHECKPOINT_EVERY_MS / self.charter.settings.slice_ms).max(1);
         let period = |slice: Slice| (slice + self.index as Slice).div_euclid(every);
-        let is_due = period(before) != period(next);
+        let (is_due, number) = (period(before) != period(next), period(next) + self.index as i64);
         // A copy that is catching up must not pile up deferred work.
         let settling = self.settling.lock().take();
         OptionFuture::from(settling).await;
@@ -359,7 +371,7 @@ impl ShardMachine {
             let is_due = is_due || state.archive.late().wants_room();
             let settle = state.advance(next);
             ownership.into_iter().for_each(|it| state.take_up(it, true));
-            (settle, is_due.then(|| state.capture(keep_from_ms)))
+            (settle, is_due.then(|| state.capture(number, keep_from_ms)))
         };
         let (settle, make) = self.change(usize::MAX, advance).await;
         let compute = self.compute.clone();
@@ -442,8 +454,7 @@ impl Machine for ShardMachine {
         let archive = Archive::load(&archive)?;
         self.note_stamp(archive.bounds.stamp_ms);
         let (trips, shard): (Bytes, Bytes) = split_entry(&shard);
-        let trips =
-            self.compute.run(move || Trips::load(&trips)).await.map_err(io::Error::other)?;
+        let trips = ShardTrips::restore(trips, &files, &self.compute).await?;
         let mut shard =
             self.compute.run(move || Shard::load(&shard)).await.map_err(io::Error::other)?;
         let from_ms = shard.reload_from_ms();
@@ -474,8 +485,11 @@ mod tests {
 
     fn machine() -> ShardMachine {
         let (settings, compute) = (Settings::default(), Compute::threads("test", 1, 0));
-        let state =
-            State::new(Shard::new(settings, 0, 1, 0), Trips::new(settings), Archive::default());
+        let state = State::new(
+            Shard::new(settings, 0, 1, 0),
+            ShardTrips::new(Trips::new(settings)),
+            Archive::default(),
+        );
         let charter = Charter {
             cluster: String::new(),
             settings,

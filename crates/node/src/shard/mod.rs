@@ -11,6 +11,7 @@ pub mod handover;
 pub mod late;
 mod machine;
 pub mod owners;
+mod trips;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

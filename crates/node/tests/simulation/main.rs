@@ -24,6 +24,7 @@ mod slowness;
 mod stale;
 mod stories;
 mod timelines;
+mod trips;
 mod versions;
 mod zones;
 
