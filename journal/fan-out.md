@@ -9,6 +9,8 @@ and every request with a row for that shard waited the 2 s.
 one holder every 200 ms. A gateway with a copy of the shard also wakes when that copy hears of a leader. The search ends after 30 s without a fix for it.
 This replaces the rule that a leaderless shard's batches give up their place in the admission window.
 
+With nine real nodes and 2,000 fixes a second, the death of two holders multiplied the calls by 37.9 before, and by 2.4 now, in one run each. The aim was under 2. By arithmetic, the probes are about a third of that rise.
+
 **Cost.** After a change of leader, the first batch takes one more round trip. So does each batch of late fixes.
 
 ## A large cluster

@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
@@ -21,11 +20,6 @@ use crate::{Disk, DiskFile, GroupId, NodeId};
 
 /// How many segments' worth of dead entries is never worth copying for.
 const SLACK_SEGMENTS: u64 = 2;
-/// How long bulk waits for more. Entries that share an fsync also share the wake-ups and socket writes
-/// that follow it, which cost more than their bytes. All leaders' batches come within about this time.
-const LINGER: Duration = Duration::from_millis(2);
-/// Less is a vote, an order or a light load, and is written at once.
-const BULK_BYTES_MIN: usize = 2 << 10;
 
 pub(super) const SPARES: [&str; 2] = ["data/wal/spare-0", "data/wal/spare-1"];
 
@@ -111,11 +105,7 @@ impl Wal {
     pub(super) fn start_writing(self: Arc<Self>) {
         if self.disk.simulated_delay().is_none() {
             tokio::task::spawn_blocking(move || {
-                loop {
-                    if self.unsynced_bytes() >= BULK_BYTES_MIN {
-                        std::thread::sleep(LINGER);
-                    }
-                    let Some(batch) = self.next_batch() else { return };
+                while let Some(batch) = self.next_batch() {
                     self.settle(batch);
                 }
             });
