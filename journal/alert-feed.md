@@ -115,3 +115,20 @@ bytes as `scan` gave for the export.
   still passed; `max_header_size` is the limit.
 - In Chromium, a page on another port aimed an image, a frame and a `no-cors` POST at `/v1/osmand`,
   and another name was resolved to 127.0.0.1. All got 403.
+
+## Selections and parts
+
+A reader that wanted only convoys still waited for its node to render the whole slice. A rendering is now made for a *selection* of types, kinds and a part, and is shared by all readers that have the same.
+A vehicle is no part of it, since thousands of readers may each name another. Tenants' shares are dealt from whole slices, and filtered afterwards.
+
+The first read of a slice of 100,000 parked groups took so long, in three runs each on one node of a busy machine:
+
+| reader | time |
+|---|---|
+| everything | 225 to 391 ms |
+| `part=0/4` | 99 to 134 ms |
+| `kind=convoy`, before | 96 to 193 ms |
+| `kind=convoy`, now | 71 to 83 ms |
+
+**The node still fetches and merges the whole slice**, because an event's `index` is its place among all of them. For the same reason a part goes by the index, and not by the log that holds the event.
+A node could ask a copy of the control log for just its selection, but that would move the merging of every reader's slices to the coordinator.
