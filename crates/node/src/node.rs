@@ -109,6 +109,7 @@ impl Node {
     /// Hands over every leadership that a peer can take, answers the fixes in hand, then stops.
     pub async fn shutdown(&self) {
         self.base.leaving.store(true, Ordering::Relaxed);
+        self.base.stir();
         let deadline = Instant::now() + Duration::from_secs(2);
         while Instant::now() < deadline && leadership::hand_over_misplaced(&self.cluster).await > 0
         {

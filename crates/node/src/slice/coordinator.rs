@@ -14,7 +14,7 @@ use convoy_replica::ReplicaState;
 use convoy_service::{Charter, SliceStatus};
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::SliceNode;
 use super::attempt::{Attempt, Detected};
@@ -25,16 +25,17 @@ use super::patience::until_lost;
 use super::spare_time::spare_time;
 use super::survey::Findings;
 use super::suspicion::{Suspicion, spare};
-use super::{rehearsal, survey};
+use super::{empty, rehearsal, survey};
 use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
-use crate::codec::encode;
+use crate::codec::{encode, entry};
 use crate::control::{Command, ControlCopy, annex};
 use crate::ranges;
+use crate::routes;
 use crate::rpc::{Fault, PATIENCE, Result, unavailable};
 use crate::shard::handover::Ownership;
 use crate::shard::{self, Propose};
-use crate::topology::Topology;
+use crate::topology::{CONTROL, Topology};
 
 const HISTORY_SLICES: usize = 60;
 const READVANCE_EVERY_FAILURES: u32 = 16;
@@ -68,16 +69,16 @@ struct Coordinator<'a> {
 
 pub async fn run(node: Arc<SliceNode>) {
     loop {
+        node.until_leading(CONTROL, true).await;
         // After an upgrade with a stop, the slices that have piled up wait for the new rules.
         let charter = node.known_charter().ok().filter(|it| it.version() >= version::OLDEST);
         let (Ok(control), Some(charter)) = (node.control.copy(), charter) else {
             sleep(Duration::from_millis(50)).await;
             continue;
         };
-        let changed = control.replica.changed();
+
         let state = control.replica.state();
         if !state.leading {
-            tokio::time::timeout(Duration::from_secs(1), changed).await.ok();
             continue;
         }
         tracing::info!(term = state.term, "coordinating");
@@ -167,7 +168,10 @@ impl Coordinator<'_> {
         }
         while self.until_close(slice) > self.head_start {
             let early = self.until_close(slice).saturating_sub(self.head_start);
-            sleep(early.min(Duration::from_millis(200))).await;
+            timeout(early, self.node.next_tick(Duration::from_millis(200))).await.ok();
+        }
+        if slice > published && self.is_empty(slice).await {
+            return self.pass_over(slice).await;
         }
         let view = self.node.view()?;
         let avoid = self.avoided(&view.topology, suspicion);
@@ -186,6 +190,27 @@ impl Coordinator<'_> {
         }
         let lesson = self.attempt(slice, &findings, &view.topology, suspicion).await?;
         suspicion.end_slice();
+        self.control.propose(&Command::Settle(slice), &lesson).await
+    }
+
+    /// In a resting cluster, waits for the close and finds out whether the slice needs no attempt. The
+    /// first gets one anyway, so that status has cells to show.
+    async fn is_empty(&self, slice: Slice) -> bool {
+        let node = self.node;
+        let may_be = self.advanced == Some(slice)
+            && self.inputs().is_empty()
+            && node.history.lock().layout.is_some();
+        may_be
+            && timeout(self.until_close(slice), node.until_stirred()).await.is_err()
+            && empty::is_empty(node, slice).await
+    }
+
+    /// Publishes and settles an empty slice, with no stage and no entry in a shard's log.
+    async fn pass_over(&self, slice: Slice) -> Result<()> {
+        let lesson = routes::lesson(&[], &[], routes::to_relay(&self.node.routes, slice).await?);
+        self.advance_annexes(slice + 1).await?;
+        self.control.propose(&Command::Publish(slice), &entry(&Bytes::new(), &[])).await?;
+        self.record(SliceStatus { slice, ..SliceStatus::default() }, false);
         self.control.propose(&Command::Settle(slice), &lesson).await
     }
 
@@ -258,22 +283,27 @@ impl Coordinator<'_> {
         }
         attempt.progress.note("publish");
         status.stages.append(&mut attempt.progress.laps);
+        self.node.history.lock().layout = Some(attempt.layout.clone());
+        self.record(status, attempt.run.hedger.is_some());
+        Ok(())
+    }
+
+    /// Notes a slice that has just been published.
+    fn record(&self, mut status: SliceStatus, hedged: bool) {
         status.attempts = self.failures + 1;
         status.close_to_alert_ms =
             since_close(&self.charter, status.slice, self.now_ms()).as_millis() as i64;
         if status.attempts > 1 {
-            let hedged = attempt.run.hedger.is_some();
             tracing::info!(?status, hedged, "published after a failure");
         } else {
             tracing::debug!(?status, "published");
         }
         let mut history = self.node.history.lock();
-        history.layout = Some(attempt.layout.clone());
+
         if history.slices.len() == HISTORY_SLICES {
             history.slices.pop_front();
         }
         history.slices.push_back(status);
-        Ok(())
     }
 
     /// Has every shard fold in what is settled. Each holds up its acknowledgements meanwhile, so

@@ -13,6 +13,7 @@
 
 pub mod attempt;
 pub mod coordinator;
+mod empty;
 pub mod hedge;
 pub mod layout;
 pub mod mailbox;
@@ -46,6 +47,7 @@ crate::rpc::calls! {
     83 => rehearsal::Brief,
     84 => rehearsal::Rehearse,
     85 => hedge::Adopt,
+    86 => empty::AskIfEmpty,
 }
 
 /// A node's part in running slices.

@@ -16,7 +16,7 @@ use super::storage::raft_id;
 use crate::NodeId;
 
 /// A replica that has had no turn for 3 s takes itself to have been paused, so this must be shorter.
-pub const REST_PERIOD: Duration = Duration::from_secs(1);
+pub const REST_PERIOD: Duration = Duration::from_secs(2);
 
 /// Raft itself never rejects a heartbeat.
 pub(super) fn asks_for_heartbeat(message: &eraftpb::Message) -> bool {
