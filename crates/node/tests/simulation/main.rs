@@ -19,6 +19,7 @@ mod moves;
 mod orders;
 mod pair;
 mod repeats;
+mod rest;
 mod returns;
 mod slowness;
 mod stale;

@@ -7,10 +7,10 @@ use convoy_net::Lane;
 use convoy_service::Service;
 use tokio::time::{Instant, sleep};
 
-use convoy_simulation::cluster::Cluster;
-use convoy_simulation::runner::run_all;
-use convoy_simulation::traffic::Clients;
-use convoy_simulation::{faults, promises, seconds};
+use crate::cluster::Cluster;
+use crate::runner::run_all;
+use crate::traffic::Clients;
+use crate::{faults, promises, seconds};
 
 /// The silence, an election and a commit. Waiting out a rest would take up to 2.3 s.
 const FAILOVER_S_MAX: f64 = 0.6;
