@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -109,6 +109,8 @@ pub struct Replica {
     /// The state as of the engine's last turn, without `applied`.
     states: watch::Sender<ReplicaState>,
     applied: AtomicU64,
+    /// Whether it is current but for its files, which can change between turns.
+    has_caught_up: AtomicBool,
     was_applied: Notify,
     catching_up: Mutex<CatchingUp>,
     reconfiguring: tokio::sync::Mutex<()>,
@@ -141,6 +143,7 @@ impl Replica {
             installs,
             states: watch::Sender::default(),
             applied: AtomicU64::new(0),
+            has_caught_up: AtomicBool::new(false),
             was_applied: Notify::new(),
             catching_up: Mutex::default(),
             reconfiguring: tokio::sync::Mutex::default(),
@@ -342,7 +345,8 @@ impl Replica {
     pub fn state(&self) -> ReplicaState {
         let mut state = self.states.borrow().clone();
         state.applied = self.applied.load(Ordering::Acquire);
-        state.current &= self.context.files.is_complete();
+        state.current =
+            self.has_caught_up.load(Ordering::Acquire) && self.context.files.is_complete();
         if self.context.stop.is_cancelled() {
             (state.leader, state.leading, state.current) = (None, false, false);
         }
@@ -382,8 +386,9 @@ impl Replica {
         if group.committed() > group.applied.index {
             self.committed.notify_one();
         }
-        group.current =
-            self.catching_up.lock().review(group, now) && self.context.files.is_complete();
+        let has_caught_up = self.catching_up.lock().review(group, now);
+        self.has_caught_up.store(has_caught_up, Ordering::Release);
+        group.current = has_caught_up && self.context.files.is_complete();
         let state = ReplicaState {
             leader: group.leader(now),
             leading: group.is_leading(now),

@@ -191,8 +191,10 @@ fn damage_to_anything_but_the_archive_makes_a_new_node() {
             assert_eq!(cluster.process(1).host.store().note("motto").unwrap(), b"onward");
 
             cluster.crash(1);
-            // A power cut can bring back an old state's file, beside the one in use.
-            for path in cluster.disks[1].files().keys().filter(|path| path.contains(part)) {
+            // A power cut can bring back an old state's file, beside the one in use, or a stub of one.
+            let mut files = cluster.disks[1].files();
+            files.retain(|_, size| *size > 9);
+            for path in files.keys().filter(|path| path.contains(part)) {
                 cluster.disks[1].flip_bit(path, 9);
             }
             cluster.start(1).await;
