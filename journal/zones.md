@@ -46,3 +46,21 @@ We first meant to patch each node's copy of the topology. Two topologies of one 
 
 Two things had leaned on fixed addresses. Another ID at a voter's address meant that its disk was lost; a known member there no longer counts. And a cloned folder could not start elsewhere.
 Now the clone exits if the original answers. If the original is cut off just then, both run, which the manual forbids.
+
+## A stuck shard
+
+Healthy shards refused after 30 overdue slices, whatever their room. Their fixes stay in memory until they are detected, so we could not simply drop that limit. They now go on to 360 slices while half of the leader's memory is free.
+To be bounded by the disk, overdue fixes would have to leave memory and be read back, which is not built. In the simulation, 100 overdue slices took 18.5 s, restarts included, or 11 times the real rate. Work takes no time there, so that counts only messages and waits.
+
+## On real processes
+
+One run each, with 2,000 vehicles, slices of 3 s and 20 ms an fsync. All nodes shared four cores of a busy machine.
+
+| slowest alert | 9 nodes | 30 nodes |
+|---|---|---|
+| the coordinator's zone loses power, is paused, is cut off | 0.50 s | 1.28 s |
+| five copies: two of a log's nodes fail, also in a rolling restart | 0.65 s | 1.50 s |
+| new addresses | 0.38 s | 0.54 s |
+| all lose power and one stays off: until alerts resume, with three and five copies | 1.1 s, 2.5 s | **not within 90 s** |
+
+In that last run, every log had a leader after the order. But peers kept falling silent for 300 ms while the senders retried their backlog, and attempts failed for slow nodes. It looks like a shortage of CPU that feeds itself. We have not confirmed that.

@@ -24,7 +24,10 @@ use crate::shard::{Command, ShardCopy};
 const LINGER: Duration = Duration::from_millis(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// With this many closed slices still to detect, a shard takes no more fixes.
-const LAG_SLICES_MAX: Slice = 30;
+const LAG_SLICES_MAX: Slice = 360;
+/// From this many on, it takes them only while half of the memory is free, since they stay there until
+/// they are detected, and catching up needs room.
+const LONG_LAG_SLICES: Slice = 30;
 
 /// The fixes on their way into the logs that this node leads.
 #[derive(Default)]
@@ -63,7 +66,13 @@ fn agreed_ms(node: &IngestNode, copy: &ShardCopy) -> Result<Bounds> {
 fn admit(node: &IngestNode, copy: &ShardCopy, is_light: bool) -> Result<()> {
     require_leading(&copy.replica)?;
     let progress = *copy.machine.progress.borrow();
-    let lagging = progress.sealed - progress.next >= LAG_SLICES_MAX;
+    let lagging = match progress.sealed - progress.next {
+        ..LONG_LAG_SLICES => false,
+        LONG_LAG_SLICES..LAG_SLICES_MAX => {
+            node.readings().memory_bytes > node.config.memory_bytes_max / 2
+        }
+        _ => true,
+    };
     let lagging = lagging.then(|| "detection is too far behind".into());
     match lagging.or_else(|| pressure(node, copy, is_light).map(|it| it.to_string())) {
         Some(cause) => Err(ServiceError::Overloaded(cause).into()),

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_service::{ClusterStatus, Order, Service};
 use tokio::time::{Instant, sleep};
 
@@ -158,6 +160,53 @@ fn a_blackout_that_costs_a_machine_needs_one_order_and_with_five_copies_none() {
         println!("{copies} copies: up to date after {:?}", began.elapsed());
         cluster.net.heal();
         cluster.start(dead).await;
+        promises::check(&cluster, clients).await
+    });
+}
+
+/// How many of 40 vehicles can save a fix now.
+async fn count_saved(cluster: &Cluster) -> usize {
+    let mut batch = FixBatch::default();
+    for number in 0..40 {
+        let fix = Fix::new(cluster.now_ms(), Point { lat_e7: 100_000 * number, lon_e7: 1 });
+        batch.push(format!("probe{number}").as_bytes(), &fix).unwrap();
+    }
+    let verdicts = cluster.node(0).unwrap().ingest("", batch).await.verdicts;
+    verdicts.iter().filter(|verdict| **verdict == Verdict::Saved).count()
+}
+
+#[test]
+fn healthy_shards_go_on_saving_beside_a_stuck_one_while_memory_allows() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_in_zones(seed, 6, 6).await;
+        [3, 4].into_iter().for_each(|server| cluster.kill(server));
+        let at_first = count_saved(&cluster).await;
+        assert!((1..40).contains(&at_first));
+        sleep(seconds(80.0)).await;
+        assert_eq!(count_saved(&cluster).await, at_first);
+        cluster.servers.iter().for_each(|it| it.memory_bytes.store(u64::MAX / 4 * 3, Relaxed));
+        sleep(seconds(10.0)).await;
+        assert_eq!(count_saved(&cluster).await, 0);
+    });
+}
+
+#[test]
+fn the_slices_that_a_stuck_shard_has_held_back_are_worked_off_quickly() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_in_zones(seed, 6, 6).await;
+        let clients = Clients::start(&cluster, seed);
+        sleep(seconds(30.0)).await;
+        [3, 4].into_iter().for_each(|server| cluster.kill(server));
+        sleep(seconds(200.0)).await;
+        cluster.until("100 slices are overdue", |it| it.lag_slices >= 100).await;
+        // A healthy shard's copy must read all of them back.
+        cluster.kill(2);
+        for server in 2..5 {
+            cluster.start(server).await;
+        }
+        let began = Instant::now();
+        cluster.within(seconds(20.0), "alerts are up to date", |it| it.lag_slices == 0).await;
+        println!("worked off in {:?}", began.elapsed());
         promises::check(&cluster, clients).await
     });
 }
