@@ -5,10 +5,8 @@
 //! messages. `journal/moving-ranges.md` has the reasons for the numbers.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use convoy_core::{HashRange, Millis, Move, PREFIX_HASHES, ShardMap, ShardMaps};
-use convoy_replica::NodeId;
 
 /// With fewer, three nodes could not share the leads and the sources evenly after a failure.
 const SHARDS_MIN: usize = 12;
@@ -19,8 +17,9 @@ const SHARD_VEHICLES_MIN: u64 = 32_768;
 const LULL_MS: Millis = 30 * 60_000;
 /// The most vehicles that a shard gives or takes in one handover. Their fixes wait meanwhile.
 const MOVED_VEHICLES_MAX: u64 = 131_072;
-/// The most vehicles in all the shards of one node that give in one handover, unless there is only one.
-const DONOR_VEHICLES_MAX: u64 = 400_000;
+/// The most vehicles in all the donors of one handover, unless that is an eighth of the fleet or less, or
+/// there is only one. Every copy of a donor rebuilds it at the same moment, and nodes may share their cores.
+const DONOR_VEHICLES_MAX: u64 = 200_000;
 const HASHES: u128 = 1 << 64;
 
 /// The fewest shards of which each node can lead equally many.
@@ -110,35 +109,27 @@ pub fn unmet_goal(maps: &ShardMaps) -> Option<usize> {
     (!is_met).then_some(maps.goal)
 }
 
-/// The moves of the next handover on the way to so many shards. `holders` gives a shard's nodes.
-pub fn next_moves<'a>(
-    map: &ShardMap,
-    (founders, shards): (usize, usize),
-    vehicles: u64,
-    holders: impl Fn(usize) -> &'a [NodeId],
-) -> Vec<Move> {
+/// The moves of the next handover on the way to so many shards.
+pub fn next_moves(map: &ShardMap, (founders, shards): (usize, usize), vehicles: u64) -> Vec<Move> {
     let hashes_of = |count: u64| u128::from(count) * HASHES / u128::from(vehicles.max(1));
     let mut widths = vec![0; map.shards().max(shards)];
     map.ranges().iter().for_each(|(range, shard)| widths[*shard] += range.width());
     let mut all = moves_to(map, founders, shards);
     all.sort_by_key(|it| (Reverse(widths[it.from]), it.from));
     let (mut given, mut taken) = (vec![0; widths.len()], vec![0; widths.len()]);
-    let (mut burdens, mut moves) = (BTreeMap::<NodeId, u128>::new(), Vec::new());
+    let (burden_max, mut burden, mut moves) =
+        (hashes_of(DONOR_VEHICLES_MAX).max(HASHES / 8), 0, Vec::new());
     for Move { mut range, from, to } in all {
-        let is_busy = |id| {
-            burdens.get(id).is_some_and(|it| it + widths[from] > hashes_of(DONOR_VEHICLES_MAX))
-        };
+        let is_busy = burden > 0 && burden + widths[from] > burden_max;
         let (most, used) = (hashes_of(MOVED_VEHICLES_MAX), u128::max(given[from], taken[to]));
-        if (given[from] == 0 && holders(from).iter().any(is_busy))
-            || (used > 0 && used + range.width() > most)
-        {
+        if (given[from] == 0 && is_busy) || (used > 0 && used + range.width() > most) {
             continue;
         }
         if range.width() > most + most / 8 {
             range.last = range.last.min((range.first + most as u64) | (PREFIX_HASHES - 1));
         }
         if given[from] == 0 {
-            holders(from).iter().for_each(|id| *burdens.entry(*id).or_default() += widths[from]);
+            burden += widths[from];
         }
         given[from] += range.width();
         taken[to] += range.width();
@@ -180,10 +171,10 @@ mod tests {
             goals in prop::collection::vec((1..70_usize, any::<bool>()), 1..6),
             vehicles in 0..8_000_000_u64,
         ) {
-            let (mut map, nodes) = (ShardMap::equal(founders), [0, 1, 2, 3, 4, 5]);
+            let mut map = ShardMap::equal(founders);
             for (shards, is_cut_short) in goals {
                 for step in 0..if is_cut_short { 2 } else { usize::MAX } {
-                    let moves = next_moves(&map, (founders, shards), vehicles, |it| &nodes[it % 4..][..3]);
+                    let moves = next_moves(&map, (founders, shards), vehicles);
                     if moves.is_empty() {
                         prop_assert_eq!(map.shards(), shards);
                         prop_assert!(map.ranges().len() <= 2 * founders.max(shards) + founders);

@@ -82,7 +82,7 @@ async fn review(node: &ClusterNode, control: &ControlCopy, sizer: &mut Sizer) ->
     let is_calm = topology.groups.iter().all(Placement::is_settled);
     let goal = match (maps.sizing, view.founding.shards) {
         (Sizing::AsFounded, Some(count)) | (Sizing::Fixed(count), _) => count,
-        (Sizing::AsFounded, None) => maps.goal,
+
         _ if !is_calm => maps.goal,
         _ => sizer.count(maps.goal, shard_holders(topology), vehicles, now_ms),
     };
@@ -102,9 +102,7 @@ async fn review(node: &ClusterNode, control: &ControlCopy, sizer: &mut Sizer) ->
         return control.change_topology(next).await;
     }
     let placement = |shard: usize| &topology.groups[topology.shard_logs[shard] as usize];
-    let mut moves = policy::next_moves(&maps.current, (maps.founders, goal), vehicles, |shard| {
-        &placement(shard).holders
-    });
+    let mut moves = policy::next_moves(&maps.current, (maps.founders, goal), vehicles);
     let is_ready = |shard| {
         let Placement { wanted, founders, .. } = placement(shard);
         founders.is_empty() && wanted.iter().all(|id| up.contains(id))
