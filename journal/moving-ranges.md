@@ -48,3 +48,18 @@ A shard that has merged away keeps its log, for its history. It is used again at
 
 A group's ID has the slice in which it began. So the partition goes by the count at that slice, and a group stays where it is for life. Nothing is handed over,
 and readers already merge all partitions. They are not removed again.
+
+## Measurements
+
+`scripts/bench-growth.py`, one run each. All nodes and the generator shared four cores of a machine whose load average was 75 to 130, so waits are far longer than on separate machines.
+
+| a million vehicles | shards | busiest node: CPU, ms/s | memory, MiB |
+|---|---|---|---|
+| 3 nodes, over 60 s | 12 | 318 | 785 |
+| 30 nodes, over 10 s, a minute after the split | 30 | 131 | 537 on three nodes, and at most 345 on the others |
+
+That misses the aim of a quarter. Each node holds a tenth of the fleet, but the 30 together used 3.3 times the CPU of the three.
+
+**The first pace was wrong.** It bounded the donors on each node, so all twelve shards gave in one handover. Ninety copies then rebuilt at once on those four cores,
+on the threads that are as urgent as heartbeats. Nodes took each other for dead, ingest got `retry` for about 7 s, and 3,333 fixes were late. Now the donors of one handover hold
+at most 200,000 vehicles, or an eighth of the fleet.

@@ -89,7 +89,7 @@ class Cluster:
         while time.time() < end - 60:
             time.sleep(1)
             status = self.status()
-            if status["problems"] or status.get("shards", {}).get("is_moving"):
+            if status["problems"] or status.get("shards_goal"):
                 settled = time.time()
         first = last = [usage(node) for node in self.nodes]
         peaks = [0] * len(first)

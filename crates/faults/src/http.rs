@@ -35,6 +35,9 @@ pub struct Status {
     pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub replicas: Vec<ReplicaSet>,
+    #[serde(default)]
+    pub active_shards: usize,
+    pub shards_goal: Option<usize>,
     pub cells: Vec<Cell>,
 }
 

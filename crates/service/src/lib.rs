@@ -165,6 +165,8 @@ pub enum Order {
     TrustDisks,
     /// Keep 3 or 5 copies of every log.
     Copies { count: usize },
+    /// Split or merge shards until there are so many. With no count, the cluster decides.
+    Shards { count: Option<usize> },
 }
 
 /// The header in which `/v1/status` and `/v1/admin` give [`Service::timeline`].

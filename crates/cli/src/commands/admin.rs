@@ -60,6 +60,12 @@ enum Action {
         #[arg(long, required = true)]
         accept_loss: bool,
     },
+    /// Split or merge shards until there are so many, or leave their count to the cluster
+    Shards {
+        /// 1 to 1024, or `auto`
+        #[arg(value_parser = parse_shards)]
+        count: std::option::Option<usize>,
+    },
     /// Follow the clocks after a jump or a long stop, and count that time towards retention
     TrustClock,
     /// Change radius_m, group_size, duration_ms, density, crowd_above, rejudge_slices, linger_slices
@@ -116,6 +122,10 @@ fn retain(seconds: u64, only: Option<Retained>) -> (String, Order) {
     };
     let period = if seconds == 0 { "ever".into() } else { format!("{seconds} s") };
     (format!("{what} are kept for {period}"), order)
+}
+
+fn parse_shards(text: &str) -> Result<Option<usize>, &'static str> {
+    (text != "auto").then(|| text.parse().map_err(|_| "expected a number, or `auto`")).transpose()
 }
 
 /// A name may be written as its flag is.
@@ -187,6 +197,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             ("the nodes that answered now vote".into(), Order::TrustDisks)
         }
         Action::TrustDisk { .. } => ("the node now votes".into(), Order::TrustDisk),
+        Action::Shards { count } => {
+            let goal = count.map_or("as many as the load needs".into(), |it| it.to_string());
+            (format!("shards split or merge until there are {goal}"), Order::Shards { count })
+        }
         Action::TrustClock => ("the cluster follows its clocks".into(), Order::TrustClock),
         Action::Retain { period, only } => retain(period, only),
         Action::Erase { vehicle } => {

@@ -8,6 +8,7 @@ mod history;
 mod links;
 mod many_nodes;
 mod members;
+mod ranges;
 mod routes;
 mod slow;
 mod strikes;
@@ -118,6 +119,7 @@ pub fn all() -> Vec<Scenario> {
         scenario("add-drain-remove", Shape { spares: 2, ..PLAIN }, |lab| {
             members::renew(lab).boxed()
         }),
+        scenario("split-and-merge", EVERY_FAULT, |lab| ranges::split_and_merge(lab).boxed()),
         scenario("two-down", UNTIMED, |lab| members::two_down(lab).boxed()),
         scenario("kill-all", UNTIMED, |lab| strikes::blackouts(lab).boxed()),
         scenario("power-loss-all", outage, |lab| strikes::blackouts(lab).boxed()),

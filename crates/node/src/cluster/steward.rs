@@ -266,6 +266,7 @@ fn obey(
     let (id, standing) = match order {
         Order::Drain { node } => (find(&node)?, Standing::Draining),
         Order::Undrain { node } => (find(&node)?, Standing::Active),
+        Order::Shards { count } => return reconfigure::set_shards(topology, count),
         Order::Copies { count } => {
             let machines = BTreeSet::from_iter(topology.active().map(|(_, it)| &it.machine)).len();
             if ![3, 5].contains(&count) {

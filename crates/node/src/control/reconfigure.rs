@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use convoy_core::time::TIME_END_MS;
-use convoy_core::{SettingsChange, Slice};
+use convoy_core::{SHARDS_MAX, SettingsChange, Sizing, Slice};
 use convoy_service::{Charter, ServiceError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,6 +33,19 @@ pub fn agree(old: &Topology, new: &Topology, first_free: Slice) -> bool {
     a.changes[..begun(&a.changes)] == b.changes[..begun(&b.changes)]
         && division(old) == division(new)
         && a.version_at(first_free - 1) == b.version_at(first_free - 1)
+}
+
+/// Carries out an order to fix the count of shards, or to leave it to the cluster.
+pub fn set_shards(topology: &mut Topology, count: Option<usize>) -> convoy_service::Result<()> {
+    if let Some(count) = count.filter(|it| !(1..=SHARDS_MAX).contains(it)) {
+        return Err(ServiceError::Rejected(format!(
+            "shards is {count}; allowed: 1 to {SHARDS_MAX}"
+        )));
+    }
+    let maps = Arc::make_mut(&mut topology.shard_maps);
+    (maps.sizing, maps.goal) =
+        (count.map_or(Sizing::Automatic, Sizing::Fixed), count.unwrap_or(maps.goal));
+    Ok(())
 }
 
 /// Carries out an order to set some values.

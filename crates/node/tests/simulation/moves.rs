@@ -1,5 +1,7 @@
 //! Copies that move away from a node, and back before it has deleted them.
 
+mod ranges;
+
 use convoy_service::{ClusterStatus, Order, ReplicaSetStatus, Service};
 use tokio::time::{Instant, sleep};
 
