@@ -102,7 +102,7 @@ pub struct Common {
     /// How many nodes a new cluster waits for before it places its shards
     #[arg(long, env = "CONVOY_FOUNDING_NODES", value_name = "N", help_heading = "A new cluster")]
     pub founding_nodes: Option<usize>,
-    /// How many vehicle shards a new cluster has [default: two a founding node, from 12 to 200]
+    /// A fixed count of vehicle shards for a new cluster [default: it follows the load and the nodes]
     #[arg(long, env = "CONVOY_SHARDS", value_name = "N", help_heading = "A new cluster")]
     pub shards: Option<usize>,
     /// Run the cluster's clock this many times faster than real time, for demos and tests

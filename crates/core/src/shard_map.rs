@@ -275,9 +275,14 @@ impl ShardMaps {
         self.moves().map(|it| it.to + 1).fold(self.founders, usize::max)
     }
 
+    /// Every shard that may hold a vehicle now has a lower number.
+    pub fn holding(&self) -> usize {
+        self.current.shards().max(self.latest().shards())
+    }
+
     /// Whether a shard holds a range, or is to get one. The others only keep their history.
     pub fn is_in_use(&self, shard: usize) -> bool {
-        shard < self.goal.max(self.current.shards()).max(self.latest().shards())
+        shard < self.goal.max(self.holding())
     }
 
     fn moves(&self) -> impl Iterator<Item = &Move> {

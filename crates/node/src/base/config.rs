@@ -51,7 +51,7 @@ pub struct Founding {
     pub settings: Settings,
     /// How many nodes to wait for before the shards are placed.
     pub nodes: usize,
-    /// By default twice the nodes, from 12 to 200.
+    /// By default twice the nodes, from 12 to 48.
     pub shards: Option<usize>,
     /// The logs that share the group events. By default one for every 12 shards, from 24 shards on.
     pub annexes: Option<usize>,
@@ -60,7 +60,7 @@ pub struct Founding {
 
 impl Founding {
     pub(crate) fn shard_count(&self) -> usize {
-        self.shards.unwrap_or((2 * self.nodes).clamp(12, 200))
+        self.shards.unwrap_or((2 * self.nodes).clamp(12, 48))
     }
 
     pub(crate) fn annex_count(&self) -> usize {

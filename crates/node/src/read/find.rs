@@ -54,7 +54,7 @@ impl Call for Find {
 
 pub async fn gather(node: &ReadNode, phrase: Phrase) -> Result<Sighting> {
     node.known_charter()?;
-    let calls = (0..node.view()?.topology.shard_count()).map(async |shard| {
+    let calls = (0..node.view()?.topology.shard_maps.holding()).map(async |shard| {
         node.ask(node.log_of(shard)?, &Find { shard, phrase: phrase.clone() }).await
     });
     let mut all = Sighting::default();

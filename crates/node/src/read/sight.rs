@@ -91,7 +91,7 @@ impl Call for Sight {
 
 pub async fn gather(node: &ReadNode, area: Area, limit: usize) -> Result<Sighting> {
     node.known_charter()?;
-    let (shards, limit) = (node.view()?.topology.shard_count(), limit.min(VEHICLES_MAX));
+    let (shards, limit) = (node.view()?.topology.shard_maps.holding(), limit.min(VEHICLES_MAX));
     // Shards are uneven in a small area, so each may give more than its share.
     let share = (limit.div_ceil(shards) * 3 / 2 + 16).min(limit);
     let calls = (0..shards).map(async |shard| {
