@@ -59,3 +59,11 @@ The generator sends many trucks from one depot to one customer. Two that leave t
 ## Who was near
 
 Each shard decodes its files of that time, keeps the fixes within 2 km beyond the radius, and then follows those vehicles second by second. No index by place was built, so none has been compared.
+Three searches of 13.8M fixes (six minutes of 300,000 vehicles) on a 2-core node took 1.1, 1.1 and 1.6 s, and 1.2 to 1.5 s of CPU with the node's other work.
+At that rate, eight hours of 250,000 points a second take about 650 s of CPU, or 110 s if six cores share it perfectly. The aim was a minute.
+
+## What guarding costs
+
+Two lone nodes took the same 300,000 vehicles side by side, on a crowded machine. In two minutes, the one with one watched vehicle used 27.3 s of CPU, and the one with 15,003 used 30.5 s.
+That is 12% more, in one run, where the aim for that share of the fleet was under 5%. It includes the watch for silences, which 0.5.0 had too. `verify --triage` matched all 760 events.
+In the profile, comparing IDs in ordered maps (about 5%) and the pass over all vehicles (3.5%) are the places to begin.

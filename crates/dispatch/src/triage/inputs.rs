@@ -87,7 +87,8 @@ pub async fn get(
     dispatch: Shared,
     Path(after): Path<String>,
 ) -> Result<Vec<u8>, ApiError> {
-    let after = after.parse().map_err(|_| ApiError::bad_request("after must be a number"))?;
+    let after = after.parse::<i64>().ok().and_then(|it| u64::try_from(it).ok());
+    let after = after.ok_or_else(|| ApiError::bad_request("after must be an entry's number"))?;
     let service = &*dispatch.service;
     if after == 0 {
         let logged = Change::new(caller.name, service.stamp_ms().await?, "tags.exported", "");
