@@ -126,7 +126,7 @@ class Fleet(threading.Thread):
 
         second, began = 0, time.time()
         while not self.stopping.wait(began + second - time.time()):
-            now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(began + second))
+            now = f"{began + second:.3f}"
             for number in range(ARGS.vehicles):
                 gap = (
                     0.0001
@@ -201,16 +201,17 @@ def check_faults(broker, nodes):
 
     kill(broker)
     time.sleep(3)
-    broker, back = start_broker(), time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    broker, back = start_broker(), f"{time.time():.3f}"
     until(
         "positions flow again",
         lambda: any(
             it.split(",")[1] > back for it in convoy("export --late --vehicle t0")[1:]
         ),
     )
-    for bridge in bridges:
-        bridge.terminate()
-        assert bridge.wait(10) == 0
+    # If both left, tansu could keep the second as the group's leader for ever.
+    bridges[0].terminate()
+    assert bridges[0].wait(10) == 0
+    kill(bridges[1])
     time.sleep(ARGS.stop_s)
     bridge = start_bridge("d")
     time.sleep(5)

@@ -35,6 +35,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use convoy_service::Service;
 
+use access::sign_in;
 pub use access::{Access, Allowed, Tenant, scope, tokens};
 pub use budget::{Places, Share};
 pub use change::{Change, log_read};
@@ -122,6 +123,9 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
         .route("/v1/whoami", get(access::whoami))
         .route("/v1/tokens", get(access::issued::list).post(access::issued::post))
         .route("/v1/tokens/{id}", delete(access::issued::delete))
+        .route("/v1/sign-in", get(sign_in::get).put(sign_in::put).delete(sign_in::delete))
+        .route("/console/sign-in", get(sign_in::is_offered).post(sign_in::begin))
+        .route("/console/session", post(sign_in::finish).delete(sign_in::sign_out))
         .route("/v1/admin", post(admin::post))
         .route("/v1/openapi.json", openapi)
         .route("/healthz", get(status::healthz))

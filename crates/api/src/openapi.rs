@@ -54,6 +54,9 @@ const BODY_REFUSALS: [(&str, &str); 3] = [
         access::issued::list,
         access::issued::post,
         access::issued::delete,
+        access::sign_in::get,
+        access::sign_in::put,
+        access::sign_in::delete,
         admin::post,
         metrics::get,
     )

@@ -1,6 +1,6 @@
 // Signs in, and shows the page that the address names.
 
-import { Refusal, get, may, ownName, session } from "./api.js";
+import { Refusal, get, json, may, ownName, send, session } from "./api.js";
 import { showCondition } from "./banner.js";
 import { button, byId, causeOf, field, fill, form, h, ignoreRepeats, tick } from "./dom.js";
 import { followPulse } from "./live.js";
@@ -45,6 +45,46 @@ function showPage() {
   }
 }
 
+const ATTEMPT_KEY = "sign-in attempt";
+/** Holds the token too, if it is such a sign-in's. */
+const SESSION_KEY = "session";
+
+/** @returns {Promise<boolean>} */
+const hasProvider = () => get("/console/sign-in").catch(() => false);
+
+async function goToProvider() {
+  const redirect = `${location.origin}/`;
+  const { url, attempt } = await send("POST", "/console/sign-in", { redirect });
+  sessionStorage.setItem(ATTEMPT_KEY, JSON.stringify({ attempt, page: location.hash }));
+  location.assign(url);
+}
+
+/** Finishes a sign-in that this tab has begun. Returns what went wrong, if anything. */
+async function returnFromProvider() {
+  const query = Object.fromEntries(new URLSearchParams(location.search));
+  const begun = sessionStorage.getItem(ATTEMPT_KEY);
+  if (!begun || !query.state) return "";
+  const { attempt, page } = JSON.parse(begun);
+  sessionStorage.removeItem(ATTEMPT_KEY);
+  history.replaceState(null, "", `/${page}`);
+  try {
+    if (!query.code) throw new Error(query.error_description ?? query.error);
+    const answer = { attempt, code: query.code, state: query.state };
+    const { token } = await send("POST", "/console/session", answer);
+    session.token = token;
+    localStorage.removeItem("token");
+    for (const key of ["token", SESSION_KEY]) sessionStorage.setItem(key, token);
+    return "";
+  } catch (error) {
+    return `Not signed in: ${causeOf(error)}`;
+  }
+}
+
+async function endSession() {
+  if (sessionStorage.getItem(SESSION_KEY) !== session.token) return;
+  await json("/console/session", { method: "DELETE", timeoutMs: 1000 }).catch(() => {});
+}
+
 /** Tells this site's other tabs of a sign-out. */
 const signOuts = new BroadcastChannel("sign-out");
 
@@ -68,10 +108,11 @@ function forgetAll() {
   forgetTab(true);
 }
 
-function signOut() {
+async function signOut() {
   localStorage.removeItem("token");
   localStorage.setItem(SIGN_OUT_KEY, String(Math.random()));
   signOuts.postMessage(null);
+  await endSession();
   forgetTab();
 }
 
@@ -106,19 +147,27 @@ function askForToken(problem) {
     const hint = h(
       "p",
       problem ? "problem" : "quiet",
-      problem || "Your admin makes tokens with convoy keys.",
+      problem || "Your admin makes tokens with convoy token.",
     );
     main.replaceChildren(
       h("section", "card sign-in", h("h1", {}, "Sign in"), hint, form("Sign in", keep, fields)),
     );
     token.focus();
+    const company = button("Use your company account", goToProvider, "primary");
+    hasProvider().then((has) => has && hint.before(company));
   });
 }
 
 async function signIn() {
+  const failure = await returnFromProvider();
   for (;;) {
     try {
       Object.assign(session, await get("/v1/whoami"));
+      if ("tenant" in session) {
+        delete session.tenant;
+        await askForToken("The console is closed to tenants.");
+        continue;
+      }
       if (may("read")) return;
       await askForToken("That token may not read alerts.");
     } catch (error) {
@@ -126,7 +175,7 @@ async function signIn() {
         forgetDrafts();
         const revoked = "Your token has been revoked, so this console shows no more alerts.";
         const why = sessionStorage.getItem(REFUSED_KEY) ? revoked : "";
-        await askForToken(session.token ? "That token is unknown." : why);
+        await askForToken(failure || (session.token ? "That token is unknown." : why));
       } else {
         main.replaceChildren(h("p", "empty", `Cannot connect: ${causeOf(error)}`));
         await new Promise((resolve) => setTimeout(resolve, 1000));
@@ -144,7 +193,7 @@ function showUser() {
   fill(byId("user"), name);
 }
 
-signOuts.onmessage = () => forgetTab();
+signOuts.onmessage = () => endSession().then(() => forgetTab());
 // Back may show the page as it was left, without running any of this again.
 addEventListener("pageshow", () => hasMissedSignOut() && forgetTab());
 if (hasMissedSignOut()) forgetTab();

@@ -9,12 +9,14 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::Path;
 use axum::http::StatusCode;
-use convoy_service::{RecordChange, Service, ServiceError};
+use convoy_service::{Record, RecordChange, Service, ServiceError};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, watch};
+use sha2::{Digest, Sha256};
+use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, timeout};
 
+use super::sign_in::{self, Provider};
 use super::tokens::{self, Entry, Grant, List, Scope};
 use super::{Access, Allowed, Tenant, scope};
 use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
@@ -22,9 +24,10 @@ use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
 /// The start of each such token.
 pub(super) const MARK: &str = "convoy_i_";
 const PREFIX: &str = "token/";
-/// Its version changes with every change of the tokens.
+/// Its version changes with every revocation, and every change of the provider.
 const HEAD_KEY: &str = "tokens";
-const TOKENS_MAX: usize = 50_000;
+/// Each new token clears away the expired ones among so many others.
+const SWEPT: usize = 16;
 const NAME_BYTES_MAX: usize = 200;
 /// So soon a revocation holds on every node.
 pub(super) const FRESH_FOR: Duration = Duration::from_secs(2);
@@ -32,12 +35,13 @@ const READ_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long a known token waits to hear whether it has been revoked.
 const CHECK_TIME_MAX: Duration = Duration::from_millis(250);
 
-/// This node's copy of the tokens.
+/// This node's copy of the tokens, and of the identity provider's settings.
 pub(crate) struct Issued {
     service: Arc<dyn Service>,
     list: List,
+    provider: parking_lot::Mutex<Option<Arc<Provider>>>,
     /// That of the copy. It is locked while the records are read.
-    version: Arc<Mutex<u64>>,
+    version: Arc<RwLock<u64>>,
     /// When the last finished read began, and whether it succeeded.
     read: watch::Sender<Option<(Instant, bool)>>,
 }
@@ -52,15 +56,14 @@ async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Entry>> {
         let page = service.records(PREFIX, after.as_deref(), 2_000).await?;
         let Some(last) = page.last() else { return Ok(entries) };
         after = Some(last.key.clone());
-        // One that this release cannot read grants nothing.
-        entries.extend(page.iter().filter_map(|it| serde_json::from_slice(&it.value).ok()));
+        entries.extend(page.iter().filter_map(entry));
     }
 }
 
 impl Issued {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
-        let (version, read) = Default::default();
-        Arc::new(Self { service, list: List::new(Vec::new()), version, read })
+        let (provider, version, read) = Default::default();
+        Arc::new(Self { service, list: List::new(Vec::new()), provider, version, read })
     }
 
     pub(super) fn has(&self, entry: &Entry) -> bool {
@@ -73,7 +76,7 @@ impl Issued {
         if let Some(succeeded) = outcome() {
             return succeeded;
         }
-        let mut version = self.version.clone().lock_owned().await;
+        let mut version = self.version.clone().write_owned().await;
         if let Some(succeeded) = outcome() {
             return succeeded;
         }
@@ -83,6 +86,7 @@ impl Issued {
                 let latest = head(&*issued.service).await?;
                 if latest != *version {
                     issued.list.replace(all(&*issued.service).await?);
+                    issued.read_provider().await?;
                     *version = latest;
                 }
                 convoy_service::Result::Ok(())
@@ -96,46 +100,94 @@ impl Issued {
         tokio::spawn(read).await.unwrap_or(false)
     }
 
-    pub(super) async fn find(self: &Arc<Self>, token: &[u8]) -> Result<Option<Grant>, ApiError> {
-        let now = Instant::now();
-        if self.list.find(token).is_some() {
-            let is_failing = self.read.borrow().is_some_and(|it| !it.1);
-            let patience = if is_failing { Duration::ZERO } else { CHECK_TIME_MAX };
-            timeout(patience, self.read_since(now - FRESH_FOR)).await.ok();
-        } else if !self.read_since(now).await {
-            return Err(ServiceError::Unavailable("the tokens cannot be read yet".into()).into());
+    async fn read_provider(&self) -> convoy_service::Result<()> {
+        let record = self.service.records(sign_in::KEY, None, 1).await?.pop();
+        let settings = record.and_then(|it| serde_json::from_slice(&it.value).ok());
+        let mut provider = self.provider.lock();
+        if provider.as_ref().map(|it| &it.settings) != settings.as_ref() {
+            *provider = settings.and_then(|it| Provider::new(it).ok());
         }
+        Ok(())
+    }
+
+    /// Brings the copy up to date, if that is due and takes little time.
+    async fn freshen(self: &Arc<Self>) {
+        let is_failing = self.read.borrow().is_some_and(|it| !it.1);
+        let patience = if is_failing { Duration::ZERO } else { CHECK_TIME_MAX };
+        timeout(patience, self.read_since(Instant::now() - FRESH_FOR)).await.ok();
+    }
+
+    /// A token that the copy lacks may be new, so its own record is read.
+    pub(super) async fn find(self: &Arc<Self>, token: &[u8]) -> Result<Option<Grant>, ApiError> {
+        if self.list.find(token).is_none() {
+            let fetch = async {
+                let _no_update = self.version.read().await;
+                let found = self.service.records(&key(&Sha256::digest(token)), None, 1).await?;
+                found.iter().filter_map(entry).for_each(|it| self.list.add(it));
+                convoy_service::Result::Ok(())
+            };
+            timeout(READ_TIME_MAX, fetch).await.map_err(|_| unreadable())??;
+        }
+        self.freshen().await;
         Ok(self.list.find(token))
+    }
+
+    pub(super) async fn provider(self: &Arc<Self>) -> Result<Option<Arc<Provider>>, ApiError> {
+        if self.provider.lock().is_some() {
+            self.freshen().await;
+        } else if !self.read_since(Instant::now()).await {
+            return Err(unreadable().into());
+        }
+        Ok(self.provider.lock().clone())
+    }
+}
+
+fn unreadable() -> ServiceError {
+    ServiceError::Unavailable("the tokens cannot be read yet".into())
+}
+
+fn key(sha256: &[u8]) -> String {
+    format!("{PREFIX}{}", hex::encode(sha256))
+}
+
+/// One that this release cannot read grants nothing.
+fn entry(record: &Record) -> Option<Entry> {
+    serde_json::from_slice(&record.value).ok()
+}
+
+pub(super) fn require_keys(api: &Api) -> convoy_service::Result<()> {
+    match api.access {
+        Access::Tokens(_) => Ok(()),
+        Access::Loopback => {
+            Err(ServiceError::Rejected("a cluster without `keys` asks for no tokens".into()))
+        }
     }
 }
 
 fn record(entry: &Entry, stays: bool) -> RecordChange {
     let value = stays.then(|| serde_json::to_vec(entry).expect("it is text").into());
-    RecordChange { key: format!("{PREFIX}{}", hex::encode(entry.sha256)), if_version: None, value }
+    RecordChange { key: key(&entry.sha256), if_version: None, value }
 }
 
-/// Removes the tokens that have expired or are `doomed`, and adds one if it is given.
-pub(super) async fn change(
+pub(super) async fn revoke(
     api: &Api,
     logged: Change,
     doomed: impl Fn(&Entry) -> bool,
-    new: Option<&Entry>,
 ) -> Result<(), ApiError> {
-    if matches!(api.access, Access::Loopback) {
-        return Err(
-            ServiceError::Rejected("a cluster without `keys` asks for no tokens".into()).into()
-        );
-    }
     let old = all(&*api.service).await?;
-    if new.is_none() && !old.iter().any(&doomed) {
+    let changes = Vec::from_iter(old.iter().filter(|it| doomed(it)).map(|it| record(it, false)));
+    if changes.is_empty() {
         return Err(ServiceError::NotFound("there is no such token".into()).into());
     }
-    let gone = old.iter().filter(|it| doomed(it) || it.has_expired());
-    let mut changes = Vec::from_iter(gone.map(|it| record(it, false)));
-    if new.is_some() && old.len() - changes.len() >= TOKENS_MAX {
-        return Err(ServiceError::Rejected(format!("a cluster holds {TOKENS_MAX} tokens")).into());
-    }
-    changes.extend(new.map(|it| record(it, true)));
+    commit(api, changes, logged).await
+}
+
+/// Makes changes that every node is to read.
+pub(super) async fn commit(
+    api: &Api,
+    mut changes: Vec<RecordChange>,
+    logged: Change,
+) -> Result<(), ApiError> {
     changes.push(RecordChange { key: HEAD_KEY.into(), if_version: None, value: Some("1".into()) });
     api.service.append(changes, logged.append()).await?;
     api.issued.read_since(Instant::now()).await;
@@ -181,6 +233,7 @@ pub(super) async fn make(
     by: Option<String>,
     what: &str,
 ) -> Result<Token, ApiError> {
+    require_keys(api)?;
     let NewToken { name, scopes, tenant, expires_in_s } = new;
     if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains(char::is_control) {
         return Err(ApiError::bad_request(format!(
@@ -196,7 +249,10 @@ pub(super) async fn make(
     let entry = Entry { tenant, expires, ..entry };
     let made = Token::from(entry.clone());
     let logged = Change::new(by, api.service.stamp_ms().await?, what, &name);
-    change(api, logged.with(serde_json::json!(made).to_string()), |_| false, Some(&entry)).await?;
+    let others = api.service.records(PREFIX, Some(&key(&entry.sha256)), SWEPT).await?;
+    let expired = others.iter().filter_map(self::entry).filter(Entry::has_expired);
+    let changes = expired.map(|it| record(&it, false)).chain([record(&entry, true)]).collect();
+    api.service.append(changes, logged.with(serde_json::json!(made).to_string()).append()).await?;
     Ok(Token { token: Some(token), ..made })
 }
 
@@ -239,7 +295,6 @@ pub(crate) async fn list(
     responses(
         (status = 204, description = "Every node refuses it within seconds"),
         (status = 404, description = "There is no such token", body = ErrorBody),
-        (status = 409, description = "The cluster has no keys", body = ErrorBody),
     ))]
 pub(crate) async fn delete(
     caller: Allowed<scope::Admin>,
@@ -248,6 +303,6 @@ pub(crate) async fn delete(
 ) -> Result<StatusCode, ApiError> {
     let Path(id) = id.map_err(ApiError::bad_request)?;
     let logged = Change::new(caller.name, api.service.stamp_ms().await?, "token.revoked", &id);
-    change(&api, logged, |it| it.name == id || it.id() == id, None).await?;
+    revoke(&api, logged, |it| it.name == id || it.id() == id).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -6,6 +6,7 @@
 
 pub(crate) mod issued;
 mod loopback;
+pub(crate) mod sign_in;
 pub(crate) mod tenant;
 pub mod tokens;
 
@@ -110,6 +111,8 @@ impl Access {
         };
         let grant = match in_file.find(token) {
             None if token.starts_with(issued::MARK.as_bytes()) => api.issued.find(token).await?,
+            // A JWT begins with `{"` in base64.
+            None if token.starts_with(b"ey") => Box::pin(sign_in::find(api, token)).await?,
             found => found,
         };
         let grant @ (entry, _) = &grant.ok_or_else(|| unknown("the token is unknown"))?;

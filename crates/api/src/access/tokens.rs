@@ -140,6 +140,10 @@ impl List {
         old.values().for_each(|(_, signal)| signal.cancel());
     }
 
+    pub(super) fn add(&self, entry: Entry) {
+        self.0.write().entry(entry.sha256).or_insert((entry, Default::default()));
+    }
+
     pub(super) fn has(&self, entry: &Entry) -> bool {
         self.0.read().contains_key(&entry.sha256)
     }

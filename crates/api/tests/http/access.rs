@@ -32,9 +32,10 @@ async fn every_documented_route_asks_for_its_scope() {
                 ("healthz" | "readyz", _) => [true; 5],
                 ("whoami", _) => [false, true, true, true, true],
                 ("positions" | "osmand" | "traccar", _) => [false, true, false, false, true],
-                ("admin" | "history" | "webhooks" | "tenant-webhooks" | "tokens", _) => {
-                    [false, false, false, false, true]
-                }
+                (
+                    "admin" | "history" | "webhooks" | "tenant-webhooks" | "tokens" | "sign-in",
+                    _,
+                ) => [false, false, false, false, true],
                 ("priorities", "put") => [false, false, false, false, true],
                 (_, "get") => [false, false, true, true, true],
                 _ => [false, false, false, true, true],

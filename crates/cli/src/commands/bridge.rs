@@ -17,7 +17,9 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     // The Kafka client tells of records that the topic's retention has deleted unread.
     start_logging(
-        &std::env::var("CONVOY_LOG").unwrap_or("warn,krafka::consumer::group=error".into()),
+        &std::env::var("CONVOY_LOG").unwrap_or(
+            "error,krafka::consumer::fetcher=warn,krafka::consumer::rebalance=warn".into(),
+        ),
         Default::default(),
     )?;
     let (cluster, mut signals) = (args.connect.connect()?, StopSignals::catch()?);

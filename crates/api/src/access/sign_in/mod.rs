@@ -1,0 +1,159 @@
+//! Sign-in with OpenID Connect.
+//!
+//! The console trades a sign-in for one of the cluster's own tokens, so a shift outlasts an outage of
+//! the provider. Programs show the provider's token with each request, which is checked against its
+//! last known keys.
+
+mod provider;
+mod settings;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::http::StatusCode;
+use convoy_service::{RecordChange, ServiceError};
+use jiff::Timestamp;
+use openidconnect::core::CoreIdToken;
+use openidconnect::{Nonce, RedirectUrl};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use self::provider::Attempt;
+pub(super) use self::provider::Provider;
+use self::settings::Settings;
+use super::issued::{self, NewToken, Token};
+use super::tokens::{Entry, Grant};
+use super::{Allowed, Revocation, scope, unknown};
+use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
+
+pub(super) const KEY: &str = "sign-in";
+
+fn forbidden(why: String) -> ApiError {
+    ApiError::new(StatusCode::FORBIDDEN, why)
+}
+
+async fn provider(api: &Api) -> Result<Arc<Provider>, ApiError> {
+    let none = || ServiceError::NotFound("the cluster has no identity provider".into()).into();
+    api.issued.provider().await?.ok_or_else(none)
+}
+
+/// What one of the provider's tokens grants, until it expires.
+pub(super) async fn find(api: &Api, token: &[u8]) -> Result<Option<Grant>, ApiError> {
+    let Some(provider) = api.issued.provider().await? else { return Ok(None) };
+    let token = String::from_utf8_lossy(token).parse::<CoreIdToken>();
+    let token = token.map_err(|why| unknown(format!("the token cannot be read: {why}")))?;
+    let claims = provider.claims(&token, |_: Option<&Nonce>| Ok(())).await?;
+    let NewToken { name, scopes, tenant, .. } =
+        provider.settings.grant(&claims).map_err(forbidden)?;
+    let expiry = claims["exp"].as_f64().and_then(|it| Timestamp::from_second(it as i64).ok());
+    let expires = Some(expiry.unwrap_or(Timestamp::MIN));
+    Ok(Some((Entry { name, scopes, sha256: [0; 32], tenant, expires }, Default::default())))
+}
+
+/// Show the identity provider's settings
+#[utoipa::path(get, path = "/v1/sign-in", operation_id = "sign_in", tag = "cluster",
+    responses((status = 200, description = "Null if there is none", body = Option<Settings>)))]
+pub(crate) async fn get(
+    _: Allowed<scope::Admin>,
+    api: ApiState,
+) -> Result<Json<Option<Settings>>, ApiError> {
+    api.issued.read_since(Instant::now()).await;
+    let mut settings = api.issued.provider().await?.map(|it| it.settings.clone());
+    settings.iter_mut().for_each(|it| it.client_secret = None);
+    Ok(Json(settings))
+}
+
+/// Set the identity provider
+///
+/// This node first fetches the provider's keys, and answers 503 if it cannot.
+#[utoipa::path(put, path = "/v1/sign-in", operation_id = "put_sign_in", tag = "cluster",
+    request_body = Settings,
+    responses(
+        (status = 204, description = "It holds on every node within seconds"),
+        (status = 409, description = "The cluster has no keys", body = ErrorBody),
+    ))]
+pub(crate) async fn put(
+    caller: Allowed<scope::Admin>,
+    api: ApiState,
+    JsonBody(mut settings): JsonBody<Settings>,
+) -> Result<StatusCode, ApiError> {
+    issued::require_keys(&api)?;
+    Provider::new(settings.clone()).map_err(ApiError::bad_request)?.fetch().await?;
+    let value = Some(json!(settings).to_string().into());
+    (settings.client_secret, settings.ca) = (None, None);
+    let logged = Change::new(caller.name, api.service.stamp_ms().await?, "sign-in.saved", "");
+    let change = RecordChange { key: KEY.into(), if_version: None, value };
+    issued::commit(&api, vec![change], logged.with(json!(settings).to_string())).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Stop accepting the identity provider
+#[utoipa::path(delete, path = "/v1/sign-in", operation_id = "delete_sign_in", tag = "cluster",
+    responses((status = 204, description = "Sessions go on until they expire or are revoked")))]
+pub(crate) async fn delete(
+    caller: Allowed<scope::Admin>,
+    api: ApiState,
+) -> Result<StatusCode, ApiError> {
+    let logged = Change::new(caller.name, api.service.stamp_ms().await?, "sign-in.deleted", "");
+    issued::commit(
+        &api,
+        vec![RecordChange { key: KEY.into(), if_version: None, value: None }],
+        logged,
+    )
+    .await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub(crate) async fn is_offered(api: ApiState) -> Json<bool> {
+    Json(provider(&api).await.is_ok())
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Begin {
+    redirect: RedirectUrl,
+}
+
+pub(crate) async fn begin(
+    api: ApiState,
+    JsonBody(Begin { redirect }): JsonBody<Begin>,
+) -> Result<Json<Value>, ApiError> {
+    let (url, attempt) = provider(&api).await?.begin(redirect).await?;
+    Ok(Json(json!({ "url": url, "attempt": attempt })))
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Finish {
+    attempt: Attempt,
+    code: String,
+    state: String,
+}
+
+pub(crate) async fn finish(
+    api: ApiState,
+    JsonBody(Finish { attempt, code, state }): JsonBody<Finish>,
+) -> Result<Json<Token>, ApiError> {
+    let provider = provider(&api).await?;
+    let claims = provider.finish(attempt, code, &state).await?;
+    let session = provider.settings.grant(&claims).map_err(forbidden)?;
+    if session.tenant.is_some() {
+        return Err(forbidden("the console is closed to tenants".into()));
+    }
+    let by = Some(session.name.clone());
+    issued::make(&api, session, by, "person.signed-in").await.map(Json)
+}
+
+/// Revokes the caller's own token, if that is one that expires.
+pub(crate) async fn sign_out(
+    caller: Allowed<scope::Read>,
+    Revocation(held): Revocation,
+    api: ApiState,
+) -> Result<StatusCode, ApiError> {
+    let is_own =
+        |it: &Entry| it.expires.is_some() && held.as_deref().is_some_and(|((own, _), _)| own == it);
+    let name = caller.name.clone().unwrap_or_default();
+    let logged =
+        Change::new(caller.name, api.service.stamp_ms().await?, "person.signed-out", &name);
+    issued::revoke(&api, logged, is_own).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

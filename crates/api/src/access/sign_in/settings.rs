@@ -1,0 +1,105 @@
+//! The identity provider's settings, and what its claims grant. It does no I/O.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::Tenant;
+use crate::access::issued::NewToken;
+use crate::tokens::Scope;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = SignIn)]
+pub(crate) struct Settings {
+    /// Exactly as the provider's tokens have it. HTTPS, or HTTP on loopback.
+    #[schema(example = "https://login.example")]
+    pub issuer: String,
+    /// The audience of the tokens that are accepted.
+    pub client_id: String,
+    /// It is never shown.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_secret: Option<String>,
+    /// Certificate authorities to trust besides the public ones, in PEM.
+    pub ca: Option<String>,
+    /// What to ask the provider for, besides `openid`. By default `email` and `profile`.
+    pub request: Option<Vec<String>>,
+    /// The claim that names a person in the log. By default `email`, or failing that `sub`.
+    name_claim: Option<String>,
+    /// By default `groups`. Dots name a nested one, such as `realm_access.roles`.
+    roles_claim: Option<String>,
+    /// The scope that each role has over the whole fleet.
+    #[serde(default)]
+    roles: BTreeMap<String, Scope>,
+    /// The claim that names a person's tenant. Whoever has it gets only `tenant_roles`.
+    tenant_claim: Option<String>,
+    #[serde(default)]
+    tenant_roles: BTreeMap<String, Scope>,
+    /// How long a sign-in to the console lasts. By default 12 hours.
+    session_s: Option<u32>,
+}
+
+fn claim<'a>(claims: &'a Value, name: &str) -> &'a Value {
+    claims.get(name).unwrap_or_else(|| name.split('.').fold(claims, |outer, key| &outer[key]))
+}
+
+impl Settings {
+    pub fn check(&self) -> Result<(), &'static str> {
+        if !self.tenant_roles.values().all(|it| it.suits_tenants()) {
+            Err("a tenant's role may have ingest, read or dispatch")
+        } else if self.tenant_claim.is_none() && !self.tenant_roles.is_empty() {
+            Err("tenant_roles needs tenant_claim")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// What somebody with these verified claims may do. A claim that is missing or odd never widens that.
+    pub fn grant(&self, claims: &Value) -> Result<NewToken, String> {
+        let named = claim(claims, self.name_claim.as_deref().unwrap_or("email"));
+        let name = named.as_str().or(claims["sub"].as_str()).unwrap_or_default().to_owned();
+        let tenant = self.tenant_claim.as_ref().map_or(&Value::Null, |it| claim(claims, it));
+        let tenant =
+            Option::<Tenant>::deserialize(tenant).map_err(|why| format!("{name}: {why}"))?;
+        let known = if tenant.is_some() { &self.tenant_roles } else { &self.roles };
+        let roles_claim = self.roles_claim.as_deref().unwrap_or("groups");
+        let roles = claim(claims, roles_claim);
+        let roles = roles.as_array().map_or(std::slice::from_ref(roles), Vec::as_slice);
+        let held = Vec::from_iter(roles.iter().filter_map(|role| known.get(role.as_str()?)));
+        let scopes = Vec::from_iter(Scope::ALL.into_iter().filter(|it| held.contains(&it)));
+        if scopes.is_empty() {
+            return Err(format!("{name} has no role of convoy's in the claim {roles_claim:?}"));
+        }
+        Ok(NewToken { name, scopes, tenant, expires_in_s: self.session_s.or(Some(12 * 3_600)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_tenants_person_never_gets_the_whole_fleet() {
+        let settings = Settings::deserialize(json!({
+            "issuer": "", "client_id": "", "roles_claim": "realm.roles", "roles": {"room": "admin"},
+            "tenant_claim": "firm", "tenant_roles": {"haulier": "read"},
+        }));
+        let settings = settings.unwrap();
+        let grant = |roles: Value, firm: Value| {
+            let claims = json!({"sub": "7", "realm": {"roles": roles}, "firm": firm});
+            settings.grant(&claims).ok().map(|it| json!([it.name, it.scopes, it.tenant]))
+        };
+        assert_eq!(grant(json!("room"), Value::Null), Some(json!(["7", ["admin"], null])));
+        assert_eq!(
+            grant(json!(["room", "haulier"]), json!("a")),
+            Some(json!(["7", ["read"], "a"]))
+        );
+        assert_eq!(grant(json!(["haulier"]), Value::Null), None);
+        for odd in [json!(""), json!("A Ltd"), json!(["a", "b"]), json!(7)] {
+            assert_eq!(grant(json!(["room", "haulier"]), odd), None);
+        }
+    }
+}
