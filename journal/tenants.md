@@ -24,11 +24,12 @@ The door is instead the proof of scope that every handler already takes. It refu
 One of the service's own endpoints judges every event of the fleet, and saves a record for each slice. For 5,000 that is 5,000 passes over each slice, and 500 commits a second.
 A tenant's endpoint is only a cursor in its feed, which is dealt out once for all. One record holds the slice that most have reached, and lists the rest.
 
-MEASURED
+In one run on one node, 5,000 convoys of two tenants each began in the same slice, and 100 of the 5,000 endpoints never answered. The other 4,900 got all their 19,600 messages.
+An endpoint's first came 2.7 s after the close at the median, and 4.4 s at worst. The node shared four busy cores with a receiver in Python. We did not time the service's own feed meanwhile.
 
 ## Tokens
 
-The first version read the whole table for each new token, on every node. Making 5,000 had not ended after 100 s. A node now reads one record when it sees a new token, and the table only after a revocation.
+The first version read the whole table for each new token, on every node. Making 5,000 had not ended after about 100 s. A node now reads one record when it sees a new token, and the table only after a revocation.
 
 ## Sign-in
 
