@@ -253,6 +253,8 @@ pub(super) async fn make(
     let expired = others.iter().filter_map(self::entry).filter(Entry::has_expired);
     let changes = expired.map(|it| record(&it, false)).chain([record(&entry, true)]).collect();
     api.service.append(changes, logged.with(serde_json::json!(made).to_string()).append()).await?;
+    // So that this node knows it, should the records then fail.
+    api.issued.find(token.as_bytes()).await.ok();
     Ok(Token { token: Some(token), ..made })
 }
 
