@@ -41,4 +41,7 @@ that holds unsaved rows, kills a node and the broker, and stops all bridges. Thr
 - A leader that leaves during a rebalance stays the leader, and nobody can join again.
 - It takes `--cert` but serves no TLS, so a relay does.
 
+It then passed once with a stop of 30 s, and once with `--stop-s 600`. There all 670,000 positions were in the export 30 s after the bridge's return, most of them as kept late ones.
+All 1,340 bad records were dead letters, and all 152 alerts were in order.
+
 **Not built.** After a long stop, new positions wait behind the backlog, and are late until it has drained. A second reader at the partitions' ends would mend that.
