@@ -100,6 +100,7 @@ type Shared = axum::extract::State<Arc<Dispatch>>;
     vehicles::search,
     vehicles::get,
     vehicles::nearby::get,
+    vehicles::nearby::post,
     webhooks::change::test,
     rules::plans::list,
     rules::plans::put,
@@ -196,7 +197,7 @@ impl Dispatch {
                     .post(tags::endpoints::post)
                     .layer(DefaultBodyLimit::max(tags::endpoints::BODY_BYTES_MAX)),
             )
-            .route("/v1/nearby", get(vehicles::nearby::get).post(vehicles::nearby::get))
+            .route("/v1/nearby", get(vehicles::nearby::get).post(vehicles::nearby::post))
             .route("/v1/vehicles", get(vehicles::search))
             .route("/v1/vehicles/{id}", get(vehicles::get))
             .merge(console::routes())

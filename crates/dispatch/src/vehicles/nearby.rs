@@ -107,7 +107,7 @@ async fn centre(
 
 /// Find the vehicles that came near a vehicle or a place
 ///
-/// It reads the whole fleet's history of that time. `POST` does the same, for clients that repeat a slow `GET`.
+/// It reads the whole fleet's history of that time.
 #[utoipa::path(get, path = "/v1/nearby", operation_id = "nearby", tag = "vehicles", params(NearbyQuery),
     responses(
         (status = 200, description = "The contacts", body = ContactsFound),
@@ -160,4 +160,19 @@ pub async fn get(
     let (total, contacts) =
         (found.len(), found.into_iter().take(CONTACTS_MAX).map(shown).collect());
     Ok(Json(ContactsFound { contacts, total, from: rfc3339(from_ms) }))
+}
+
+/// The same, for clients that would repeat a slow `GET`
+#[utoipa::path(post, path = "/v1/nearby", operation_id = "search_nearby", tag = "vehicles", params(NearbyQuery),
+    responses(
+        (status = 200, description = "The contacts", body = ContactsFound),
+        (status = 404, description = "The vehicle has no position then", body = ErrorBody),
+        (status = 409, description = "Too many positions are near, or a file is lost", body = ErrorBody),
+    ))]
+pub async fn post(
+    caller: Allowed<scope::Read>,
+    dispatch: Shared,
+    query: Params<NearbyQuery>,
+) -> Result<Json<ContactsFound>, ApiError> {
+    get(caller, dispatch, query).await
 }
