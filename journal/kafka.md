@@ -25,7 +25,7 @@ A body of one JSON row costs [77,000 instructions](a-row-is-judged-alone.md), ne
 500 records are read as one body of JSON Lines, and only those that fail are read alone. A test holds both ways to the same results. We did not time the bridge without it.
 
 Two librdkafka producers wrote 250,000 records a second for 40 s, one row of six keys each, with LZ4, to 8 partitions of tansu in memory. Within 3 s of the last, one bridge had all 10,000,000 saved.
-It took 11.9 s of CPU, or 0.3 cores, and 179 MB. That is one run, on four cores that the broker, the producers and a node shared.
+In three runs it took 11.9, 11.1 and 12.4 s of CPU, or 0.3 cores, and at most 179 MB. That was on four cores that the broker, the producers and a node shared.
 
 ## The alerts' cursor
 
@@ -41,7 +41,7 @@ that holds unsaved rows, kills a node and the broker, and stops all bridges. Thr
 - A leader that leaves during a rebalance stays the leader, and nobody can join again.
 - It takes `--cert` but serves no TLS, so a relay does.
 
-It then passed once with a stop of 30 s, and once with `--stop-s 600`. There all 670,000 positions were in the export 30 s after the bridge's return, most of them as kept late ones.
+It then passed twice with a stop of 30 s, and once with `--stop-s 600`. There all 670,000 positions were in the export 30 s after the bridge's return, most of them as kept late ones.
 All 1,340 bad records were dead letters, and all 152 alerts were in order.
 
 **Not built.** After a long stop, new positions wait behind the backlog, and are late until it has drained. A second reader at the partitions' ends would mend that.
