@@ -63,3 +63,18 @@ That misses the aim of a quarter. Each node holds a tenth of the fleet, but the 
 **The first pace was wrong.** It bounded the donors on each node, so all twelve shards gave in one handover. Ninety copies then rebuilt at once on those four cores,
 on the threads that are as urgent as heartbeats. Nodes took each other for dead, ingest got `retry` for about 7 s, and 3,333 fixes were late. Now the donors of one handover hold
 at most 200,000 vehicles, or an eighth of the fleet.
+
+With that pace, and phases of 60, 135 and 125 s. The first is too short for the nodes to have filled, so it understates them.
+
+| 600,000 vehicles | shards | busiest node: CPU, ms/s | memory, MiB |
+|---|---|---|---|
+| 3 nodes | 12 | 144 | 472 |
+| 18 nodes, split in four handovers within 51 s | 18 | 110 | 411 |
+| drained to 3, and merged by order in two handovers | 12 | 208 | 901 |
+
+Handovers took 0.4 to 1.4 s. None of 21.8 million fixes was late, and the slowest alert took 1.3 s. The growth cost no `retry`, and the last phase 51,023, with a stall of 2.7 s.
+The run also showed that 18 shards would never have merged to 12 by themselves, since a merge had to halve the count. A third off is now enough.
+
+Not measured: a quiet machine, and a donor of a million vehicles, whose rebuilding holds up all its fixes in each of its handovers.
+
+In the simulation, 200 seeds of random faults had 2,739 handovers, and broke no promise.

@@ -46,7 +46,7 @@ impl Sizer {
         let best = by_load.clamp(SHARDS_MIN, even_count(nodes));
         self.lull_from_ms = (3 * by_load <= shards).then(|| self.lull_from_ms.unwrap_or(now_ms));
         let is_idle = self.lull_from_ms.is_some_and(|from_ms| now_ms - from_ms >= LULL_MS);
-        let merges = 2 * best <= shards && (is_idle || 2 * nodes < shards);
+        let merges = 3 * best <= 2 * shards && (is_idle || 2 * nodes < shards);
         if merges || 2 * best >= 3 * shards { best } else { shards }
     }
 }
@@ -152,7 +152,7 @@ mod tests {
         assert_eq!(count(12, 30, 1_000_000), 30);
         assert_eq!(count(12, 1_000, 80_000), 12);
         assert_eq!(count(12, 1_000, 2_000_000), 61);
-        assert_eq!(count(30, 3, 1_000_000), 12);
+        assert_eq!([18, 30].map(|shards| count(shards, 3, 1_000_000)), [12; 2]);
         assert_eq!([20, 40].map(|nodes| count(30, nodes, 2_000_000)), [30; 2]);
     }
 
