@@ -77,16 +77,26 @@ by a dispatcher. The aim of 90% on time with 5% of fixes lost is missed too. Whe
 We had believed in one curve, since every option scaled all slack alike. But false links come from the slack that *steady* trackers have in every slice, and lost convoys from the few slices
 around a missing fix. A decoy must be linked 18 times in a row, so rare slack is cheap. Slack now grows faster than the gaps do: less for trackers at up to 30 s, and much more beyond.
 
-| `scan` on seed 23, which nothing was tuned on | second study | third | aim |
-|---|---|---|---|
-| found / within 20 s | 99.5/97.5 | 99.3/96.8 | 97/90 |
-| the same with 5% lost | 97.3/86.6 | 98.2/89.8 | 97/90 |
-| precision on SUMO, which is not held out | 97.8 | 98.7 | 98.8 |
-| reported: two minutes; parallel roads; 80 m apart | 0.1; 4.4; 11.1 | 0.0; 3.1; 4.9 | 0.5.0 has 0; 7.0 |
-| with 5% lost: two minutes; parallel roads | 0.1; 10.7 | **0.8; 15.7** | 0.5.0 has 0; 6.3 |
+| `scan` on seed 23 | 0.5.0 | second study | **missing fixes count twice** | four times | aim |
+|---|---|---|---|---|---|
+| found / within 20 s | 79.7/63.9 | 99.5/97.5 | 99.2/96.5 | 99.3/96.8 | 97/90 |
+| the same with 5% lost | 71.1/50.4 | 97.3/86.6 | 97.9/88.5 | 98.2/89.8 | 97/90 |
+| precision on SUMO, which is not held out | 99.3 | 97.8 | 98.7 | 98.7 | 98.8 |
+| reported: two minutes; parallel roads | 0.0; 7.0 | 0.1; 4.4 | 0.0; 2.2 | 0.0; 3.1 | 0.5.0's |
+| the same with 5% lost | 0.0; 6.3 | 0.1; 10.7 | 0.5; 11.0 | 0.8; 15.7 | 0.5.0's |
 
-So three aims are still missed, two of them narrowly, and the last row got worse. When all trackers are slow and late, only 70% are on time with lost fixes. A slow tracker's lost fix leaves it anywhere within 200 m,
-which bridges a convoy and two roads alike. We chose the convoy again.
+So the aims with lost fixes are still missed, and they pull against each other. A slow tracker's lost fix leaves it anywhere within 200 m, which bridges a convoy and two roads alike. In the lab, on seed 31:
+
+| with 5% lost, missing fixes count | found / within 20 s | parallel roads |
+|---|---|---|
+| not at all | 91.8/73.9 | 1.4 |
+| once | 96.5/84.4 | 6.3 |
+| **twice** | 97.9/87.8 | 11.3 |
+| four times | 98.3/89.0 | 15.0 |
+| four times, and refined by each pair's distance over the 3 minutes (precision 99.0; not built) | 98.1/88.5 | 2.3 |
+
+We first took four times, for being nearest to 90% on time, and tried the others after seeing its parallel roads on seed 23. It pays three false points for each timely one. Twice is the least of these that finds 97%.
+Four fifths of its false alerts are of columns whose trackers are all at 30 s. Only refining leaves that curve, so it is the next thing to build.
 
 The lab's figures for each step, on seeds 1 and 2:
 
@@ -102,7 +112,7 @@ The lab's figures for each step, on seeds 1 and 2:
 | at once, and no allowance for noise (the very slice 96.8%, from 100%) | 99.2/97.0 | 96.8/86.0 | 98.4 |
 | 1 m for noise, the mean's slack by a square, 5 radii, and the ends' slack by the span too | 99.3/97.2 | 98.2/90.3 | 98.0 |
 | …and a third less for ends on a leg while the mean lags (two minutes 0.1%, from 0.3%) | 99.2/96.7 | 98.2/89.9 | 98.3 |
-| about the chosen rule | 98.9/95.9 | 98.0/89.1 | 98.6 |
+| about the rule with four times | 98.9/95.9 | 98.0/89.1 | 98.6 |
 | …with 4 radii, or 7 | the same | 97.7/88.3, 98.1/89.4 | 98.6, 98.5 |
 | …with `reckon_ms_max` at 45,000 (all slow and late: 74% on time, from 64%) | the same | 98.2/90.8 | 98.1 |
 | the tuner's best, which fails F17's road | 99.3/97.0 | 98.0/89.4 | 99.0 |

@@ -35,6 +35,11 @@ A node also no longer empties its backlog for work that cannot see it. A source 
 
 We had expected a third from the last row. About 470 instructions are left, with no stall that stands out. Testing only starts and means in the sweep's first pass took 5% off that kernel.
 
+## Checkpoints
+
+Trips are saved whole in one checkpoint of five, and as outcomes in the others. [An earlier trial](memory-and-writes.md#writes) of that took 49.6 bytes written a fix to 38.1 after half an hour.
+A handover changes trips outside any outcome, so the only other ways to change them make the next checkpoint whole.
+
 ## The roofline
 
 | step, for a fix | bound by | floor on that machine, estimated | measured |
@@ -54,6 +59,7 @@ Storing takes about 570 instructions now, of which the test for smoothness is th
 | Encoding the archive from the tracks | Each of a vehicle's 17 to 19 fixes would need its `received`, speed and heading: 35 to 110 bytes, against the 77 that the open rows take. |
 | Building each page afresh once a slice | The passes just before a close store few fixes, and would each copy the whole shard. |
 | Both judgements' segments in one pass | Their views differ, so two thirds of the means do. We estimate 3% of `scan`. |
+| Compiling the archive's coder for newer processors | It went from 3.85 to 2.80 ns a number, which is about 6 ns a fix. |
 | Finding slots by a long hash, without reading the ID | It saves one line, and is not exact. |
 
 Late fixes still enter the log twice. A leader could settle them as it packs, since all that bears on a closed slice has been applied. That would save 12 of their 47 bytes.

@@ -48,6 +48,8 @@ fn score(p: &P, d: &Data) -> (f64, String) {
         let x = (0..9).map(|m| rate(set, &|c| c % 9 == m)[0]).sum::<f64>() / 9.;
         loss += w * over(x - allowed); text += &format!(" {} {x:.2}", SETS[set].0)
     }
+    text += "\n  parallel+lost by mix:";
+    for m in 0..9 { text += &format!(" {} {:.0}", MIXES[m], rate(11, &|c| c % 9 == m)[0]) }
     let mean = |k: usize| sets.iter().map(|s| s[k]).sum::<f64>() / 6.;
     loss += 4. * over(99.95 - mean(0)) + over(96. - mean(1)) + 6. * over(99.1 - mean(2));
     text += &format!("\n  SUMO found {:.1} very {:.1} precision {:.2} {:.1?} IDs {:.2}", mean(0), mean(1), mean(2), sets.iter().map(|s| s[2]).collect::<Vec<_>>(), mean(3));
