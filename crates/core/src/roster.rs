@@ -24,8 +24,8 @@ pub struct Roster {
 impl Roster {
     /// Moves on by one slice's events.
     ///
-    /// # Panics
-    /// If an event changes a group that the roster lacks: the events do not follow from it.
+    /// A change to a group that it lacks is skipped. The events can have one after a shard's data was
+    /// lost, and every copy of a log must be able to apply them.
     pub fn apply(&mut self, events: &[Event]) {
         for event in events {
             let Event::Group(event) = event else { continue };
@@ -36,8 +36,7 @@ impl Roster {
                     self.groups.insert(event.id.clone(), group);
                 }
                 GroupChange::Changed { joined, left, .. } => {
-                    let group =
-                        self.groups.get_mut(&event.id).expect("a changed group has started");
+                    let Some(group) = self.groups.get_mut(&event.id) else { continue };
                     (group.kind, group.place) = (event.kind, event.place);
                     group.vehicles.retain(|vehicle| left.binary_search(vehicle).is_err());
                     group.vehicles.extend_from_slice(joined);

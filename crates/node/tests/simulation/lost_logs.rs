@@ -103,7 +103,7 @@ fn a_stale_last_copy_loses_only_what_it_missed() {
 
 #[test]
 fn a_wholly_lost_shard_starts_empty_by_order() {
-    run_all(0..8, async |seed| {
+    let story = async |seed: u64| {
         let (cluster, _clients, logs) = two_teams(seed).await;
         let before = saved_by_shard(&cluster).await;
         let (node, order) = (cluster.node(0).unwrap(), Order::StartEmpty { logs: logs.clone() });
@@ -121,5 +121,8 @@ fn a_wholly_lost_shard_starts_empty_by_order() {
             let is_lost = logs.contains(&format!("shard-{shard}"));
             assert!(after > if is_lost { 0 } else { before[shard] });
         }
-    });
+    };
+    run_all(0..8, story);
+    // Here a group changes that the feed has never started.
+    run_all(42..43, story);
 }
