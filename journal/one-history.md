@@ -85,6 +85,9 @@ the survivor's for one.
 The last copy may be behind the other logs. A shard that is told to advance over slices whose outcome it lacks used to panic on every copy. It now forgets its
 labels and groups, and keeps its fixes. A shard that starts empty is the same case. A control log that is behind its shards is not mended: that needs a backup.
 
+One of 60 seeds then published a change to a group that the feed had never started, and every copy of that log panicked. Our guess is a slice that was published with the shard's fixes, and whose outcome
+was worked out again without them. The roster now skips such a change. So it no longer catches a wrong event by itself; the comparison with the reference still does.
+
 ## Founding is an order
 
 | option | fault |
