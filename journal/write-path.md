@@ -37,7 +37,7 @@ Before any of it, with 4 ms between fsyncs, the figures were 4,898, 3,284, 531, 
   Now all leaders commit on the same round times. A call that has already waited at its gateway waits no further.
 - **Only under load.** Under 15,000 fixes a second, a node keeps the 20 ms. So it does if four long waves in a row merged nothing: a sender that awaits each answer would lose two thirds of its speed, for no gain.
 - **No wait before an fsync.** We had expected 2 ms to join the three leaders' entries in one fsync. With the leaders in step it only added sleeps, so the log has no timer any more.
-- **A batch knows its span of time,** which spares one pass over it. **A refusal's reason is worded once** for each verdict and age, and the memory of refusals is two hash maps in place of an LRU list. Neither was timed by itself.
+- **A batch knows its span of time,** which spares three passes over it. **A refusal's reason is worded once** for each verdict and age, and the memory of refusals is two hash maps in place of an LRU list. Neither was timed by itself.
 
 [K22](bugs/K22-backlog-makes-fixes-late.md)'s script gave no late fix in one run of the last row's build. But it gave only 67 before these changes, which also passes, so on this machine it shows little.
 

@@ -25,6 +25,9 @@ pub struct Withheld(Vec<Option<Verdict>>);
 impl Withheld {
     /// Holds back the fixes with a time before an instant as well, as late.
     pub fn add_late(&mut self, fixes: &FixBatch, before_ms: Millis) {
+        if fixes.span_ms().is_none_or(|(first_ms, _)| first_ms >= before_ms) {
+            return;
+        }
         for (row, _) in fixes.iter().enumerate().filter(|(_, (_, fix))| fix.time_ms < before_ms) {
             self.0.resize(fixes.len(), None);
             self.0[row] = Some(Verdict::Late);
@@ -78,7 +81,7 @@ pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
     let times_ms = || fixes.iter().map(|(_, fix)| fix.time_ms);
     // One of the two may be a wrong clock's.
     let clear_ms = limit_ms(&charter, node.wall_ms().min(node.guessed_wall_ms()) - TOLERANCE_MS);
-    if times_ms().all(|time_ms| time_ms <= clear_ms) {
+    if fixes.span_ms().is_none_or(|(_, last_ms)| last_ms <= clear_ms) {
         return Ok(Withheld::default());
     }
     let wall_ms = match own_bounds_ms(node) {
