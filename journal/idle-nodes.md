@@ -23,6 +23,9 @@ Followers bear 2.3 s of a resting leader's silence, so whoever needs the leader 
 Instead, a caller that has waited a third of the silence tells the followers, and each asks the leader for a heartbeat. A seal that is due does the same.
 With the other two thirds of the silence to answer, 2 of 24 simulated writes took 640 ms, probably because the gateway was sent to the old leader once more. With half a silence, all took under 600 ms.
 
+On three real nodes of a busy machine, a write just after one was paused took 0.34 and 0.69 s in two runs, against 0.17 and 0.32 s without resting. After a kill, both took 0.09 s, in one run each.
+So a pause can still cost a second silence.
+
 ## Measurements
 
 `scripts/bench-idle.py`, with one core and 512 MiB a node, without TLS. The median node, each second:
@@ -31,6 +34,7 @@ With the other two thirds of the silence to answer, 2 of 24 simulated writes too
 |---|---|---|
 | before | 531 | 34.2 ms |
 | a rest of 1 s, the short path, and no polling for the coordinator's role | 60 | 4.0 ms |
+| a rest of 2 s, and a rarer watch of the allocator | 31 | 3.2 ms |
 
 Not polling for the role took the HTTP thread from 34.5 wake-ups to none. The short path took the compute thread from 3.5 to 0.8. Its whole gain was not measured apart.
 
