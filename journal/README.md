@@ -15,6 +15,7 @@ found it, its cause, the fix and what that cost.
 | [judging-again](judging-again.md) | Judging a slice a second time, lingering groups and early warnings. |
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
 | [vehicle-state](vehicle-state.md) | How a shard holds each vehicle's recent fixes. Extended by packed-entries. |
+| [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |
 | [cell-plan](cell-plan.md) | Cutting the map into cells, and what crosses their edges. |
 | [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. |
 | [hot-spots](hot-spots.md) | Clustering 400,000 vehicles that are all within reach of each other. |
@@ -47,6 +48,9 @@ found it, its cause, the fix and what that cost.
 | [hedging](hedging.md) | Starting a second attempt before a silent node is known to be dead. |
 | [uneven-machines](uneven-machines.md) | Giving less work to nodes that are slower, or have just come back. |
 | [slow-machines](slow-machines.md) | One measure of lag, which takes a slow node's leads and work away. |
+| [peers-and-cliffs](peers-and-cliffs.md) | One table of peers, and the ways in which a cluster added to its own overload. |
+| [idle-nodes](idle-nodes.md) | Letting logs and nodes rest. |
+| [node-layers](node-layers.md) | Giving each part of the node its own struct. |
 | [detours](detours.md) | Taking calls round a link that is cut or congested. |
 | [annexes](annexes.md) | Spreading a large cluster's group events over several logs. |
 | [large-slices](large-slices.md) | Slices of any size, and readers that stop reading. |
@@ -62,6 +66,10 @@ found it, its cause, the fix and what that cost.
 | [packed-entries](packed-entries.md) | Making a fix smaller in the log, and cheaper to store on followers. |
 | [restart-recovery](restart-recovery.md) | Why an empty or rolled-back disk cannot lose a write. |
 | [placement](placement.md) | Founding a cluster, and choosing where copies go. |
+| [zones](zones.md) | Placement as a pure function, with zones, teams and new addresses. |
+| [five-voters](five-voters.md) | Recovery with five copies. |
+| [moving-ranges](moving-ranges.md) | Splitting and merging shards under load. |
+| [witnesses](witnesses.md) | Copies that keep only the log. **Not merged.** |
 | [one-history](one-history.md) | Why an empty disk never counts, how two survivors vouch for each other, why founding is an order, and going on from a last copy. |
 | [one-timeline](one-timeline.md) | Why a seed, a restore or an old disk cannot start a second history, and where a node cannot know. |
 | [moving-a-copy-back](moving-a-copy-back.md) | A loss of data when a copy moved away and back, and its fix. |
@@ -78,6 +86,8 @@ found it, its cause, the fix and what that cost.
 | entry | subject |
 |---|---|
 | [admission](admission.md) | Today's ingest: one admission window and one batch interval. |
+| [write-path](write-path.md) | What a fix costs from the socket to the log. |
+| [fan-out](fan-out.md) | Hubs in large clusters, and shards without a leader. |
 | [ingest-beat](ingest-beat.md) | Batching on one *beat* for the whole cluster. **Replaced** by admission. |
 | [overload](overload.md) | Keeping alerts on time in an overloaded cluster. Its *gate* is **replaced** by admission. |
 | [waiting-for-a-parser](waiting-for-a-parser.md) | Requests that got no answer, and shares for each token. Its queue is **replaced** by admission. |
@@ -86,6 +96,7 @@ found it, its cause, the fix and what that cost.
 | [parsing](parsing.md) | One reader for files, bodies and trackers. |
 | [misread-input](misread-input.md) | Files and requests that were misread in silence. |
 | [mqtt-bridge](mqtt-bridge.md) | Running several MQTT bridges. |
+| [kafka](kafka.md) | The Kafka client, offsets, and the broker that tests them. |
 | [choosing-a-node](choosing-a-node.md) | One way for every client to get past a node that does not answer. |
 | [one-sender](one-sender.md) | One sender for every command and the bridge, its transport, and the spool. |
 | [a-row-is-judged-alone](a-row-is-judged-alone.md) | Which key names a JSON row's vehicle, nested keys, and flags of validity. |
@@ -100,6 +111,8 @@ found it, its cause, the fix and what that cost.
 | [ledgers](ledgers.md) | Keeping dispatchers' actions for as long as alerts. |
 | [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
+| [guarding-a-load](guarding-a-load.md) | Plans, alarms, tails and `nearby`. |
+| [tenants](tenants.md) | One door for tenants, tokens and sign-in. |
 | [changes-in-the-log](changes-in-the-log.md) | Logging every change with what it replaced, two lost saves of tags, and nine faults in the console. |
 | [standing-groups](standing-groups.md) | Judging a standing group again when its members or its place change. |
 | [whole-lives](whole-lives.md) | Deciding an incident's state from its whole life, the same on every node. |
@@ -126,6 +139,8 @@ found it, its cause, the fix and what that cost.
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | Each test that changed since release 0.5.0, and whether it is as strict. |
 | [slowness-in-the-fault-runner](slowness-in-the-fault-runner.md) | Faults that slow a machine without stopping it. |
 | [traffic-generator](traffic-generator.md) | Computing positions instead of simulating them. |
+| [continent](continent.md) | Traffic for 24 million vehicles. |
+| [verify-in-pieces](verify-in-pieces.md) | Making `verify` keep up. |
 | [measuring](measuring.md) | How the benchmark measures, and how its sender retries. |
 | [ci-time](ci-time.md) | Where the time of `.ci/run` goes. |
 | [contradictions](contradictions.md) | Twenty places where the manual disagreed with itself, and how each was settled. |
@@ -151,3 +166,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [capacity-0.4.0](capacity-0.4.0.md) | What the new write path and the new rule did to capacity, on up to 30 machines. |
 | [performance-0.3.0](performance-0.3.0.md) | The figures of release 0.3.0. |
 | [scaling-profile](scaling-profile.md) | What grows with the cluster, by a profile. |
+| [bursts](bursts.md) | Long runs and backlogs, on an unreleased build after 0.4.0. |
+| [detection-cost](detection-cost.md) | What detection cost in that build. |
+| [wake-ups](wake-ups.md) | What wake-ups cost in it. |
+| [memory-and-writes](memory-and-writes.md) | Its memory and its writes to disk. |

@@ -67,3 +67,7 @@ At that rate, eight hours of 250,000 points a second take about 650 s of CPU, or
 Two lone nodes took the same 300,000 vehicles side by side, on a crowded machine. In two minutes, the one with one watched vehicle used 27.3 s of CPU, and the one with 15,003 used 30.5 s.
 That is 12% more, in one run, where the aim for that share of the fleet was under 5%. It includes the watch for silences, which 0.5.0 had too. `verify --triage` matched all 760 events.
 In the profile, comparing IDs in ordered maps (about 5%) and the pass over all vehicles (3.5%) are the places to begin.
+
+## Alarms that do not arrive (K39)
+
+`send` and the bridges check rows themselves, and send only valid ones. So an alarm on an invalid position is refused with it, and never reaches the node that would store it. The sender needs a way to pass on such a row.

@@ -63,3 +63,14 @@ Storing takes about 570 instructions now, of which the test for smoothness is th
 | Finding slots by a long hash, without reading the ID | It saves one line, and is not exact. |
 
 Late fixes still enter the log twice. A leader could settle them as it packs, since all that bears on a closed slice has been applied. That would save 12 of their 47 bytes.
+
+## On nodes, and in `scan`
+
+These are single runs on a busy machine, of `c81bbb5` and `409fa77e`, so they include the write path's changes.
+On three nodes with 600,000 vehicles, a point went from 11,009 to 6,840 ns, and a fix from 65 to 40 bytes written. Memory **rose** from 621 to 712 MiB a node, and we have not found why.
+
+| `scan` of 500,000 vehicles on one thread, s | read | ingest | segments | routes | clusters | second judgement | all |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 4.4 | 3.8 | 1.4 | 3.5 | 2.3 | 3.8 | 21.2 |
+| `c81bbb5` | 4.3 | 3.8 | 2.3 | 3.4 | 2.7 | 4.6 | 23.1 |
+| `409fa77e` | 4.2 | 3.9 | 1.8 | 3.6 | 2.6 | 4.0 | 22.1 |

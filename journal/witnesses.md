@@ -19,6 +19,18 @@ The voters after the first majority are *witnesses*. A witness confirms entries 
 
 In [one short run](write-path.md) at 2M, a point cost 2,953 ns in place of 3,529, and a node held 640 MiB in place of 840. The same `memory` admits half as many vehicles again.
 
+Three runs each, in turn, on an otherwise idle 32-core machine, of `scripts/bench-capacity.py cost` with `--warm-up-s 70 --healthy-s 20 --down-s 20 --back-s 15`:
+
+| | `776366fe` | with witnesses |
+|---|---|---|
+| ns a point | 5,516; 4,648; 3,854 | 4,536; 3,100; 3,830 |
+| MiB a node | 1,066; 1,116; 1,148 | 884; 910; 896 |
+| bytes written a fix and copy | 38 | 38 |
+| acknowledgement p99, ms | 93; 83; 78 | 104; 92; 86 |
+| slowest alert with the coordinator killed, ms | 392; 337; 251 | 520; 425; 321 |
+
+The host was busy in the first runs, and the ranges of CPU overlap, so only the fifth less memory is shown. Alerts were slower in each pair. Twenty seconds are less than one cycle of checkpoints, and no group had formed yet.
+
 ## What it costs
 
 A shard has one full follower, so its standby must be its leader, whose acknowledgements then wait. The patch does that for shards of over 250,000 vehicles. That figure is a guess.
