@@ -57,3 +57,49 @@ against the diff and a list of the test names that had gone. Only triage's tests
 | `check_refuses_what_a_start_would` | gives the store's keys, and expects a refusal without them | Asked for (N33). Not reviewed by another. |
 | four tests in `compaction/restored.rs` | their new machines have synchronised clocks | Asked for (K16): the tests and the rule for clocks were written apart. Not reviewed by another. |
 | `bridge`'s and `send`'s conflicting rows; `the_days_of_disk_left…`; a story and two slices of triage's corpus; an accuracy in `trackers.rs` | each follows a later fix, and its bug's file says how | Not reviewed by another. |
+
+## From `c81bbb5` to `8b7e30e8`
+
+A model that had made none of these changes read the diff, the test names that had gone, and the later edits to new fault tests. Nothing was built or run.
+
+No existing fault scenario or simulation had its limits, waits, traffic options or seeds edited, but for one added seed. No existing test is newly ignored, no CI step is gone,
+and `tests/releases` is untouched.
+
+### The roster's skip can hide a wrong answer
+
+`Roster::apply` panicked on a change to an unknown group, which stopped a log for good after `start-empty`. It now skips that change, always and in silence.
+
+- The feed keeps a `changed` that has no `started`, and `/v1/groups` leaves out that group for the rest of its life. The client's `GroupFold` refuses such a feed.
+- The same function serves webhooks, tenants' feeds, `scan` and several tests. An unknown group from any other cause now passes there too.
+- The simulation's checker and `verify` still compare each event with the reference's. But the story of `start-empty` checks no groups, also at its new seed 42. The cause is only guessed.
+
+**Open.** The panic should not return to a log. The skip should be logged and counted, tests should use a strict form, and such a group should be published as `started`.
+
+### Weakened
+
+| test | what changed | verdict |
+|---|---|---|
+| `tests/kafka/check.py` (new) | After it failed, a third bridge starts 12 s after a kill, and the survivor need not resume the alerts alone. One of two clean stops became a kill. | **Open.** [The broker is blamed](kafka.md), but the replacement is not as strict: nothing tests an unaided takeover. |
+| three tests of mixed JSON sources (F215, F249, F250); `an_odd_row_costs_no_other`; `id` in other tests' rows | They passed by default, and now need declared keys. Without them, 30,001 of 42,003 rows are refused. | On purpose (F75), but it breaks senders that follow 0.5.0's manual. It needs its upgrade step. |
+| `copies_stay_apart_and_even` | 256 cases became 48. From 48 nodes on, the coordinator's whole team is exempt. | **Open:** restore the cases. The exemption is asked for. |
+| `a_single_copy_becomes_three…` | At least 3 leads on two nodes at once became at least 2 on all five, after the moves end. | **Open:** nothing checks that the leads spread at once. |
+| `like_machines_get_like_loads` (new) | After it failed, unequal teams have only an upper bound. | An idle node in such a team would pass. |
+| the corpus's `first_alerts` | It leaves out guard alerts. | Asked for by two stories, but a false guard alert in any other is not counted here. |
+| K21's three tests | The second bridge with one ID must fail; before, both were served. | Asked for, and stricter for the first bridge: 100 messages of 100. |
+
+### The others
+
+| test | what changed | verdict |
+|---|---|---|
+| CI's schedule | 14 scenarios at a time, not 11; `overload` and `known_bugs` beside them; test programs side by side | The load around timed tests has changed, and their limits have not. A failure still fails the run. |
+| `tracks.rs`; `crowds_just_out_of_reach…` | new slacks and reach | Asked for. The values are exact, and the margins the same. |
+| `equivalence.rs` | one entry in 20 is applied without a verdict | As strict for the state, with a new case. |
+| `each_node_has_one_checkpoint_in_each_slice` | Its successor counts distinct turns, so a second checkpoint in a slice is not rejected as such. From 48 nodes on, three nodes are exempt. | The exemption is asked for. The count is as strict: there are only six copies for each holder, so none can have a seventh. |
+| `damage_to_anything_but_the_archive…` | skips files that have no byte 9 | As strict. |
+| the browser's `parker` | arrives more slowly, and parks in a zone | Asked for: the old input is now an alert. |
+| two stories in `halts_and_queues.rs` | a latecomer is back; a halt is back at 155 s, with a boundary moved from 445 to 450 s | They add checks. The halt of 80 s in 0.5.0 is not restored. |
+| other tests of placement, the registry, the earlier topology, `slices_at_once`, `acks.rs`, `trackers.rs` | moved, or follow a type or constant | As strict. `a_second_node_takes_no_only_copy` is part of the single copy's story. |
+| `verify --triage` and K38's script (not listed) | also compare `muted`; take each slice's rules from the cluster | Stricter, but a wrong record of those inputs would be believed. |
+| the reference (not listed) | clusters in bands; `verify` reads an epoch in any order | The comparison is the same, and `clusters.rs` tests the bands. |
+| `schemathesis.toml`; `access.rs` (not listed) | two new operations are not fuzzed; new routes need `admin` | No earlier route loses a check. |
+| `a_day_of_honest_trips` (new) | ignored | A measurement. |
