@@ -49,3 +49,26 @@ impl Roster {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GroupEvent;
+
+    #[test]
+    fn a_change_to_an_unknown_group_is_skipped_and_the_rest_apply() {
+        let (kind, place) = (Kind::Convoy, Point { lat_e7: 1, lon_e7: 1 });
+        let id = |vehicle: &str| GroupId { born: 7, vehicle: vehicle.into() };
+        let list = |vehicles: &str| Vec::from_iter(vehicles.split(' ').map(Vehicle::from));
+        let event = |id, change| Event::Group(GroupEvent { id, kind, size: 3, place, change });
+        let start = GroupChange::Started { vehicles: list("b c d"), from: vec![], suspect: false };
+        let swap =
+            |joined, left| GroupChange::Changed { joined: list(joined), left: list(left), was: kind };
+
+        let mut roster = Roster::default();
+        roster.apply(&[event(id("b"), start)]);
+        roster.apply(&[event(id("a"), swap("x", "y")), event(id("b"), swap("e", "c"))]);
+        let known = Group { kind, vehicles: list("b d e"), place };
+        assert_eq!(roster.groups, BTreeMap::from([(id("b"), known)]));
+    }
+}

@@ -157,3 +157,49 @@ fn exports_of_consecutive_windows_hold_every_fix() {
         assert_eq!(missed.count(), 0, "saved fixes are in no window");
     });
 }
+
+/// A leader knows the other clocks only as they were when their answers set out, so its time lags by
+/// up to a message's way. Only one of the three nodes that get each probe has no way to the leader.
+#[test]
+fn around_a_close_a_fix_is_saved_only_if_it_is_dated_before_it() {
+    const WAY_MS: Millis = 15;
+    run_all(0..4, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let way = seconds(WAY_MS as f64 / 1e3);
+        cluster.net.set_delay(way..=way);
+        let _clients = Clients::start(&cluster, seed);
+        sleep(seconds(10.0)).await;
+        let settings = cluster.charter().settings;
+        let slice = settings.closed_at(cluster.now_ms()) + 2;
+        let wait_ms = (settings.close_of(slice) - cluster.now_ms()) / Millis::from(CLOCK_SPEED);
+        let send = async |(after_ms, server): (Millis, usize)| {
+            sleep(seconds((wait_ms + after_ms) as f64 / 1e3)).await;
+            let (mut batch, vehicle) = (FixBatch::default(), format!("probe{after_ms}/{server}"));
+            let fix = Fix::new(settings.end_of(slice) - 1, Point { lat_e7: 1, lon_e7: 1 });
+            batch.push(vehicle.as_bytes(), &fix).unwrap();
+            (vehicle, after_ms, cluster.node(server).unwrap().ingest("", batch).await.verdicts[0])
+        };
+        let probes = (-40..40).flat_map(|after_ms| (0..3).map(move |server| (after_ms, server)));
+        let answers = join_all(probes.map(send)).await;
+
+        let export = cluster.node(0).unwrap().export(0, cluster.now_ms()).await.unwrap();
+        let batches: Vec<_> = export.try_collect().await.unwrap();
+        let rows = batches.iter().flat_map(|it| it.fixes.iter().zip(&it.received_ms));
+        let received = BTreeMap::from_iter(rows.map(|((vehicle, _), at_ms)| (vehicle, *at_ms)));
+        for (vehicle, after_ms, verdict) in &answers {
+            match (verdict, received.get(vehicle.as_bytes())) {
+                (Verdict::Saved, Some(&at_ms)) => {
+                    assert!(at_ms < settings.close_of(slice), "{vehicle} is dated after the close");
+                    // Timers and clocks are each rounded to a millisecond.
+                    assert!(*after_ms <= WAY_MS + 2, "{vehicle} is saved");
+                }
+                (Verdict::Kept, None) => {}
+                other => panic!("{vehicle}: {other:?}"),
+            }
+        }
+        let saved = answers.iter().filter(|(.., verdict)| *verdict == Verdict::Saved);
+        let last_ms = saved.map(|(_, after_ms, _)| *after_ms).max();
+        println!("seed {seed}: the last saved fix was sent {last_ms:?} ms after the close");
+        assert!(last_ms > Some(0), "no probe fell into the leader's lag");
+    });
+}
