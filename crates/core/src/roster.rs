@@ -62,8 +62,11 @@ mod tests {
         let list = |vehicles: &str| Vec::from_iter(vehicles.split(' ').map(Vehicle::from));
         let event = |id, change| Event::Group(GroupEvent { id, kind, size: 3, place, change });
         let start = GroupChange::Started { vehicles: list("b c d"), from: vec![], suspect: false };
-        let swap =
-            |joined, left| GroupChange::Changed { joined: list(joined), left: list(left), was: kind };
+        let swap = |joined, left| GroupChange::Changed {
+            joined: list(joined),
+            left: list(left),
+            was: kind,
+        };
 
         let mut roster = Roster::default();
         roster.apply(&[event(id("b"), start)]);
