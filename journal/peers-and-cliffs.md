@@ -29,7 +29,7 @@ The last four were not timed one by one under load.
 
 A link that degrades to between 50 and 150 ms is no longer avoided. The fear was that the simulations with 70 and 110 ms would then miss their limits. They did not.
 
-On a later build, with other changes too, one of 144 such simulations did miss: seed 57, with 1,500 ms on a machine of three nodes, had an alert after 3,487 ms, where 3,000 is allowed. Its answers were right. The cause is not known.
+On a later build, with other changes too, one of 144 such simulations did miss: seed 57, with 1,500 ms on a machine of three nodes, had an alert after 3,487 ms, where 3,000 is allowed. Its answers were right. [The cause has been found and fixed](bugs/workers-wait-for-a-slow-holder.md).
 
 Subtracting a constant from every round trip was the first idea. It makes the farthest of three distant sites stand out, so distance is a second condition instead.
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::BaseNode;
+use super::lag::stands_out;
 use super::peers::Pulse;
 use crate::topology::Standing;
 
@@ -46,6 +47,7 @@ struct Watch {
     way: Way,
     /// Whether there is new doubt since the last look.
     is_doubted: bool,
+    is_overdue: bool,
 }
 
 /// The peers whose links are being watched.
@@ -63,6 +65,12 @@ impl BaseNode {
     /// Whether a peer has failed to answer promptly by any way, while others do.
     pub(super) fn is_lagging(&self, peer: &str) -> bool {
         self.detours.0.lock().get(peer).is_some_and(|watch| watch.way == Way::Lagging)
+    }
+
+    /// Whether a doubted peer's latest pulse is taking far longer than the nearest peer's. That is known
+    /// well before a look ends, and is reason enough to ask another holder too.
+    pub(super) fn is_overdue(&self, peer: &str) -> bool {
+        self.detours.0.lock().get(peer).is_some_and(|it| it.is_overdue && it.way == Way::Direct)
     }
 
     /// [`convoy_net::Network::silence`], of the way that calls to the peer take.
@@ -143,6 +151,9 @@ async fn look(node: &BaseNode, peer: &str, round: usize) -> Way {
     let (asked, silence) = (Instant::now(), node.config.silence);
     let mut direct = pin!(node.call_by(None, peer, &Pulse, Bytes::new()));
     let early = timeout(silence / 2, &mut direct).await;
+    let nearest = node.peers.nearest_and_lags().0;
+    node.detours.0.lock().entry(peer.into()).or_default().is_overdue =
+        early.is_err() && stands_out(asked.elapsed(), vec![nearest]);
     if let Ok(Ok(_)) = early {
         return Way::Direct;
     }

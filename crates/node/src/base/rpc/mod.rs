@@ -282,12 +282,14 @@ impl BaseNode {
         };
         let ask_the_others = async {
             sleep(self.config.silence).await;
-            let is_stuck = || !self.is_up(&awaited.lock());
+            let is_prompt = |holder: &str| self.is_up(holder) && !self.is_overdue(holder);
+            let is_stuck = || !is_prompt(&awaited.lock());
             while !is_stuck() {
                 sleep(LAG_POLL).await;
             }
             is_doubled.store(true, Ordering::Relaxed);
-            let is_prompt = |holder: &str| self.is_up(holder);
+            // The next call must not wait for it again. If it still leads, the others will say so.
+            self.note_leader(group, None);
             Box::pin(self.offer(group, call, &body, patience, LAG_POLL, is_prompt)).await
         };
         let reply = tokio::select! {
