@@ -12,7 +12,7 @@
 //! The probe's connection is kept, as the quick lane. A handshake takes a busy peer far longer than an
 //! answer to a ping, so a second one might be taken for silence, and so might each after it.
 //! The peer may also just be far away. So it gets as much more time as that handshake took, until a
-//! call shows it to be nearer.
+//! call shows it to be nearer. A busy peer is prompt and late by turns, so it gets [`Leeway`] too.
 
 use std::io;
 use std::net::SocketAddr;
@@ -39,6 +39,9 @@ const PROBE_TICKS_MAX: u32 = 4 * TICKS_PER_SILENCE;
 const UNWANTED_TICKS_MAX: u32 = 100 * TICKS_PER_SILENCE;
 /// A connection that stays quiet this long while others to its peer do not is given up.
 const STUCK_TICKS_MAX: u32 = 10 * TICKS_PER_SILENCE;
+/// How long a peer is remembered to have been late.
+const LEEWAY_MEMORY: Duration = Duration::from_secs(10);
+const LEEWAY_SILENCES: u32 = 5;
 
 pub struct Peer {
     address: Address,
@@ -59,6 +62,7 @@ struct State {
     is_refusing: bool,
     /// The longest count of any link, since bytes last came on some lane.
     quiet: Quiet,
+    leeway: Leeway,
 }
 
 impl State {
@@ -198,7 +202,10 @@ impl Peer {
     /// Counts a tick of one link's wait for bytes on any lane.
     fn tick(&self, any: &mut Quiet) -> u32 {
         let mut state = self.state.lock();
-        let ticks = any.tick(state.reads());
+        let (before, ticks) = (any.ticks, any.tick(state.reads()));
+        if ticks == 0 && before >= TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed) {
+            state.leeway.note_late(Instant::now());
+        }
         if state.quiet.reads != any.reads || state.quiet.ticks < ticks {
             state.quiet = *any;
         }
@@ -237,7 +244,9 @@ impl Peer {
         while link.expects_bytes() {
             self.shared.next_tick().await;
             let own_ticks = own.tick(link.meter.reads.load(Relaxed));
-            if self.tick(&mut any) >= TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed) {
+            let leeway = self.state.lock().leeway.ticks(Instant::now());
+            let ticks_max = TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed).max(leeway);
+            if self.tick(&mut any) >= ticks_max {
                 return Some(End::Down(format!("silent for {} ms", timing.silence.as_millis())));
             }
             if own_ticks >= STUCK_TICKS_MAX {
@@ -268,7 +277,7 @@ impl Peer {
 
     /// Clears the peer's mark once it is back, or once nobody cares. Gives the connection that found it.
     async fn probe(&self) -> Option<(Arc<Link>, Stream)> {
-        let tick = self.shared.timing.tick();
+        let (tick, lost) = (self.shared.timing.tick(), Instant::now());
         let mut attempts = FuturesUnordered::new();
         let mut starts = interval(self.shared.timing.probe_gap.max(tick * TICKS_PER_PROBE));
         starts.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -292,6 +301,9 @@ impl Peer {
                             let state = &mut *self.state.lock();
                             state.links[Lane::Quick as usize] = Some(link.clone());
                             state.down = None;
+                            if lost.elapsed() < tick * LEEWAY_SILENCES * TICKS_PER_SILENCE {
+                                state.leeway.note_late(Instant::now());
+                            }
                             return Some((link, stream));
                         }
                         Ok(Err(error)) => self.revise_cause(error.to_string()),
@@ -308,6 +320,25 @@ impl Peer {
         if let Some(down) = &mut self.state.lock().down {
             down.cause = cause;
         }
+    }
+}
+
+/// More time for a peer that has twice been taken for dead, and was only late. Failing its calls
+/// again would have them repeated, on new connections, which keeps it late.
+#[derive(Default)]
+struct Leeway {
+    late_until: Option<Instant>,
+    is_repeated: bool,
+}
+
+impl Leeway {
+    fn note_late(&mut self, now: Instant) {
+        self.is_repeated = self.late_until.replace(now + LEEWAY_MEMORY) > Some(now);
+    }
+
+    fn ticks(&self, now: Instant) -> u32 {
+        let is_due = self.is_repeated && self.late_until > Some(now);
+        u32::from(is_due) * LEEWAY_SILENCES * TICKS_PER_SILENCE
     }
 }
 

@@ -164,6 +164,21 @@ async fn a_peer_whose_round_trip_is_twice_the_silence_is_reached() {
 }
 
 #[tokio::test]
+async fn a_peer_that_is_prompt_and_late_by_turns_is_given_up_only_twice() {
+    let ((a, _), (b, _)) = (node(None, Timing::default()), node(None, Timing::default()));
+    let proxy = Proxy::to(b.address()).await;
+    let mut answered = Vec::new();
+    for _ in 0..4 {
+        eventually(async || ask(&a, &proxy.address, "").await.is_ok()).await;
+        proxy.back.stall_ms.store(800, SeqCst);
+        answered.push(ask(&a, &proxy.address, "").await.is_ok());
+    }
+    assert_eq!(answered[2..], [true, true]);
+    proxy.back.cut();
+    assert_eq!(cause(&a, &proxy.address, "").await, "silent for 300 ms");
+}
+
+#[tokio::test]
 async fn a_member_of_a_crowd_seldom_probes() {
     let probe_gap = Timing::for_cluster(1_000_000).probe_gap;
     let (a, _) = node(None, Timing { probe_gap, ..Timing::default() });

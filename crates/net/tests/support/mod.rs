@@ -80,6 +80,8 @@ pub fn keys() -> NodeKeys {
 pub struct Flow {
     /// 0 is unlimited.
     pub bytes_per_s: AtomicUsize,
+    /// How long the next bytes are held, once.
+    pub stall_ms: AtomicUsize,
     /// While set, bytes vanish. A connection that lost any never carries more, as if TCP were
     /// backing off for ever.
     is_cut: AtomicBool,
@@ -98,6 +100,9 @@ impl Flow {
         let mut buffer = [0; 1024];
         let mut lost = false;
         while let Ok(count @ 1..) = from.read(&mut buffer).await {
+            if let ms @ 1.. = self.stall_ms.swap(0, SeqCst) {
+                sleep(Duration::from_millis(ms as u64)).await;
+            }
             lost |= self.is_cut.load(SeqCst);
             if !lost && to.write_all(&buffer[..count]).await.is_err() {
                 return;
