@@ -223,7 +223,9 @@ pub async fn stream(
     kind: Kind,
 ) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
     node.known_charter()?;
-    let shards = shards_to_read(&node, vehicle.as_ref(), kind).await?;
+    let shards = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), kind);
+    let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
+    lost_logs::require_leaders(&node.cluster, logs).await?;
     let in_flight = if vehicle.is_some() { VEHICLE_READS_IN_FLIGHT } else { READS_IN_FLIGHT };
     let mut kept = window.clone();
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
@@ -239,15 +241,26 @@ pub async fn stream(
     let leases = Arc::new(lease::take(node.histories.clone(), shards.clone(), kept.start).await);
     kept.start = kept.start.max(leases.expired_ms());
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
-    let list = move |shard| {
-        let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
-        let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
-        ahead(match kind {
-            Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
-            _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
-        })
+    // Waiting for a leader belongs in the stream, so that the client has its answer's head at once.
+    let reads = async move {
+        let maps = fresh_maps(&node, shards[0], PATIENCE).await?;
+        let all = shards_to_read(&maps, vehicle.as_ref(), kind);
+        let leases = if all == shards {
+            leases
+        } else {
+            Arc::new(lease::take(node.histories.clone(), all.clone(), kept.start).await)
+        };
+        let list = move |shard| {
+            let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
+            let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
+            ahead(match kind {
+                Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
+                _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
+            })
+        };
+        Ok::<_, Fault>(stream::iter(all).then(list).try_flatten())
     };
-    let reads = stream::iter(shards).then(list).try_flatten();
+    let reads = stream::once(reads).try_flatten();
     let batches = reads.map_ok(ahead).try_buffered(in_flight);
     let batches = batches.map_ok(|batches| stream::iter(batches).map(Ok::<_, Fault>)).try_flatten();
     let paced = batches.then(move |batch| {
@@ -262,22 +275,14 @@ pub async fn stream(
     Ok(paced.map_err(ServiceError::from).boxed())
 }
 
-/// The shards that may have some fixes. It fails unless each has a leader.
-async fn shards_to_read(
-    node: &ReadNode,
-    vehicle: Option<&Vehicle>,
-    kind: Kind,
-) -> Result<Vec<usize>> {
-    let pick = |maps: &ShardMaps| match (vehicle, kind) {
+/// The shards that may have some fixes.
+fn shards_to_read(maps: &ShardMaps, vehicle: Option<&Vehicle>, kind: Kind) -> Vec<usize> {
+    match (vehicle, kind) {
         (Some(id), Kind::Late) => vec![maps.founder_of(id.as_bytes())],
         (Some(id), _) => Vec::from_iter(maps.shards_ever(id.as_bytes())),
         (None, Kind::Late) => Vec::from_iter(0..maps.founders),
         (None, _) => Vec::from_iter(0..maps.extent()),
-    };
-    let known = pick(&node.view()?.topology.shard_maps);
-    let logs = known.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
-    lost_logs::require_leaders(&node.cluster, logs).await?;
-    Ok(pick(&*fresh_maps(node, known[0], PATIENCE).await?))
+    }
 }
 
 /// The blocks that another shard has for a query, but for those of files that are lost.
