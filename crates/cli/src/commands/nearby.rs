@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use convoy_client::{ConnectArgs, Method};
 use convoy_core::Millis;
 use convoy_core::time::rfc3339;
@@ -13,17 +13,14 @@ use crate::detection::parse_time;
 #[derive(clap::Args)]
 pub struct Args {
     /// The vehicle to search around
-    #[arg(long, value_name = "ID", required_unless_present = "lat", conflicts_with_all = ["lat", "lon"])]
+    #[arg(long, value_name = "ID", required_unless_present = "at", conflicts_with = "at")]
     vehicle: Option<String>,
-    /// The latitude of the place to search around
-    #[arg(long, requires = "lon", allow_negative_numbers = true)]
-    lat: Option<f64>,
-    /// Its longitude
-    #[arg(long, requires = "lat", allow_negative_numbers = true)]
-    lon: Option<f64>,
+    /// The place to search around
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true, value_parser = parse_place)]
+    at: Option<(f64, f64)>,
     /// How near, up to 5000
     #[arg(long, default_value_t = 100)]
-    radius_m: u32,
+    within_m: u32,
     /// RFC 3339, or Unix seconds or milliseconds [default: an hour before --until]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     from: Option<Millis>,
@@ -32,6 +29,11 @@ pub struct Args {
     until: Option<Millis>,
     #[command(flatten)]
     connect: ConnectArgs,
+}
+
+fn parse_place(text: &str) -> Result<(f64, f64)> {
+    let (lat, lon) = text.split_once(',').context("expected LAT,LON, such as 51.4,9.7")?;
+    Ok((lat.trim().parse()?, lon.trim().parse()?))
 }
 
 #[derive(serde::Deserialize)]
@@ -43,10 +45,10 @@ struct Found {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<()> {
-    let mut query = vec![("radius_m", args.radius_m.to_string())];
+    let mut query = vec![("radius_m", args.within_m.to_string())];
     query.extend(args.vehicle.map(|it| ("vehicle", it)));
-    query.extend(args.lat.map(|it| ("lat", it.to_string())));
-    query.extend(args.lon.map(|it| ("lon", it.to_string())));
+    query.extend(args.at.map(|(lat, _)| ("lat", lat.to_string())));
+    query.extend(args.at.map(|(_, lon)| ("lon", lon.to_string())));
     query.extend(args.from.map(|it| ("from", rfc3339(it))));
     query.extend(args.until.map(|it| ("until", rfc3339(it))));
     let client = args.connect.connect()?;
