@@ -1,4 +1,4 @@
-//! [`dbscan`] of a large fleet, in bands of latitude side by side.
+//! [`dbscan()`] of a large fleet, in bands of latitude side by side.
 //!
 //! A band is clustered with all that lies within three reaches of it. Then every segment within two
 //! reaches is rightly a core or not, and every one within one reach is in a part of its true cluster.
@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use crate::dbscan;
 
-/// The clusters of [`dbscan`], from bands of `band_size` segments. Each is named by a member's index.
+/// The clusters of [`dbscan()`], from bands of `band_size` segments. Each is named by a member's index.
 pub fn dbscan_in_bands(
     settings: &Settings,
     segments: &[Option<Segment>],

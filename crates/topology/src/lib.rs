@@ -1,6 +1,6 @@
 //! A cluster's description of itself, and where its copies belong. Nothing here has I/O or a clock.
 //!
-//! The control log holds the [`Topology`]. The coordinator tells [`Absences`] who is up, has [`plan`]
+//! The control log holds the [`Topology`]. The coordinator tells [`Absences`] who is up, has [`plan()`]
 //! change a copy of the topology, and logs that. Each node then acts on it by itself.
 
 mod absences;

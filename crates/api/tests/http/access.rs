@@ -37,7 +37,7 @@ async fn every_documented_route_asks_for_its_scope() {
                     _,
                 ) => [false, false, false, false, true],
                 ("priorities", "put") => [false, false, false, false, true],
-                (_, "get") => [false, false, true, true, true],
+                (_, "get") | ("nearby", "post") => [false, false, true, true, true],
                 _ => [false, false, false, true, true],
             };
             let method: Method = method.to_uppercase().parse().unwrap();

@@ -171,7 +171,7 @@ impl Call for Propose {
 #[derive(Serialize, Deserialize)]
 pub struct TripsOutcome {
     pub assessed: Bytes,
-    /// One of the lists that [`deal`] made.
+    /// One of the lists that `deal` made.
     pub destinations: Bytes,
 }
 
