@@ -40,6 +40,10 @@ impl Claim {
         self.is_held || self.has_lasted(TRIAL, now)
     }
 
+    pub fn was_evicted(&self) -> bool {
+        self.evictions > 0
+    }
+
     /// Takes the end of a connection, or of an attempt at one. Returns whether to try again.
     pub fn outlasts(&mut self, is_closed_by_broker: bool, now: Instant) -> bool {
         let is_evicted = is_closed_by_broker && self.is_connected() && !self.has_lasted(TRIAL, now);

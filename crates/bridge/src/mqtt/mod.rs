@@ -117,6 +117,10 @@ impl Bridge {
                 eprintln!("no connection to the broker ({cause}); retrying");
             }
             last_cause = cause;
+            if claim.was_evicted() {
+                let id = &self.options.broker.client_id;
+                eprintln!("is another bridge connected as {id:?}? Each needs its own --client-id");
+            }
             sleep(RECONNECT_PAUSE).await;
         }
     }
