@@ -103,3 +103,5 @@ and `tests/releases` is untouched.
 | the reference (not listed) | clusters in bands; `verify` reads an epoch in any order | The comparison is the same, and `clusters.rs` tests the bands. |
 | `schemathesis.toml`; `access.rs` (not listed) | two new operations are not fuzzed; new routes need `admin` | No earlier route loses a check. |
 | `a_day_of_honest_trips` (new) | ignored | A measurement. |
+
+After that review, the table in `every_documented_route_asks_for_its_scope` gained `POST /v1/nearby`, which only reads and so needs the scope `read`. Nobody else has checked that.
