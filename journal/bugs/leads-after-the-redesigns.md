@@ -16,3 +16,4 @@ All were seen on a machine whose load was 80 to 180 on 32 cores.
 | The first write after a resting leader is paused took 0.34 and 0.69 s, where it took 0.17 and 0.32 s. | Two runs each. | See whether the call is relayed to the old leader. |
 | A leaderless shard still raises the calls 2.4 times, where N26's script allows 2. | One run. | Count the calls by kind. |
 | No test splits a folder of 0.5.0, starts a shard empty during a handover, or runs `scan --plans`. The profile `dist` has never been built. | | Do those. |
+| `slow-network-in-spells` stalled ingest for 3.4 s with the coordinator at 250 kbit/s, which is over its limit. | One run, beside a build and a second fault runner. | Repeat it with other seeds. |
