@@ -3,7 +3,7 @@
 use std::process::Command;
 
 fn line_with(words: &str) -> &'static str {
-    include_str!("../../../docs/runbook.md").lines().find(|line| line.contains(words)).unwrap()
+    include_str!("../../../docs/deploy.md").lines().find(|line| line.contains(words)).unwrap()
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl Spy {
 
     /// Runs the runbook's block that has these words, with `/var` in the root.
     fn follow(&self, words: &str) {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/runbook.md");
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/backup.md");
         let runbook = fs::read_to_string(path).unwrap();
         let mut blocks = runbook.split("```").filter_map(|block| block.strip_prefix("sh\n"));
         let block = blocks.find(|block| block.contains(words)).unwrap();
