@@ -110,10 +110,14 @@ impl Issued {
         Ok(())
     }
 
-    /// Brings the copy up to date, if that is due and takes little time.
+    /// Brings the copy up to date, if that is due. Only a recent read excuses a caller from waiting:
+    /// a node that nobody has asked for an hour knows nothing of that hour.
     async fn freshen(self: &Arc<Self>) {
-        let is_failing = self.read.borrow().is_some_and(|it| !it.1);
-        let patience = if is_failing { Duration::ZERO } else { CHECK_TIME_MAX };
+        let patience = match self.read.borrow().filter(|it| it.0.elapsed() < 2 * FRESH_FOR) {
+            Some((_, true)) => CHECK_TIME_MAX,
+            Some((_, false)) => Duration::ZERO,
+            None => READ_TIME_MAX,
+        };
         timeout(patience, self.read_since(Instant::now() - FRESH_FOR)).await.ok();
     }
 

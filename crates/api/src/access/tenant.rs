@@ -7,6 +7,7 @@ use std::fmt;
 
 use convoy_core::{ReceivedBatch, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
 use convoy_formats::body::Parsed;
+use convoy_triage::{Rule, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
@@ -66,6 +67,15 @@ impl Tenant {
     /// The ID by which it knows a stored vehicle, if that is its own.
     pub fn own<'a>(&self, stored: &'a str) -> Option<&'a str> {
         stored.strip_prefix(self.as_str())?.strip_prefix(SEPARATOR).filter(|it| !it.is_empty())
+    }
+
+    /// Whether the explanation of such an alert names no other vehicle, and none of the service's zones.
+    pub fn may_hear_why(subject: Subject) -> bool {
+        use Rule::{Alarm, Corridor, Dark, Frozen, Leap, Stop};
+        matches!(
+            subject,
+            Subject::Silent | Subject::Guard(Alarm | Corridor | Dark | Frozen | Leap | Stop)
+        )
     }
 
     /// Makes the rows that it has sent its own.

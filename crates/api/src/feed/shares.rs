@@ -15,11 +15,12 @@ use serde_json::json;
 use sha2::Sha256;
 
 use super::rendered::{Class, Name};
+use crate::Tenant;
 use crate::access::tenant::split;
 
 /// Those of triage's events that say nothing of other vehicles, or of the service's zones.
-const TRIAGE_KEYS: [&str; 10] =
-    ["slice_end", "type", "kind", "concern", "last_fix", "lat", "lon", "motion", "muted", "slice"];
+const TRIAGE_KEYS: &str =
+    "slice_end type kind concern last_fix reason since lat lon motion muted slice";
 
 /// One tenant's events, in order.
 pub type Lines = Vec<(Class, Vec<u8>)>;
@@ -68,9 +69,13 @@ impl<'a> Dealer<'a> {
             Vec::from_iter(entries.iter().map(|it| Some(members(roster, &group(it)?).to_vec())));
         roster.apply(&events.events);
         for (entry, before) in entries.iter().zip(&before) {
-            let now = group(entry).map(|id| members(roster, &id)).filter(|it| !it.is_empty());
-            let alone = std::slice::from_ref(&entry.assessment.incident.vehicle);
-            dealer.add_entry(entry, now.or(before.as_deref()).unwrap_or(alone));
+            let Some((id, before)) = group(entry).zip(before.as_deref()) else {
+                dealer.add_entry(entry, std::slice::from_ref(&entry.assessment.incident.vehicle));
+                continue;
+            };
+            let known = [members(roster, &id), before, entry.raised.as_deref().unwrap_or_default()];
+            dealer
+                .add_entry(entry, known.into_iter().find(|it| !it.is_empty()).unwrap_or_default());
         }
         dealer.shares
     }
@@ -174,7 +179,9 @@ impl<'a> Dealer<'a> {
                 };
                 let id = IncidentId { vehicle, ..incident.clone() }.to_string();
                 let lines = self.shares.entry(tenant.to_string()).or_default();
-                let keys = TRIAGE_KEYS.into_iter().chain((strangers == 0).then_some("priority"));
+                let keys = (TRIAGE_KEYS.split(' '))
+                    .chain((strangers == 0).then_some("priority"))
+                    .chain(Tenant::may_hear_why(incident.subject).then_some("explanation"));
                 let told = keys.filter_map(|key| Some((key, line.get(key)?.clone())));
                 let more = [
                     ("id", json!(id)),
@@ -188,6 +195,53 @@ impl<'a> Dealer<'a> {
                 let class = Class { vehicles, event_type: None, kind: None };
                 lines.push((class, format!("{{{}}}", fields.join(",")).into()));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+    use convoy_triage::{Assessment, IncidentKind, Reason, Rule, Silence, Subject};
+
+    use super::*;
+
+    fn told_of(rule: Rule, words: &str) -> serde_json::Value {
+        let assessment = Assessment {
+            incident: IncidentId { born: 9, vehicle: "a::1".into(), subject: Subject::Guard(rule) },
+            slice: 9,
+            raised: 9,
+            raised_at: None,
+            called: 9,
+            place: Point::from_degrees(1.0, 2.0),
+            concern: None,
+            silence: Some(Silence { last_fix_ms: 0, ended: None }),
+            motion: None,
+            others_near: None,
+            reasons: vec![(Reason::Breach(words.into()), 40)],
+            earlier: Vec::new(),
+            ruling: None,
+            bygone: None,
+        };
+        let raised = Some(vec!["a::1".into()]);
+        let entry = Entry { assessment, kind: IncidentKind::Guard, raised, is_reranked: false };
+        let events = SliceEvents { slice: 9, events: Vec::new() };
+        let shares =
+            Dealer::deal((&Settings::default(), b""), &events, &[entry], &mut Roster::default());
+        serde_json::from_slice(&shares["a"][0].1).unwrap()
+    }
+
+    #[test]
+    fn a_tenant_is_told_which_rule_was_broken_but_of_no_follower_or_zone() {
+        let alarm = told_of(Rule::Alarm, "its tracker has sent sos");
+        assert!(alarm["reason"] == "alarm" && alarm["since"].is_string(), "{alarm}");
+        assert_eq!(alarm["explanation"], "its tracker has sent sos");
+        for rule in [Rule::Tail, Rule::Entry, Rule::Exit] {
+            let told = told_of(rule, "SECRET");
+            assert!(
+                told["reason"] == rule.name() && !told.to_string().contains("SECRET"),
+                "{told}"
+            );
         }
     }
 }

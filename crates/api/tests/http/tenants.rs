@@ -195,6 +195,36 @@ async fn a_known_token_outlasts_an_outage_of_the_records_and_an_unknown_one_may_
 }
 
 #[tokio::test]
+async fn a_node_whose_last_read_failed_long_ago_refuses_a_token_that_was_revoked_since() {
+    let (node, [.., admin]) = with_tokens().await;
+    let token = issue(&node, &admin, json!({"name": "ana", "scopes": ["ingest"]})).await;
+    let other = other_node(&node.fake).await;
+    let ask = || status(other.get("/v1/whoami").bearer_auth(&token));
+    let idle = async || {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(10)).await;
+        tokio::time::resume();
+    };
+    assert_eq!(ask().await, 200);
+    node.fake.script.lock().stalled = Some("token");
+    idle().await;
+    assert_eq!(ask().await, 200);
+    idle().await;
+    node.fake.script.lock().stalled = None;
+    let revoke = node.request(Method::DELETE, "/v1/tokens/ana").bearer_auth(&admin);
+    assert_eq!(status(revoke).await, 204);
+    idle().await;
+    node.fake.script.lock().stalled = Some("token");
+    let before = node.fake.script.lock().calls_stalled;
+    let slow_read = async {
+        crate::until(|| node.fake.script.lock().calls_stalled > before).await;
+        sleep(Duration::from_millis(10)).await;
+        node.fake.script.lock().stalled = None;
+    };
+    assert_eq!(tokio::join!(ask(), slow_read).0, 401);
+}
+
+#[tokio::test]
 async fn a_dead_endpoint_delays_no_other_tenant_and_catches_up_after_a_failover() {
     let ((node, [.., admin]), (taken, mut messages)) =
         (with_tokens().await, mpsc::unbounded_channel());
