@@ -91,6 +91,8 @@ impl Scrape {
         );
         let unreadable = api.gateway.unreadable_rows.clone();
         self.0.register("unreadable_rows", "Rows refused before they became fixes", unreadable);
+        let lost = api.gateway.lost_alarms.clone();
+        self.0.register("lost_alarms", "Refused rows whose alarms could not be stored", lost);
     }
 
     fn node(&mut self, health: Health) {

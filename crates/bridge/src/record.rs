@@ -11,8 +11,8 @@ use anyhow::{Context, Result, anyhow};
 use convoy_core::Fix;
 use convoy_core::time::rfc3339;
 use convoy_formats::body::Parsed;
-use convoy_service::RefusalStatus;
 use convoy_service::stream::Refused;
+use convoy_service::{Code, RefusalStatus};
 
 /// How much of a topic or of an unreadable message is kept.
 const SHOWN_BYTES_MAX: usize = 512;
@@ -47,6 +47,11 @@ enum Content<'a> {
 struct Place {
     partition: i32,
     offset: i64,
+}
+
+/// A row whose alarm was passed on has been recorded already. It is again only if the alarm is lost.
+pub(crate) fn is_news(fix: &Fix, refused: &Refused) -> bool {
+    !fix.is_unplaced() || refused.code == Code::AlarmLost
 }
 
 fn shown(bytes: &[u8]) -> Cow<'_, str> {

@@ -11,7 +11,8 @@ const HAS_HEADING: u8 = 2;
 const HAS_ALARMS: u8 = 4;
 const FIXED_BYTES: usize = 15;
 
-/// Fixes with their vehicles, every one of which has passed [`Fix::check`].
+/// Fixes with their vehicles, every one of which has passed [`Fix::check`]. Only a sender's batch may
+/// also have [unplaced](Fix::unplaced) alarms.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FixBatch {
     bytes: Vec<u8>,
@@ -76,6 +77,21 @@ impl FixBatch {
     pub fn push(&mut self, vehicle: &[u8], fix: &Fix) -> Result<(), Invalid> {
         check_vehicle(vehicle)?;
         fix.check()?;
+        self.write_row(vehicle, fix);
+        Ok(())
+    }
+
+    /// The same for a sender, which passes on [unplaced](Fix::unplaced) alarms too.
+    #[inline]
+    pub fn push_to_send(&mut self, vehicle: &[u8], fix: &Fix) -> Result<(), Invalid> {
+        if !fix.is_unplaced() {
+            return self.push(vehicle, fix);
+        }
+        check_vehicle(vehicle).map(|()| self.write_row(vehicle, fix))
+    }
+
+    #[inline]
+    fn write_row(&mut self, vehicle: &[u8], fix: &Fix) {
         let mut fixed = [0; FIXED_BYTES];
         fixed[..8].copy_from_slice(&fix.time_ms.to_le_bytes());
         fixed[6] =
@@ -93,7 +109,6 @@ impl FixBatch {
             self.bytes.extend_from_slice(&fix.alarms.bits().to_le_bytes());
         }
         self.count(1, (fix.time_ms, fix.time_ms));
-        Ok(())
     }
 
     pub fn append(&mut self, other: &Self) {

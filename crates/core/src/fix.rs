@@ -61,6 +61,17 @@ impl Fix {
         Self { time_ms, point, speed_cms: None, heading_cdeg: None, alarms: Alarms::NONE }
     }
 
+    /// Alarms without a position, as a sender passes them on. It is at (0, 0), so a node refuses it, and
+    /// stores the alarms with another fix. Its time is 0 if that is not known.
+    pub fn unplaced(time_ms: Option<Millis>, alarms: Alarms) -> Self {
+        let time_ms = time_ms.filter(|it| (0..TIME_END_MS).contains(it)).unwrap_or(0);
+        Self { alarms, ..Self::new(time_ms, Point::default()) }
+    }
+
+    pub fn is_unplaced(&self) -> bool {
+        self.point == Point::default() && !self.alarms.is_empty()
+    }
+
     /// Whether this fix tells nothing of its vehicle that a stored one has not told.
     pub fn repeats(&self, stored: &Self) -> bool {
         (self.time_ms, self.point) == (stored.time_ms, stored.point)

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::hash::BuildHasher;
 
-use convoy_core::{FixBatch, Vehicle};
+use convoy_core::{Fix, FixBatch, Vehicle};
 use foldhash::fast::RandomState;
 use foldhash::{HashMap, HashSet};
 
@@ -60,11 +60,26 @@ pub struct Parsed {
     pub refused: Vec<(usize, String)>,
     /// The vehicle of each of those rows, where it could be read.
     pub refused_vehicles: Vec<Option<Vehicle>>,
-    /// The alarms of those rows, each with its row.
-    pub refused_alarms: Vec<(usize, convoy_core::Alarms)>,
+    /// The alarms of those rows, each with its row, as [unplaced](Fix::unplaced) fixes.
+    pub refused_alarms: Vec<(usize, Fix)>,
 }
 
 impl Parsed {
+    /// The alarms of the refused rows, each with its row and its vehicle.
+    pub fn unplaced(&self) -> impl Iterator<Item = (usize, Option<&Vehicle>, Fix)> {
+        self.refused_alarms.iter().map(|&(row, fix)| {
+            let at = self.refused.binary_search_by_key(&row, |it| it.0).expect("it is refused");
+            (row, self.refused_vehicles[at].as_ref(), fix)
+        })
+    }
+
+    /// What a sender passes on, each with its row: the fixes, and the alarms of the refused rows.
+    pub fn to_send(&self) -> impl Iterator<Item = (&[u8], Fix, u32)> {
+        let fixes = self.fixes.iter().zip(&self.indexes).map(|((id, fix), &row)| (id, fix, row));
+        let alarms = self.unplaced();
+        fixes.chain(alarms.filter_map(|(row, id, fix)| Some((id?.as_bytes(), fix, row as u32))))
+    }
+
     /// Of the fixes that give one vehicle several positions at one time, puts the smallest (lat, lon)
     /// first. A shard keeps the first, so the order of the rows then decides nothing.
     pub fn put_winners_first(&mut self) {
@@ -115,8 +130,8 @@ pub fn parse(format: BodyFormat, body: &[u8], options: &ReadOptions) -> Result<P
     }
     indexes.extend(next..(rows.batch.fixes.len() + rows.refused.len()) as u32);
     let refused = rows.refused.iter().map(|row| (row.index, row.fault.to_string())).collect();
-    let alarms = rows.refused.iter().map(|row| (row.index, row.alarms));
-    let refused_alarms = alarms.filter(|it| !it.1.is_empty()).collect();
+    let refused_alarms =
+        rows.refused.iter().filter_map(|it| Some((it.index, it.unplaced?))).collect();
     let refused_vehicles = rows.refused.into_iter().map(|row| row.vehicle).collect();
     Ok(Parsed { fixes: rows.batch.fixes, indexes, refused, refused_vehicles, refused_alarms })
 }

@@ -77,6 +77,9 @@ pub struct ReadOptions {
     /// For a caller whose results do not depend on the received times.
     #[arg(skip)]
     pub allows_rounded_received: bool,
+    /// For a sender: a file's tally holds the alarms of its refused rows.
+    #[arg(skip)]
+    pub keeps_unplaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

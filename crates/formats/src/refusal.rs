@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use convoy_core::{Fix, Invalid, Millis, Verdict};
+use convoy_core::{Fix, Invalid, Millis, Vehicle, Verdict};
 
 use crate::row::time::TimeFault;
 use crate::row::{Field, KeyUse};
@@ -163,6 +163,10 @@ impl fmt::Display for Fault {
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     pub accepted: u64,
+    /// The [unplaced](Fix::unplaced) alarms of refused rows, if they are asked for, until they are taken.
+    pub unplaced: Vec<(Vehicle, Fix)>,
+    /// The other refused rows that have alarms.
+    pub alarms_lost: u64,
     /// The columns or keys that they were read from.
     pub(crate) keys: KeyUse,
     /// The fields, with the names that were given for them, that a JSON row may leave out.
@@ -213,6 +217,9 @@ impl fmt::Display for Tally {
             for example in examples {
                 write!(f, "\n{:11}{example}", "")?;
             }
+        }
+        if self.alarms_lost > 0 {
+            write!(f, "\nnote: the alarms of {} refused rows are left out", self.alarms_lost)?;
         }
         for field in [Field::Vehicle, Field::Time] {
             let counts = self.keys.of(field);

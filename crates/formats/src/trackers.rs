@@ -45,7 +45,7 @@ pub enum Report {
     /// Final: sending it again will not help.
     Refused { vehicle: Option<Vehicle>, reason: String },
     /// The same, of a request that has alarms.
-    Unplaced { vehicle: Vehicle, reason: String, alarms: Alarms },
+    Unplaced { vehicle: Option<Vehicle>, reason: String, fix: Fix },
 }
 
 impl FromIterator<Report> for Parsed {
@@ -62,10 +62,10 @@ impl FromIterator<Report> for Parsed {
                     parsed.refused.push((index, reason));
                     parsed.refused_vehicles.push(vehicle);
                 }
-                Report::Unplaced { vehicle, reason, alarms } => {
-                    parsed.refused_alarms.push((parsed.refused.len(), alarms));
+                Report::Unplaced { vehicle, reason, fix } => {
+                    parsed.refused_alarms.push((index, fix));
                     parsed.refused.push((index, reason));
-                    parsed.refused_vehicles.push(Some(vehicle));
+                    parsed.refused_vehicles.push(vehicle);
                 }
                 Report::Heartbeat => {}
             }
@@ -433,14 +433,12 @@ impl<'a> Request<'a> {
                     Err(fault) => (Some(vehicle), fault),
                 },
             };
-        let reason = match (self.alarms, vehicle.clone()) {
-            (Alarms::NONE, _) => fault.to_string(),
-            (alarms, Some(vehicle)) => {
-                return Report::Unplaced { vehicle, reason: fault.to_string(), alarms };
-            }
-            (alarms, None) => format!("the alarm {alarms} is not stored, since {fault}"),
-        };
-        Report::Refused { vehicle, reason }
+        let reason = fault.to_string();
+        if self.alarms.is_empty() {
+            return Report::Refused { vehicle, reason };
+        }
+        let fix = Fix::unplaced(fields.fix_time(options).ok(), self.alarms);
+        Report::Unplaced { vehicle, reason, fix }
     }
 }
 

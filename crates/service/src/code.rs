@@ -30,6 +30,8 @@ pub enum Code {
     Invalid,
     /// A row's time is too far ahead of the clock.
     Ahead,
+    /// A row is invalid or ahead, and its vehicle has no position that its alarm could be stored with.
+    AlarmLost,
     /// A vehicle has another position at that time, or a request does not fit how things stand.
     Conflict,
     /// Retryable: something is full, so send less for a while.
@@ -59,7 +61,7 @@ impl Code {
     pub fn status(self) -> RefusalStatus {
         match self {
             Self::Closed | Self::TooOld | Self::Erased => RefusalStatus::Late,
-            Self::Invalid | Self::Ahead | Self::TooLarge | Self::Unsupported => {
+            Self::Invalid | Self::Ahead | Self::AlarmLost | Self::TooLarge | Self::Unsupported => {
                 RefusalStatus::Invalid
             }
             Self::Conflict => RefusalStatus::Conflict,

@@ -83,16 +83,21 @@ impl Tenant {
         let vehicles = sent.refused_vehicles.iter().map(|it| self.stored(it.as_ref()?).ok());
         let (mut refused, mut claimed) =
             (Vec::from_iter(sent.refused.into_iter().zip(vehicles)), Parsed::default());
+        claimed.refused_alarms = sent.refused_alarms;
         for ((vehicle, fix), index) in sent.fixes.iter().zip(sent.indexes) {
             match self.stored(&String::from_utf8_lossy(vehicle)) {
                 Ok(stored) => {
                     claimed.fixes.push(stored.as_bytes(), &fix).expect("both are checked");
                     claimed.indexes.push(index);
                 }
-                Err(error) => refused.push(((index as usize, error.message), None)),
+                Err(error) => {
+                    refused.push(((index as usize, error.message), None));
+                    claimed
+                        .refused_alarms
+                        .extend((!fix.alarms.is_empty()).then_some((index as usize, fix)));
+                }
             }
         }
-        claimed.refused_alarms = sent.refused_alarms;
         refused.sort_by_key(|((index, _), _)| *index);
         (claimed.refused, claimed.refused_vehicles) = refused.into_iter().unzip();
         claimed

@@ -23,6 +23,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
 
 use crate::{Api, ApiError, Lane, Limits, Places};
+use alarms::Rescue;
 use upload::Received;
 
 /// A body of this size is parsed in a millisecond or two, which saves two wake-ups of other threads.
@@ -38,6 +39,7 @@ pub struct Gateway {
     parsers: Lane,
     refusals: refusals::Memory,
     pub unreadable_rows: Counter,
+    pub lost_alarms: Counter,
 }
 
 impl Gateway {
@@ -49,6 +51,7 @@ impl Gateway {
             parsers: Lane::new(std::thread::available_parallelism().map_or(1, usize::from)),
             refusals: refusals::Memory::default(),
             unreadable_rows: Counter::default(),
+            lost_alarms: Counter::default(),
             limits,
         }
     }
@@ -88,13 +91,13 @@ async fn save(
 /// The same, with the answer in the form that `render` gives it.
 async fn save_as(
     api: &Arc<Api>,
-    Received { ticket, body, mut charge, tenant }: Received,
+    Received { ticket, body, mut charge, origin }: Received,
     push_back: PushBack,
     parse: impl FnOnce(&[u8]) -> Result<Parsed, ApiError> + Send + 'static,
     render: impl FnOnce(IngestAnswer, &Parsed) -> Vec<u8> + Send + 'static,
 ) -> Result<Bytes, ApiError> {
     let (gateway, started) = (&api.gateway, Instant::now());
-    let bytes = body.len();
+    let (bytes, tenant) = (body.len(), origin.tenant.clone());
     let parse = move || {
         let mut parsed = parse(&body)?;
         if let Some(tenant) = tenant {
@@ -103,7 +106,7 @@ async fn save_as(
         parsed.put_winners_first();
         Ok::<_, ApiError>(parsed)
     };
-    let mut parsed = match bytes <= INLINE_BYTES_MAX {
+    let parsed = match bytes <= INLINE_BYTES_MAX {
         true => parse()?,
         false => gateway.parsers.run(parse).await?,
     };
@@ -116,17 +119,17 @@ async fn save_as(
     }
     charge.add(rows * ANSWER_BYTES_PER_ROW)?;
 
-    let mut fixes = parsed.fixes.clone();
-    let rescue = alarms::Rescue::begin(&*api.service, &parsed, &mut fixes).await;
-    let mut ingested = match fixes.is_empty() {
-        true => Ingested::default(),
-        false => api.service.save(ticket, fixes).await,
+    let ingested = match parsed.fixes.is_empty() {
+        true => {
+            drop(ticket);
+            Ingested::default()
+        }
+        false => api.service.save(ticket, parsed.fixes.clone()).await,
     };
-    if !rescue.finish(&mut parsed, &mut ingested) {
-        return Err(ServiceError::Unavailable("an alarm is not known to be saved".into()).into());
-    }
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
+    let rescue = Rescue::run(&*api.service, origin.source(), &parsed, &ingested.verdicts).await;
+    gateway.lost_alarms.inc_by(rescue.lost() as u64);
     let is_saved = |verdict: &&Verdict| matches!(verdict, Verdict::Saved | Verdict::Repeat);
     let saved = ingested.verdicts.iter().filter(is_saved).count();
     let fails_whole = match push_back {
@@ -142,12 +145,17 @@ async fn save_as(
     if fails_whole && ingested.verdicts.contains(&Verdict::Deferred) {
         return Err(ServiceError::Deferred.into());
     }
+    if fails_whole && !rescue.is_final() {
+        return Err(ServiceError::Unavailable("an alarm is not known to be saved".into()).into());
+    }
 
     let shared = api.clone();
     let answer = move || {
         let refused = match saved == rows {
             true => Vec::new(),
-            false => list_refusals(&shared.gateway, &parsed, &ingested, shared.service.now_ms()),
+            false => {
+                list_refusals(&shared.gateway, &parsed, &ingested, &rescue, shared.service.now_ms())
+            }
         };
         render(IngestAnswer { saved, refused }, &parsed)
     };
@@ -173,6 +181,7 @@ fn list_refusals(
     gateway: &Gateway,
     parsed: &Parsed,
     ingested: &Ingested,
+    rescue: &Rescue,
     now_ms: Millis,
 ) -> Vec<Refusal> {
     gateway.unreadable_rows.inc_by(parsed.refused.len() as u64);
@@ -195,6 +204,7 @@ fn list_refusals(
     });
     let mut refused: Vec<_> = unreadable.chain(judged).collect();
     refused.sort_by_key(|(_, refusal)| refusal.index);
+    refused.iter_mut().for_each(|(_, refusal)| rescue.tell(refusal));
     gateway.refusals.note(&refused, now_ms);
     refused.into_iter().map(|(_, refusal)| refusal).collect()
 }

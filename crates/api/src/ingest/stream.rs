@@ -88,7 +88,7 @@ pub async fn get(
 /// After `ended` it reads no more, answers what it has, and closes.
 async fn serve(
     api: &Arc<Api>,
-    source: Origin,
+    source: Arc<Origin>,
     format: BodyFormat,
     socket: Socket,
     ended: impl Future,
@@ -148,7 +148,7 @@ async fn serve(
 /// It ends when the sender has gone, and so does the saving of its frames.
 async fn read<E: ToString>(
     api: &Api,
-    source: Origin,
+    source: Arc<Origin>,
     mut inlet: impl Stream<Item = Result<Message, E>> + Unpin,
     admitted: mpsc::Sender<Result<Received, ApiError>>,
     client: &Client,
@@ -158,7 +158,7 @@ async fn read<E: ToString>(
         let message = inlet.next().await.ok_or("closed")?.map_err(|error| error.to_string())?;
         client.note_request(true);
         if message.is_binary() || message.is_text() {
-            place.send(Received::admit(api, &source, message.into_data().into()).await);
+            place.send(Received::admit(api, source.clone(), message.into_data().into()).await);
         }
     }
 }

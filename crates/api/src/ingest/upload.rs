@@ -75,7 +75,13 @@ pub struct Origin {
     /// The token's name, or for a tenant its own, so that its tokens share one turn. It may be empty.
     token: String,
     host: u64,
-    tenant: Option<Tenant>,
+    pub tenant: Option<Tenant>,
+}
+
+impl Origin {
+    pub fn source(&self) -> Source<'_> {
+        Source { token: &self.token, host: self.host }
+    }
 }
 
 /// A body that has been read and unpacked.
@@ -83,21 +89,16 @@ pub struct Received {
     pub ticket: Ticket,
     pub body: Vec<u8>,
     pub charge: Charge,
-    pub tenant: Option<Tenant>,
+    pub origin: Arc<Origin>,
 }
 
 impl Received {
     /// Waits for the admission of a body that is already in hand.
-    pub async fn admit(
-        api: &Api,
-        &Origin { ref token, host, ref tenant }: &Origin,
-        body: Vec<u8>,
-    ) -> Result<Self, ApiError> {
+    pub async fn admit(api: &Api, origin: Arc<Origin>, body: Vec<u8>) -> Result<Self, ApiError> {
         let mut charge = Charge::new(&api.gateway)?;
         charge.add(body.len())?;
-        let ticket =
-            api.service.admit(Source { token, host }, 1 + body.len() / BYTES_A_FIX).await?;
-        Ok(Self { ticket, body, charge, tenant: tenant.clone() })
+        let ticket = api.service.admit(origin.source(), 1 + body.len() / BYTES_A_FIX).await?;
+        Ok(Self { ticket, body, charge, origin })
     }
 }
 
@@ -133,20 +134,19 @@ impl FromRequest<Arc<Api>> for Upload {
 }
 
 impl Upload {
-    pub fn into_source(self) -> Origin {
-        self.origin
+    pub fn into_source(self) -> Arc<Origin> {
+        self.origin.into()
     }
 
     /// Waits for admission, then reads and unpacks the body, which may have up to `bytes_max` both
     /// before and after.
     pub async fn read(self, api: &Arc<Api>, bytes_max: usize) -> Result<Received, ApiError> {
-        let (Self { gzipped, origin: Origin { token, host, tenant }, body, .. }, gateway) =
-            (self, &api.gateway);
+        let (Self { gzipped, origin, body, .. }, gateway) = (self, &api.gateway);
         let announced = body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX));
         check_size(announced.unwrap_or(0), bytes_max)?;
         let fixes_in = |bytes| 1 + bytes / if gzipped { BYTES_A_PACKED_FIX } else { BYTES_A_FIX };
         let guess = fixes_in(announced.unwrap_or(UNANNOUNCED_BYTES)).min(RESERVED_FIXES_MAX);
-        let admitted = api.service.admit(Source { token: &token, host }, guess);
+        let admitted = api.service.admit(origin.source(), guess);
         let busy = || ServiceError::Overloaded("the cluster is saving all that it can".into());
         let ticket = Client::unless_input_ends(admitted).await.ok_or_else(busy)??;
         let mut charge = Charge::new(gateway)?;
@@ -165,7 +165,7 @@ impl Upload {
             (bytes, charge) =
                 gateway.parsers.run(move || unpack(&bytes, bytes_max, charge)).await?;
         }
-        Ok(Received { ticket, body: bytes, charge, tenant })
+        Ok(Received { ticket, body: bytes, charge, origin: origin.into() })
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use super::offsets::Offsets;
 use super::{Patience, persist, producer, publish};
 use crate::payload::Read;
-use crate::record::{Line, Recorder};
+use crate::record::{Line, Recorder, is_news};
 use crate::{BridgeOptions, PayloadOptions};
 
 pub const POLL_RECORDS: i32 = 10_000;
@@ -44,8 +44,8 @@ impl Intake<'_> {
                 _ if value.is_none() => _ = add(0),
                 Read::One(vehicle, fix) => rows.push(vehicle, &fix, add(1)),
                 Read::Any(parsed) => {
-                    let tag = add(parsed.fixes.len());
-                    for ((vehicle, fix), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
+                    let tag = add(parsed.to_send().count());
+                    for (vehicle, fix, index) in parsed.to_send() {
                         rows.push(vehicle, &fix, tag + u64::from(index));
                     }
                     for line in Line::all_unread((topic.as_bytes(), values[at]), &parsed) {
@@ -65,7 +65,7 @@ impl Intake<'_> {
                 continue;
             }
             let ((topic, partition), offset, index) = self.offsets.settle(tag);
-            if let Some(refused) = fate.filter(|it| !it.kept) {
+            if let Some(refused) = fate.filter(|it| !it.kept && is_news(&fix, it)) {
                 let line = Line::refused(topic.as_bytes(), index, vehicle, &fix, refused);
                 self.recorder.add(&line.at(*partition, offset));
             }

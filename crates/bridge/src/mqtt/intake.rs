@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use super::spool::{Segment, Spool};
 use crate::payload::{INDEX_BITS, PayloadOptions};
-use crate::record::{Line, Recorder};
+use crate::record::{Line, Recorder, is_news};
 
 /// Counts the messages. A row's tag is its message's serial, and then its index.
 pub(crate) type Serial = u64;
@@ -61,10 +61,10 @@ impl Intake {
         for line in Line::all_unread((&message.topic, &message.payload), &parsed) {
             self.recorder.add(&line);
         }
-        for ((vehicle, fix), &index) in parsed.fixes.iter().zip(&parsed.indexes) {
+        for (vehicle, fix, index) in parsed.to_send() {
             self.rows.push(vehicle, &fix, self.count << INDEX_BITS | u64::from(index));
         }
-        let (topic, rows) = (message.topic[..].into(), parsed.fixes.len());
+        let (topic, rows) = (message.topic[..].into(), parsed.to_send().count());
         match rows {
             0 => self.spool.release(segment),
             _ => {
@@ -100,7 +100,7 @@ impl Intake {
                 message.is_put_off = true;
                 continue;
             }
-            if let Some(refused) = fate {
+            if let Some(refused) = fate.filter(|it| is_news(&fix, it)) {
                 self.recorder.add(&Line::refused(
                     &message.topic,
                     index as usize,

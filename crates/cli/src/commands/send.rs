@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use convoy_client::{ClientError, Clock, ConnectArgs, SendOptions, SendTally, Sender};
+use convoy_client::{ClientError, Clock, ConnectArgs, Rows, SendOptions, SendTally, Sender};
 use convoy_core::time::rfc3339;
-use convoy_core::{Fix, FixBatch, Millis, Settings};
+use convoy_core::{Fix, FixBatch, Millis, Settings, Vehicle};
 use convoy_detect::track::is_possible;
 use convoy_formats::{Census, ReadOptions, Replay, file};
 use convoy_service::Charter;
@@ -17,6 +17,8 @@ use crate::process::StopSignals;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// After a signal, how long the fixes that are under way may take.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
+/// How long an alarm without a position waits for the fixes before it to be settled.
+const HEAD_START_MAX: Duration = Duration::from_secs(5);
 /// Fixes that are due within this much real time share a request.
 const TICK_MS: Millis = 20;
 /// A longer silence in the file is shortened, so that one stray date does not stall the rest.
@@ -58,6 +60,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     check_delivered(&tally)?;
     let dropped = tally.late - tally.kept;
     ensure!(dropped == 0, "{dropped} late fixes are not stored");
+    check_alarms(tally.alarms_lost())
+}
+
+fn check_alarms(lost: u64) -> anyhow::Result<()> {
+    ensure!(lost == 0, "the alarms of {lost} invalid rows are not stored");
     Ok(())
 }
 
@@ -112,28 +119,47 @@ async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
 
 async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     let path = args.file.clone();
-    let options = ReadOptions { allows_rounded_received: true, ..args.read.clone() };
+    let options =
+        ReadOptions { allows_rounded_received: true, keeps_unplaced: true, ..args.read.clone() };
     let mut reader = off_thread(move || file::open_live(&path, &options)).await?;
     let mut census = Census::default();
     let (mut told_at, mut told_refused) = (Instant::now(), 0);
     loop {
         let chunk;
         (chunk, reader) = off_thread(move || (reader.next(), reader)).await;
-        let Some(chunk) = chunk else { break };
-        let chunk = chunk?;
+        let (unplaced, is_last) = (reader.take_unplaced(), chunk.is_none());
+        let (chunk, read) = match chunk.transpose() {
+            Ok(chunk) => (chunk.unwrap_or_default(), Ok(())),
+            Err(error) => (Default::default(), Err(error)),
+        };
         // A pipe may never end.
         if reader.tally().refused() > told_refused && told_at.elapsed() >= PROGRESS_EVERY {
             (told_at, told_refused) = (Instant::now(), reader.tally().refused());
             eprintln!("so far: {}", reader.tally());
         }
-        if chunk.fixes.is_empty() {
-            continue;
+        if !chunk.fixes.is_empty() {
+            census.add(std::slice::from_ref(&chunk));
+            sender.send_winners_first(chunk.fixes).await?;
         }
-        census.add(std::slice::from_ref(&chunk));
-        sender.send_winners_first(chunk.fixes).await?;
+        pass_on(sender, unplaced).await?;
+        read?;
+        if is_last {
+            break;
+        }
     }
     eprintln!("{}\n{census}", reader.tally());
-    Ok(())
+    check_alarms(reader.tally().alarms_lost)
+}
+
+/// Sends the alarms of refused rows. They are stored with earlier fixes, so those get a start.
+async fn pass_on(sender: &Sender, unplaced: Vec<(Vehicle, Fix)>) -> Result<(), ClientError> {
+    if unplaced.is_empty() {
+        return Ok(());
+    }
+    timeout(HEAD_START_MAX, sender.finish()).await.ok();
+    let mut rows = Rows::default();
+    unplaced.iter().for_each(|(vehicle, fix)| rows.push(vehicle.as_bytes(), fix, 0));
+    sender.send(rows).await
 }
 
 /// A silence in `received` time that no track, and no group, reaches across.
@@ -147,14 +173,26 @@ fn parting_silence_ms(settings: &Settings) -> Millis {
 async fn at_its_pace(args: &Args, sender: &Sender, charter: &Charter) -> anyhow::Result<()> {
     let (clock, settings) = (Clock::of(charter), charter.settings);
     let parting_ms = parting_silence_ms(&settings.longest(&charter.changes));
-    let (path, options) = (args.file.clone(), args.read.clone());
+    let (path, options) =
+        (args.file.clone(), ReadOptions { keeps_unplaced: true, ..args.read.clone() });
     let start_ms = args.start.as_deref().map(|text| options.parse_time(text)).transpose();
     let start_ms = start_ms.map_err(|why| anyhow!("--start: {why}"))?;
     let (epochs, tally) = off_thread(move || Replay::read(&path, &options, settings)).await?;
     eprintln!("{tally}");
     let tick_ms = TICK_MS * Millis::from(clock.speed());
-    let offer = async |fixes: &mut FixBatch, due_ms: Millis| {
-        sleep_until(clock.instant_of(due_ms)).await;
+    let mut unplaced = tally.unplaced;
+    // One without a time comes last.
+    let due_ms = |fix: &Fix| if fix.time_ms == 0 { Millis::MAX } else { fix.time_ms };
+    unplaced.sort_by_key(|(_, fix)| due_ms(fix));
+    // The file's time is shifted by `shift_ms`, and its alarms are due through `through_ms`.
+    let mut offer = async |fixes: &mut FixBatch, [last_ms, shift_ms, through_ms]: [Millis; 3]| {
+        sleep_until(clock.instant_of(last_ms + shift_ms)).await;
+        let due = unplaced.partition_point(|(_, fix)| due_ms(fix) <= through_ms);
+        for (vehicle, fix) in unplaced.drain(..due) {
+            let time_ms = (fix.time_ms != 0).then_some(fix.time_ms + shift_ms);
+            let shifted = Fix::unplaced(time_ms, fix.alarms);
+            fixes.push_to_send(vehicle.as_bytes(), &shifted).expect("its vehicle is checked");
+        }
         sender.send_winners_first(std::mem::take(fixes)).await
     };
     let (mut fixes, mut shift_ms, mut last_ms) = (FixBatch::default(), 0, None::<Millis>);
@@ -168,7 +206,7 @@ async fn at_its_pace(args: &Args, sender: &Sender, charter: &Charter) -> anyhow:
                 && (last_ms / tick_ms != received_ms / tick_ms
                     || fixes.len() == args.send.batch as usize)
             {
-                offer(&mut fixes, last_ms + shift_ms).await?;
+                offer(&mut fixes, [last_ms, shift_ms, last_ms]).await?;
             }
             if last_ms.is_none_or(|last_ms| received_ms - last_ms > SILENCE_MS_MAX.max(parting_ms))
             {
@@ -192,8 +230,8 @@ async fn at_its_pace(args: &Args, sender: &Sender, charter: &Charter) -> anyhow:
         }
     }
     if let Some(last_ms) = last_ms {
-        offer(&mut fixes, last_ms + shift_ms).await?;
+        offer(&mut fixes, [last_ms, shift_ms, Millis::MAX]).await?;
     }
     eprintln!("{census}");
-    Ok(())
+    check_alarms(tally.alarms_lost)
 }

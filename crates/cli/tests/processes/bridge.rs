@@ -93,6 +93,22 @@ fn await_saved(site: &Site, nodes: &[Listed], count: u32) {
 
 #[test]
 #[ignore = "needs mosquitto and mosquitto_pub"]
+fn an_alarm_without_a_position_is_stored_or_recorded_as_lost() {
+    let site = Site::new();
+    let (nodes, _broker) = (site.up("--nodes 1"), start_broker(&site));
+    let _bridge = start_bridge(&site, &nodes);
+    publish(&site, &positions(0..1));
+    await_saved(&site, &nodes, 1);
+    publish(&site, "{\"vehicle\":0,\"alarm\":\"sos\"}\n{\"vehicle\":1,\"alarm\":\"tow\"}\n");
+    let export = format!("export --late --url {}", urls(&nodes));
+    eventually("the alarm is stored", || site.run(&export).contains(",sos"));
+    let is_recorded = || site.read("refusals.jsonl").contains("the alarm tow is not stored");
+    eventually("the other is recorded", is_recorded);
+    assert_eq!(site.read("refusals.jsonl").lines().count(), 3);
+}
+
+#[test]
+#[ignore = "needs mosquitto and mosquitto_pub"]
 fn nothing_is_lost_when_a_node_is_killed() {
     let site = Site::new();
     let (nodes, _broker) = (site.up("--nodes 3"), start_broker(&site));

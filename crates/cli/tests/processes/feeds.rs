@@ -96,3 +96,38 @@ fn a_trackers_backlog_and_its_alarm_are_kept_and_shown() {
     let track = &get(format!("/console/track/id-t?{window}"))["features"][0]["properties"];
     assert_eq!(track["alarms"], json!([{"time_ms": then_ms + 1_000, "alarm": "sos"}]));
 }
+
+#[test]
+fn an_alarm_outlives_its_refused_row_on_every_way_in() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1")[0].url;
+    let now_ms = jiff::Timestamp::now().as_millisecond();
+    let (parked_ms, jammed_ms) = (now_ms - 3 * DAY_MS, now_ms - DAY_MS);
+    let csv = format!(
+        "vehicle,time,lat,lon,valid,alarm\nparked,{parked_ms},52,13,1,\nparked,{now_ms},0,0,1,tow\n\
+         jammed,{jammed_ms},53,13,1,\njammed,{},54,13,0,jamming\njammed,{},55,13,1,\n",
+        jammed_ms + 5_000,
+        jammed_ms + 10_000
+    );
+    std::fs::write(site.path("a.csv"), csv).unwrap();
+    for flags in ["", "--post --body csv"] {
+        site.run(format!("send a.csv --url {url} {flags}").trim());
+    }
+    let send = |row: Value, words| {
+        std::fs::write(site.path("a.jsonl"), row.to_string()).unwrap();
+        site.refuse(&format!("send a.jsonl --url {url}"), words);
+    };
+    send(json!({"vehicle": "parked", "alarm": "sos"}), "the alarm sos is stored");
+    send(json!({"vehicle": "unknown", "alarm": "sos"}), "the alarm sos is not stored");
+    for (time_ms, alarm) in [(now_ms + DAY_MS, "door"), (now_ms - 1024 * 7 * DAY_MS, "shock")] {
+        let row = json!({"vehicle": "parked", "time": time_ms, "lat": 1, "lon": 1, "alarm": alarm});
+        send(row, "is stored with the vehicle's last position");
+    }
+    let export = site.run(&format!("export --url {url} --late --format jsonl"));
+    let rows = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let rows =
+        rows.filter_map(|it| Some(format!("{} {}", it["alarm"].as_str()?, it["lat"].as_f64()?)));
+    let mut rows = Vec::from_iter(rows);
+    rows.sort();
+    assert_eq!(rows, ["door 52", "jamming 53", "shock 52", "sos 52", "tow 52"]);
+}

@@ -27,9 +27,9 @@ impl Rows {
         Self { tags: vec![tag; fixes.len()], fixes }
     }
 
-    /// Adds a fix that came out of a [`FixBatch`].
+    /// Adds a fix that came out of a [`FixBatch`], or an [unplaced](Fix::unplaced) alarm.
     pub fn push(&mut self, vehicle: &[u8], fix: &Fix, tag: u64) {
-        self.fixes.push(vehicle, fix).expect("it has been in a batch");
+        self.fixes.push_to_send(vehicle, fix).expect("it has been in a batch");
         self.tags.push(tag);
     }
 

@@ -39,6 +39,11 @@ impl SendTally {
         self.late + self.invalid + self.conflict
     }
 
+    /// The invalid rows whose alarms are not stored either.
+    pub fn alarms_lost(&self) -> u64 {
+        self.reasons.get(&("invalid", Code::AlarmLost)).map_or(0, |it| it.0)
+    }
+
     /// What has kept fixes waiting. A node's answer says more than another's dead connection.
     pub fn hindrance(&self) -> Option<String> {
         self.retry_cause.clone().or_else(|| self.connection_fault.clone())

@@ -10,7 +10,7 @@ mod text;
 use std::collections::VecDeque;
 use std::path::Path;
 
-use convoy_core::ReceivedBatch;
+use convoy_core::{Fix, ReceivedBatch, Vehicle};
 
 use self::live::Live;
 use self::parquet::ParquetFile;
@@ -49,6 +49,7 @@ pub struct Reader {
     misread: u64,
     ended: bool,
     is_live: bool,
+    keeps_unplaced: bool,
 }
 
 /// Opens a file, or standard input for `-`. On a terminal, a long read shows its progress.
@@ -72,7 +73,8 @@ fn read(source: Source, options: &ReadOptions, is_live: bool) -> Result<Reader> 
         }
         Content::Parquet(file) => Box::new(ParquetFile::new(file, options)?),
     };
-    let mut reader = Reader { is_live, ..Reader::new(table) };
+    let mut reader =
+        Reader { is_live, keeps_unplaced: options.keeps_unplaced, ..Reader::new(table) };
     let names =
         Field::OMISSIBLE.into_iter().filter_map(|it| Some((it, it.flagged(options)?.into())));
     reader.tally.named = names.collect();
@@ -84,12 +86,26 @@ impl Reader {
         let mut tally = Tally::default();
         table.chosen().into_iter().for_each(|chosen| tally.keys.add(chosen, 0));
         let ready = VecDeque::new();
-        Self { table, ready, tally, places_read: 0, misread: 0, ended: false, is_live: false }
+        Self {
+            table,
+            ready,
+            tally,
+            places_read: 0,
+            misread: 0,
+            ended: false,
+            is_live: false,
+            keeps_unplaced: false,
+        }
     }
 
     /// The rows read so far.
     pub fn tally(&self) -> &Tally {
         &self.tally
+    }
+
+    /// The alarms of refused rows, once the fixes that were read with them have been given out.
+    pub fn take_unplaced(&mut self) -> Vec<(Vehicle, Fix)> {
+        if self.ready.is_empty() { std::mem::take(&mut self.tally.unplaced) } else { Vec::new() }
     }
 
     /// Whether the file gives received times. If not, each is the fix's own time.
@@ -115,6 +131,10 @@ impl Reader {
                     None => format!("{unit} {place}"),
                     Some(evidence) => format!("{unit} {place}: {evidence}"),
                 });
+                match (row.unplaced, row.vehicle.filter(|_| self.keeps_unplaced)) {
+                    (Some(fix), Some(vehicle)) => self.tally.unplaced.push((vehicle, fix)),
+                    (unplaced, _) => self.tally.alarms_lost += u64::from(unplaced.is_some()),
+                }
             }
             self.tally.keys.extend(rows.keys);
             self.places_read += rows.place;

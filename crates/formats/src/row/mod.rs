@@ -255,7 +255,8 @@ pub(crate) struct Refused {
     pub fault: Fault,
     /// Its vehicle, if that much could be read.
     pub vehicle: Option<Vehicle>,
-    pub alarms: Alarms,
+    /// Its alarms, if it has any.
+    pub unplaced: Option<Fix>,
 }
 
 /// What became of a run of rows.
@@ -273,7 +274,7 @@ impl Rows {
     pub fn add(&mut self, fields: &Fields, options: &ReadOptions, unit: SpeedUnit) {
         match fields.read(options, unit) {
             Ok((fix, received_ms)) => self.add_fix(fields.vehicle(), &fix, received_ms),
-            Err(fault) => self.refuse_with(fields.vehicle(), fault, fields.alarms()),
+            Err(fault) => self.refuse_of(fields, options, fault),
         }
     }
 
@@ -281,22 +282,33 @@ impl Rows {
     pub fn add_fix(&mut self, vehicle: &[u8], fix: &Fix, received_ms: Millis) {
         let pushed: Result<(), Invalid> = self.batch.push(vehicle, fix, received_ms);
         if let Err(why) = pushed {
-            self.refuse_with(vehicle, Cause::from(why).at(vehicle), fix.alarms);
+            self.refuse_with(vehicle, Cause::from(why).at(vehicle), fix.alarms, || {
+                Some(fix.time_ms)
+            });
         }
     }
 
     pub fn refuse(&mut self, fault: Fault) {
-        self.refuse_of(b"", fault);
+        self.refuse_with(b"", fault, Alarms::NONE, || None);
     }
 
-    pub fn refuse_of(&mut self, vehicle: &[u8], fault: Fault) {
-        self.refuse_with(vehicle, fault, Alarms::NONE);
+    pub fn refuse_of(&mut self, fields: &Fields, options: &ReadOptions, fault: Fault) {
+        self.refuse_with(fields.vehicle(), fault, fields.alarms(), || {
+            fields.fix_time(options).ok()
+        });
     }
 
-    fn refuse_with(&mut self, vehicle: &[u8], fault: Fault, alarms: Alarms) {
+    fn refuse_with(
+        &mut self,
+        vehicle: &[u8],
+        fault: Fault,
+        alarms: Alarms,
+        time_ms: impl FnOnce() -> Option<Millis>,
+    ) {
+        let unplaced = (!alarms.is_empty()).then(|| Fix::unplaced(time_ms(), alarms));
         let vehicle = check_vehicle(vehicle).ok().and_then(|()| Vehicle::from_utf8(vehicle).ok());
         let index = self.batch.fixes.len() + self.refused.len();
-        self.refused.push(Refused { index, place: self.place, fault, vehicle, alarms });
+        self.refused.push(Refused { index, place: self.place, fault, vehicle, unplaced });
     }
 
     /// Whether so many rows are bad that a parser should stop, to bound its memory.

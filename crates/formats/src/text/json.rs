@@ -287,26 +287,23 @@ impl<'a> Parser<'a> {
                 .map_or(Ok("".into()), |at| check_id(values[at]).map(|()| value_text(values[at]))),
         };
         let keys = || nested::list(self.object.members().take(own_keys));
-        if let Some(fault) = fault {
-            let is_known =
-                !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);
-            let vehicle = vehicle.ok().filter(|_| is_known).unwrap_or_default();
-            self.rows.refuse_of(vehicle.as_bytes(), fault.clone().among(keys()));
-            return Ok(());
-        }
         let is_nested = |&field: &Field| {
             (field != Field::Vehicle || self.options.vehicle.is_none())
                 && mapping.column(field).is_some_and(|at| nested::is_container(values[at]))
         };
-        if let Some(field) = Field::REQUIRED.into_iter().find(is_nested) {
-            let fault = Cause::Nested(field).at(b"").among(keys());
-            self.rows.refuse_of(vehicle.unwrap_or_default().as_bytes(), fault);
-            return Ok(());
-        }
-        let vehicle = vehicle?;
+        let nested = || Some(Cause::Nested(Field::REQUIRED.into_iter().find(is_nested)?).at(b""));
         let texts =
             Field::ALL.map(|f| mapping.column(f).map_or("".into(), |at| value_text(values[at])));
         let mut fields = Fields::all(|field| texts[field as usize].as_bytes());
+        if let Some(fault) = fault.clone().or_else(nested) {
+            let is_known =
+                !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);
+            let vehicle = vehicle.ok().filter(|_| is_known).unwrap_or_default();
+            fields.set(Field::Vehicle, vehicle.as_bytes());
+            self.rows.refuse_of(&fields, self.options, fault.among(keys()));
+            return Ok(());
+        }
+        let vehicle = vehicle?;
         fields.set(Field::Vehicle, vehicle.as_bytes());
         let marked = Vec::from_iter(mapping.marks.iter().map(|it| value_text(values[it.column])));
         for (mark, text) in mapping.marks.iter().zip(&marked) {

@@ -27,10 +27,8 @@ fn queries_and_forms() {
         [position(NOON_MS + 7, None, None)]
     );
     assert_eq!(osmand("id=a&batt=7", ""), [Report::Heartbeat]);
-    let Report::Unplaced { reason, alarms, .. } = &osmand("id=a&alarm=sos", "")[0] else {
-        panic!()
-    };
-    assert_eq!((&**reason, &*alarms.to_string()), ("lat is missing", "sos"));
+    let Report::Unplaced { reason, fix, .. } = &osmand("id=a&alarm=sos", "")[0] else { panic!() };
+    assert_eq!((&**reason, &*fix.alarms.to_string()), ("lat is missing", "sos"));
     assert!(
         matches!(&osmand("id=a&lat=52.5", "")[0], Report::Refused { vehicle: Some(id), .. } if id == "a")
     );
