@@ -29,6 +29,9 @@ pub enum Kind {
     Late,
 }
 
+/// The level of a segment that was made from an object. It is merged no more.
+pub(crate) const FETCHED_LEVEL: u8 = u8::MAX;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     pub kind: Kind,
@@ -39,7 +42,7 @@ pub struct Segment {
     /// The only version of the catalog that can be the first to list it.
     pub born: u64,
     pub span_ms: Span,
-    /// How often its contents have been merged.
+    /// How often its contents have been merged, or [`FETCHED_LEVEL`].
     pub level: u8,
     /// The length and the checksum of the index at its end. A file that the log wrote has none.
     pub index: Option<(u64, u64)>,
@@ -58,6 +61,21 @@ impl Segment {
     ) -> Self {
         let name = name.into();
         Self { kind, name, length, checksum, born, span_ms, level: 0, index: None, remote: None }
+    }
+
+    /// This segment as the rewritten form of an object, which backups may list. It keeps that one's name.
+    pub fn in_place_of(self, object: &Self) -> Self {
+        Self { name: object.name.clone(), level: FETCHED_LEVEL, ..self }
+    }
+
+    /// Whether it replaces an object, and is not one yet. Until then that object must stay.
+    pub fn is_owed_to_store(&self) -> bool {
+        self.level == FETCHED_LEVEL && self.remote.is_none()
+    }
+
+    /// Whether it is to be uploaded, if history from before an instant is.
+    pub fn is_due_in_store(&self, before_ms: Millis) -> bool {
+        self.is_owed_to_store() || (self.remote.is_none() && self.span_ms.1 < before_ms)
     }
 
     /// What the log called a file with these very bytes, if it wrote it.

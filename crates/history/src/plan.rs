@@ -90,7 +90,8 @@ fn plan_series(
     }
     let span_ms_max = span_ms_max.min(policy.local_ms.unwrap_or(Millis::MAX) / 2);
     let is_open = |it: &Segment| {
-        it.remote.is_none() && (it.level == 0 || it.length < FULL_BYTES) && at_hand(it)
+        let stays = it.remote.is_none() && !it.is_owed_to_store();
+        stays && (it.level == 0 || it.length < FULL_BYTES) && at_hand(it)
     };
     let mut start = 0;
     for run in segments.chunk_by(|a, b| a.level == b.level && is_open(a) && is_open(b)) {

@@ -219,8 +219,10 @@ impl Compactor<'_> {
         let store = self.node.env.remote.as_ref().filter(|_| inputs[0].remote.is_some());
         let before_ms = store.map_or(Millis::MIN, |store| self.node.readers_ms() - store.after_ms);
         let state = self.history.state.lock();
-        let due =
-            catalog.segments.iter().filter(|it| it.span_ms.1 < before_ms && !state.is_lost(it));
+        let due = catalog
+            .segments
+            .iter()
+            .filter(|it| it.is_due_in_store(before_ms) && !state.is_lost(it));
         let retired = state.retired.iter().map(|(segment, _)| segment);
         bytes_of(due.chain(retired).filter(|segment| segment.remote.is_none()))
     }
@@ -363,6 +365,10 @@ impl Compactor<'_> {
         }
         let finished = node.env.background.run(move || rewriter.finish(born)).await;
         let Some((rest, segment)) = finished else { return Ok(None) };
+        let segment = match inputs {
+            [old] if old.remote.is_some() || old.is_owed_to_store() => segment.in_place_of(old),
+            _ => segment,
+        };
         draft.append([unwritten, rest].concat().into()).await.map_err(unavailable)?;
         assert!(
             draft.finish(&segment).await.map_err(unavailable)?,

@@ -165,9 +165,15 @@ impl State {
         self.catalog.segments.iter().chain(retired).map(Segment::file_name).collect()
     }
 
+    /// Whether an export or a backup may still need an object that has been struck off.
     fn is_held(&self, file_name: &str) -> bool {
         let name = file_name.split('.').next().unwrap_or_default();
         self.held.get(name).is_some_and(|until| *until > Instant::now())
+            || self.owed_to_store().any(|segment| segment.name == name)
+    }
+
+    fn owed_to_store(&self) -> impl Iterator<Item = &Segment> {
+        self.catalog.segments.iter().filter(|it| it.is_owed_to_store() && !self.is_lost(it))
     }
 
     /// Whether a remote segment is listed, or has lately been.
@@ -188,6 +194,7 @@ impl State {
     /// Whether a sweep would leave nothing for later.
     fn is_sweepable(&self) -> bool {
         !self.retired.iter().any(|(segment, _)| self.calls_for_sweep(segment))
+            && self.owed_to_store().next().is_none()
     }
 
     /// A local segment that is struck off may have been uploaded as well, which matters only to an erasure.

@@ -3,7 +3,8 @@
 //! A log's leader uploads a segment, reads it back, and only then has the catalog say that it is
 //! remote. This runs beside compaction, so a slow or dead store holds up nothing but itself.
 //! Only bytes that have the segment's checksum become an object, so a former leader's upload can do
-//! no harm, however late it lands.
+//! no harm, however late it lands. An object that has been rewritten stays until its new form is an
+//! object too, since a backup may list it.
 //!
 //! Objects lie under the ID of the cluster that uploaded them, and no other deletes them unless it
 //! is told to take over. A restored cluster has a new ID, so a drill cannot harm its original.
@@ -190,8 +191,7 @@ async fn upload_next(
         if state.uploaded.is_some() {
             return Ok(true);
         }
-        let local = state.catalog.segments.iter().filter(|it| it.remote.is_none());
-        let mut old = local.filter(|it| it.span_ms.1 < before_ms);
+        let mut old = state.catalog.segments.iter().filter(|it| it.is_due_in_store(before_ms));
         old.find(|it| !state.is_lost(it) && !state.damaged.contains(&it.file_name())).cloned()
     };
     let Some(local) = due else { return Ok(false) };

@@ -8,6 +8,7 @@ use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
 use convoy_service::{ClusterStatus, Order, Service};
 use futures::TryStreamExt;
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::{Instant, sleep};
@@ -158,6 +159,38 @@ fn a_restore_on_new_machines_waits_for_the_store_and_takes_the_erasure_and_its_o
         story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
         assert_eq!(first_export(&cluster).await, story.others());
         assert_eq!(erased(&cluster).await.problems, [""; 0]);
+    });
+}
+
+/// The vehicle is in every object of its shard. A node that cannot find the uploads keeps them
+/// from being listed, and so the later ones from being made.
+#[test]
+fn a_backup_outlasts_the_loss_of_its_cluster_before_an_erasures_objects_are_uploaded() {
+    run_all(0..2, async |seed| {
+        let story = Story::new(1).await;
+        let (original, vehicle) = (&story.original, super::vehicle_of_shard_0(&story.all));
+        let follower = (super::shard_leader(original).await + 1) % 3;
+        let restart_with = async |objects: Arc<dyn ObjectStore>| {
+            original.stop(follower).await;
+            let store = RemoteStore { objects, after_ms: 300_000 };
+            *original.servers[follower].other_store.lock() = Some(store);
+            original.start(follower).await;
+        };
+        restart_with(Arc::new(InMemory::new())).await;
+        sleep(seconds(5.0)).await;
+        order(original, Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+        sleep(seconds(100.0)).await;
+        if seed == 1 {
+            restart_with(story.store.clone()).await;
+            erased(original).await;
+            sleep(seconds(40.0)).await;
+            assert_eq!(files_with(vehicle.as_bytes(), original, &story.store).await, [""; 0]);
+        }
+        (0..3).for_each(|server| original.crash(server));
+
+        let restored = story.restore_elsewhere(2, true).await;
+        let others = story.all.iter().filter(|row| row.0 != vehicle.as_bytes());
+        assert!(first_export(&restored).await.iter().eq(others));
     });
 }
 
