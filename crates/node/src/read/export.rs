@@ -36,6 +36,8 @@ use crate::shard::handover::fresh_maps;
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 /// An export does not depend on the coordinator, so it does not wait long for one.
 const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
+/// Long enough for a failover. The client has no answer yet, and gets a refusal that it can retry.
+const MAPS_TIME_MAX: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const READS_IN_FLIGHT: usize = 2;
 /// One vehicle's are small, and mostly wait.
@@ -223,9 +225,7 @@ pub async fn stream(
     kind: Kind,
 ) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
     node.known_charter()?;
-    let shards = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), kind);
-    let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
-    lost_logs::require_leaders(&node.cluster, logs).await?;
+    let shards = find_shards(&node, vehicle.as_ref(), kind).await?;
     let in_flight = if vehicle.is_some() { VEHICLE_READS_IN_FLIGHT } else { READS_IN_FLIGHT };
     let mut kept = window.clone();
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
@@ -241,26 +241,15 @@ pub async fn stream(
     let leases = Arc::new(lease::take(node.histories.clone(), shards.clone(), kept.start).await);
     kept.start = kept.start.max(leases.expired_ms());
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
-    // Waiting for a leader belongs in the stream, so that the client has its answer's head at once.
-    let reads = async move {
-        let maps = fresh_maps(&node, shards[0], PATIENCE).await?;
-        let all = shards_to_read(&maps, vehicle.as_ref(), kind);
-        let leases = if all == shards {
-            leases
-        } else {
-            Arc::new(lease::take(node.histories.clone(), all.clone(), kept.start).await)
-        };
-        let list = move |shard| {
-            let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
-            let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
-            ahead(match kind {
-                Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
-                _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
-            })
-        };
-        Ok::<_, Fault>(stream::iter(all).then(list).try_flatten())
+    let list = move |shard| {
+        let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
+        let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
+        ahead(match kind {
+            Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
+            _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
+        })
     };
-    let reads = stream::once(reads).try_flatten();
+    let reads = stream::iter(shards).then(list).try_flatten();
     let batches = reads.map_ok(ahead).try_buffered(in_flight);
     let batches = batches.map_ok(|batches| stream::iter(batches).map(Ok::<_, Fault>)).try_flatten();
     let paced = batches.then(move |batch| {
@@ -275,7 +264,18 @@ pub async fn stream(
     Ok(paced.map_err(ServiceError::from).boxed())
 }
 
-/// The shards that may have some fixes.
+/// The shards that may have some fixes, by maps with every move that has begun. All have leaders.
+async fn find_shards(node: &ReadNode, vehicle: Option<&Vehicle>, kind: Kind) -> Result<Vec<usize>> {
+    let require_led = async |maps: Arc<ShardMaps>| {
+        let shards = shards_to_read(&maps, vehicle, kind);
+        let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
+        lost_logs::require_leaders(&node.cluster, logs).await.map(|()| shards)
+    };
+    let known = require_led(node.view()?.topology.shard_maps.clone()).await?;
+    let maps = fresh_maps(node, known[0], MAPS_TIME_MAX).await?;
+    if shards_to_read(&maps, vehicle, kind) == known { Ok(known) } else { require_led(maps).await }
+}
+
 fn shards_to_read(maps: &ShardMaps, vehicle: Option<&Vehicle>, kind: Kind) -> Vec<usize> {
     match (vehicle, kind) {
         (Some(id), Kind::Late) => vec![maps.founder_of(id.as_bytes())],

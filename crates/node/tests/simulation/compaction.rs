@@ -6,6 +6,7 @@ mod moved;
 mod old_disk;
 mod restored;
 mod room;
+mod stale_map;
 mod waits;
 
 use std::collections::BTreeSet;
