@@ -1,0 +1,233 @@
+#!/usr/bin/env python3
+"""Sends the full load to every node of a large cluster, and kills a machine and then the coordinator.
+
+    scripts/bench-large.py CONVOY [--nodes 1000] [--machines 30] [--verify]
+
+The machines are only names, unless --hosts lists real ones. Then run the script on each host, with the
+same --start and its own --host. The first host sends the load and reports. Nodes take further options,
+such as CONVOY_KEYS, from the environment.
+
+It exits with 0 if every alert came within 2 s of its close before the first death and within 10 s after it,
+and the checks of `convoy bench` passed. It needs Linux and 32 cores, and takes 8 minutes.
+"""
+
+import argparse
+import collections
+import json
+import os
+import re
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+WARM_UP_S = 30
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("convoy", help="the binary to measure")
+    add("--nodes", type=int, default=1000)
+    add("--machines", type=int, default=30)
+    add("--vehicles", type=int, default=2_000_000)
+    add("--batch", type=int, default=100, help="fixes in a request (%(default)s)")
+    add("--calm-s", type=int, default=300, help="before any death (%(default)s)")
+    add("--fault-s", type=int, default=40, help="after each death (%(default)s)")
+    add("--verify", action="store_true", help="end with `convoy verify`")
+    add("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"])
+    add("--host", default="127.0.0.1", help="which of --hosts this is")
+    add("--start", type=int, help="when the load begins, in Unix seconds")
+    add("--port", type=int, default=os.environ.get("PORT", "10000"), help="up to +2N")
+    add("--keep", type=Path, help="keep the data and the logs in this folder")
+    return parser.parse_args()
+
+
+def cpu_ms(pid: int) -> float:
+    return 1000 * time.clock_gettime(~pid << 3 | 2)
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+        self.options, self.folder = options, folder
+        count, hosts = options.machines, options.hosts
+        cuts = [options.port + options.nodes * it // count for it in range(count + 1)]
+        self.machines = [
+            (hosts[it % len(hosts)], range(cuts[it], cuts[it + 1]))
+            for it in range(count)
+        ]
+        self.urls = [f"{host}:{it}" for host, ports in self.machines for it in ports]
+        scheme = "https" if "CONVOY_KEYS" in os.environ else "http"
+        self.urls = [f"{scheme}://{url}" for url in self.urls]
+        self.pids: dict[str, int] = {}
+
+    def run(self, *words: str) -> str:
+        command = [self.options.convoy, *words]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise RuntimeError(f"`convoy {words[0]}` failed: {done.stderr[-300:]}")
+        return done.stdout
+
+    def start(self) -> None:
+        nodes = self.options.nodes
+        seeds = [f"{host}:{ports[0] + nodes}" for host, ports in self.machines[:3]]
+        for number, (host, ports) in enumerate(self.machines):
+            if host != self.options.host:
+                continue
+            flags = (
+                f"--machine=machine-{number:02} --host={host} --nodes={len(ports)} "
+                f"--port={ports[0]} --peer-port={ports[0] + nodes} --seeds={','.join(seeds)} "
+                f"--founding-nodes={nodes} --cores=1 --memory=512MiB --wait=0"
+            )
+            table = self.run("up", f"--data={self.folder}/m{number}", *flags.split())
+            for url, pid in re.findall(r"(http\S+)\D+(\d+)", table):
+                self.pids[url] = int(pid)
+
+    def stop(self) -> None:
+        for url in list(self.pids):
+            self.kill(url)
+
+    def kill(self, url: str) -> None:
+        if url in self.pids and Path(f"/proc/{self.pids[url]}").exists():
+            os.kill(self.pids.pop(url), signal.SIGKILL)
+
+    def status(self, *flags: str) -> Any:
+        some = ",".join(self.urls[:: len(self.urls) // 4])
+        return json.loads(self.run("status", "--json", f"--url={some}", *flags))
+
+    def measure(self, seconds: int) -> None:
+        """Prints the CPU that the nodes take, by their roles."""
+        before = {url: cpu_ms(pid) for url, pid in self.pids.items()}
+        time.sleep(seconds)
+        rates = {it: (cpu_ms(self.pids[it]) - before[it]) / seconds for it in before}
+        status, by_role = self.status(), collections.defaultdict(list)
+        roles = {it: "followers" for log in status["replicas"] for it in log["wanted"]}
+        roles |= {log["leader"]: "leaders" for log in status["replicas"]}
+        roles[status["coordinator"]] = "coordinator"
+        for node in status["nodes"]:
+            if node["url"] in rates:
+                by_role[roles.get(node["address"], "others")].append(rates[node["url"]])
+        print(
+            f"{status['active_shards']} shards, {sum(rates.values()) / 1000:.1f} cores"
+        )
+        for role, all_ms in sorted(by_role.items()):
+            median, most = statistics.median(all_ms), max(all_ms)
+            print(f"  {len(all_ms)} {role}: median {median:.0f} ms/s, most {most:.0f}")
+
+    def kill_machine(self) -> None:
+        """The one that leads the most logs, of those that share none with the coordinator."""
+        status = self.status()
+        machines = {node["address"]: node["machine"] for node in status["nodes"]}
+        leads = [machines[log["leader"]] for log in status["replicas"] if log["leader"]]
+        teams = [log["wanted"] for log in status["replicas"]]
+        near = {it for team in teams if status["coordinator"] in team for it in team}
+        others = set(leads) - {machines[it] for it in near}
+        victim = max(sorted(others), key=leads.count)
+        self.kill_at_close(status, "machine", victim)
+
+    def kill_coordinator(self) -> None:
+        status = self.status()
+        self.kill_at_close(status, "address", status["coordinator"])
+
+    def kill_at_close(self, status: Any, key: str, value: str) -> None:
+        settings = status["charter"]["settings"]
+        early_ms = settings["lateness_ms"] - 50 - 1000 * time.time()
+        time.sleep(early_ms % settings["slice_ms"] / 1000)
+        for node in status["nodes"]:
+            if node[key] == value:
+                self.kill(node["url"])
+
+    def print_warnings(self) -> None:
+        counts: collections.Counter[str] = collections.Counter()
+        for log in self.folder.glob("m*/*.log"):
+            pattern = r"(?:WARN|ERROR) +(.{1,70}?)(?= \w+=|$)"
+            counts.update(re.findall(pattern, log.read_text(), re.MULTILINE))
+        for text, count in counts.most_common(5):
+            print(f"logged {count} times: {text}")
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.time()))
+
+
+def judge(report: Any, calm_slices: int) -> bool:
+    waits = [round(it["wait_ms"]) for it in report["alerts"]["slices"]]
+    calm, after, ingest = waits[:calm_slices], waits[calm_slices:], report["ingest"]
+    print("alerts, ms:", *calm, "| after the first death:", *after)
+    print("fixes:", *(f"{it} {name}," for name, it in report["fixes"].items() if it))
+    print("ack, ms:", *(f"{name} {it:.0f}" for name, it in ingest["ack_ms"].items()))
+    print(f"timely but late: {ingest['late_with_time_to_spare']}")
+    print("verified:", report["verified"])
+    return bool(max(calm) <= 2_000 and max(after) <= 10_000)
+
+
+def measure(cluster: Cluster) -> bool:
+    options, began = cluster.options, time.time()
+    is_first, report = options.host == options.hosts[0], cluster.folder / "report.json"
+    cluster.start()
+    if is_first:
+        while subprocess.call(
+            [options.convoy, "admin", "init", f"--url={cluster.urls[0]}"]
+        ):
+            if time.time() > began + 120:
+                raise RuntimeError("the seeds do not answer")
+            time.sleep(1)
+    settings = cluster.status("--wait=150")["charter"]["settings"]
+    print(f"whole after {time.time() - began:.0f} s")
+    start = options.start or int(time.time()) + 10
+    death = start + options.calm_s
+    duration_s = options.calm_s + 2 * options.fault_s - WARM_UP_S
+    flags = (
+        f"--preset=peak --url={','.join(cluster.urls)} --vehicles={options.vehicles} "
+        f"--batch={options.batch} --in-flight=32768 --late-s-max=44 --start={start} "
+        f"--warm-up-s={WARM_UP_S} --duration-s={duration_s}"
+    ).split() + ["--verify"] * options.verify
+    command = [options.convoy, "bench", f"--report={report}", *flags]
+    with (
+        (cluster.folder / "bench.log").open("w") as log,
+        subprocess.Popen(
+            command if is_first else "true", stdout=log, stderr=log
+        ) as load,
+    ):
+        try:
+            sleep_until(death - 35)
+            cluster.measure(30)
+            sleep_until(death)
+            cluster.kill_machine()
+            struck_ms = 1000 * time.time() - settings["lateness_ms"]
+            sleep_until(death + options.fault_s)
+            cluster.kill_coordinator()
+            if not is_first:
+                print("interrupt this script once the first host has reported")
+                signal.pause()
+            load.wait()
+        finally:
+            load.kill()
+            cluster.print_warnings()
+    if load.returncode:
+        print((cluster.folder / "bench.log").read_text()[-300:])
+    found = json.loads(report.read_text())
+    first_struck = round(struck_ms / settings["slice_ms"]) - 1
+    is_prompt = judge(found, first_struck - found["alerts"]["slices"][0]["slice"])
+    return is_prompt and not load.returncode
+
+
+def main() -> int:
+    options = parse_options()
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(options, options.keep or Path(folder))
+        try:
+            return 0 if measure(cluster) else 1
+        finally:
+            cluster.stop()
+            time.sleep(1)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
