@@ -35,6 +35,11 @@ Gateways are not told the moment. A shard answers `moved`, and the gateway tries
   what it was before. Moving them would have meant moving tombstones, of which some name no vehicle.
 - **An erasure must travel.** A parcel has two minutes of an erased vehicle's fixes. So the receiver logs the donor's unfinished erasures first, and an order asks afterwards whether a handover has begun meanwhile.
 - **A backup must not fall inside a handover.** A donor's cut from before the release and a receiver's from after the adoption would both take the range's fixes.
+- **One death during a split stopped every alert,** until an operator gave `trust-disk`. A node could not tell a new log from one that its disk had forgotten, so the log waited for all its founders.
+  Ranges meanwhile went to a later shard whose log had begun, and slices need every shard up to the last in use. Now each node asks at its start how many logs there are, so that a later one begins
+  with a majority. And no shard gets a range until all before it have begun. In the simulation, the second change alone keeps the alerts coming, and both together let the split end.
+- **A folder of 0.5.0 splits six hours after the upgrade,** once its lost trips have lapsed. One run of that length at clock speed 25 had the same export and histories after a split, a restore, a merge and
+  an erasure, and `verify` passed. `SPLIT=1 scripts/check-upgrade` does it in 90 s, without routes.
 
 ## How many shards
 

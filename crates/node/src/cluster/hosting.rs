@@ -22,9 +22,10 @@ use crate::history::machine::WithHistory;
 use crate::history::{self, History};
 use crate::rpc::{Call, Fault, Result};
 use crate::shard::{ShardCopy, ShardMachine};
-use crate::topology::{Role, Topology, View};
+use crate::topology::{CONTROL, Role, Topology, View};
 
 const RESTART_PAUSE: Duration = Duration::from_secs(10);
+const COUNT_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Copies {
@@ -65,8 +66,32 @@ impl Call for AskLatestEpoch {
     }
 }
 
+/// Asks the coordinator how many logs there are.
+#[derive(Serialize, Deserialize)]
+pub struct CountLogs;
+
+impl Call for CountLogs {
+    type Reply = GroupId;
+
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<GroupId> {
+        node.control.leading()?.replica.read_barrier().await?;
+        Ok(node.view()?.topology.groups.len() as GroupId)
+    }
+}
+
 pub async fn run(node: Arc<ClusterNode>) {
-    tokio::join!(keep_naming_holders(&node), keep_conforming(&node));
+    tokio::join!(keep_naming_holders(&node), keep_conforming(&node), date_logs(&node));
+}
+
+/// Finds out which logs are younger than this run of the node. It cannot have forgotten anything of
+/// those, so they begin with a majority of their founders, where an older log would wait for all.
+async fn date_logs(node: &ClusterNode) {
+    while node.copies.lock().younger_from.is_none() {
+        match node.ask(CONTROL, &CountLogs).await {
+            Ok(count) => _ = node.copies.lock().younger_from.get_or_insert(count),
+            Err(_) => tokio::time::sleep(COUNT_PAUSE).await,
+        }
+    }
 }
 
 pub(super) fn name_holders(node: &ClusterNode, topology: &Topology) {

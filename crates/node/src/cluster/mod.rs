@@ -53,6 +53,7 @@ crate::rpc::calls! {
     14 => hosting::AskLatestEpoch,
     15 => lost_logs::FindLeader,
     16 => lost_logs::StartEmpty,
+    23 => hosting::CountLogs,
     30 => lost_logs::TrustDisk,
     31 => whereabouts::Announce,
 }

@@ -103,10 +103,10 @@ async fn review(node: &ClusterNode, control: &ControlCopy, sizer: &mut Sizer) ->
     }
     let placement = |shard: usize| &topology.groups[topology.shard_logs[shard] as usize];
     let mut moves = policy::next_moves(&maps.current, (maps.founders, goal), vehicles);
-    let is_ready = |shard| {
-        let Placement { wanted, founders, .. } = placement(shard);
-        founders.is_empty() && wanted.iter().all(|id| up.contains(id))
-    };
+    // Slices need every shard up to the last that has a range.
+    let begun = topology.shard_placements().take_while(|it| it.founders.is_empty()).count();
+    let is_ready =
+        |shard| shard < begun && placement(shard).wanted.iter().all(|id| up.contains(id));
     moves.retain(|it| is_ready(it.from) && is_ready(it.to));
     let has_majority = |it: &Placement| {
         2 * it.wanted.iter().filter(|id| up.contains(id)).count() > it.wanted.len()

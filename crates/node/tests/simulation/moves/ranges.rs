@@ -259,3 +259,24 @@ fn a_backup_among_moves_restores_whole_and_splits_again() {
         assert!(before[0] > 20 && counts(&cluster, &truck).await == before);
     });
 }
+
+/// The node is still taken for up when the new logs are placed, so some of them never hear from it.
+#[test]
+fn a_split_ends_although_a_founder_of_its_logs_has_died_for_good() {
+    run_all(0..3, async |seed| {
+        let cluster = Cluster::found_in_zones(seed, 6, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        for server in 3..6 {
+            cluster.start(server).await;
+        }
+        sleep(seconds(20.0)).await;
+        cluster.heal().await;
+        let victim = 3 + seed as usize % 3;
+        cluster.crash(victim);
+        resize(&cluster, 9).await;
+        cluster.until("every log has three copies", Cluster::is_redundant).await;
+        cluster.start(victim).await;
+        let summary = promises::check(&cluster, clients).await;
+        assert!(summary.slowest_alert_ms < 2_000, "{summary:?}");
+    });
+}
