@@ -1,22 +1,44 @@
-# After `start-empty`, the feed and the shards disagree on the groups
+# K44: after `start-empty`, the feed and the shards disagreed on the groups
 
-State: open. The wrong answers outlast the loss that the operator accepted.
+State: fixed
 
-Events are differences from the shards' state, and the roster is their sum. Nothing brings the two together again when either loses data.
+Events are differences from the shards' state, and the roster is their sum. Nothing brought the two together again when either lost data, so the wrong answers outlasted the loss that the operator had accepted.
 
-The story of `a_wholly_lost_shard_starts_empty_by_order` was run on 106 seeds, 89 of them with the crash put off in steps of 20 ms, and with ties in a team broken by node ID. The feed was folded some 30 slices after the order.
-The counts are measured. The causes are from reading, and fit the lost logs and the groups' slices of birth.
+The story of `a_wholly_lost_shard_starts_empty_by_order` was run on 106 seeds, 89 of them with the crash put off in steps of 20 ms. The feed was folded some 30 slices after the order.
 
-| what shows | runs | cause |
+| what showed | runs | cause |
 |---|---|---|
-| Groups from before the loss stay listed, so vehicles are listed twice. | 104 | A group's ID is kept in a banner, with its smallest vehicle. If that vehicle's shard is lost, nothing ends the group, and its members start another (`chain/block.rs`). |
-| `group.changed` with no start, for a reader who begins after the loss. `group.ended` with none is more common. | 3 | An event partition began empty too, with an empty roster. A group whose banner is on a surviving shard goes on. Seed 42 is this case. |
-| The same for every reader, with no partition lost. | 1 | The loss came between a slice's publishing and its settling. The slice is run again for its outcome alone (`slice/coordinator.rs`), now without the lost fixes. The shards take on groups whose starts are never published. |
+| Groups from before the loss stayed listed, so vehicles were listed twice. | 104 | A group's ID is kept with its smallest vehicle. If that vehicle's shard was lost, nothing ended the group, and its members started another. |
+| `group.changed` or `group.ended` with no start. | 3 | An event partition began empty too. A group whose ID was on a surviving shard went on. |
+| The same, with no partition lost. | 1 | The loss came between a slice's publishing and its settling. The slice was run again for its outcome, now without the lost fixes. |
 
-`Roster::apply` skips such a change, since a panic there stops the log for good. So `/v1/groups` lacks that group for its whole life, and `GroupFold` refuses the feed.
-`trust-disk` on a stale copy may do the same; that was not tried.
+`trust-disk` on a stale copy loses state in the same ways.
 
-**Proposed fix.** In the first slice after an accepted loss, compare the roster with the shards' groups. End those that only the roster has, and end and start anew those that differ or that only the shards have.
-The story should then check that the feed folds and that no vehicle is listed twice.
+## Options
 
-**Test.** Only of the skip: `a_change_to_an_unknown_group_is_skipped_and_the_rest_apply`.
+Only the last was built.
+
+| option | fault |
+|---|---|
+| Skip an event that does not follow | It was the first patch. It hides the fault, and the group is never listed. |
+| Restart the groups whenever such an order is given | `trust-disk` is also the usual order after a power loss, where nothing is lost and the events must equal the reference's. It also needs no coordinator, so it could race with a slice. |
+| Compare the rosters with the shards' groups, and repair the differences | Shards keep a group's size, not its members, so a group that has lost one looks whole. It would need a new stage. |
+| **Let each log notice its own gap, and then restart all groups** | Groups that the loss did not touch get new IDs too. |
+
+## The fix
+
+It is in `control/continuity.rs`.
+
+- The control log remembers the latest slice that had an attempt. Each `Advance` and `Store` names it, and a shard or partition that lacks it changes nothing and says so. The check is in the log's own entry, so no loss can come between it and the advance, and no log stores anything new.
+- A stale copy may lack no outcome, but only the last fixes of the slice in hand. So a slice that is run again, or that an earlier attempt may have left in a partition, is compared with the stored events by a digest. That comes after its alerts are out.
+- Either finding logs `RestartGroups`. In the next slice, every log ends all the groups of its own roster as `silent`, and no other group event is published. A partition may hold that slice already, from before the loss, so the starts wait for the slice after, which ends any that are left. The shards keep their clusters, so a convoy is reported again after one slice, and not after the whole duration.
+
+Both checks are exact, so a cluster that has lost nothing never restarts its groups: every simulation that compares the feed with the reference shows that. A fold that meets an event which does not follow now logs an error.
+
+**Tests,** in `node/tests/simulation/lost_logs.rs`: a wholly lost team, a stale last copy, a loss at each step of a handover, and a slice that is run again on fewer fixes. Each folds the whole feed, and requires that all groups end with the traffic.
+
+## What remains
+
+- A lost partition takes its groups' starts with it. The stored feed is whole without them, but a reader that saw them live gets no end for them.
+- Route and pace episodes of a lost shard get no end. No log keeps a roster of them.
+- By reading: a control log that goes on from a copy which is slices older than the shards finds no shard ready.

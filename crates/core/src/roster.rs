@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, GroupChange, GroupId, Kind, Point, Vehicle};
+use crate::{Ending, Event, GroupChange, GroupEvent, GroupId, Kind, Point, Vehicle};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
@@ -23,37 +23,46 @@ pub struct Roster {
 
 impl Roster {
     /// Moves on by one slice's events.
-    ///
-    /// A change to a group that it lacks is skipped. The events can have one after a shard's data was
-    /// lost, and every copy of a log must be able to apply them.
     pub fn apply(&mut self, events: &[Event]) {
         for event in events {
-            let Event::Group(event) = event else { continue };
-            match &event.change {
-                GroupChange::Started { vehicles, .. } => {
-                    let group =
-                        Group { kind: event.kind, vehicles: vehicles.clone(), place: event.place };
-                    self.groups.insert(event.id.clone(), group);
-                }
-                GroupChange::Changed { joined, left, .. } => {
-                    let Some(group) = self.groups.get_mut(&event.id) else { continue };
-                    (group.kind, group.place) = (event.kind, event.place);
-                    group.vehicles.retain(|vehicle| left.binary_search(vehicle).is_err());
-                    group.vehicles.extend_from_slice(joined);
-                    group.vehicles.sort();
-                }
-                GroupChange::Ended { .. } => {
-                    self.groups.remove(&event.id);
-                }
-            }
+            self.follow(event);
         }
+    }
+
+    /// Takes in one event. Returns false if it starts a group that is open, or changes or ends one that is not.
+    pub fn follow(&mut self, event: &Event) -> bool {
+        let Event::Group(event) = event else { return true };
+        match &event.change {
+            GroupChange::Started { vehicles, .. } => {
+                let group =
+                    Group { kind: event.kind, vehicles: vehicles.clone(), place: event.place };
+                self.groups.insert(event.id.clone(), group).is_none()
+            }
+            GroupChange::Changed { joined, left, .. } => {
+                let Some(group) = self.groups.get_mut(&event.id) else { return false };
+                (group.kind, group.place) = (event.kind, event.place);
+                group.vehicles.retain(|vehicle| left.binary_search(vehicle).is_err());
+                group.vehicles.extend_from_slice(joined);
+                group.vehicles.sort();
+                true
+            }
+            GroupChange::Ended { .. } => self.groups.remove(&event.id).is_some(),
+        }
+    }
+
+    /// The events that end every group, for lack of its members' positions.
+    pub fn into_ends(self) -> Vec<Event> {
+        let end = |(id, Group { kind, vehicles, place })| {
+            let change = GroupChange::Ended(Ending::Silent);
+            Event::Group(GroupEvent { id, kind, size: vehicles.len() as u32, place, change })
+        };
+        self.groups.into_iter().map(end).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::GroupEvent;
 
     #[test]
     fn a_change_to_an_unknown_group_is_skipped_and_the_rest_apply() {
@@ -71,6 +80,7 @@ mod tests {
         let mut roster = Roster::default();
         roster.apply(&[event(id("b"), start)]);
         roster.apply(&[event(id("a"), swap("x", "y")), event(id("b"), swap("e", "c"))]);
+        assert!(!roster.follow(&event(id("a"), swap("x", "y"))));
         let known = Group { kind, vehicles: list("b d e"), place };
         assert_eq!(roster.groups, BTreeMap::from([(id("b"), known)]));
     }

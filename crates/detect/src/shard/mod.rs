@@ -211,8 +211,7 @@ impl Shard {
         self.seal(next - 1);
         self.history = Deferred::new(History::new(self.settings()));
         self.has_labels = false;
-        self.banners.clear();
-        self.lingering.clear();
+        self.forget_groups();
         self.forming.clear();
         self.jumped.clear();
         let missed = self.arrivals.extract_if(..next, |_, _| true);
@@ -220,6 +219,13 @@ impl Shard {
             let kept_ms = self.arrivals.entry(next).or_insert(latest_ms);
             *kept_ms = latest_ms.max(*kept_ms);
         }
+    }
+
+    /// Forgets its groups, and keeps their clusters. If all shards do so, and nominate all their candidates,
+    /// the next slice starts those groups anew.
+    pub fn forget_groups(&mut self) {
+        self.banners.clear();
+        self.lingering.clear();
     }
 
     /// Gives back the slots at the end that nothing needs, if they are a quarter of all. That changes

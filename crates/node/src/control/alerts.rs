@@ -58,7 +58,13 @@ pub struct Volume {
 
 /// The groups after some more slices.
 pub fn carry(mut roster: Roster, slices: &[Packed]) -> Roster {
-    slices.iter().for_each(|packed| roster.apply(&packed.unpack().events));
+    for packed in slices {
+        // A panic would stop the log for good, and release 0.5.0 could store these after a loss.
+        let count = packed.unpack().events.iter().filter(|event| !roster.follow(event)).count();
+        if count > 0 {
+            tracing::error!(packed.slice, count, "events do not follow from those before");
+        }
+    }
     roster
 }
 
@@ -117,6 +123,14 @@ impl AlertLog {
             self.published = slice;
             self.open.slices.extend((!chunks.is_empty()).then_some(Packed { slice, chunks }));
         }
+    }
+
+    /// Publishes a slice that also ends every group that is open.
+    pub fn publish_with_ends(&mut self, slice: Slice, chunks: &[u8]) {
+        let mut chunks: Vec<Bytes> = if chunks.is_empty() { Vec::new() } else { decode(chunks) };
+        let ends = carry(decode(&self.open.roster), &self.open.slices).into_ends();
+        chunks.extend((!ends.is_empty()).then(|| encode(&ends).into()));
+        self.publish(slice, pack(&chunks).into());
     }
 
     pub fn settle(&mut self, slice: Slice) {

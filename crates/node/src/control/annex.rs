@@ -24,20 +24,23 @@ use tokio::sync::watch;
 use super::ControlNode;
 use super::alerts::{AlertLog, Keeper, Shelf, pack};
 use super::change_aside;
+use super::continuity::Continuity;
 use crate::Compute;
 use crate::base::run::Run;
 use crate::chunks::{Proposer, scale_patience};
 use crate::codec::{decode, decode_stored, encode, split_entry};
 use crate::rpc::{Call, PATIENCE, Result};
+use crate::shard::continuity::Terms;
 use crate::topology::Topology;
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
 const STATE_VERSION: u8 = 1;
 
 /// An entry of an annex. Each is safe to repeat, and its reply is the latest slice held whole.
+/// Its payload is from [`Partitioning::payload`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Command {
-    /// The payload is one owner's events, as a list of chunks.
+    /// The payload has one owner's events.
     Store { run: Run, part: usize, parts: usize },
     /// No slice before `next` has further events, and those before `retained_from` may go.
     Advance { next: Slice, retained_from: Slice },
@@ -70,6 +73,15 @@ impl Partitioning {
         self.logs[..self.count_at(slice)].to_vec()
     }
 
+    pub fn terms(&self, annex: usize, slice: Slice, at: Continuity) -> Terms {
+        at.terms(slice, (annex < self.count_at(at.detected)).then_some(at.detected))
+    }
+
+    /// The payload of an entry that takes an annex on to a slice.
+    pub fn payload(&self, annex: usize, slice: Slice, at: Continuity, chunks: &[&Bytes]) -> Bytes {
+        encode(&(chunks, self.terms(annex, slice, at))).into()
+    }
+
     /// Deals an owner's events out: those that the control log has, and a chunk for each annex that has any.
     pub fn deal(&self, events: &[Event]) -> (Bytes, Vec<(usize, Bytes)>) {
         let (mut shares, mut rest) = (vec![Vec::new(); self.logs.len()], Vec::new());
@@ -89,6 +101,12 @@ impl Partitioning {
     }
 }
 
+/// Releases up to 0.5.0 wrote no terms, and for an advance nothing at all.
+fn open_payload(payload: &[u8]) -> (Vec<Bytes>, Terms) {
+    let (chunks, rest) = postcard::take_from_bytes(payload).unwrap_or_default();
+    (chunks, postcard::from_bytes(rest).unwrap_or_default())
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct State {
     alerts: AlertLog,
@@ -106,7 +124,7 @@ impl State {
         self.alerts.skip(self.alerts.settled + 1, next - 1);
     }
 
-    fn store(&mut self, run: Run, part: usize, parts: usize, chunks: Vec<Bytes>) {
+    fn store(&mut self, run: Run, part: usize, parts: usize, chunks: Vec<Bytes>, terms: Terms) {
         if run.slice <= self.alerts.published {
             return;
         }
@@ -118,7 +136,10 @@ impl State {
             let chunks: Vec<_> = std::mem::take(&mut self.parts).into_values().flatten().collect();
             // A slice is attempted only when all before it are settled.
             self.advance(run.slice);
-            self.alerts.publish(run.slice, pack(&chunks).into());
+            match terms.drops_groups {
+                true => self.alerts.publish_with_ends(run.slice, &pack(&chunks)),
+                false => self.alerts.publish(run.slice, pack(&chunks).into()),
+            }
             self.alerts.settle(run.slice);
         }
     }
@@ -179,10 +200,12 @@ impl Keeper for AnnexMachine {
 impl Machine for AnnexMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
-        let mut checkpoint = None;
+        let ((chunks, terms), mut checkpoint) = (open_payload(&payload), None);
+        let held = self.state.lock().alerts.published;
         match command {
+            _ if !terms.are_met(held) => {}
             Command::Store { run, part, parts } => {
-                self.state.lock().store(run, part, parts, decode(&payload));
+                self.state.lock().store(run, part, parts, chunks, terms);
             }
             Command::Advance { next, retained_from } => {
                 self.state.lock().advance(next);
@@ -248,7 +271,13 @@ mod tests {
         let mut state = State::new(100);
         let mut store = |number, part, parts| {
             let run = Run { slice: 102, number, ..Run::default() };
-            state.store(run, part, parts, vec![format!("{number}.{part}").into()]);
+            state.store(
+                run,
+                part,
+                parts,
+                vec![format!("{number}.{part}").into()],
+                Terms::default(),
+            );
             state.alerts.published
         };
         assert_eq!([store(1, 0, 2), store(1, 0, 2), store(2, 1, 2), store(3, 0, 3)], [99; 4]);

@@ -3,6 +3,7 @@
 
 pub mod alerts;
 pub mod annex;
+pub mod continuity;
 pub mod inputs;
 pub mod ledgers;
 pub mod overtaken;
@@ -32,6 +33,7 @@ use tokio::sync::watch;
 
 use self::alerts::{AlertLog, Keeper, Shelf};
 use self::annex::AnnexCopy;
+use self::continuity::Continuity;
 use self::ledgers::{AppendEntries, Ledgers};
 use self::receipts::{Effect, OrderNumber, Receipts};
 use self::records::{ChangeRecords, Records};
@@ -54,6 +56,7 @@ crate::rpc::calls! {
     112 => records::ChangeRecords,
     113 => ledgers::AppendEntries,
     114 => ledgers::ReadLedger,
+    115 => continuity::AskDigest,
     119 => stamps::AskStamp,
     130 => retention::CountAge,
     131 => overtaken::TakeTurn,
@@ -146,6 +149,10 @@ pub enum Command {
     Order(OrderNumber, Effect),
     /// No later stamp is before this time.
     Stamp(Millis),
+    /// Publishes a slice that has had no attempt.
+    PublishEmpty(Slice),
+    /// Restarts the groups in the first slice that no log can have begun.
+    RestartGroups,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -160,9 +167,12 @@ pub struct State {
     /// Stored after the rest.
     #[serde(skip)]
     pub receipts: Receipts,
-    /// The latest stamp given. It is stored last.
+    /// The latest stamp given. It is stored after the receipts.
     #[serde(skip)]
     stamp_ms: Millis,
+    /// Stored last.
+    #[serde(skip)]
+    pub continuity: Continuity,
 }
 
 pub struct ControlMachine {
@@ -247,9 +257,13 @@ impl State {
 
     fn publish(&mut self, slice: Slice, payload: &Bytes) {
         let (before, (lesson, chunks)) = (self.alerts.published, split_entry(payload));
-        self.alerts.publish(slice, chunks);
+        match self.continuity.is_restarting(slice) {
+            true => self.alerts.publish_with_ends(slice, &chunks),
+            false => self.alerts.publish(slice, chunks),
+        }
         if self.alerts.published != before {
             self.school.pending = lesson;
+            self.continuity.detected = slice;
         }
     }
 }
@@ -340,7 +354,7 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 }
 
 fn save(state: &State, head: Bytes) -> Vec<u8> {
-    encode(&(STATE_VERSION, state, head, &state.receipts, state.stamp_ms))
+    encode(&(STATE_VERSION, state, head, &state.receipts, state.stamp_ms, state.continuity))
 }
 
 /// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
@@ -348,8 +362,9 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     if let Some(loaded) = legacy::control_state(saved)? {
         return Ok(loaded);
     }
-    let (state, head, receipts, stamp_ms): (_, Bytes, _, _) = decode_stored(STATE_VERSION, saved)?;
-    let state = State { receipts, stamp_ms, ..state };
+    let (state, head, receipts, stamp_ms, continuity): (_, Bytes, _, _, _) =
+        decode_stored(STATE_VERSION, saved)?;
+    let state = State { receipts, stamp_ms, continuity, ..state };
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -384,6 +399,8 @@ impl Machine for ControlMachine {
             match command {
                 Command::Topology(topology) => reply = state.set_topology(topology),
                 Command::Publish(slice) => state.publish(slice, &payload),
+                Command::PublishEmpty(slice) => state.alerts.publish(slice, Bytes::new()),
+                Command::RestartGroups => state.continuity.restart_at = state.alerts.published + 2,
                 Command::Settle(_) | Command::Barrier => {}
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),

@@ -32,6 +32,7 @@ use tokio::task::JoinHandle;
 
 use super::ShardNode;
 use super::archive::Archive;
+use super::continuity::Terms;
 use super::handover::Ownership;
 use super::late::LateHeader;
 use super::trips::ShardTrips;
@@ -352,6 +353,7 @@ impl ShardMachine {
         next: Slice,
         keep_from_ms: Millis,
         ownership: Option<Ownership>,
+        terms: Terms,
     ) -> Option<BoxFuture<'static, Checkpoint>> {
         let before = self.progress.borrow().next;
         if next <= before {
@@ -370,6 +372,9 @@ impl ShardMachine {
         let advance = move |state: &mut State| {
             let is_due = is_due || state.archive.late().wants_room();
             let settle = state.advance(next);
+            if terms.drops_groups {
+                state.shard.forget_groups();
+            }
             ownership.into_iter().for_each(|it| state.take_up(it, true));
             (settle, is_due.then(|| state.capture(number, keep_from_ms)))
         };
@@ -432,11 +437,16 @@ impl Machine for ShardMachine {
             }
             Command::Stage(_) => {}
             Command::Advance { next, keep_from_ms } => {
+                let terms = Terms::in_advance(&payload);
+                let held = |it: &State| it.shard.next() - Slice::from(it.staged.is_none());
+                if !terms.are_met(self.glance(held).await) {
+                    return Applied { reply: encode(&false).into(), ..applied };
+                }
                 let (changes, keys) = crate::legacy::changes_and_keys(&payload);
                 let ownership = Ownership::in_advance(&payload);
                 let key_of = move |slice| keys.get(&slice).copied();
                 self.change(0, move |state| state.shard.schedule(&changes, key_of)).await;
-                applied.checkpoint = self.advance(next, keep_from_ms, ownership).await;
+                applied.checkpoint = self.advance(next, keep_from_ms, ownership, terms).await;
             }
             Command::Handover(step) => {
                 let take = move |state: &mut State| {

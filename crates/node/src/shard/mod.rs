@@ -6,6 +6,7 @@
 
 pub mod archive;
 mod archivist;
+pub mod continuity;
 pub mod erasure;
 pub mod handover;
 pub mod late;
@@ -88,7 +89,8 @@ pub enum Command {
     Seal(Slice),
     /// The payload is the slice's outcome.
     Stage(Slice),
-    /// The slices before `next` are settled, and fixes received before `keep_from_ms` may go.
+    /// The slices before `next` are settled, and fixes received before `keep_from_ms` may go. The reply is
+    /// empty, unless the shard has not met the [`continuity::Terms`].
     Advance {
         next: Slice,
         keep_from_ms: Millis,
@@ -145,7 +147,7 @@ impl ShardCopy {
     }
 }
 
-/// Asks a shard's leader to commit a command. The call's body is its payload.
+/// Asks a shard's leader to commit a command. The call's body is its payload, and its reply the entry's.
 #[derive(Serialize, Deserialize)]
 pub struct Propose {
     pub shard: usize,
@@ -154,16 +156,16 @@ pub struct Propose {
 
 impl Call for Propose {
     const LANE: convoy_net::Lane = convoy_net::Lane::Slice;
-    type Reply = ();
+    type Reply = Bytes;
 
-    async fn serve(mut self, node: &Arc<ShardNode>, body: Bytes) -> Result<()> {
+    async fn serve(mut self, node: &Arc<ShardNode>, body: Bytes) -> Result<Bytes> {
         let copy = node.copy(self.shard)?;
         if let Command::Advance { keep_from_ms, .. } = &mut self.command {
             let history = node.histories.of(node.log_of(self.shard)?)?;
             *keep_from_ms =
                 history.expiry_ms(&node.histories, &copy.replica, *keep_from_ms).await?;
         }
-        copy.propose(self.command, &body).await.map(drop)
+        copy.propose(self.command, &body).await
     }
 }
 

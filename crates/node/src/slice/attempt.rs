@@ -7,6 +7,7 @@ use bytes::Bytes;
 use convoy_core::{RouteInput, Slice};
 use convoy_detect::cells;
 use convoy_service::SliceStatus;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,8 +20,10 @@ use super::suspicion::Suspicion;
 use super::task::{Done, Stage};
 use crate::codec::{decode, encode, entry};
 use crate::control::alerts::pack;
+use crate::control::continuity::AskDigest;
 use crate::routes;
-use crate::rpc::{Result, unavailable};
+use crate::rpc::Result;
+use crate::topology::CONTROL;
 
 /// The stages that need nothing from the coordinator.
 const SELF_STARTING: [Stage; 7] = {
@@ -34,6 +37,8 @@ pub struct Detected {
     pub status: SliceStatus,
     /// The slice's events, as the control log takes them.
     pub events: Bytes,
+    /// Of all its group events, whichever log has them.
+    pub digest: u64,
 }
 
 pub struct Attempt<'a> {
@@ -89,10 +94,11 @@ impl<'a> Attempt<'a> {
             stages: std::mem::take(&mut self.progress.laps),
             ..SliceStatus::default()
         };
+        let digest = reduced.iter().map(|part| part.digest).fold(0, u64::wrapping_add);
         reduced.retain(|part| !part.bytes.is_empty());
         let bytes = reduced.iter().map(|part| part.bytes.len()).sum();
         let events = self.node.copy(bytes, move || entry(&Bytes::new(), &pack(&contents(reduced))));
-        Ok(Detected { status, events: events.await })
+        Ok(Detected { status, events: events.await, digest })
     }
 
     /// Joins the clusters that cross cells, and starts the stage that takes their labels.
@@ -112,17 +118,26 @@ impl<'a> Attempt<'a> {
         Ok(())
     }
 
-    /// Waits until every annex has the slice. Only then may it be published.
-    pub async fn stored(&mut self) -> Result<()> {
+    /// Waits for the storing, and says whether every annex has the slice. Only then may it be published.
+    pub async fn stored(&mut self) -> Result<bool> {
         let annexes = self.layout.partitioning.count_at(self.run.slice);
         if annexes == 0 {
-            return Ok(());
+            return Ok(true);
         }
         let replies = self.progress.finish(Stage::Store).await?;
         let held: Vec<Vec<Slice>> = replies.iter().map(|done| decode(&done.bytes)).collect();
         let is_whole = |annex: usize| held.iter().any(|held| held[annex] >= self.run.slice);
-        let mixed = || unavailable("another attempt's events came in between");
-        (0..annexes).all(is_whole).then_some(()).ok_or_else(mixed)
+        Ok((0..annexes).all(is_whole))
+    }
+
+    /// The digest of the slice's group events as they are published, by whichever attempts.
+    pub async fn published_digest(&mut self) -> Result<u64> {
+        let (node, slice, born_from) =
+            (self.node, self.run.slice, self.layout.continuity.restart_at);
+        let logs = self.layout.partitioning.logs_at(slice).into_iter().chain([CONTROL]);
+        let ask =
+            |group| async move { node.ask(group, &AskDigest { group, slice, born_from }).await };
+        Ok(try_join_all(logs.map(ask)).await?.into_iter().fold(0, u64::wrapping_add))
     }
 
     /// Gets the outcome into every shard's log, one shard after another over `spread`. Returns the

@@ -28,7 +28,8 @@ use super::suspicion::{Suspicion, spare};
 use super::{empty, rehearsal, survey};
 use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
-use crate::codec::{encode, entry};
+use crate::codec::encode;
+use crate::control::continuity::Continuity;
 use crate::control::{Command, ControlCopy, annex};
 use crate::ranges;
 use crate::routes;
@@ -61,6 +62,7 @@ struct Coordinator<'a> {
     /// The failed attempts at the slice in hand.
     failures: u32,
     runs: u64,
+    has_attempted: bool,
     /// How long before a close the sources start on their segments.
     head_start: Duration,
     /// How long after its close the last slice was published.
@@ -90,6 +92,7 @@ pub async fn run(node: Arc<SliceNode>) {
             since: Instant::now(),
             advanced: None,
             failures: 0,
+            has_attempted: false,
             runs: node.meters.calls.load(std::sync::atomic::Ordering::Relaxed),
             head_start: Duration::from_secs(1),
             alerts_took: Duration::ZERO,
@@ -143,6 +146,26 @@ impl Coordinator<'_> {
         self.control.machine.state.lock().school.inputs.current.clone()
     }
 
+    fn continuity(&self) -> Continuity {
+        self.control.machine.state.lock().continuity
+    }
+
+    async fn restart_groups(&self, why: &str) -> Result<()> {
+        self.control.propose(&Command::RestartGroups, &[]).await?;
+        tracing::warn!(why, slice = self.continuity().restart_at, "all groups start anew");
+        Ok(())
+    }
+
+    /// Fails if any log has refused to advance. It will not refuse again.
+    async fn require_no_gap(&self, is_refused: bool) -> Result<()> {
+        const WHY: &str = "a log has lost a slice";
+        if is_refused {
+            self.restart_groups(WHY).await?;
+            return Err(unavailable(WHY));
+        }
+        Ok(())
+    }
+
     fn until_close(&self, slice: Slice) -> Duration {
         // Pauses come out of this, and a clock may be far behind for a moment.
         let a_slice = real_span(self.charter.settings.slice_ms, self.charter.clock_speed);
@@ -170,7 +193,8 @@ impl Coordinator<'_> {
             let early = self.until_close(slice).saturating_sub(self.head_start);
             timeout(early, self.node.next_tick(Duration::from_millis(200))).await.ok();
         }
-        if slice > published && self.is_empty(slice).await {
+        let may_skip = slice > published && !self.continuity().is_restarting(slice);
+        if may_skip && self.is_empty(slice).await {
             return self.pass_over(slice).await;
         }
         let view = self.node.view()?;
@@ -181,7 +205,7 @@ impl Coordinator<'_> {
             _ => return self.advance_shards(slice).await,
         };
         self.control.begin_tallies(&self.node.control).await?;
-        let may_skip = slice > published && self.inputs().is_empty();
+        let may_skip = may_skip && self.inputs().is_empty();
         if let Some(through) =
             findings.idle_through(slice).filter(|&through| through > slice && may_skip)
         {
@@ -209,7 +233,7 @@ impl Coordinator<'_> {
     async fn pass_over(&self, slice: Slice) -> Result<()> {
         let lesson = routes::lesson(&[], &[], routes::to_relay(&self.node.routes, slice).await?);
         self.advance_annexes(slice + 1).await?;
-        self.control.propose(&Command::Publish(slice), &entry(&Bytes::new(), &[])).await?;
+        self.control.propose(&Command::PublishEmpty(slice), &[]).await?;
         self.record(SliceStatus { slice, ..SliceStatus::default() }, false);
         self.control.propose(&Command::Settle(slice), &lesson).await
     }
@@ -225,22 +249,29 @@ impl Coordinator<'_> {
     ) -> Result<Bytes> {
         let (node, inputs) = (self.node, self.inputs());
         let is_out = slice <= *self.control.machine.published.borrow();
-        let mut attempt;
-        if let Some(hedger) = findings.hedger.as_ref().filter(|_| !is_out) {
+        // Otherwise an earlier attempt may have left its events in an annex.
+        let is_first = self.failures == 0 && self.has_attempted;
+        self.has_attempted = true;
+        let (mut attempt, digest);
+        let continuity = self.continuity();
+        let may_adopt = !is_out && !continuity.is_restarting(slice);
+        if let Some(hedger) = findings.hedger.as_ref().filter(|_| may_adopt) {
             let Offer { run, layout, detected } =
                 node.call(hedger, &Adopt(slice), Bytes::new()).await?;
             self.failures = self.failures.max(1);
             attempt = Attempt::new(node, suspicion, run, layout, inputs, Duration::ZERO);
             attempt.start_storing()?;
+            digest = detected.digest;
             self.publish(&mut attempt, detected).await?;
         } else {
             let (run, layout) = self.cast(slice, findings, topology)?;
             attempt = Attempt::new(node, suspicion, run, layout, inputs, self.until_close(slice));
             if is_out {
-                attempt.detect().await?;
+                digest = attempt.detect().await?.digest;
             } else {
                 attempt.start_storing()?;
                 let detected = attempt.detect().await?;
+                digest = detected.digest;
                 self.publish(&mut attempt, detected).await?;
             }
         }
@@ -248,6 +279,10 @@ impl Coordinator<'_> {
         let spread = self.spare_time(slice + 1) / 8;
         // Readers are fetching and rendering the alerts, on the threads that the commit needs.
         sleep(spread / 3).await;
+        let may_differ = is_out || (!is_first && attempt.layout.partitioning.count_at(slice) > 0);
+        if may_differ && !continuity.is_void(slice) && attempt.published_digest().await? != digest {
+            self.restart_groups("a slice has given other events than before").await?;
+        }
         attempt.commit(spread).await
     }
 
@@ -258,7 +293,8 @@ impl Coordinator<'_> {
         findings: &Findings,
         topology: &Topology,
     ) -> Result<(Run, Arc<Layout>)> {
-        let layout = Arc::new(Layout::choose(findings, topology, &self.charter, slice));
+        let layout =
+            Arc::new(Layout::choose(findings, topology, &self.charter, slice, self.continuity()));
         if self.until_close(slice) > self.head_start / 2 {
             rehearsal::call_understudies(self.node, slice, &layout);
         }
@@ -271,8 +307,11 @@ impl Coordinator<'_> {
     }
 
     async fn publish(&self, attempt: &mut Attempt<'_>, detected: Detected) -> Result<()> {
-        let Detected { mut status, events } = detected;
-        attempt.stored().await?;
+        let Detected { mut status, events, .. } = detected;
+        if !attempt.stored().await? {
+            self.advance_annexes(status.slice).await?;
+            return Err(unavailable("another attempt's events came in between"));
+        }
         // A repeat changes nothing, so a moment without a majority need not cost the attempt.
         let command = Command::Publish(status.slice);
         loop {
@@ -323,8 +362,13 @@ impl Coordinator<'_> {
         let keep_from_ms = self.charter.settings.start_of(retained_from);
 
         let changes = Vec::from_iter(charter.iter().flat_map(|charter| &charter.changes));
+        let continuity = self.continuity();
         let advance = |shard: usize| {
-            let payload = encode(&(&changes, change_keys, Some(Ownership::of(maps, shard, next))));
+            let has_ranges = !maps.current.ranges_of(shard).ranges().is_empty();
+            let terms =
+                continuity.terms(next, has_ranges.then(|| continuity.detected.min(next - 1)));
+            let payload =
+                encode(&(&changes, change_keys, Some(Ownership::of(maps, shard, next)), terms));
             let call = Propose { shard, command: shard::Command::Advance { next, keep_from_ms } };
             let node = node.shared();
             async move {
@@ -335,9 +379,11 @@ impl Coordinator<'_> {
         for unused in (shards..view.topology.shard_count()).map(advance) {
             node.spawn(unused.map(drop));
         }
-        try_join(try_join_all((0..shards).map(advance)), self.advance_annexes(next))
-            .await
-            .map_err(|fault| unavailable(format!("advancing {fault}")))?;
+        let (refusals, ()) =
+            try_join(try_join_all((0..shards).map(advance)), self.advance_annexes(next))
+                .await
+                .map_err(|fault| unavailable(format!("advancing {fault}")))?;
+        self.require_no_gap(refusals.iter().any(|it| !it.is_empty())).await?;
         self.advanced = Some(next);
         Ok(())
     }
@@ -346,8 +392,12 @@ impl Coordinator<'_> {
     async fn advance_annexes(&self, next: Slice) -> Result<()> {
         let retained_from = self.control.machine.state.lock().alerts.retained_from();
         let command = annex::Command::Advance { next, retained_from };
-        let logs = annex::Partitioning::of(&self.node.view()?.topology).logs_at(next);
-        self.node.control.tell_annexes(logs, command, |_| Bytes::new()).await.map(drop)
+        let (annexes, continuity) =
+            (annex::Partitioning::of(&self.node.view()?.topology), self.continuity());
+        let payload = |annex| annexes.payload(annex, next, continuity, &[]);
+        let held = self.node.control.tell_annexes(annexes.logs_at(next), command, payload).await?;
+        let is_refused = |(annex, held)| !annexes.terms(annex, next, continuity).are_met(held);
+        self.require_no_gap(held.into_iter().enumerate().any(is_refused)).await
     }
 
     /// The nodes that are down, and the slow ones and the suspects as far as they can be spared.

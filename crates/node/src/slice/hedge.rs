@@ -164,10 +164,12 @@ async fn detect(
     silent: &Address,
 ) -> Result<Offer> {
     let (view, charter) = (node.view()?, node.known_charter()?);
-    let inputs = {
+    let (inputs, continuity) = {
         let state = control.machine.state.lock();
         let is_in_hand = state.alerts.settled + 1 == slice;
-        is_in_hand.then(|| state.school.inputs.current.clone()).ok_or_else(superseded)?
+        is_in_hand
+            .then(|| (state.school.inputs.current.clone(), state.continuity))
+            .ok_or_else(superseded)?
     };
     let began = Instant::now();
     let findings = survey::take(node, &view.topology, slice, &[silent.clone()].into()).await?;
@@ -177,7 +179,7 @@ async fn detect(
     let (term, number) = (control.replica.state().term, node.meters.calls.load(Relaxed));
     let left = until_close(&charter, slice, node.readers_ms());
     let run = Run { slice, term, number, hedger: Some(node.id), patience: node.patience(slice) };
-    let layout = Arc::new(Layout::choose(&findings, &view.topology, &charter, slice));
+    let layout = Arc::new(Layout::choose(&findings, &view.topology, &charter, slice, continuity));
     let (survey_ms, mut suspicion) = (began.elapsed().as_secs_f64() * 1e3, Suspicion::default());
     let mut attempt = Attempt::new(node, &mut suspicion, run, layout.clone(), inputs, left);
     attempt.progress.laps.push(("survey".into(), survey_ms));

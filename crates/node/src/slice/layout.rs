@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::survey::{Findings, Standpoint};
 use crate::control::annex::Partitioning;
+use crate::control::continuity::Continuity;
 use crate::topology::{Standing, Topology};
 
 /// Fewer vehicles than this are not worth a part of their own.
@@ -36,6 +37,7 @@ pub struct Layout {
     pub plan: Plan,
     pub map: ShardMap,
     pub partitioning: Partitioning,
+    pub continuity: Continuity,
     /// Whose rules the slice is judged by. A worker's own charter may not have the latest change.
     pub version: ClusterVersion,
     /// By shard.
@@ -58,6 +60,7 @@ impl Layout {
         topology: &Topology,
         charter: &Charter,
         slice: Slice,
+        continuity: Continuity,
     ) -> Self {
         let casting = Casting::new(findings, topology, slice);
         let sources = casting.sources();
@@ -79,12 +82,16 @@ impl Layout {
             version: charter.version_at(slice),
             partitioning: Partitioning::of(topology),
             map: topology.shard_maps.at(slice).clone(),
+            continuity,
             rule,
             plan,
         }
     }
 
-    pub fn scope(&self) -> Scope {
+    pub fn scope(&self, slice: Slice) -> Scope {
+        if self.continuity.is_restarting(slice) {
+            return Scope::All;
+        }
         Scope::best(self.sources.len(), self.owners.len())
     }
 }

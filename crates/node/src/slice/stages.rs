@@ -20,7 +20,7 @@ use super::rehearsal::{self, segments};
 use super::task::{Done, Stage};
 use crate::chunks::scale_patience;
 use crate::codec::{decode, encode, entry, split_entry};
-use crate::control::annex;
+use crate::control::{annex, continuity};
 use crate::routes;
 use crate::rpc::{PATIENCE, Result, unavailable};
 use crate::shard::{Command, Propose, ShardCopy, State, TripsOutcome};
@@ -226,7 +226,7 @@ impl Step<'_> {
         let count = clustered.owned();
         node.pace.record(count, began.elapsed());
         node.mailbox.keep(self.run, |desk| desk.clusters.insert(part, clustered))?;
-        Ok(Done { index: part, count, bytes })
+        Ok(Done { index: part, count, bytes, ..Done::default() })
     }
 
     async fn label(&self, part: usize, stitched: Bytes) -> Result<Vec<Bytes>> {
@@ -235,7 +235,7 @@ impl Step<'_> {
     }
 
     async fn nominate(&self, shard: usize, key: u64) -> Result<Vec<Bytes>> {
-        let (parts, scope) = (self.layout.owners.len(), self.layout.scope());
+        let (parts, scope) = (self.layout.owners.len(), self.layout.scope(self.run.slice));
         let labels = self.collect(Post::Labels, shard).await?;
         let routing = self.node.mailbox.with(self.run, |desk| desk.routings.remove(&shard))?;
         let nominate = move |state: &State, found: &Segments| {
@@ -256,11 +256,15 @@ impl Step<'_> {
     /// Has a reducer decide the blocks in its letters.
     async fn decide(&self, part: usize, post: Post, mut reducer: Reducer) -> Result<(Done, Bytes)> {
         let inputs = self.collect(post, part).await?;
-        let layout = self.layout.clone();
+        let (layout, slice) = (self.layout.clone(), self.run.slice);
         let decide = move || {
-            let (events, wanted) = reducer.reduce(&inputs).map_err(unavailable)?;
+            let (mut events, wanted) = reducer.reduce(&inputs).map_err(unavailable)?;
+            if layout.continuity.is_void(slice) {
+                events.clear();
+            }
+            let digest = continuity::digest(&events, layout.continuity.restart_at);
             let (bytes, dealt) = layout.partitioning.deal(&events);
-            let done = Done { index: part, count: events.len(), bytes };
+            let done = Done { index: part, count: events.len(), digest, bytes };
             Result::Ok((done, Bytes::from(wanted), dealt, reducer))
         };
         let (done, wanted, dealt, reducer) = self.node.env.compute.run(decide).await?;
@@ -321,7 +325,7 @@ impl Step<'_> {
         let knowledge = node.routes.knowledge(run.slice).await?;
         let report =
             move |state: &State, found: &Segments| routes::report(state, found, &knowledge);
-        Ok(Done { index: shard, count: 0, bytes: self.study(shard, report).await? })
+        Ok(Done { index: shard, bytes: self.study(shard, report).await?, ..Done::default() })
     }
 
     /// Most events are found in the first round, and are stored during the second.
@@ -337,9 +341,10 @@ impl Step<'_> {
             |part| self.node.mailbox.until(self.run, move |it| it.events.remove(&(round, part)));
         let dealt = self.each(found).await?.concat();
         let bytes = dealt.iter().map(|(_, chunk)| chunk.len()).sum();
+        let (layout, slice) = (self.layout.clone(), self.run.slice);
         let share = move |annex| {
             let chunks = dealt.iter().filter(|(to, _)| *to == annex).map(|(_, chunk)| chunk);
-            Bytes::from(encode(&Vec::from_iter(chunks)))
+            layout.partitioning.payload(annex, slice, layout.continuity, &Vec::from_iter(chunks))
         };
         let logs = self.layout.partitioning.logs_at(self.run.slice);
         let annexes = 0..logs.len();
@@ -374,6 +379,6 @@ impl Step<'_> {
         let stage = Propose { shard, command: Command::Stage(run.slice) };
         let patience = scale_patience(PATIENCE.max(run.patience), outcome.len());
         node.call_group(node.log_of(shard)?, &stage, outcome, patience).await?;
-        Ok(Done { index: shard, count: 0, bytes: lesson })
+        Ok(Done { index: shard, bytes: lesson, ..Done::default() })
     }
 }

@@ -87,6 +87,8 @@ pub struct Done {
     pub index: usize,
     /// The segments that an owner clustered, or the events that it found.
     pub count: usize,
+    /// The [digest](crate::control::continuity::digest) of those events.
+    pub digest: u64,
     pub bytes: Bytes,
 }
 

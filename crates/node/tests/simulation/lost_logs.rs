@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use convoy_core::time::TIME_END_MS;
+use convoy_core::{Event, Fix, FixBatch, GroupChange, Point, Roster, Slice};
 use convoy_service::{Order, Service, ServiceError};
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep};
@@ -14,13 +15,16 @@ use crate::seconds;
 use crate::timelines::saves;
 use crate::traffic::Clients;
 
-async fn replace_disks(cluster: &Cluster, servers: &[usize]) {
+/// Returns the latest slice that had closed by the loss.
+async fn replace_disks(cluster: &Cluster, servers: &[usize]) -> Slice {
+    let lost_at = cluster.charter().settings.closed_at(cluster.now_ms());
     servers.iter().for_each(|&server| cluster.crash(server));
     for &server in servers {
         cluster.servers[server].disk.wipe();
         cluster.start(server).await;
     }
     sleep(seconds(10.0)).await;
+    lost_at
 }
 
 /// Six machines under traffic, of which the last three share logs with no other, and those logs' names.
@@ -42,6 +46,35 @@ async fn saved_by_shard(cluster: &Cluster) -> [usize; SHARDS] {
         Ok(counts)
     };
     batches.try_fold([0; SHARDS], count).await.unwrap()
+}
+
+/// Requires that groups are found again, that each event follows from those before, that no vehicle is
+/// in two groups after the slice of the loss, and that all groups end once the traffic does.
+async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
+    let node = cluster.node(0).unwrap();
+    clients.stop().await;
+    sleep(seconds(40.0)).await;
+    let (last, listed) = node.groups(None).await.unwrap();
+    let (mut roster, mut after, mut last_start) = (Roster::default(), None, 0);
+    while after < Some(last) {
+        let page = node.feed(after, seconds(1.0)).await.unwrap();
+        for slice in &page.slices {
+            for event in &slice.events {
+                assert!(roster.follow(event), "{event:?} does not follow");
+                let Event::Group(event) = event else { continue };
+                if !matches!(event.change, GroupChange::Ended(_)) {
+                    assert_eq!(roster.groups[&event.id].vehicles.len(), event.size as usize);
+                    last_start = slice.slice;
+                }
+            }
+            let members = Vec::from_iter(roster.groups.values().flat_map(|it| &it.vehicles));
+            let is_twice = BTreeSet::from_iter(&members).len() < members.len();
+            assert!(!is_twice || slice.slice <= lost_at, "{roster:?}");
+        }
+        after = Some(page.through);
+    }
+    assert!(last_start > lost_at, "no group has been found since the loss");
+    assert_eq!([&roster, &*listed], [&Roster::default(); 2]);
 }
 
 #[test]
@@ -86,11 +119,11 @@ fn exports_and_backups_name_the_logs_that_they_lack() {
 #[test]
 fn a_stale_last_copy_loses_only_what_it_missed() {
     run_all(0..8, async |seed| {
-        let (cluster, _clients, _) = two_teams(seed).await;
+        let (cluster, clients, _) = two_teams(seed).await;
         let before = saved_by_shard(&cluster).await;
         cluster.crash(5);
         sleep(seconds(3.0 + 4.0 * seed as f64)).await;
-        replace_disks(&cluster, &[3, 4]).await;
+        let lost_at = replace_disks(&cluster, &[3, 4]).await;
         cluster.start(5).await;
         cluster.node(5).unwrap().order(Order::TrustDisk).await.unwrap();
         cluster.until("there are three copies", Cluster::is_redundant).await;
@@ -98,17 +131,18 @@ fn a_stale_last_copy_loses_only_what_it_missed() {
         cluster.heal().await;
         let after = saved_by_shard(&cluster).await;
         assert!(before.iter().zip(after).all(|(before, after)| after > *before));
+        check_feed(&cluster, clients, lost_at).await;
     });
 }
 
 #[test]
 fn a_wholly_lost_shard_starts_empty_by_order() {
     let story = async |seed: u64| {
-        let (cluster, _clients, logs) = two_teams(seed).await;
+        let (cluster, clients, logs) = two_teams(seed).await;
         let before = saved_by_shard(&cluster).await;
         let (node, order) = (cluster.node(0).unwrap(), Order::StartEmpty { logs: logs.clone() });
         cluster.crash(5);
-        replace_disks(&cluster, &[3, 4]).await;
+        let lost_at = replace_disks(&cluster, &[3, 4]).await;
         let refusal = node.order(order.clone()).await.unwrap_err();
         assert!(refusal.to_string().contains("machine5:1 may have a copy"), "{refusal}");
         replace_disks(&cluster, &[5]).await;
@@ -121,8 +155,82 @@ fn a_wholly_lost_shard_starts_empty_by_order() {
             let is_lost = logs.contains(&format!("shard-{shard}"));
             assert!(after > if is_lost { 0 } else { before[shard] });
         }
+        check_feed(&cluster, clients, lost_at).await;
     };
     run_all(0..8, story);
-    // Here a group changes that the feed has never started.
+    // Here an event partition is lost, and one of its groups would change afterwards.
     run_all(42..43, story);
+}
+
+/// The delays strike the advance, the release, the adoption and the record of it.
+#[test]
+fn shards_start_empty_in_the_middle_of_a_handover() {
+    run_all(0..12, async |seed| {
+        let (cluster, clients, _) = two_teams(seed).await;
+        let (node, count) =
+            (cluster.node(cluster.coordinator().unwrap()).unwrap(), [7, 1][seed as usize % 2]);
+        node.order(Order::Shards { count: Some(count) }).await.unwrap();
+        while !node.is_handing_over() {
+            sleep(seconds(0.001)).await;
+        }
+        sleep(seconds(0.004 * seed as f64)).await;
+        let lost_at = replace_disks(&cluster, &[3, 4, 5]).await;
+        let lost =
+            node.status().await.unwrap().replicas.into_iter().filter(|it| it.leader.is_none());
+        let logs = Vec::from_iter(lost.map(|it| it.name));
+        assert!(!logs.is_empty());
+        node.order(Order::StartEmpty { logs }).await.unwrap();
+        cluster
+            .until("the ranges have moved", |it| {
+                it.active_shards == count && it.shards_goal.is_none()
+            })
+            .await;
+        sleep(seconds(20.0)).await;
+        cluster.heal().await;
+        assert!(saves(&cluster, 0).await);
+        check_feed(&cluster, clients, lost_at).await;
+    });
+}
+
+/// The last copy lacks no outcome, but only the last fixes of a slice that is published and not settled.
+#[test]
+fn a_slice_that_is_run_again_on_fewer_fixes_leaves_no_group_open() {
+    run_all(5..8, async |seed| {
+        let (cluster, clients, _) = two_teams(seed).await;
+        let (node, settings) =
+            (cluster.node(cluster.coordinator().unwrap()).unwrap(), cluster.charter().settings);
+        let first = settings.closed_at(cluster.now_ms()) + 2;
+        let last = first + 12;
+        // Each slice starts another convoy, whose fixes come just before the close.
+        for slice in first..=last {
+            while cluster.now_ms() < settings.close_of(slice) - 2_500 {
+                sleep(seconds(0.01)).await;
+            }
+            if slice == last {
+                cluster.stop(5).await;
+            }
+            let mut batch = FixBatch::default();
+            for (convoy, member) in
+                (first..=slice).flat_map(|it| (0..12).map(move |member| (it, member)))
+            {
+                let strays = slice == last && member % 2 == 1;
+                let lat_e7 = (1 + convoy - first) as i32 * 1_000_000 + i32::from(strays) * 30_000;
+                let point =
+                    Point { lat_e7, lon_e7: (slice - first) as i32 * 10_000 + 500 * member };
+                let vehicle = format!("c{convoy}.{member}");
+                batch
+                    .push(vehicle.as_bytes(), &Fix::new(settings.end_of(slice) - 1, point))
+                    .unwrap();
+            }
+            node.ingest("", batch).await;
+        }
+        let page = node.feed(Some(last - 1), seconds(5.0)).await.unwrap();
+        assert!(page.slices[0].events.iter().any(|it| it.vehicles().any(|it| it.starts_with('c'))));
+        let lost_at = replace_disks(&cluster, &[3, 4]).await;
+        cluster.start(5).await;
+        cluster.node(5).unwrap().order(Order::TrustDisk).await.unwrap();
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+        sleep(seconds(20.0)).await;
+        check_feed(&cluster, clients, lost_at).await;
+    });
 }

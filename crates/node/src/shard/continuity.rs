@@ -1,0 +1,29 @@
+//! What the coordinator tells a log, so that it can tell whether it has lost a slice.
+
+use std::collections::BTreeMap;
+
+use convoy_core::{SettingsChange, Slice};
+use serde::{Deserialize, Serialize};
+
+use super::handover::Ownership;
+
+/// The terms on which a shard or an annex goes on to a slice. Releases up to 0.5.0 logged none.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// A slice whose outcome or events it must have. Otherwise the entry changes nothing.
+    pub needs: Option<Slice>,
+    /// Whether no group carries on into the slice.
+    pub drops_groups: bool,
+}
+
+impl Terms {
+    /// Reads the end of the payload of a shard's `Advance`.
+    pub(super) fn in_advance(payload: &[u8]) -> Self {
+        type Payload = (Vec<SettingsChange>, BTreeMap<Slice, u64>, Option<Ownership>, Terms);
+        postcard::from_bytes::<Payload>(payload).map(|it| it.3).unwrap_or_default()
+    }
+
+    pub fn are_met(&self, latest_held: Slice) -> bool {
+        self.needs <= Some(latest_held)
+    }
+}
