@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::check::Verdict;
 use crate::lab::{Lab, Site};
+use crate::record::figures::Margin;
 use crate::scenarios::{self, Scenario};
 
 /// Until the first slices close, a fault would have little to break.
@@ -32,13 +33,16 @@ pub struct Args {
 }
 
 /// What a player prints, as JSON.
-#[derive(Deserialize, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct Outcome {
     pub text: String,
     /// Whether every promise held, the timed ones aside.
     pub is_right: bool,
     /// Whether those held too.
     pub is_clean: bool,
+    /// Empty if there is none.
+    pub first_finding: String,
+    pub margins: Vec<Margin>,
 }
 
 impl Outcome {
@@ -49,7 +53,8 @@ impl Outcome {
     }
 
     pub fn wrecked(error: &anyhow::Error) -> Self {
-        Self { text: format!("FAILED: {error:#}"), is_right: false, is_clean: false }
+        let first_finding = format!("{error:#}");
+        Self { text: format!("FAILED: {first_finding}"), first_finding, ..Self::default() }
     }
 }
 
@@ -68,6 +73,8 @@ pub fn run(args: Args, convoy: PathBuf) -> Result<()> {
             text: verdict.to_string(),
             is_right: verdict.is_right(),
             is_clean: verdict.broken.is_empty(),
+            first_finding: verdict.first_finding().unwrap_or_default(),
+            margins: verdict.figures.margins,
         },
         Err(error) => Outcome::wrecked(&error),
     };

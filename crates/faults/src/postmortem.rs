@@ -1,28 +1,56 @@
 //! The last words of a run that failed, for a reader who has only the end of its output.
 //!
 //! Each failure gets its report again, after what the nodes and the faults did just before its first
-//! finding. Log lines and findings start with times of one form, so they sort as text.
+//! finding. Log lines and findings start with times of one form, so they sort as text. The very last
+//! lines name every failure.
 
 use std::path::{Path, PathBuf};
+
+use crate::record::figures::Margin;
 
 /// All failures share this much of the logs.
 const LOG_BYTES: usize = 5_000;
 const LINE_CHARS: usize = 200;
+/// All first findings share this much of the last lines.
+const FINDINGS_CHARS: usize = 480;
+const NEAR_MISSES_MAX: usize = 5;
 
+#[derive(Default)]
 pub struct Failure {
+    pub name: String,
+    pub first_finding: String,
     pub report: String,
     pub folder: PathBuf,
 }
 
 pub fn write(failures: &[Failure]) -> String {
     let logs = failures.iter().map(|failure| {
-        let heading = failure.report.split(' ').next().unwrap_or_default();
+        let heading = &failure.name;
         let excerpt =
             excerpt(read_logs(&failure.folder), &failure.report, LOG_BYTES / failures.len());
         format!("\nThe logs of {heading}, up to its first finding:\n{excerpt}")
     });
     let reports = failures.iter().map(|failure| format!("\n{}\n", failure.report));
     logs.chain(reports).collect()
+}
+
+/// A line with the scenarios that came nearest to a limit of time.
+pub fn near_misses(mut margins: Vec<(String, Margin)>) -> String {
+    margins.sort_by_key(|(_, margin)| -margin.percent_used());
+    let nearest = margins.iter().take(NEAR_MISSES_MAX).map(|(name, it)| format!("{name} ({it})"));
+    match Vec::from_iter(nearest).join(", ") {
+        list if list.is_empty() => list,
+        list => format!("nearest to a limit: {list}\n"),
+    }
+}
+
+/// One short line for each failure. `.ci/run` looks for their first word.
+pub fn last_lines(failures: &[Failure]) -> String {
+    let line = |Failure { name, first_finding, .. }: &Failure| {
+        let (finding, chars) = (first_finding.replace('\n', " "), FINDINGS_CHARS / failures.len());
+        format!("FAILED {name}: {finding:.chars$}\n")
+    };
+    failures.iter().map(line).collect()
 }
 
 /// A line of a log. One without a time, as in a panic's message, has that of the line before.
@@ -75,6 +103,19 @@ fn excerpt(mut lines: Vec<Line>, report: &str, bytes: usize) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_last_lines_name_every_failure_however_long_its_finding() {
+        let failures = ["kill", "pause", "cut"].map(|name| Failure {
+            name: name.into(),
+            first_finding: "lost\n".repeat(500),
+            ..Failure::default()
+        });
+        let text = last_lines(&failures);
+        let starts = Vec::from_iter(text.lines().map(|line| &line[..17]));
+        assert_eq!(starts, ["FAILED kill: lost", "FAILED pause: los", "FAILED cut: lost "]);
+        assert!(text.len() < 600);
+    }
 
     #[test]
     fn an_excerpt_has_the_panics_and_what_led_to_the_finding() {

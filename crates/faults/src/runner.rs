@@ -14,6 +14,7 @@ use crate::lab::disk::SmallDisk;
 use crate::lab::{machine, shim};
 use crate::player::Outcome;
 use crate::postmortem::{self, Failure};
+use crate::record::figures::Margin;
 use crate::scenarios::{self, Scenario};
 
 #[derive(Clone, clap::Args)]
@@ -105,12 +106,19 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
         .map_or((2 * std::thread::available_parallelism()?.get()).div_ceil(3), usize::from);
     let mut queue = Queue::new(chosen, jobs);
     let (mut playing, mut outcomes, mut port) = (JoinSet::new(), Vec::new(), args.port);
+    let mut margins = Vec::new();
     loop {
         let Some(scenario) = queue.start_next() else {
             let Some(ended) = playing.join_next().await else { break };
-            let (scenario, failure): (Arc<Scenario>, Option<Failure>) = ended?;
+            let (scenario, (failure, used)): (Arc<Scenario>, (_, Vec<Margin>)) = ended?;
             queue.end(&scenario);
             outcomes.push(failure);
+            let nearest = used.into_iter().max_by_key(Margin::percent_used);
+            margins.extend(
+                nearest
+                    .filter(|_| args.judges_time(&scenario))
+                    .map(|it| (scenario.name.clone(), it)),
+            );
             continue;
         };
         let name = &scenario.name;
@@ -126,15 +134,17 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
         let player = player.arg("--folder").arg(folder.path()).stdout(Stdio::piped()).spawn()?;
         let args = args.clone();
         playing.spawn(async move {
-            let failure = report(&scenario, player, folder, &args).await;
-            (scenario, failure)
+            let reported = report(&scenario, player, folder, &args).await;
+            (scenario, reported)
         });
         port += machine::PORTS;
     }
     let played = outcomes.len();
     let failures: Vec<Failure> = outcomes.into_iter().flatten().collect();
     print!("{}", postmortem::write(&failures));
+    print!("{}", postmortem::near_misses(margins));
     println!("{} of {played} scenarios passed", played - failures.len());
+    print!("{}", postmortem::last_lines(&failures));
     Ok(failures.is_empty())
 }
 
@@ -144,7 +154,7 @@ async fn report(
     player: Child,
     mut folder: TempDir,
     args: &Args,
-) -> Option<Failure> {
+) -> (Option<Failure>, Vec<Margin>) {
     let started = Instant::now();
     let outcome = Outcome::of(player).await.unwrap_or_else(|error| Outcome::wrecked(&error));
     let passed = outcome.is_clean || (outcome.is_right && !args.judges_time(scenario));
@@ -160,7 +170,9 @@ async fn report(
         text += &format!("\n  logs: {}", folder.path().display());
     }
     println!("{text}");
-    (!passed).then(|| Failure { report: text, folder: folder.path().into() })
+    let (name, first_finding) = (scenario.name.clone(), outcome.first_finding);
+    let failure = Failure { name, first_finding, report: text, folder: folder.path().into() };
+    ((!passed).then_some(failure), outcome.margins)
 }
 
 #[cfg(test)]

@@ -69,6 +69,14 @@ impl Verdict {
         self.broken.keys().all(|promise| promise.is_timed())
     }
 
+    /// The earliest, without its time.
+    pub fn first_finding(&self) -> Option<String> {
+        let firsts =
+            self.broken.iter().flat_map(|(promise, it)| Some((it.examples.first()?, promise)));
+        let (example, promise) = firsts.min()?;
+        Some(format!("{promise:?}: {}", example.split_once(' ')?.1))
+    }
+
     pub fn word(&self) -> &'static str {
         match (self.is_right(), self.broken.is_empty()) {
             (false, _) => "FAILED",
@@ -100,6 +108,11 @@ impl fmt::Display for Verdict {
         self.figures.remarks.iter().try_for_each(|remark| write!(out, "\n  {remark}"))?;
         for (name, seconds) in &self.figures.windows {
             write!(out, "\n  {name}: {}", self.figures.during(seconds.clone()))?;
+        }
+        write!(out, "\n  the slowest batch: {}", self.figures.longest_stall.1)?;
+        let margins = Vec::from_iter(self.figures.margins.iter().map(ToString::to_string));
+        if !margins.is_empty() {
+            write!(out, "\n  limits: {}", margins.join(", "))?;
         }
         for (promise, Evidence { count, examples }) in &self.broken {
             write!(out, "\n  {promise:?} broken {count} times, such as:")?;
@@ -222,14 +235,18 @@ impl Checks {
     }
 
     fn judge_figures(&self, recorder: &Recorder) {
-        let (figures, findings) = (recorder.figures.lock(), &recorder.findings);
+        let (figures, findings) = (recorder.figures.lock().clone(), &recorder.findings);
         let timed = [
             (Promise::AlertTime, &figures.close_to_alert_ms, ALERT_MS_MAX, "slice"),
             (Promise::IngestTime, &figures.ingest_wait_ms, STALL_MS_MAX, "a batch of second"),
         ];
         for (promise, waits_ms, limit_ms, what) in timed {
-            let slow = waits_ms.iter().filter(|(_, wait_ms)| **wait_ms > limit_ms);
-            for (which, wait_ms) in slow.filter(|_| self.timed.contains(&promise)) {
+            if !self.timed.contains(&promise) {
+                continue;
+            }
+            let worst_ms = waits_ms.values().copied().max().unwrap_or(0);
+            recorder.figures.lock().note_margin(&format!("{promise:?}"), worst_ms, limit_ms);
+            for (which, wait_ms) in waits_ms.iter().filter(|(_, wait_ms)| **wait_ms > limit_ms) {
                 findings.add(promise, || format!("{what} {which} took {wait_ms} ms"));
             }
         }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use convoy_core::{Millis, Slice};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::answer::Said;
 use super::desk::Kind;
@@ -24,6 +25,10 @@ pub struct Figures {
     pub ingest_wait_ms: BTreeMap<i64, i64>,
     /// By the same second, the fixes that ended as `late` though they left over 3 s before their close.
     pub timely_but_late: BTreeMap<i64, u64>,
+    /// The longest wait of a batch, with the requests that it was spent on.
+    pub longest_stall: (i64, String),
+    /// The worst value under each limit of time that was judged.
+    pub margins: Vec<Margin>,
     /// How far the load fell behind its schedule.
     pub load_behind_ms_max: i64,
     pub memory_bytes_max: u64,
@@ -57,15 +62,47 @@ pub struct Figures {
     pub messages_repeated: u64,
 }
 
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Margin {
+    pub what: String,
+    pub worst_ms: i64,
+    pub limit_ms: i64,
+}
+
+impl Margin {
+    pub fn percent_used(&self) -> i64 {
+        100 * self.worst_ms / self.limit_ms
+    }
+}
+
+impl fmt::Display for Margin {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} {} of {} ms", self.what, self.worst_ms, self.limit_ms)
+    }
+}
+
 impl Figures {
+    pub fn note_margin(&mut self, what: &str, worst_ms: i64, limit_ms: i64) {
+        self.margins.push(Margin { what: what.into(), worst_ms, limit_ms });
+    }
+
+    /// Notes the margin, and says whether the limit was passed.
+    pub fn exceeds(&mut self, what: &str, took: Duration, limit: Duration) -> bool {
+        self.note_margin(what, took.as_millis() as i64, limit.as_millis() as i64);
+        took > limit
+    }
+
     pub fn heard(&mut self, said: &[Said]) {
         for run in said.chunk_by(|a, b| a == b) {
             *self.answers.entry(run[0]).or_default() += run.len() as u64;
         }
     }
 
-    pub fn waited(&mut self, from_real_ms: Millis, wait_ms: i64) {
+    pub fn waited(&mut self, from_real_ms: Millis, wait_ms: i64, story: String) {
         keep_longest(&mut self.ingest_wait_ms, from_real_ms, wait_ms);
+        if wait_ms > self.longest_stall.0 {
+            self.longest_stall = (wait_ms, story);
+        }
     }
 
     pub fn alerted(&mut self, slice: Slice, close_real_ms: Millis, wait_ms: i64) {
@@ -152,7 +189,7 @@ mod tests {
         figures.alerted(1, 9_999, 22_000);
         figures.alerted(2, 10_000, 300);
         figures.alerted(3, 10_500, 200);
-        figures.waited(9_000, 4_000);
+        figures.waited(9_000, 4_000, String::new());
         figures.ended_late(9_000, 7);
         let worst =
             |alert_ms, stall_ms, timely_but_late| Worst { alert_ms, stall_ms, timely_but_late };

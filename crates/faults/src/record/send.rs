@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use convoy_core::Millis;
 use convoy_formats::body::BodyFormat;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use reqwest::{Method, header};
 use tokio::time::{Instant, sleep_until};
 
@@ -39,6 +39,7 @@ impl Recorder {
         let (timely_from_ms, mut timely_but_late) = (self.timely_from_ms(), 0);
         let mut attempts = FuturesUnordered::new();
         let (mut next_try, mut node) = (started, None);
+        let mut story = format!("{} rows at {:.3}", rows.len(), jiff::Timestamp::now());
         while open.contains(&true) {
             if started.elapsed() > PATIENCE {
                 let describe = || format!("a batch had no final status after {PATIENCE:?}");
@@ -47,7 +48,7 @@ impl Recorder {
             }
             tokio::select! {
                 biased;
-                Some(outcomes) = attempts.next() => {
+                Some((answerer, outcomes)) = attempts.next() => {
                     let outcomes: Outcomes = outcomes;
                     for (index, said, fate) in outcomes {
                         fates[index] |= fate;
@@ -55,20 +56,24 @@ impl Recorder {
                         timely_but_late += u64::from(open[index] && said == Said::Late && is_timely);
                         open[index] &= matches!(said, Said::Retry | Said::Nothing);
                     }
+                    let (at_ms, left) = (started.elapsed().as_millis(), open.iter().filter(|it| **it));
+                    story += &format!(", +{at_ms} node {answerer} leaves {}", left.count());
                     next_try = next_try.min(Instant::now() + RETRY_AFTER + started.elapsed() / 8);
                 }
                 () = sleep_until(next_try) => {
                     let chosen = self.choose_node(node);
                     let indexes = (0..rows.len()).filter(|index| open[*index]).collect();
-                    attempts.push(self.attempt(chosen, &rows, indexes, format));
+                    let attempt = self.attempt(chosen, &rows, indexes, format);
+                    attempts.push(attempt.map(move |outcomes| (chosen, outcomes)));
+                    story += &format!(", +{} to node {chosen}", started.elapsed().as_millis());
                     node = Some(chosen);
                     next_try = Instant::now() + HEDGE_AFTER + started.elapsed() / 4;
                 }
             }
         }
-        self.figures.lock().waited(started_real_ms, started.elapsed().as_millis() as i64);
+        self.figures.lock().waited(started_real_ms, started.elapsed().as_millis() as i64, story);
         self.figures.lock().ended_late(started_real_ms, timely_but_late);
-        while let Some(outcomes) = attempts.next().await {
+        while let Some((_, outcomes)) = attempts.next().await {
             outcomes.into_iter().for_each(|(index, _, fate)| fates[index] |= fate);
         }
         self.enter(&rows, &fates);

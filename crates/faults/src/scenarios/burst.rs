@@ -132,7 +132,7 @@ impl Flood {
     pub fn judge(&self, burst: &str, recovery: Duration) {
         let summary = format!("{burst}, recovered in {recovery:.1?}");
         self.recorder.figures.lock().remarks.push(summary.clone());
-        if recovery > RECOVERY_MAX {
+        if self.recorder.figures.lock().exceeds("recovery", recovery, RECOVERY_MAX) {
             self.recorder.findings.add(Promise::IngestTime, || summary);
         }
     }

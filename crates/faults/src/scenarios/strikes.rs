@@ -139,7 +139,7 @@ pub async fn hours_down(lab: &mut Lab) -> Result<()> {
     lab.healthy().await?;
     let took = started.elapsed();
     lab.recorder.figures.lock().remarks.push(format!("caught up in {took:.1?}"));
-    if took > CATCH_UP_MAX {
+    if lab.recorder.figures.lock().exceeds("catching up", took, CATCH_UP_MAX) {
         lab.recorder.findings.add(Promise::AlertTime, || format!("catching up took {took:?}"));
     }
     sleep(HOLD).await;

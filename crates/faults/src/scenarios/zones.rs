@@ -36,6 +36,8 @@ pub fn all() -> Vec<Scenario> {
 
 fn judge_alerts(lab: &Lab) -> Result<()> {
     let waits_ms = lab.recorder.figures.lock().close_to_alert_ms.clone();
+    let worst_ms = waits_ms.values().copied().max().unwrap_or(0);
+    lab.recorder.figures.lock().note_margin("alerts in a failover", worst_ms, ALERT_MS_MAX);
     for (slice, wait_ms) in waits_ms.into_iter().filter(|(_, wait_ms)| *wait_ms > ALERT_MS_MAX) {
         lab.recorder
             .findings
@@ -143,7 +145,8 @@ async fn blackouts(lab: &mut Lab) -> Result<()> {
         .await?;
         let resumed = format!("with {copies} copies, alerts resumed after {:?}", began.elapsed());
         lab.note(format_args!("{resumed}"));
-        if began.elapsed() > RESUMING_TIME_MAX {
+        let what = format!("resuming with {copies} copies");
+        if lab.recorder.figures.lock().exceeds(&what, began.elapsed(), RESUMING_TIME_MAX) {
             lab.recorder.findings.add(Promise::AlertTime, || resumed);
         }
         lab.mend(Fault::PowerLoss, off).await?;
