@@ -85,6 +85,8 @@ pub struct Vitals {
     wall_ms: Millis,
     pressure: Option<Pressure>,
     lag: Duration,
+    /// To its nearest peer.
+    round_trip: Duration,
     is_slow: bool,
     fit_to_lead: bool,
     /// It is not reloading any copy, and has not lately been slow.
@@ -104,6 +106,7 @@ impl Call for Pulse {
             wall_ms: node.wall_ms(),
             pressure: node.pressure(),
             lag,
+            round_trip: node.peers.nearest_and_lags().0,
             is_slow,
             fit_to_lead: node.is_fit_to_lead(),
             is_rested: is_rested && node.has_caught_up(),
@@ -133,6 +136,13 @@ impl Peer {
     /// An answer that is overdue counts before it has come.
     fn round_trip(&self) -> Option<Duration> {
         Some(self.round_trip?.max(self.asked.map_or(Duration::ZERO, |at| at.elapsed())))
+    }
+
+    /// How long its logs' messages take. They queue with its own pulses, on the connection that it
+    /// opened, while its answers may pass freely on another. So only its word shows that queue.
+    fn log_delay(&self) -> Option<Duration> {
+        let if_slow = self.word.as_ref().filter(|word| word.vitals.is_slow);
+        Some(self.round_trip()?.max(if_slow.map_or(Duration::ZERO, |word| word.vitals.round_trip)))
     }
 }
 
@@ -211,10 +221,12 @@ impl Peers {
         stands_out(round_trip, others.map(|(_, trip)| trip).collect())
     }
 
-    /// The peers whose round trips stand out among the others', and are at least so long.
+    /// The peers whose logs' messages take at least so long, and stand out among the others'.
     fn stragglers(&self, least: Duration) -> BTreeSet<Address> {
-        let trips = self.round_trips().into_iter();
-        trips
+        let delay = |(at, peer): (&Address, &Peer)| Some((at.clone(), peer.log_delay()?));
+        let delays = Vec::from_iter(self.known.lock().iter().filter_map(delay));
+        delays
+            .into_iter()
             .filter(|(at, trip)| *trip >= least && self.stands_out(at, *trip))
             .map(|it| it.0)
             .collect()

@@ -147,6 +147,27 @@ fn fixes_that_are_stuck_with_a_slow_machine_go_to_its_successors() {
     });
 }
 
+/// A narrow uplink is shared by connection. So the one with the logs' messages and the handover fills,
+/// while the machine answers every pulse at once.
+#[test]
+fn a_leader_whose_own_connections_fill_is_replaced_though_it_answers_promptly() {
+    run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (gateway, slow) = (seed as usize % 3, (seed as usize + 1) % 3);
+        let clients = Clients::start(&cluster, seed);
+        sleep(seconds(15.0)).await;
+        let fill = async {
+            for step in 0..100 {
+                let slowness = Slowness { backlog: seconds(0.08) * step, ..Slowness::default() };
+                cluster.net.set_slowness(&cluster.servers[slow].address, slowness);
+                sleep(seconds(0.01)).await;
+            }
+        };
+        let (stall, ()) = join(longest_stall(&cluster, &clients, gateway), fill).await;
+        assert!(stall <= STALL / 2, "ingest stalled for {stall:?}");
+    });
+}
+
 /// The way round takes two long round trips, and yet the coordinator is too near to count as slow.
 #[test]
 fn a_cut_between_distant_sites_is_gone_round() {

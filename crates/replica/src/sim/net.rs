@@ -56,11 +56,18 @@ pub struct Slowness {
     /// The chance that a message waits for TCP to send it again.
     pub resends: f64,
     pub bytes_per_s: f64,
+    /// How long its calls and notes queue. Its answers take other connections, and do not.
+    pub backlog: Duration,
 }
 
 impl Default for Slowness {
     fn default() -> Self {
-        Self { delay: Duration::ZERO..=Duration::ZERO, resends: 0.0, bytes_per_s: f64::INFINITY }
+        Self {
+            delay: Duration::ZERO..=Duration::ZERO,
+            resends: 0.0,
+            bytes_per_s: f64::INFINITY,
+            backlog: Duration::ZERO,
+        }
     }
 }
 
@@ -93,6 +100,10 @@ impl State {
             arrival += RESEND * u32::from(self.random.random_bool(resends));
         }
         (arrival, self.random.random_bool(self.loss))
+    }
+
+    fn backlog(&self, from: &str) -> Duration {
+        self.slowness.get(from).map_or(Duration::ZERO, |it| it.backlog)
     }
 
     /// A connection leads to one process, never to a later one at the same address.
@@ -251,6 +262,7 @@ impl SimNet {
         let state = &mut *self.state.lock();
         let Some((handler, dead)) = state.process(to) else { return };
         let (arrival, is_lost) = state.launch(from, to, Lane::Quick, head.len() + body.len());
+        let arrival = arrival + state.backlog(from);
         let mut note = Note { arrival, head, body, to: (Arc::downgrade(&handler), dead) };
         let (net, from, to) = (self.clone(), from.to_owned(), to.to_owned());
         if !is_lost {
@@ -286,6 +298,10 @@ impl SimNet {
     async fn exchange(self, call: Call, mut answer: oneshot::Sender<Bytes>) -> Option<()> {
         let Call { from, to, lane, head, body } = call;
         let callee = self.state.lock().process(&to);
+        let backlog = self.state.lock().backlog(&from);
+        if !backlog.is_zero() && from != to {
+            tokio::time::sleep(backlog).await;
+        }
         self.carry(&from, &to, lane, head.len() + body.len()).await?;
         let (handler, dead) = callee?;
         let reply = tokio::select! {

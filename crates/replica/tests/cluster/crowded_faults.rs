@@ -24,6 +24,7 @@ async fn fault(storm: &mut Storm) {
                 delay: ms(0)..=ms(random.random_range(1..400)),
                 resends: [0.0, 0.1][random.random_range(0..2)],
                 bytes_per_s: [f64::INFINITY, 1e6][random.random_range(0..2)],
+                ..Slowness::default()
             };
             cluster.net.set_slowness(&address(random.random_range(0..NODES)), slowness);
         }
