@@ -85,7 +85,12 @@ impl Group {
         if asks_for_heartbeat(&message) {
             self.send_heartbeats();
         }
-        self.step(message, now);
+        let state = self.raft.prs().get(message.from).map(|progress| progress.state);
+        if kind == MsgHeartbeatResponse && state == Some(ProgressState::Probe) {
+            self.probe_again(message, now);
+        } else {
+            self.step(message, now);
+        }
         if matches!(kind, MsgAppend | MsgHeartbeat) && term == self.raft.term {
             self.cluster_committed = self.cluster_committed.max(sender.committed);
             self.note_awaited(sender.awaited, now);
@@ -95,6 +100,17 @@ impl Group {
                 false => self.election.desert(now),
             }
         }
+    }
+
+    /// Takes an answer to a heartbeat, for which Raft repeats its probe. The repeat gets no entries:
+    /// every read is a heartbeat, so a distant follower would get its backlog hundreds of times.
+    fn probe_again(&mut self, answer: eraftpb::Message, now: Instant) {
+        // The library still reads one entry, without which it would not pause the probing.
+        let (bytes_max, queued) =
+            (std::mem::take(&mut self.raft.max_msg_size), self.raft.msgs.len());
+        self.step(answer, now);
+        self.raft.max_msg_size = bytes_max;
+        self.raft.msgs[queued..].iter_mut().for_each(|probe| probe.entries.clear());
     }
 
     /// If the log ends in this replica's own removal, which may not be committed: the entry before it.

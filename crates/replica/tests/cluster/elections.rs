@@ -1,6 +1,8 @@
 //! Who leads, and how soon.
 
+use convoy_net::Lane;
 use convoy_replica::ProposeError;
+use convoy_replica::sim::Slowness;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{BULK_BYTES, Cluster, address, each_seed, ms, others};
@@ -68,6 +70,31 @@ fn a_troubled_follower_never_unseats_the_leader() {
             cluster.assert_whole(&[0, 1, 2]).await;
             assert_eq!(cluster.replica(follower).state().term, term);
         }
+    });
+}
+
+/// Each read sends a heartbeat, and each answer to one has Raft repeat its probe.
+#[test]
+fn a_new_leaders_reads_do_not_each_send_a_far_follower_its_backlog() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 3, 3).await;
+        cluster.assert_whole(&[0, 1, 2]).await;
+        let old = cluster.leader().await;
+        cluster.net.isolate(&address(old));
+        let new = cluster.until("an heir", || cluster.leading().filter(|n| *n != old)).await;
+        let (new, backlog_bytes) = (cluster.replica(new), 10_000);
+        cluster.propose(&new, backlog_bytes).await.unwrap();
+        sleep(ms(6_000)).await;
+        let far = Slowness { delay: ms(500)..=ms(500), ..Slowness::default() };
+        cluster.net.set_slowness(&address(old), far);
+        cluster.net.heal();
+        let before = cluster.net.bytes_sent(Lane::Quick);
+        for _ in 0..400 {
+            new.read_barrier().await.unwrap();
+        }
+        cluster.assert_whole(&[0, 1, 2]).await;
+        let sent = cluster.net.bytes_sent(Lane::Quick) - before;
+        assert!(sent < 30 * backlog_bytes as u64, "{sent} bytes were sent");
     });
 }
 
