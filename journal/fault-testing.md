@@ -26,6 +26,36 @@ about 30 were the wait for the last close. The 30-minute size is an extrapolatio
 A request that is hedged is not dropped. Its answer may come long after, from a node that was paused,
 and that is where a contradiction would show.
 
+## How each promise is checked
+
+| name | check |
+|---|---|
+| `Durable` | Every answer is recorded, and every fix is looked up in the export. |
+| `LateIsKept` | Every `late` row must say `kept`, and is looked up in the export with `late=true`. |
+| `NothingElse` | Every exported row is looked up in the record. |
+| `Answered` | Each answer must account for all its rows, and each row must reach a final status. |
+| `TrueStatus` | The load includes rows at the edges of a close, and repeated, conflicting, early and broken ones. The checker keeps its own clock. |
+| `Retryable` | Any other answer to a well-formed write, or to a reader of the feed, is a fault. |
+| `NotEarly` | Each page of the feed is compared with the checker's clock. |
+| `Once` | A reader follows each node through all its faults. Another takes each cursor to the next node, and asks in turn for two events and for zstd. At the end, each node's feed is read again from the start, and folded into groups. |
+| `Reference` | `convoy reference` runs on the export and the route inputs. Scripted trips, with a seeded history and declared destinations, raise route and pace alerts in a fleet of any size. |
+| `Defined` | Scripted convoys disperse, fall silent, or turn while one member's fixes are late. Their expected events are written into the test. They run only with the default settings, as in `full-load`, and a convoy is left out if one of its fixes waited over 8 s. |
+| `Kept` | A dispatcher writes ten times a second, through each node in turn. At the end, every node's lists are compared with the answers. |
+| `Delivered` | A receiver has a steady endpoint, one that fails every 40th call, another such with 16 messages in flight and early warnings, and one that is dead until the faults end. Each is compared with the feed, and each repeat against the first copy. One small zone is muted now and then; there, only the starts of alerts are required. Once a minute, a scripted group gathers and a watched vehicle falls silent: each must reach every endpoint once, if all its fixes were saved. |
+| `Recovers` | Every node must become ready, and serve the whole feed. Three must serve the whole export, or one at the full load. `record` does not count the copies: follow it with `convoy status --wait`. |
+| `Memory` | The peak of each process is compared with `memory`, plus 256 MiB of bodies in a burst. The bursts send only CSV bodies of 4,000 rows. `full-load` allows a machine's 8 GiB. `record` compares the nodes' own figures with `--memory-mib-max`, if that is given. |
+| `AlertTime` | A reader measures the time from the close until it has the whole slice from some node. |
+| `IngestTime` | A client that tries another node after 0.5 s measures each batch's wait for its final statuses. |
+| `Timely` | The same client counts the timely fixes that ended as `late`. |
+
+A run also fails, as `Exercised`, unless it met events, webhook messages, writes and every final status.
+
+## How the faults are made
+
+Disk and clock faults come from a preloaded library, which also gives a node a new boot ID after a loss of power. Partitions and slow links come from TCP proxies between the nodes, which
+clients do not pass through. The simulated
+power loss takes back unsynced file contents, and the files and folders that were made, renamed or removed since their folder's last fsync.
+
 ## The faults
 
 One preloaded C library gives wrong clocks, slow and full disks, and power loss. It replaced a plan with
