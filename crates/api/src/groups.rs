@@ -3,7 +3,7 @@
 //! A page's cursor names its slice, so the pages of one listing agree however many slices are
 //! published meanwhile and whichever nodes answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use serde_json::json;
 use crate::extract::{List, page_limit};
 use crate::limits::Lane;
 use crate::pieces::{self, Evicted, Pieces};
-use crate::{Allowed, Api, ApiError, ApiState, ErrorBody, Params, Time, scope};
+use crate::{Allowed, Api, ApiError, ApiState, ErrorBody, Params, Time, Viewer, scope};
 
 /// A page ends early once it lists this many vehicles. A group is never split.
 const PAGE_VEHICLES_MAX: usize = 200_000;
@@ -105,7 +105,7 @@ impl Rosters {
         (status = 404, description = "The slice is not published, or not retained", body = ErrorBody),
     ))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     api: ApiState,
     Params(query): Params<GroupsQuery>,
 ) -> Result<Response, ApiError> {
@@ -118,12 +118,20 @@ pub async fn get(
     }
     let roster = api.groups.get(&*api.service, paged.or(asked)).await?;
     let (slice, kinds) = (roster.0, query.kind.map(|list| list.0));
+    let end = rfc3339(settings.end_of(slice));
+    if let Some(viewer) = api.aliases.viewer(&*api.service, caller.tenant).await? {
+        let page = move || {
+            let mut page = tenants_page(&viewer, &roster, kinds.as_deref(), (after, limit));
+            page["slice_end"] = end.into();
+            axum::Json(page).into_response()
+        };
+        return Ok(api.groups.lane.run(page).await);
+    }
     let (counted, wanted) = (roster.clone(), kinds.clone());
     let count =
         move || counted.1.groups.values().filter(|it| is_wanted(wanted.as_deref(), it)).count();
     let total =
         if kinds.is_some() { api.groups.lane.run(count).await } else { roster.1.groups.len() };
-    let end = rfc3339(settings.end_of(slice));
     let listing = Listing {
         api: api.0,
         slice,
@@ -151,6 +159,10 @@ fn slice_ending(settings: &Settings, Time(end_ms): Time) -> Result<Slice, ApiErr
     Ok(slice)
 }
 
+fn cursor(slice: Slice, id: &GroupId) -> String {
+    format!("{slice}.{}.{}", id.born, hex::encode(&id.vehicle))
+}
+
 /// Reads `SLICE.BORN.HEX`. The vehicle is in hex so that the cursor needs no escaping in a URL.
 fn parse_after(text: &str) -> Result<(Slice, GroupId), ApiError> {
     let parsed = || {
@@ -164,6 +176,31 @@ fn parse_after(text: &str) -> Result<(Slice, GroupId), ApiError> {
 
 fn is_wanted(kinds: Option<&[Kind]>, group: &Group) -> bool {
     kinds.is_none_or(|kinds| kinds.contains(&group.kind))
+}
+
+/// The groups that hold a tenant's vehicles, each with the count of its other members.
+fn tenants_page(
+    viewer: &Viewer,
+    (slice, roster): &Dated,
+    kinds: Option<&[Kind]>,
+    (after, limit): (Option<GroupId>, usize),
+) -> serde_json::Value {
+    let wanted = roster.groups.iter().filter(|(_, group)| is_wanted(kinds, group));
+    let own = BTreeMap::from_iter(wanted.filter_map(|(id, group)| {
+        let vehicles = viewer.tenant.among(&group.vehicles);
+        (!vehicles.is_empty()).then(|| (viewer.alias(id), (group, vehicles)))
+    }));
+    let mut rest = own.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+    let page = Vec::from_iter(rest.by_ref().take(limit));
+    let next = rest.next().and(page.last()).map(|(id, _)| cursor(*slice, id));
+    let groups = page.into_iter().map(|(id, (group, vehicles))| {
+        json!({
+            "id": id.to_string(), "kind": group.kind, "vehicles": vehicles,
+            "strangers": group.vehicles.len() - vehicles.len(),
+            "lat": group.place.lat(), "lon": group.place.lon(),
+        })
+    });
+    json!({"slice": slice, "total": own.len(), "groups": Vec::from_iter(groups), "next": next})
 }
 
 /// Writes a [`GroupsPage`] straight from the roster.
@@ -204,8 +241,7 @@ impl Listing {
             self.groups += 1;
             self.vehicles += group.vehicles.len();
         }
-        let next =
-            next.map(|id| format!("{}.{}.{}", self.slice, id.born, hex::encode(&id.vehicle)));
+        let next = next.map(|id| cursor(self.slice, id));
         self.has_ended = true;
         write!(self.out, r#"],"next":{}}}"#, json!(next))
     }

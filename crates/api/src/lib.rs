@@ -35,6 +35,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use convoy_service::Service;
 
+pub use access::alias::{Aliases, Viewer};
 use access::sign_in;
 pub use access::{Access, Allowed, Tenant, scope, tokens};
 pub use budget::{Places, Share};
@@ -67,6 +68,8 @@ struct Api {
     node: String,
     access: Access,
     issued: Arc<access::issued::Issued>,
+    aliases: Aliases,
+    quotas: access::quota::Quotas,
     feed: feed::Feed,
     groups: groups::Rosters,
     exports: Places,
@@ -86,6 +89,8 @@ pub fn router(service: Arc<dyn Service>, config: ApiConfig, extra: Router) -> Ro
         node,
         access,
         issued: access::issued::Issued::new(service.clone()),
+        aliases: Aliases::default(),
+        quotas: Default::default(),
         feed: feed::Feed::new(service.clone(), triage, &limits),
         groups: groups::Rosters::default(),
         exports: Places::new(limits.exports_max, "exports"),

@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::{delete, get, post, put};
-use convoy_api::{Lane, Places};
+use convoy_api::{Aliases, Lane, Places, Tenant, Viewer};
 use convoy_service::Service;
 use utoipa::OpenApi;
 
@@ -47,6 +47,7 @@ const PULSES_MAX: usize = 1024;
 
 pub struct Dispatch {
     service: Arc<dyn Service>,
+    aliases: Aliases,
     rules: rules::Cache,
     board: board::Shared,
     status: console::StatusCache,
@@ -122,6 +123,7 @@ impl Dispatch {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
         Arc::new(Self {
             service,
+            aliases: Aliases::default(),
             rules: rules::Cache::default(),
             board: board::Shared::default(),
             status: console::StatusCache::default(),
@@ -143,6 +145,10 @@ impl Dispatch {
             searches: Places::new(SEARCHES_MAX, "searches"),
             lane: Lane::new(1),
         })
+    }
+
+    async fn viewer(&self, tenant: Option<Tenant>) -> convoy_service::Result<Option<Viewer>> {
+        self.aliases.viewer(&*self.service, tenant).await
     }
 
     /// Has it refuse the tags that a node with this much `memory` could not hold.

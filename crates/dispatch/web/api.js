@@ -40,6 +40,8 @@ export const session = {
   token: sessionStorage.getItem("token") ?? localStorage.getItem("token"),
   /** @type {string | null} The token's name. */
   name: null,
+  /** @type {string | undefined} The tenant to whose vehicles it is confined. */
+  tenant: undefined,
   /** @type {string[]} */
   scopes: [],
 };
@@ -183,3 +185,6 @@ export const act = (shown, state, note = "") =>
 
 /** @param {string} scope */
 export const may = (scope) => session.scopes.includes(scope);
+
+/** Incidents, zones and mutes are for the service's own dispatchers to change. */
+export const mayAct = () => may("dispatch") && !session.tenant;

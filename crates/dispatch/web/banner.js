@@ -1,6 +1,6 @@
 // Says whether what the console shows can be trusted. A quiet list must never pass for a quiet road.
 
-import { nodes } from "./api.js";
+import { nodes, session } from "./api.js";
 import { byId, fill, h } from "./dom.js";
 import { clusterNow, live, on } from "./live.js";
 import { chime, warn } from "./sound.js";
@@ -53,7 +53,7 @@ function show() {
     problems > 0 &&
       h("a", { href: "#/cluster", className: "chip warn" }, plural(problems, "cluster problem")),
     h("span", { className: `light ${tone}`, title: `Through ${nodes.current}` }, word),
-    pulse && !found && h("span", {}, `${number(pulse.saved_per_s)} positions/s`),
+    pulse && !found && !session.tenant && h("span", {}, `${number(pulse.saved_per_s)} positions/s`),
     pulse && h("span", {}, clock(clusterNow()) + (speed > 1 ? ` (${speed}× clock)` : "")),
   );
   const waiting = pulse?.attention ?? 0;

@@ -1,6 +1,6 @@
 // The pulse: one long poll that says what has changed. Pages fetch only when it tells them to.
 
-import { Refusal, get, json, meetNodes } from "./api.js";
+import { Refusal, get, json, meetNodes, session } from "./api.js";
 import { causeOf } from "./dom.js";
 
 /** A node answers within 2 s. */
@@ -96,7 +96,7 @@ export const mutesInForce = () =>
 
 /** Runs until the token is refused. */
 export async function followPulse() {
-  followRules();
+  if (!session.tenant) followRules();
   for (;;) {
     try {
       const query = { seen: live.pulse?.revision };

@@ -12,7 +12,7 @@ import { logPage } from "./pages/log.js";
 import { searchPage } from "./pages/search.js";
 import { settingsPage } from "./pages/settings.js";
 import { vehiclePage } from "./pages/vehicle.js";
-import { zonesPage } from "./pages/zones.js";
+import { tagTools, zonesPage } from "./pages/zones.js";
 import { offerSound } from "./sound.js";
 
 /** @type {Map<string, Page>} */
@@ -163,11 +163,6 @@ async function signIn() {
   for (;;) {
     try {
       Object.assign(session, await get("/v1/whoami"));
-      if ("tenant" in session) {
-        delete session.tenant;
-        await askForToken("The console is closed to tenants.");
-        continue;
-      }
       if (may("read")) return;
       await askForToken("That token may not read alerts.");
     } catch (error) {
@@ -184,8 +179,19 @@ async function signIn() {
   }
 }
 
+/** Leaves a tenant the pages that are about its own vehicles. */
+function confine() {
+  for (const name of ["zones", "log", "cluster", "settings"]) {
+    PAGES.delete(name);
+    document.querySelector(`nav a[href="#/${name}"]`)?.remove();
+  }
+  PAGES.set("tags", (main) => main.append(h("section", "card sign-in", tagTools())));
+  document.querySelector("nav")?.append(h("a", { href: "#/tags" }, "Tags"));
+}
+
 function showUser() {
   byId("settings-link").hidden = !may("admin");
+  if (session.tenant) confine();
   if (session.name) return fill(byId("user"), session.name, button("Sign out", signOut));
   const name = h("input", { placeholder: "Your name", ariaLabel: "Your name", maxLength: 25 });
   name.value = ownName() ?? "";

@@ -129,6 +129,7 @@ interface Summary {
   earlier: { id: string; raised: string }[];
   owners: string[];
   cargoes: string[];
+  strangers?: number;
   raised_at: { lat: number; lon: number } | null;
   decision: Action | null;
   last_action: Action | null;

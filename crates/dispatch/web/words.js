@@ -31,8 +31,12 @@ export const bytes = (count) =>
   count < 2 ** 30 ? `${number(count / 2 ** 20)} MiB` : `${(count / 2 ** 30).toFixed(1)} GiB`;
 
 /** @param {string[]} names @param {number} count */
-export const some = (names, count) =>
-  names.join(", ") + (count > names.length ? ` and ${number(count - names.length)} more` : "");
+export function some(names, count) {
+  if (count && !names.length) return plural(count, "vehicle");
+  return (
+    names.join(", ") + (count > names.length ? ` and ${number(count - names.length)} more` : "")
+  );
+}
 
 /** @type {Record<Kind, string>} */
 export const KINDS = {

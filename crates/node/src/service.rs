@@ -141,8 +141,8 @@ impl Service for Node {
         Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, false).await?)
     }
 
-    async fn sight(&self, area: Area, limit: usize) -> Result<Sighting> {
-        Ok(read::sight::gather(&self.reads, area, limit).await?)
+    async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Sighting> {
+        Ok(read::sight::gather(&self.reads, area, limit, prefix).await?)
     }
 
     async fn nearby(

@@ -299,8 +299,8 @@ pub trait Service: Send + Sync + 'static {
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>>;
 
-    /// At most `limit` of the vehicles last seen in an area.
-    async fn sight(&self, area: Area, limit: usize) -> Result<Sighting>;
+    /// At most `limit` of the vehicles last seen in an area, of those whose IDs begin with `prefix`.
+    async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Sighting>;
 
     /// Who came near a vehicle or a place, by the timely and the kept fixes.
     async fn nearby(

@@ -42,7 +42,7 @@ pub use look::{AWAY_M, medoid, middle_of_most};
 pub use machine::{Earlier, Input, Machine, Step, Turn};
 pub use motion::{Motion, motion};
 pub use places::{Square, Usage};
-pub use priority::{Reason, Weights};
+pub use priority::{Reason, Such, Weights};
 pub use silence::Intake;
 pub use state::{Changes, Seed};
 

@@ -4,8 +4,10 @@
 //! the console's files stay open. A handler states the scope that it needs by taking an [`Allowed`].
 //! That refuses tenants too, unless the handler says that it confines them, with [`scope::OrTenant`].
 
+pub(crate) mod alias;
 pub(crate) mod issued;
 mod loopback;
+pub(crate) mod quota;
 pub(crate) mod sign_in;
 pub(crate) mod tenant;
 pub mod tokens;
@@ -80,10 +82,15 @@ impl Access {
         let reads = request.method() == Method::GET && !is_from_tracker(&request);
         let caller = identity.as_ref().ok().filter(|it| reads && it.scopes.contains(&Scope::Read));
         let revoked = caller.map(|caller| caller.revoked.clone()).filter(|it| it.0.is_some());
+        let tenant = identity.as_ref().ok().and_then(|it| it.tenant.clone());
         request.extensions_mut().insert(identity);
+        let answer = async {
+            let Some(tenant) = tenant else { return next.run(request).await };
+            Box::pin(api.quotas.answer(tenant, request, next)).await.into_response()
+        };
         let mut response = match revoked {
-            Some(revoked) => answer_until(revoked, next.run(request)).await,
-            None => next.run(request).await,
+            Some(revoked) => answer_until(revoked, answer).await,
+            None => answer.await,
         };
         for (name, value) in SAFETY_HEADERS {
             response.headers_mut().entry(name).or_insert(value);

@@ -69,6 +69,26 @@ impl Tenant {
         stored.strip_prefix(self.as_str())?.strip_prefix(SEPARATOR).filter(|it| !it.is_empty())
     }
 
+    /// The name of the tenant that a stored vehicle belongs to.
+    pub fn name_in(stored: &str) -> Option<&str> {
+        split(stored).map(|it| it.0)
+    }
+
+    /// Its own of some stored vehicles, as it knows them.
+    pub fn among<'a>(&self, stored: impl IntoIterator<Item = &'a Vehicle>) -> Vec<Vehicle> {
+        stored.into_iter().filter_map(|it| self.own(it)).map(Into::into).collect()
+    }
+
+    /// The same, for vehicles that come with something.
+    pub fn rows<T>(&self, stored: Vec<(Vehicle, T)>) -> Vec<(Vehicle, T)> {
+        stored.into_iter().filter_map(|(id, it)| Some((self.own(&id)?.into(), it))).collect()
+    }
+
+    /// What the stored IDs of its vehicles begin with.
+    pub fn prefix(&self) -> String {
+        format!("{self}{SEPARATOR}")
+    }
+
     /// Whether the explanation of such an alert names no other vehicle, and none of the service's zones.
     pub fn may_hear_why(subject: Subject) -> bool {
         use Rule::{Alarm, Corridor, Dark, Frozen, Leap, Stop};

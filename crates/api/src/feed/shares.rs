@@ -10,12 +10,11 @@ use convoy_core::{
     TripEvent, Vehicle, Warning,
 };
 use convoy_triage::{Entry, IncidentId};
-use hmac::{Hmac, Mac};
 use serde_json::json;
-use sha2::Sha256;
 
 use super::rendered::{Class, Name};
 use crate::Tenant;
+use crate::access::alias::alias;
 use crate::access::tenant::split;
 
 /// Those of triage's events that say nothing of other vehicles, or of the service's zones.
@@ -80,11 +79,8 @@ impl<'a> Dealer<'a> {
         dealer.shares
     }
 
-    /// A group's ID holds a member's. Vehicles' IDs can be guessed, so its stand-in needs a secret.
     fn alias(&self, tenant: &str, id: &GroupId) -> GroupId {
-        let mac = Hmac::<Sha256>::new_from_slice(self.secret).expect("HMAC takes any length");
-        let digest = mac.chain_update(format!("{tenant} {id}")).finalize().into_bytes();
-        GroupId { born: id.born, vehicle: hex::encode(&digest[..8]).into() }
+        alias(self.secret, tenant, id)
     }
 
     /// An event as each tenant sees it, with the count of others' vehicles in it.

@@ -6,41 +6,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use convoy_core::{EventType, Kind, Roster, Slice};
 use convoy_service::wire::Cursor;
-use convoy_service::{RecordChange, Result, Service, ServiceError};
+use convoy_service::{Result, Service};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::rendered::Framing;
 use super::selection::Selection;
 use super::source::{Fetch, Source, TriageFeed};
-use crate::{Limits, Tenant};
+use crate::{Aliases, Limits, Tenant};
 
-const SECRET_KEY: &str = "tenant-secret";
 /// One for the head of the feed, and others for readers of history.
 const ROSTERS_KEPT: usize = 3;
 
 #[derive(Default)]
 pub struct Dealing {
-    secret: OnceCell<Bytes>,
+    aliases: Aliases,
     /// The rosters at which recent pages have ended, the latest page first.
     rosters: Mutex<VecDeque<(Slice, Arc<Roster>)>>,
 }
 
 impl Dealing {
-    /// The key of groups' aliases. The first node that needs it makes it.
     pub async fn secret(&self, service: &dyn Service) -> Result<Bytes> {
-        let read = async || loop {
-            if let Some(record) = service.records(SECRET_KEY, None, 1).await?.pop() {
-                return Ok(record.value);
-            }
-            let value = Some(rand::random::<[u8; 32]>().to_vec().into());
-            let made = RecordChange { key: SECRET_KEY.into(), if_version: Some(0), value };
-            match service.change_records(vec![made]).await {
-                Err(ServiceError::Rejected(why)) => return Err(ServiceError::Unavailable(why)),
-                outcome => outcome?,
-            }
-        };
-        self.secret.get_or_try_init(read).await.cloned()
+        self.aliases.secret(service).await
     }
 
     pub fn take_roster(&self, slice: Slice) -> Option<Arc<Roster>> {

@@ -326,7 +326,7 @@ impl Service for Fake {
         Ok(vehicles.into_iter().filter_map(track).collect())
     }
 
-    async fn sight(&self, _: Area, _: usize) -> Result<Sighting> {
+    async fn sight(&self, _: Area, _: usize, _: &str) -> Result<Sighting> {
         Err(ServiceError::Unavailable("this cluster shows no positions".into()))
     }
 

@@ -88,18 +88,35 @@ async fn no_route_shows_a_tenant_anything_of_another() {
             post("/v1/tags", json!([{"vehicle": vehicle, "cargo": cargo, "watched": true}])).await;
         assert!(token != &bee || saved == json!({"rows": 1, "tagged": 1, "watched": 1}), "{saved}");
     }
+    for (token, plan) in [(&rival, "SECRET"), (&bee, "run")] {
+        let request = node.request(Method::PUT, &format!("/v1/plans/{plan}")).bearer_auth(token);
+        assert_eq!(status(request.json(&json!({"vehicles": ["truck"], "note": plan}))).await, 204);
+    }
+    let ring = json!([[[12, 51], [14, 51], [13, 54], [12, 51]]]);
+    let zone = node.request(Method::PUT, "/v1/zones/SECRET").bearer_auth(&admin);
+    assert!(status(zone.json(&json!({"type": "Polygon", "coordinates": ring}))).await < 300);
     story().into_iter().for_each(|events| node.fake.publish(events));
     let triaged = format!("/v1/alerts?triage=true&wait=30&after={}", FIRST + 1);
     assert!(text(node.get(&triaged).bearer_auth(&bee)).await.contains("alert.closed"));
 
     let (document, mut open) = (json(node.get("/v1/openapi.json"), 200).await, BTreeSet::new());
     let (incident, mut seen) = (format!("{FIRST}-a-secret::SECRET0"), String::new());
-    for (path, operations) in document["paths"].as_object().unwrap() {
+    let action = node.request(Method::POST, &format!("/v1/incidents/{incident}/actions"));
+    assert!(status(action.bearer_auth(&admin).json(&json!({"note": "SECRET"}))).await < 300);
+    let listed = json(node.get("/v1/incidents").bearer_auth(&bee), 200).await;
+    let alias = listed["incidents"][0]["id"].as_str().unwrap();
+    let of_console =
+        "pulse status nodes map settings rules-version replay/{id} vehicle/id-{id} track/id-{id}";
+    let mut paths = document["paths"].as_object().unwrap().clone();
+    paths.extend(of_console.split(' ').map(|it| (format!("/console/{it}"), json!({"get": 0}))));
+    for (path, operations) in &paths {
         for method in operations.as_object().unwrap().keys().map(|it| it.to_uppercase()) {
             let tries = [
                 ("truck", ""),
                 ("a-secret::truck", ""),
                 (&incident, ""),
+                (alias, ""),
+                (alias, "?format=csv"),
                 ("truck", "?triage=true"),
             ];
             for (id, query) in tries
@@ -126,11 +143,22 @@ async fn no_route_shows_a_tenant_anything_of_another() {
         }
     }
     assert!(
-        ["\ntruck,,honey,true", "52.5", "group.started"].iter().all(|it| seen.contains(it)),
+        [
+            "\ntruck,,honey,true",
+            "52.5",
+            "group.started",
+            r#""members":["truck"]"#,
+            r#""note":"run""#
+        ]
+        .iter()
+        .all(|it| seen.contains(it)),
         "{seen}"
     );
     let confined = "/healthz /readyz /v1/alerts /v1/destinations /v1/export /v1/osmand /v1/positions \
-        /v1/positions/stream /v1/refusals /v1/tags /v1/traccar /v1/vehicles/{id} /v1/whoami";
+        /v1/positions/stream /v1/refusals /v1/tags /v1/traccar /v1/vehicles/{id} /v1/whoami \
+        /v1/groups /v1/incidents /v1/incidents/{id} /v1/incidents/{id}/tracks /v1/search /v1/vehicles \
+        /v1/plans /v1/plans/{name} /console/pulse /console/map /console/settings \
+        /console/rules-version /console/replay/{id} /console/vehicle/id-{id} /console/track/id-{id}";
     assert_eq!(open, confined.split(' ').collect());
     let whole = text(node.get("/v1/export").bearer_auth(&admin)).await;
     assert!(whole.contains("a-secret::truck,") && whole.contains("bee::truck,"), "{whole}");
@@ -150,6 +178,86 @@ async fn a_tenant_hears_of_a_group_from_when_it_joins_and_how_many_strangers_are
     assert_eq!(events[0]["id"], events[1]["id"]);
     let elsewhere = other_node(&node.fake).await.get(&format!("/v1/alerts?after={}", FIRST + 1));
     assert_eq!(json(elsewhere.bearer_auth(&bee), 200).await["events"], json!([events[1]]));
+}
+
+#[tokio::test]
+async fn no_filter_tells_a_tenant_of_strangers_and_its_incident_ends_when_it_leaves() {
+    let (node, [.., admin]) = with_tokens().await;
+    let (bee, idle) = (tenant(&node, &admin, "bee").await, tenant(&node, &admin, "be").await);
+    let tags = json!([{"vehicle": "c::SECRET", "cargo": "gold"}, {"vehicle": "bee::truck", "cargo": "honey"}]);
+    json(node.request(Method::POST, "/v1/tags").bearer_auth(&admin).json(&tags), 200).await;
+    story().into_iter().take(2).for_each(|events| node.fake.publish(events));
+    let get = async |path: &str| json(node.get(path).bearer_auth(&bee), 200).await;
+    let group = get("/v1/groups").await["groups"][0].take();
+    assert!(group["vehicles"] == json!(["truck"]) && group["strangers"] == 5, "{group}");
+    for list in ["/v1/search", "/v1/incidents"] {
+        let filters = [
+            ("vehicle=truck", 1),
+            ("vehicle=secret", 0),
+            ("tag=cargo:honey", 1),
+            ("tag=cargo:gold", 0),
+        ];
+        for (filter, count) in filters {
+            let found = get(&format!("{list}?{filter}")).await;
+            assert_eq!(found["incidents"].as_array().unwrap().len(), count, "{list}?{filter}");
+        }
+        assert_eq!(json(node.get(list).bearer_auth(&idle), 200).await["incidents"], json!([]));
+    }
+    let page = format!("/v1/incidents/{}", group["id"].as_str().unwrap());
+    assert_eq!(status(node.get(&page).bearer_auth(&idle)).await, 404);
+
+    let [Event::Group(started)] = &story()[0][..] else { unreachable!() };
+    for (size, left, lat) in [(5, "bee::truck", 52.1), (4, "c::SECRET", 41.5)] {
+        let change =
+            GroupChange::Changed { joined: Vec::new(), left: ids(left), was: Kind::Convoy };
+        let place = Point::from_degrees(lat, 13.0);
+        node.fake.publish(vec![Event::Group(GroupEvent {
+            size,
+            place,
+            change,
+            ..started.clone()
+        })]);
+    }
+    let found = get("/v1/search?member=truck").await["incidents"][0].take();
+    assert!(
+        found["ended"].is_string() && found["lat"] == 52.1 && found["strangers"] == 5,
+        "{found}"
+    );
+    let timeline = get(&page).await["timeline"].take();
+    let sizes = Vec::from_iter(timeline.as_array().unwrap().iter().map(|it| &it["what"]["size"]));
+    assert_eq!(json!(sizes), json!([6, 5, null]));
+}
+
+#[tokio::test]
+async fn a_tenant_at_its_quotas_leaves_room_for_another() {
+    let (node, [.., admin]) = with_tokens().await;
+    let (hog, bee) = (tenant(&node, &admin, "hog").await, tenant(&node, &admin, "bee").await);
+    let mut streams = Vec::new();
+    for _ in 0..16 {
+        let request =
+            node.get("/v1/alerts").bearer_auth(&hog).header("accept", "text/event-stream");
+        streams.push(request.send().await.unwrap());
+    }
+    let watch = |token, numbers: std::ops::Range<u32>| {
+        let rows =
+            Vec::from_iter(numbers.map(|it| json!({"vehicle": it.to_string(), "watched": true})));
+        status(node.request(Method::POST, "/v1/tags").bearer_auth(token).json(&rows))
+    };
+    let plan = |token, name: u32| {
+        let vehicles = Vec::from_iter((0..100).map(|it| format!("{name}-{it}")));
+        let request = node.request(Method::PUT, &format!("/v1/plans/{name}")).bearer_auth(token);
+        status(request.json(&json!({"vehicles": vehicles})))
+    };
+    assert_eq!(watch(&hog, 0..2_000).await, 200);
+    for name in 0..20 {
+        assert_eq!(plan(&hog, name).await, 204);
+    }
+    for (token, expected) in [(&hog, [429, 409, 409]), (&bee, [200, 200, 204])] {
+        let read = status(node.get("/v1/alerts").bearer_auth(token)).await;
+        assert_eq!([read, watch(token, 2_000..2_001).await, plan(token, 20).await], expected);
+    }
+    let wide = node.request(Method::PUT, "/v1/plans/all").json(&json!({"tag": "watched"}));
+    assert_eq!(status(wide.bearer_auth(&bee)).await, 400);
 }
 
 #[tokio::test]

@@ -174,11 +174,11 @@ impl Decision {
         let service = &*dispatch.service;
         // An old incident takes long to find the first time, and others must not wait for that.
         let ids = &incidents::prepare(dispatch, ids).await?;
-        incidents::find_all(dispatch, ids).await?;
+        incidents::find_all(dispatch, ids, None).await?;
         let turn = dispatch.acting.lock().await;
         let attempt = || async {
             let last = board::catch_up(dispatch).await?;
-            let found = incidents::find_all(dispatch, ids).await?;
+            let found = incidents::find_all(dispatch, ids, None).await?;
             let Plan { mut changes, append, actions } = self.plan(
                 &found,
                 last,

@@ -49,6 +49,7 @@ pub struct Beat {
 impl Beat {
     fn renew(&mut self, board: &mut Board) {
         board.pages.get_mut().clear();
+        board.shares.take();
         (self.attention, self.surfaced) = board.attention();
         (self.revision, self.published) = (rand::random(), board.published);
         self.rules = board.rules.version;

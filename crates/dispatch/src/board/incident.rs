@@ -14,6 +14,7 @@ use convoy_triage::{Assessment, IncidentId, IncidentKind, Life, Subject, is_end}
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::tenants::Stays;
 use crate::actions::State;
 use crate::rules::Rules;
 
@@ -82,7 +83,10 @@ impl Happening {
 pub struct Incident {
     pub life: Life,
     /// Those that have left while it was an alert. The timeline may not name them all.
-    former: BTreeSet<Vehicle>,
+    pub(super) former: BTreeSet<Vehicle>,
+    pub(super) stays: Stays,
+    /// In a tenant's view, how many members it has besides its `vehicles`.
+    pub unnamed: usize,
     /// Whether nobody had handled its raising in `shown_since`, so that no zone covers this one either.
     pub owed: bool,
     /// When it was raised, or later was found to be an alert or came out from under a mute.
@@ -119,10 +123,17 @@ impl DerefMut for Incident {
 }
 
 impl Incident {
-    fn new(kind: IncidentKind, vehicles: Vec<Vehicle>, born: Slice, place: Point) -> Self {
+    pub(super) fn new(
+        kind: IncidentKind,
+        vehicles: Vec<Vehicle>,
+        born: Slice,
+        place: Point,
+    ) -> Self {
         Self {
             life: Life::new(kind, vehicles, born, place),
             former: BTreeSet::new(),
+            stays: Stays::default(),
+            unnamed: 0,
             owed: false,
             surfaced: born,
             ended: None,
@@ -339,6 +350,11 @@ impl Incident {
         event: &Event,
     ) {
         let was_open = self.is_alert() && !self.alarm.has_lapsed(settings, slice);
+        if let Event::Group(GroupEvent { change, place, .. }) = event
+            && let GroupChange::Changed { joined, left, .. } = change
+        {
+            self.stays.note(&self.life, (slice, *place), joined, left);
+        }
         self.life.apply(settings, rules, heeds_members, slice, event);
         self.surfaced = self.surfaced.max(self.raised.0);
         let happening = match event {

@@ -11,11 +11,12 @@ mod follow;
 mod forming;
 pub mod incident;
 pub mod query;
+mod tenants;
 #[cfg(test)]
 pub mod tests;
 mod verdict;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
@@ -89,6 +90,7 @@ pub struct Board {
     whole_after: Slice,
     /// The pages made since consoles were last told of a change.
     pages: RefCell<VecDeque<(Listing, Arc<Page>)>>,
+    shares: OnceCell<tenants::Shares>,
 }
 
 impl Board {
@@ -117,6 +119,7 @@ impl Board {
             belated: BTreeSet::new(),
             backlog: Backlog::after(hour_of(&settings, published + RECENT_MS / settings.slice_ms)),
             pages: RefCell::default(),
+            shares: OnceCell::new(),
         }
     }
 

@@ -127,6 +127,9 @@ pub struct Summary {
     pub state: State,
     pub muted: bool,
     pub size: usize,
+    /// For a tenant, how many of the members are not its own, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub strangers: Option<usize>,
     /// The first 8 members.
     #[schema(value_type = Vec<String>)]
     pub vehicles: Vec<Vehicle>,
@@ -279,7 +282,7 @@ impl Board {
         }
         let marks = first(loud, limit).into_iter().chain(quiet).filter_map(|(id, it)| {
             let (lat, lon, raised) = (it.place.lat(), it.place.lon(), it.raised.0);
-            let (section, size) = (Section::of(it)?, it.vehicles.len());
+            let (section, size) = (Section::of(it)?, it.vehicles.len() + it.unnamed);
             let concern =
                 it.assessment.as_ref().filter(|it| it.slice >= raised).and_then(|it| it.concern);
             Some(Mark(id.to_string(), section, it.kind, size, lat, lon, it.is_alert(), concern))
@@ -317,7 +320,8 @@ impl Board {
             alert: incident.is_alert(),
             state: incident.state,
             muted: incident.muted,
-            size: incident.vehicles.len(),
+            size: incident.vehicles.len() + incident.unnamed,
+            strangers: (incident.unnamed > 0).then_some(incident.unnamed),
             vehicles: incident.vehicles.iter().take(SUMMARY_VEHICLES).cloned().collect(),
             lat: incident.place.lat(),
             lon: incident.place.lon(),

@@ -24,7 +24,7 @@ impl LastSaved {
         let found = match *known {
             _ if status.nodes.iter().any(|node| node.health.saved_per_s > 0.0) => status.now_ms,
             Some((looked, found)) if looked.elapsed() < LOOK_GAP_MAX => found,
-            _ => match timeout(SAMPLE_TIME_MAX, service.sight(WORLD, SAMPLE_VEHICLES)).await {
+            _ => match timeout(SAMPLE_TIME_MAX, service.sight(WORLD, SAMPLE_VEHICLES, "")).await {
                 Ok(Ok(sample)) => {
                     let times = sample.vehicles.iter().map(|(_, fix)| fix.time_ms);
                     let founded_ms = charter.settings.close_of(charter.first_slice);

@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, List, Params, scope};
+use convoy_api::{Allowed, ApiError, List, Params, Tenant, scope};
 use convoy_core::{Millis, Point, Slice, Vehicle};
 use convoy_service::{Area, Service, Sighting};
 use serde::{Deserialize, Serialize};
 
+use crate::board::Board;
 use crate::board::query::Mark;
 use crate::tags::Tag;
 use crate::{Shared, incidents};
@@ -44,9 +45,19 @@ impl Overview {
         if let Some((_, sample)) = kept.as_ref().filter(|(taken, _)| *taken >= slice) {
             return Ok(sample.clone());
         }
-        let sample = service.sight(WORLD, OVERVIEW_VEHICLES).await?;
+        let sample = service.sight(WORLD, OVERVIEW_VEHICLES, "").await?;
         Ok(kept.insert((slice, Arc::new(sample))).1.clone())
     }
+}
+
+/// A tenant's vehicles, or a sample if it has very many.
+pub async fn tenants_fleet(
+    service: &dyn Service,
+    tenant: &Tenant,
+) -> convoy_service::Result<Sighting> {
+    let Sighting { vehicles, total } =
+        service.sight(WORLD, OVERVIEW_VEHICLES, &tenant.prefix()).await?;
+    Ok(Sighting { vehicles: tenant.rows(vehicles), total })
 }
 
 #[derive(Deserialize)]
@@ -142,7 +153,7 @@ struct Answer {
 }
 
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Params(query): Params<MapQuery>,
 ) -> Result<Response, ApiError> {
@@ -150,20 +161,24 @@ pub async fn get(
     let asked = query.view.map(|list| View::parse(&list.0).ok_or_else(unfit)).transpose()?;
     let service = &*dispatch.service;
     let published = dispatch.board.read(|board| board.published).await?;
-    let overview = dispatch.overview.get(service, published).await?;
-    let is_sample = overview.total > overview.vehicles.len() as u64;
+    let viewer = dispatch.viewer(caller.tenant).await?;
+    let overview = match &viewer {
+        Some(viewer) => Arc::new(tenants_fleet(service, &viewer.tenant).await?),
+        None => dispatch.overview.get(service, published).await?,
+    };
+    let is_sample = viewer.is_none() && overview.total > overview.vehicles.len() as u64;
     let cut = move || Traffic::of(&overview, asked.unwrap_or_else(|| View::around(&overview)));
     let mut traffic = dispatch.lane.run(cut).await;
     let view = traffic.view;
     if is_sample && traffic.dots.len() / 2 < DOTS_MIN {
-        let closer = service.sight(view.area(), DOTS_MIN).await?;
+        let closer = service.sight(view.area(), DOTS_MIN, "").await?;
         traffic = dispatch.lane.run(move || Traffic::of(&closer, view)).await;
     }
     let filter = incidents::filter(query.kind, query.zone, query.vehicle, query.tag);
     incidents::learn_zone(&dispatch, &filter).await?;
     let in_view = move |point| view.place(point).is_some();
-    let marks =
-        dispatch.board.read(move |board| board.marks(&filter, in_view, MARKS_MAX)).await??;
+    let mark = move |board: &Board| board.marks(&filter, in_view, MARKS_MAX);
+    let marks = dispatch.board.read(move |board| board.seen_by(viewer.as_ref(), mark)).await??;
     Ok(dispatch.lane.run(move || Json(Answer { traffic, marks }).into_response()).await)
 }
 

@@ -15,15 +15,17 @@ pub mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use convoy_api::{Allowed, ApiError, Params, Stopping, scope};
 use convoy_core::Millis;
 use convoy_service::{Charter, ClusterStatus, Result, Service, ServiceError};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use crate::board::Beat;
+use crate::board::{Beat, Board};
 use crate::{Dispatch, Shared, incidents, vehicles};
 
 /// A console that hears nothing for much longer than this tries another node.
@@ -116,11 +118,11 @@ struct Pulse {
 
 /// Answers when the board changes, or after [`PULSE_WAIT`]. A node that is cut off fails it.
 async fn pulse(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     stopping: Stopping,
     Params(query): Params<PulseQuery>,
-) -> std::result::Result<Json<Pulse>, ApiError> {
+) -> std::result::Result<Response, ApiError> {
     let _place = dispatch.pulses.take(1)?;
     dispatch.triage.want();
     // The status comes first, so that asking for it never delays an alert by much.
@@ -133,7 +135,7 @@ async fn pulse(
     };
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     nodes.sort_by_key(|node| !node.up);
-    Ok(Json(Pulse {
+    let pulse = Pulse {
         beat,
         saved_at_ms: dispatch.last_saved.get(&*dispatch.service, &status).await,
         now_ms: dispatch.service.now_ms(),
@@ -141,5 +143,17 @@ async fn pulse(
         saved_per_s: nodes.iter().map(|node| node.health.saved_per_s).sum(),
         problems: status.problems.clone(),
         nodes: nodes.iter().map(|node| node.url.clone()).collect(),
-    }))
+    };
+    let Some(viewer) = dispatch.viewer(caller.tenant).await? else {
+        return Ok(Json(pulse).into_response());
+    };
+    let count = move |board: &Board| board.seen_by(Some(&viewer), Board::attention);
+    let (attention, surfaced) = dispatch.board.read(count).await?;
+    let told = json!({
+        "revision": beat.revision, "published": beat.published, "located": beat.located,
+        "rules": 0, "attention": attention, "surfaced": surfaced, "now_ms": pulse.now_ms,
+        "charter": {"settings": pulse.charter.settings, "clock_speed": pulse.charter.clock_speed},
+        "saved_per_s": 0, "saved_at_ms": pulse.saved_at_ms, "problems": [], "nodes": pulse.nodes,
+    });
+    Ok(Json(told).into_response())
 }

@@ -18,7 +18,10 @@ pub struct Settings {
     attribution: String,
 }
 
-pub async fn get(_: Allowed<scope::Read>, dispatch: Shared) -> Result<Json<Settings>, ApiError> {
+pub async fn get(
+    _: Allowed<scope::OrTenant<scope::Read>>,
+    dispatch: Shared,
+) -> Result<Json<Settings>, ApiError> {
     Ok(Json(store::get_or_default(&*dispatch.service, KEY).await?.1))
 }
 

@@ -63,7 +63,7 @@ async fn rules_version(service: &dyn Service) -> Result<u64> {
 }
 
 pub async fn version(
-    _: Allowed<scope::Read>,
+    _: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
 ) -> std::result::Result<Json<u64>, ApiError> {
     Ok(Json(rules_version(&*dispatch.service).await?))

@@ -12,12 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, page_limit, scope};
+use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, Tenant, Viewer, page_limit, scope};
 use convoy_core::Slice;
 use convoy_service::{Phrase, ServiceError};
 use serde::Deserialize;
 
 use self::trace::Wanted;
+use crate::actions::Action;
+use crate::board::incident::Incident;
 use crate::board::query::{Detail, Filter, Listing, Page, Section};
 use crate::board::{Board, Dossier};
 use crate::input::Named;
@@ -74,7 +76,7 @@ pub async fn learn_zone(dispatch: &Dispatch, filter: &Filter) -> Result<(), ApiE
         (status = 404, description = "There is no such zone", body = ErrorBody),
     ))]
 pub async fn list(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Params(query): Params<ListQuery>,
 ) -> Result<Json<Arc<Page>>, ApiError> {
@@ -84,7 +86,8 @@ pub async fn list(
     dispatch.triage.want();
     let section = query.section.unwrap_or_default();
     let listing = Listing { filter, section, offset, limit };
-    Ok(Json(dispatch.board.read(move |board| board.shared_page(listing)).await??))
+    let viewer = dispatch.viewer(caller.tenant).await?;
+    Ok(Json(dispatch.board.read(move |board| board.page_for(viewer.as_ref(), listing)).await??))
 }
 
 /// Show an incident's members, timeline and actions
@@ -95,11 +98,11 @@ pub async fn list(
         (status = 404, description = "It does not exist, or is not retained", body = ErrorBody),
     ))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Named(id): Named,
 ) -> Result<Json<Detail>, ApiError> {
-    find(&dispatch, &id).await.map(Json)
+    find(&dispatch, &id, caller.tenant).await.map(Json)
 }
 
 fn unknown() -> ApiError {
@@ -117,9 +120,51 @@ async fn await_birth(dispatch: &Dispatch, born: Slice) -> Result<(), ApiError> {
     Ok(dispatch.board.reach(born).await?)
 }
 
-pub async fn find(dispatch: &Dispatch, id: &str) -> Result<Detail, ApiError> {
-    let ids = prepare(dispatch, &[id.to_owned()].into()).await?;
-    find_all(dispatch, &ids).await?.pop().ok_or_else(unknown)
+pub async fn find(
+    dispatch: &Dispatch,
+    id: &str,
+    tenant: Option<Tenant>,
+) -> Result<Detail, ApiError> {
+    let viewer = dispatch.viewer(tenant).await?;
+    let id = match viewer.clone() {
+        Some(viewer) => stored_id(dispatch, viewer, id).await?.to_string(),
+        None => id.to_owned(),
+    };
+    let ids = prepare(dispatch, &[id].into()).await?;
+    find_all(dispatch, &ids, viewer).await?.pop().ok_or_else(unknown)
+}
+
+/// The incident that a tenant knows by an ID. An alias is sought among the groups of the same birth.
+async fn stored_id(dispatch: &Dispatch, viewer: Viewer, id: &str) -> Result<IncidentId, ApiError> {
+    let id: IncidentId = id.parse().map_err(|_| unknown())?;
+    let Some(alias) = id.group() else {
+        return Ok(IncidentId { vehicle: viewer.tenant.stored(&id.vehicle)?, ..id });
+    };
+    await_birth(dispatch, id.born).await?;
+    let tenant = viewer.tenant.clone();
+    let is_it = move |it: &IncidentId| {
+        it.born == alias.born && it.group().is_some_and(|it| viewer.alias(&it) == alias)
+    };
+    let test = is_it.clone();
+    let look = move |board: &Board| board.involving(&tenant).map(|it| it.0.clone()).find(test);
+    if let Some(found) = dispatch.board.read(look).await? {
+        return Ok(found);
+    }
+    let page = dispatch.service.feed(Some(id.born.saturating_sub(1)), Duration::ZERO);
+    let page = dispatch.history.in_turn(page).await?;
+    let look = move || page.slices.first()?.events.iter().map(IncidentId::of).find(is_it);
+    dispatch.bulk.run(look).await.ok_or_else(unknown)
+}
+
+fn detail_for(
+    board: &Board,
+    viewer: Option<&Viewer>,
+    (id, incident): (&IncidentId, &Incident),
+    actions: &[Action],
+) -> Option<Detail> {
+    let Some(viewer) = viewer else { return Some(board.detail(id, incident, actions)) };
+    let view = board.view_of(viewer, [(id, incident)]);
+    view.iter().next().map(|(id, incident)| view.detail(id, incident, &[]))
 }
 
 /// Reads some IDs, and gives the board a moment to learn all about those that it has.
@@ -139,13 +184,19 @@ pub async fn prepare(
 pub async fn find_all(
     dispatch: &Dispatch,
     ids: &Arc<BTreeSet<IncidentId>>,
+    viewer: Option<Viewer>,
 ) -> Result<Vec<Detail>, ApiError> {
-    let named = ids.clone();
+    let (named, asker) = (ids.clone(), viewer.clone());
     let look = move |board: &Board| {
         let (mut found, mut older) = (Vec::new(), Wanted::new());
         for id in named.iter() {
             match board.get(id) {
-                Some(incident) => found.push(board.detail(id, incident, board.actions_on(id))),
+                Some(incident) => found.extend(detail_for(
+                    board,
+                    asker.as_ref(),
+                    (id, incident),
+                    board.actions_on(id),
+                )),
                 None => _ = older.insert(id.clone(), Slice::MAX),
             }
         }
@@ -155,8 +206,10 @@ pub async fn find_all(
     if !older.is_empty() {
         let olds = dispatch.history.find(dispatch, older).await?;
         let describe = move |board: &Board| {
-            let detail = |Dossier { id, incident, actions }| board.detail(&id, &incident, &actions);
-            Vec::from_iter(olds.into_iter().map(detail))
+            let detail = |Dossier { id, incident, actions }| {
+                detail_for(board, viewer.as_ref(), (&id, &incident), &actions)
+            };
+            Vec::from_iter(olds.into_iter().filter_map(detail))
         };
         found.extend(dispatch.board.read(describe).await?);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Time, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Tenant, Time, scope};
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Settings, Vehicle};
 use serde::Deserialize;
@@ -86,12 +86,12 @@ fn cast(detail: &Detail) -> Vec<Vehicle> {
         (status = 404, description = "It does not exist, or is not retained", body = ErrorBody),
     ))]
 pub async fn get(
-    caller: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Named(id): Named,
     Params(query): Params<TracksQuery>,
 ) -> Result<Response, ApiError> {
-    let replay = read(&dispatch, &id, &query).await?;
+    let replay = read(&dispatch, &id, &query, caller.tenant).await?;
     let (service, Range { start, end }) = (&*dispatch.service, &replay.window);
     // An ID can be spelled at any length, with leading zeros.
     let id = &replay.detail.summary.id;
@@ -103,37 +103,47 @@ pub async fn get(
 
 /// The same for the console's replay.
 pub async fn show(
-    caller: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Named(id): Named,
     Params(query): Params<TracksQuery>,
 ) -> Result<Response, ApiError> {
-    let replay = read(&dispatch, &id, &query).await?;
+    let replay = read(&dispatch, &id, &query, caller.tenant).await?;
     replays::log(&dispatch, caller.name, "incident.replayed", &replay.detail.summary.id).await;
     Ok(render(&dispatch, replay, None).await)
 }
 
 pub async fn tracks(
     dispatch: &Dispatch,
-    vehicles: Vec<Vehicle>,
+    mut vehicles: Vec<Vehicle>,
     window: &Range<Millis>,
+    tenant: Option<&Tenant>,
 ) -> Result<Vec<(Vehicle, Vec<Fix>)>, ApiError> {
     if !(0..=SPAN_MS_MAX).contains(&window.end.saturating_sub(window.start)) {
         return Err(ApiError::bad_request("`until` must lie within the hour after `from`"));
     }
-    dispatch
-        .history
-        .in_turn(dispatch.service.whole_tracks(vehicles, window.start, window.end))
-        .await
+    if let Some(tenant) = tenant {
+        vehicles = vehicles.iter().map(|it| tenant.stored(it)).collect::<Result<_, _>>()?;
+    }
+    let read = dispatch.service.whole_tracks(vehicles, window.start, window.end);
+    let tracks = dispatch.history.in_turn(read).await?;
+    let Some(tenant) = tenant else { return Ok(tracks) };
+    Ok(tenant.rows(tracks))
 }
 
-async fn read(dispatch: &Arc<Dispatch>, id: &str, query: &TracksQuery) -> Result<Replay, ApiError> {
-    let (service, detail) = (&*dispatch.service, super::find(dispatch, id).await?);
+async fn read(
+    dispatch: &Arc<Dispatch>,
+    id: &str,
+    query: &TracksQuery,
+    tenant: Option<Tenant>,
+) -> Result<Replay, ApiError> {
+    let (service, detail) = (&*dispatch.service, super::find(dispatch, id, tenant.clone()).await?);
     let charter = service.charter()?;
     let raised = charter.settings.slice_of(detail.summary.raised.as_millisecond() - 1);
     let window = window(query, &detail, &charter.at(raised).settings, service.now_ms());
-    let tracks = tracks(dispatch, cast(&detail), &window).await?;
-    let normal_paths = match detail.origin {
+    let tracks = tracks(dispatch, cast(&detail), &window, tenant.as_ref()).await?;
+    // They are learned from the whole fleet's trips.
+    let normal_paths = match detail.origin.filter(|_| tenant.is_none()) {
         Some(origin) => service.normal_paths(origin).await?,
         None => Vec::new(),
     };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, Time, page_limit, scope};
+use convoy_api::{Allowed, ApiError, ErrorBody, List, Params, Time, Viewer, page_limit, scope};
 use convoy_core::Slice;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::period;
 use crate::actions::State;
+use crate::board::incident::Incident;
 use crate::board::query::{Filter, Summary};
 use crate::board::{Board, Dossier};
 use crate::input::stamp;
@@ -84,6 +85,8 @@ pub struct SearchQuery {
     after: Option<Position>,
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<usize>,
+    #[serde(skip)]
+    viewer: Option<Viewer>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -100,6 +103,7 @@ pub struct SearchPage {
 /// What one request looks for.
 #[derive(Clone)]
 struct Search {
+    viewer: Option<Viewer>,
     filter: Arc<Filter>,
     state: Option<State>,
     /// Only those that closed in this slice or later.
@@ -118,9 +122,29 @@ impl Search {
         found
     }
 
+    /// A tenant's view of an incident that closed in a slice, if that is an alert which passes the filter.
+    fn seen(
+        &self,
+        board: &Board,
+        closed: Slice,
+        whole: (&IncidentId, &Incident),
+    ) -> Option<(Position, Summary)> {
+        let view = board.view_of(self.viewer.as_ref()?, [whole]);
+        let passes = self.filter.test(&view.rules).ok()?;
+        let (id, incident) = view.iter().find(|(_, it)| it.is_alert() && passes(it))?;
+        Some((Position(closed, Some(id.clone())), view.summary(id, incident, &[])))
+    }
+
     /// The alerts that are open or have closed lately, and the slice after which they have.
     fn on_board(&self, board: &Board) -> convoy_service::Result<(Vec<(Position, Summary)>, Slice)> {
-        let (passes, after) = (self.filter.test(&board.rules)?, board.whole_after());
+        let after = board.whole_after();
+        if let Some(viewer) = &self.viewer {
+            let found = board.involving(&viewer.tenant).filter_map(|it| {
+                self.seen(board, board.closed(it.1).unwrap_or(OPEN), it).filter(|it| it.0.0 > after)
+            });
+            return Ok((self.keep(found.collect()), after));
+        }
+        let passes = self.filter.test(&board.rules)?;
         let alerts = board.iter().filter(|(_, it)| it.is_alert() && passes(it));
         let found = alerts.filter_map(|(id, incident)| {
             let at = Position(board.closed(incident).unwrap_or(OPEN), Some(id.clone()));
@@ -136,12 +160,19 @@ impl Search {
         period: Arc<period::Period>,
     ) -> Result<Vec<(Position, Summary)>, ApiError> {
         let rules = dispatch.rules.current(&*dispatch.service).await?;
-        let passes = self.filter.test(&rules)?;
-        let alerts = period::alerts(dispatch, period, passes).await?;
+        let alerts = match self.viewer.clone() {
+            Some(Viewer { tenant, .. }) => {
+                period::alerts(dispatch, period, move |it| it.involves(&tenant)).await?
+            }
+            None => period::alerts(dispatch, period, self.filter.test(&rules)?).await?,
+        };
         let search = self.clone();
         let describe = move |board: &Board| {
             let found = alerts.into_iter().filter_map(|Dossier { id, incident, actions }| {
                 let closed = incident.closes(&board.settings)?;
+                if search.viewer.is_some() {
+                    return search.seen(board, closed, (&id, &incident));
+                }
                 let summary = board.summary(&id, &incident, &actions);
                 Some((Position(closed, Some(id)), summary))
             });
@@ -158,11 +189,12 @@ impl Search {
         (status = 404, description = "There is no such zone", body = ErrorBody),
     ))]
 pub async fn get(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Params(query): Params<SearchQuery>,
 ) -> Result<Json<SearchPage>, ApiError> {
-    page(&dispatch, query).await.map(Json)
+    let viewer = dispatch.viewer(caller.tenant).await?;
+    page(&dispatch, SearchQuery { viewer, ..query }).await.map(Json)
 }
 
 pub async fn page(dispatch: &Dispatch, query: SearchQuery) -> Result<SearchPage, ApiError> {
@@ -188,6 +220,7 @@ pub async fn page(dispatch: &Dispatch, query: SearchQuery) -> Result<SearchPage,
     };
     let everything = Position(OPEN, Some(IncidentId::last()));
     let mut search = Search {
+        viewer: query.viewer,
         filter: Arc::new(filter),
         state: query.state,
         first: query.from.map_or(0, ending_at).max(retained + 1),

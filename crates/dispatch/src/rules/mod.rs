@@ -11,6 +11,7 @@ mod plan_form;
 pub mod plans;
 mod records;
 pub mod shape;
+mod tenant_plans;
 pub mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

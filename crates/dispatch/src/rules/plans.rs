@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan_form::PlanForm;
+use super::tenant_plans::{check_quota, stored_name};
 use super::{Rules, zones};
 use crate::input::{Named, check_name, stamp};
 use crate::tags::{Tag, Tags};
@@ -43,7 +44,7 @@ impl Assignment {
         [stop_zones, secure_zones, forbidden_zones].into_iter().flatten()
     }
 
-    fn points(&self) -> usize {
+    pub fn points(&self) -> usize {
         self.plan.corridor.as_ref().map_or(0, |it| it.line().len())
     }
 }
@@ -122,11 +123,12 @@ pub struct PlansQuery {
 #[utoipa::path(get, path = "/v1/plans", operation_id = "plans", tag = "vehicles", params(PlansQuery),
     responses((status = 200, description = "Also those that have ended lately", body = PlanList)))]
 pub async fn list(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Params(PlansQuery { vehicle }): Params<PlansQuery>,
 ) -> Result<Response, ApiError> {
     let rules = dispatch.rules.current(&*dispatch.service).await?;
+    let vehicle = vehicle.map(|it| stored_name(caller.tenant.as_ref(), it)).transpose()?;
     let render = move || {
         let is_for = |it: &Assignment, id: &str| {
             it.vehicles.iter().any(|it| it == id)
@@ -134,8 +136,11 @@ pub async fn list(
         };
         let plans =
             rules.plans.by_name.iter().filter(|it| vehicle.iter().all(|id| is_for(it.1, id)));
-        let plans = plans.map(|(name, it)| (name.clone(), it.into())).collect();
-        Json(PlanList { plans }).into_response()
+        let plans = plans.filter_map(|(name, it)| match &caller.tenant {
+            Some(tenant) => Some((tenant.own(name)?.into(), (&it.seen_by(tenant)?).into())),
+            None => Some((name.clone(), it.into())),
+        });
+        Json(PlanList { plans: plans.collect() }).into_response()
     };
     Ok(dispatch.lane.run(render).await)
 }
@@ -173,7 +178,7 @@ fn saving(
         (status = 409, description = "The plans are at their limit", body = ErrorBody),
     ))]
 pub async fn put(
-    caller: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::OrTenant<scope::Dispatch>>,
     dispatch: Shared,
     Named(name): Named,
     JsonBody(mut form): JsonBody<PlanForm>,
@@ -181,7 +186,9 @@ pub async fn put(
     check_name(&name)?;
     let now_ms = dispatch.service.stamp_ms().await?;
     form.from.get_or_insert(stamp(now_ms));
-    let new = Assignment::try_from(form).map_err(ApiError::bad_request)?;
+    let mut new = Assignment::try_from(form).map_err(ApiError::bad_request)?;
+    caller.tenant.iter().try_for_each(|it| new.claim(it))?;
+    let name = stored_name(caller.tenant.as_ref(), name)?;
     if let Some(tag) = new.tag.clone() {
         let tags = dispatch.rules.current(&*dispatch.service).await?.tags.clone();
         let count =
@@ -193,7 +200,10 @@ pub async fn put(
     }
     let logged = Change::new(caller.name, now_ms, "plan.saved", &name);
     let logged = logged.with(PlanForm::from(&new).in_words());
-    let plan = |rules: &Rules| saving(rules, &name, &new, now_ms);
+    let plan = |rules: &Rules| {
+        caller.tenant.iter().try_for_each(|it| check_quota(rules, it, &name, &new))?;
+        saving(rules, &name, &new, now_ms)
+    };
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
     dispatch.triage.want();
     Ok(StatusCode::NO_CONTENT)
@@ -207,10 +217,11 @@ pub async fn put(
         (status = 404, description = "There is no such plan", body = ErrorBody),
     ))]
 pub async fn delete(
-    caller: Allowed<scope::Dispatch>,
+    caller: Allowed<scope::OrTenant<scope::Dispatch>>,
     dispatch: Shared,
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
+    let name = stored_name(caller.tenant.as_ref(), name)?;
     let plan = |rules: &Rules| match rules.plans.by_name.contains_key(&name) {
         true => Ok(vec![store::remove(key(&name))]),
         false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),

@@ -23,6 +23,9 @@ use crate::{Dispatch, Shared, board, store};
 pub const BODY_BYTES_MAX: usize = 96 << 20;
 /// A commit ends with the bucket that takes it past this, so that no alert waits long behind it.
 const COMMIT_BYTES: usize = 256 << 10;
+/// A fiftieth of the cluster's.
+const TENANTS_TAGGED_MAX: usize = 100_000;
+const TENANTS_WATCHED_MAX: usize = 2_000;
 
 #[derive(Serialize, ToSchema)]
 pub struct TagsSaved {
@@ -66,7 +69,7 @@ fn step(
 async fn save(
     dispatch: &Dispatch,
     edits: &Arc<Edits>,
-    by: &Option<String>,
+    (by, tenant): (&Option<String>, Option<Tenant>),
 ) -> convoy_service::Result<convoy_service::Result<Arc<Tags>>> {
     let service = &*dispatch.service;
     let rules = dispatch.rules.current(service).await?;
@@ -77,6 +80,7 @@ async fn save(
     let memory_bytes = dispatch.memory_bytes.load(Ordering::Relaxed);
     let edit = move || {
         let new = before.edited(&edits, 0..BUCKETS)?;
+        tenant.iter().try_for_each(|it| check_quota(it, &before, &new))?;
         new.check_size(&before, memory_bytes).map(|()| new)
     };
     let new = dispatch.bulk.run(edit).await;
@@ -132,7 +136,8 @@ pub async fn post(
         if let Some(tenant) = tenant { edits?.of_tenant(&tenant) } else { edits }
     };
     let edits = Arc::new(dispatch.bulk.run(read).await.map_err(ApiError::bad_request)?);
-    let tags = store::retry(|| save(&dispatch, &edits, &caller.name)).await?;
+    let tags =
+        store::retry(|| save(&dispatch, &edits, (&caller.name, caller.tenant.clone()))).await?;
     let count = move || {
         let (tagged, watched) = counts(&tags, caller.tenant.as_ref());
         TagsSaved { rows: edits.count(), tagged, watched }
@@ -141,6 +146,17 @@ pub async fn post(
     dispatch.triage.want();
     board::show_own_change(&dispatch).await;
     Ok(Json(saved))
+}
+
+/// The service's own tokens may have taken a tenant past its quota. It may then stay there.
+fn check_quota(tenant: &Tenant, old: &Tags, new: &Tags) -> Result<(), String> {
+    let [old, new] = [old, new].map(|it| counts(it, Some(tenant)));
+    if new.0 > old.0.max(TENANTS_TAGGED_MAX) || new.1 > old.1.max(TENANTS_WATCHED_MAX) {
+        return Err(format!(
+            "a tenant may tag {TENANTS_TAGGED_MAX} vehicles, and watch {TENANTS_WATCHED_MAX}"
+        ));
+    }
+    Ok(())
 }
 
 /// How many vehicles have any tag, and how many are watched.

@@ -9,10 +9,11 @@ pub mod endpoints;
 pub mod former;
 mod rows;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use convoy_api::Lane;
+use convoy_api::{Lane, Tenant};
 use convoy_core::Vehicle;
 use convoy_service::{Phrase, RecordChange, Result, Service, ServiceError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -118,6 +119,11 @@ struct Bucket {
 
 impl Bucket {
     fn of<'a>(rows: impl Iterator<Item = (&'a Vehicle, Tagged<'a>)>) -> Self {
+        let bucket = Self::unpacked(rows);
+        Self { packed_bytes: bucket.pack().len(), ..bucket }
+    }
+
+    fn unpacked<'a>(rows: impl Iterator<Item = (&'a Vehicle, Tagged<'a>)>) -> Self {
         let (mut bucket, mut places) = (Self::default(), std::collections::HashMap::new());
         for (vehicle, Tagged { owner, cargo, watched }) in rows {
             let [owner, cargo] = [owner, cargo].map(|word| {
@@ -131,7 +137,6 @@ impl Bucket {
             bucket.cargoes.push(cargo);
             bucket.watched.push(watched);
         }
-        bucket.packed_bytes = bucket.pack().len();
         bucket
     }
 
@@ -189,11 +194,19 @@ pub struct Tags {
 
 impl Tags {
     pub fn of(&self, vehicle: &str) -> Tagged<'_> {
-        let row = self.buckets.get(bucket_of(vehicle)).and_then(|(_, bucket)| {
-            let index = bucket.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle));
-            Some(bucket.row(index.ok()?))
-        });
+        let row = self.buckets.get(bucket_of(vehicle) % self.buckets.len().max(1)).and_then(
+            |(_, bucket)| {
+                let index = bucket.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle));
+                Some(bucket.row(index.ok()?))
+            },
+        );
         row.unwrap_or_default()
+    }
+
+    /// Those of some of a tenant's vehicles, under the IDs that it knows. They are only for looking up.
+    pub fn of_tenants(&self, tenant: &Tenant, own: BTreeSet<&Vehicle>) -> Self {
+        let rows = own.into_iter().filter_map(|it| Some((it, self.of(&tenant.stored(it).ok()?))));
+        Self { version: self.version, buckets: vec![(0, Arc::new(Bucket::unpacked(rows)))] }
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {

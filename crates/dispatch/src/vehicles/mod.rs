@@ -9,13 +9,14 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Params, Time, scope};
 use convoy_core::{Fix, Millis, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
-use convoy_service::Phrase;
+use convoy_service::{NAMED_MAX, Phrase, Sighting};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use self::last_seen::LastSeen;
 use crate::Shared;
+use crate::console::map;
 use crate::incidents::{export, replay};
 use crate::input::{Named, check_length, stamp};
 use crate::tags::Tagged;
@@ -62,13 +63,22 @@ pub struct VehiclesFound {
 #[utoipa::path(get, path = "/v1/vehicles", operation_id = "vehicles", tag = "vehicles",
     params(VehiclesQuery), responses((status = 200, description = "Some of them", body = VehiclesFound)))]
 pub async fn search(
-    _: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Params(VehiclesQuery { search }): Params<VehiclesQuery>,
 ) -> Result<Json<VehiclesFound>, ApiError> {
     check_length("search", &search, VEHICLE_BYTES_MAX)?;
-    let found = dispatch.service.vehicles_named(Phrase::new(&search));
-    let found = dispatch.history.in_turn(found).await?;
+    let (service, phrase) = (&*dispatch.service, Phrase::new(&search));
+    let find = async {
+        let Some(tenant) = &caller.tenant else { return service.vehicles_named(phrase).await };
+        let mut vehicles = map::tenants_fleet(service, tenant).await?.vehicles;
+        vehicles.retain(|it| phrase.is_in(&it.0));
+        vehicles.sort_by_key(|it| it.0.len());
+        let total = vehicles.len() as u64;
+        vehicles.truncate(NAMED_MAX);
+        Ok(Sighting { vehicles, total })
+    };
+    let found = dispatch.history.in_turn(find).await?;
     let vehicles = found.vehicles.into_iter();
     let vehicles = vehicles.map(|(vehicle, fix)| VehicleFound { vehicle, last_fix: fix.into() });
     Ok(Json(VehiclesFound { vehicles: vehicles.collect(), total: found.total }))
@@ -133,13 +143,15 @@ pub struct TrackQuery {
 
 /// A vehicle's track, in the form of an incident's replay.
 pub async fn track(
-    caller: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     dispatch: Shared,
     Named(id): Named,
     Params(TrackQuery { from, until }): Params<TrackQuery>,
 ) -> Result<Json<serde_json::Value>, ApiError> {
     let window: Range<Millis> = from.0..until.0;
-    let tracks = replay::tracks(&dispatch, vec![checked(&id)?], &window).await?;
+    let tracks =
+        replay::tracks(&dispatch, vec![checked(&id)?], &window, caller.tenant.as_ref()).await?;
+    let id = caller.tenant.map_or_else(|| checked(&id), |it| it.stored(&id))?;
     crate::console::replays::log(&dispatch, caller.name, "vehicle.replayed", &id).await;
     Ok(Json(serde_json::json!({ "features": Vec::from_iter(export::track_features(&tracks)) })))
 }

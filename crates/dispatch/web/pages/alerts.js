@@ -1,6 +1,6 @@
 // The alert list beside the live map. The node filters and pages, so the page stays small.
 
-import { Refusal, get, vehicleLink } from "../api.js";
+import { Refusal, get, session, vehicleLink } from "../api.js";
 import { button, chip, fill, h, options, remembered, symbol } from "../dom.js";
 import { live, on, watch } from "../live.js";
 import { project } from "../map/canvas.js";
@@ -56,7 +56,7 @@ function filters(signal, map, changed) {
     { ariaLabel: "Kind" },
     options([["", "All kinds"], ...Object.entries(KINDS)]),
   );
-  const zone = h("select", { ariaLabel: "Zone" });
+  const zone = h("select", { ariaLabel: "Zone", hidden: Boolean(session.tenant) });
   const vehicle = h("input", { type: "search", placeholder: "Vehicle", ariaLabel: "Vehicle" });
   const tag = tagField(filter.tag);
   [kind.value, vehicle.value] = [filter.kind, filter.vehicle];

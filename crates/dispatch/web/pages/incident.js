@@ -1,6 +1,15 @@
 // One incident: what happened, who did what about it, and the replay.
 
-import { Refusal, act, get, incidentLink, incidentPath, may, nodes, vehicleLink } from "../api.js";
+import {
+  Refusal,
+  act,
+  get,
+  incidentLink,
+  incidentPath,
+  mayAct,
+  nodes,
+  vehicleLink,
+} from "../api.js";
 import {
   button,
   causeOf,
@@ -124,7 +133,7 @@ function heading(detail) {
       "row",
       state === "new"
         ? incident.alert && chip("New", "bad")
-        : chip(`${DEEDS[state]} by ${decision?.by}`, "good"),
+        : chip(DEEDS[state] + (decision ? ` by ${decision.by}` : ""), "good"),
       chip(ended ? `Ended after ${lasted}` : `Open for ${lasted}`),
       incident.muted && chip("Muted"),
     ),
@@ -178,7 +187,17 @@ function members({ members, summary }, replay) {
   const more = summary.size - chips.length;
   return [
     h("h2", {}, plural(summary.size, "vehicle")),
-    h("ul", "members", chips, more > 0 && h("li", "quiet", `and ${number(more)} more`)),
+    h(
+      "ul",
+      "members",
+      chips,
+      more > 0 &&
+        h(
+          "li",
+          "quiet",
+          `and ${number(more)} ${more === summary.strangers ? "of other fleets" : "more"}`,
+        ),
+    ),
   ];
 }
 
@@ -268,8 +287,8 @@ export function incidentPage(main, signal, id) {
   const refreshTracks = watch(signal, (pulse) => pulse.published, loadTracks);
 
   const mute = muteForm(`mute ${id}`, () => ({ vehicles: detail?.members }));
-  const muting = may("dispatch") && h("details", {}, h("summary", {}, "Mute these vehicles"), mute);
-  const acting = readOnlyHint() || h("div", "stack", note, buttons);
+  const muting = mayAct() && h("details", {}, h("summary", {}, "Mute these vehicles"), mute);
+  const acting = mayAct() ? h("div", "stack", note, buttons) : readOnlyHint();
   const body = h(
     "div",
     "body",

@@ -1,6 +1,6 @@
 // A vehicle's plans: their list, their corridors on its map, and the form for a new one.
 
-import { amend, get, may, send } from "../api.js";
+import { amend, get, may, send, session } from "../api.js";
 import { button, definitions, field, fill, form, h, options, toast } from "../dom.js";
 import { clusterNow, live } from "../live.js";
 import { project, unproject } from "../map/canvas.js";
@@ -89,13 +89,13 @@ function planForm(vehicle, map, onSaved) {
     "Save plan",
     save,
     field("Plan name", name),
-    tag.element,
+    !session.tenant && tag.element,
     field("Plan from", from),
     field("Plan until", until),
     h("p", "hint", "For a corridor, click its route on the map."),
     h("div", "row", field("Width (m)", width), button("Undo", undo, "repeats")),
     h("div", "row", field("Longest stop (min)", stop), field("Longest silence (min)", dark)),
-    ZONES.map(([, label], index) => field(label, zones[index])),
+    !session.tenant && ZONES.map(([, label], index) => field(label, zones[index])),
   );
   const element = h("details", { name: "map tool" }, h("summary", {}, "Give it a plan"));
   const pick = (/** @type {Pair} */ place) => route.push(place) && map.redraw();

@@ -1,6 +1,6 @@
 // A list of incidents, of which a dispatcher can pick several and act on them at once.
 
-import { act, incidentLink, may, ownName, send } from "../api.js";
+import { act, incidentLink, mayAct, ownName, send } from "../api.js";
 import { button, chip, fill, h, slot, symbol, tick, toast } from "../dom.js";
 import { closeOf, clusterNow } from "../live.js";
 import { project } from "../map/canvas.js";
@@ -51,7 +51,7 @@ function description(incident) {
 
 /** A row that is updated in place, so that its controls keep the focus while its incident moves. */
 class Row {
-  box = h("input", { type: "checkbox", ariaLabel: "Pick", hidden: !may("dispatch") });
+  box = h("input", { type: "checkbox", ariaLabel: "Pick", hidden: !mayAct() });
   #age = h("time");
   #parts = [h("div", "rank"), h("div", "about"), h("div", "side")];
   element = h("li", "incident", h("div", "sign", this.#parts[0], this.box), this.#parts.slice(1));
@@ -66,9 +66,7 @@ class Row {
     const locate = () => map?.fit([project([this.incident.lon, this.incident.lat])], 2500);
     this.buttons = () => [
       map && button("Map", locate, "small"),
-      this.incident.state === "new" &&
-        may("dispatch") &&
-        button("Acknowledge", acknowledge, "small"),
+      this.incident.state === "new" && mayAct() && button("Acknowledge", acknowledge, "small"),
     ];
     if (!map) return;
     this.element.onpointerenter = () => Object.assign(map, { highlight: incident.id }).redraw();
@@ -199,7 +197,7 @@ export class IncidentList {
       const act = () => this.#act(state);
       return states.length > 0 && slot(applies && count > 0, `${verb} ${count}`, act, "small");
     };
-    this.bar.hidden = !this.#rows.size || !may("dispatch");
+    this.bar.hidden = !this.#rows.size || !mayAct();
     this.#all.checked =
       states.length > 0 && [...this.#rows.values()].every((row) => row.box.checked);
     this.#all.indeterminate = states.length > 0 && !this.#all.checked;

@@ -1,6 +1,6 @@
 // One vehicle: where it is, its tags and plans, its last refusal, its alerts, and its track at any time.
 
-import { get, may, nodes, once } from "../api.js";
+import { get, may, nodes, once, session } from "../api.js";
 import {
   button,
   chip,
@@ -138,7 +138,7 @@ export function vehiclePage(main, signal, vehicle) {
     tagging,
     plans.element,
     form("Show track", showTrack, field("Track from", from)),
-    nearbyPanel(() => vehicle, replay),
+    !session.tenant && nearbyPanel(() => vehicle, replay),
     h("div", "stack", h("h2", {}, "Its alerts"), results.element),
   );
   main.append(h("aside", {}, bar, body), replay.element);

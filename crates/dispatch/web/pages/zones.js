@@ -126,7 +126,7 @@ async function importTags(file) {
   toast(`Imported ${plural(rows, "row")}. Now ${now}`);
 }
 
-function tagTools() {
+export function tagTools() {
   const about = "A CSV file with the column vehicle, and any of owner, cargo and watched.";
   const picker = may("dispatch") && filePicker("Import tags", "Tags", ".csv", importTags);
   const save = button("Export tags", () => download("/v1/tags", {}, "tags.csv"));

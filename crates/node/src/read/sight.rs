@@ -51,7 +51,7 @@ impl Snapshot {
         kept.insert(Arc::new(Self { taken: Instant::now(), points, vehicles })).clone()
     }
 
-    fn sight(&self, area: Area, limit: usize) -> Sighting {
+    fn sight(&self, area: Area, limit: usize, prefix: &str) -> Sighting {
         let Area { south_west: low, north_east: high } = area;
         // An area whose west edge is the greater crosses the antimeridian.
         let wraps = low.lon_e7 > high.lon_e7;
@@ -61,8 +61,9 @@ impl Snapshot {
                 & (point.lat_e7 <= high.lat_e7)
                 & ((east_of & west_of) | (wraps & (east_of | west_of)))
         };
-        let total = self.points.iter().filter(|point| inside(point)).count();
         let found = self.points.iter().zip(&self.vehicles).filter(|(point, _)| inside(point));
+        let found = found.filter(|(_, (id, _))| prefix.is_empty() || id.starts_with(prefix));
+        let total = found.clone().count();
         let chosen = found.step_by(total.div_ceil(limit.max(1)).max(1));
         let vehicles =
             chosen.map(|(point, (vehicle, time_ms))| (vehicle.clone(), Fix::new(*time_ms, *point)));
@@ -75,6 +76,7 @@ pub struct Sight {
     shard: usize,
     area: Area,
     limit: usize,
+    prefix: String,
 }
 
 impl Call for Sight {
@@ -85,17 +87,22 @@ impl Call for Sight {
         let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let snapshot = Snapshot::of(node, &copy).await;
-        Ok(node.env.background.run(move || snapshot.sight(self.area, self.limit)).await)
+        Ok(node
+            .env
+            .background
+            .run(move || snapshot.sight(self.area, self.limit, &self.prefix))
+            .await)
     }
 }
 
-pub async fn gather(node: &ReadNode, area: Area, limit: usize) -> Result<Sighting> {
+pub async fn gather(node: &ReadNode, area: Area, limit: usize, prefix: &str) -> Result<Sighting> {
     node.known_charter()?;
     let (shards, limit) = (node.view()?.topology.shard_maps.holding(), limit.min(VEHICLES_MAX));
     // Shards are uneven in a small area, so each may give more than its share.
     let share = (limit.div_ceil(shards) * 3 / 2 + 16).min(limit);
     let calls = (0..shards).map(async |shard| {
-        node.ask(node.log_of(shard)?, &Sight { shard, area, limit: share }).await
+        node.ask(node.log_of(shard)?, &Sight { shard, area, limit: share, prefix: prefix.into() })
+            .await
     });
     let mut all = Sighting::default();
     for mut part in try_join_all(calls).await? {

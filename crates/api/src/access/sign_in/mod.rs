@@ -136,16 +136,13 @@ pub(crate) async fn finish(
     let provider = provider(&api).await?;
     let claims = provider.finish(attempt, code, &state).await?;
     let session = provider.settings.grant(&claims).map_err(forbidden)?;
-    if session.tenant.is_some() {
-        return Err(forbidden("the console is closed to tenants".into()));
-    }
     let by = Some(session.name.clone());
     issued::make(&api, session, by, "person.signed-in").await.map(Json)
 }
 
 /// Revokes the caller's own token, if that is one that expires.
 pub(crate) async fn sign_out(
-    caller: Allowed<scope::Read>,
+    caller: Allowed<scope::OrTenant<scope::Read>>,
     Revocation(held): Revocation,
     api: ApiState,
 ) -> Result<StatusCode, ApiError> {

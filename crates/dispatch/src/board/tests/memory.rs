@@ -323,7 +323,7 @@ impl Service for Memory {
         lacking()
     }
 
-    async fn sight(&self, _: Area, _: usize) -> Result<Sighting> {
+    async fn sight(&self, _: Area, _: usize, _: &str) -> Result<Sighting> {
         lacking()
     }
 

@@ -73,7 +73,7 @@ impl Node {
     }
 
     async fn page(&self, id: &str) -> Value {
-        json!(incidents::find(&self.dispatch, id).await.unwrap())
+        json!(incidents::find(&self.dispatch, id, None).await.unwrap())
     }
 
     async fn act(&self, ids: &[&str], action: Value) -> Vec<Action> {

@@ -19,15 +19,14 @@ use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
 
 const SAVE_GAP: Duration = Duration::from_secs(2);
-const CONNECTIONS_MAX: usize = 1_024;
-const RETRIES_MAX: usize = 128;
+/// By how often an endpoint has failed in a row: never, once, or more. So one that has a hiccup does not
+/// queue behind the dead ones, whose tries take 15 s each.
+const CONNECTIONS_MAX: [usize; 3] = [1_024, 128, 128];
 
 struct Shared {
     service: Arc<dyn Service>,
     feed: TenantFeed,
-    connections: Semaphore,
-    /// Endpoints that have failed wait only for each other.
-    retries: Semaphore,
+    connections: [Semaphore; 3],
 }
 
 struct Running {
@@ -40,8 +39,7 @@ pub async fn run(dispatch: &Arc<Dispatch>) {
     let shared = Arc::new(Shared {
         service: dispatch.service.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
-        connections: Semaphore::new(CONNECTIONS_MAX),
-        retries: Semaphore::new(RETRIES_MAX),
+        connections: CONNECTIONS_MAX.map(Semaphore::new),
     });
     let mut tasks = Tasks::default();
     loop {
@@ -167,9 +165,14 @@ impl Follower {
     }
 
     async fn deliver(&self, mut events: &[(Cursor, impl AsRef<[u8]>)]) {
+        let [first, second, later] = &self.shared.connections;
+        // After a failover, the dead ones are known by their saved problem.
+        let was_failing = self.place.lock().problem.is_some();
+        let mut queues = [first, second].into_iter().skip(was_failing.into());
         let mut gap = RETRY_GAP_FIRST;
         while !events.is_empty()
-            && let Err(failure) = self.try_to_deliver(&mut events).await
+            && let Err(failure) =
+                self.try_to_deliver(queues.next().unwrap_or(later), &mut events).await
         {
             self.suffer(failure, &mut gap).await;
         }
@@ -178,11 +181,11 @@ impl Follower {
     /// Posts events over one connection, which is closed afterwards.
     async fn try_to_deliver(
         &self,
+        queue: &Semaphore,
         events: &mut &[(Cursor, impl AsRef<[u8]>)],
     ) -> std::result::Result<(), Failure> {
         let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &self.shared);
-        let has_failed = self.place.lock().problem.is_some();
-        let _turn = if has_failed { &shared.retries } else { &shared.connections }.acquire().await;
+        let _turn = queue.acquire().await;
         let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
         let cluster = &shared.service.charter().map_err(failure)?.cluster;
         while let [(cursor, event), rest @ ..] = events {

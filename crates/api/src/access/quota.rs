@@ -1,0 +1,81 @@
+//! How much of a node its tenants may occupy. One never has more than a few of the places that requests
+//! compete for, and all together leave a quarter to the service. Positions have their own admission.
+
+use std::collections::HashMap;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Request};
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use http_body_util::{BodyExt, Limited};
+use parking_lot::Mutex;
+
+use super::Tenant;
+use crate::feed::{EVENT_STREAM, events};
+use crate::{ApiError, Places, Share};
+
+/// A node takes only one larger file at a time.
+const BODY_BYTES_MAX: usize = 2 << 20;
+
+/// Requests that compete with each other: what they are called, and how many one tenant and all may have.
+fn quota(method: &Method, route: &str) -> (&'static str, usize, usize) {
+    match route {
+        "/v1/export" => ("exports", 1, 3),
+        "/v1/alerts" => ("readers of the feed", 16, 768),
+        "/console/pulse" => ("consoles", 16, 768),
+        "/v1/search" => ("searches", 4, 24),
+        _ if method.is_safe() => ("other reads", 12, 48),
+        _ => ("changes", 2, 16),
+    }
+}
+
+/// By their tenant, or none for those of all tenants, and their name.
+#[derive(Default)]
+pub(crate) struct Quotas(Mutex<HashMap<(Option<Tenant>, &'static str), Places>>);
+
+impl Quotas {
+    fn take(&self, tenant: Tenant, method: &Method, route: &str) -> Result<[Share; 2], ApiError> {
+        let (what, each, together) = quota(method, route);
+        let take = |owner, count, whose| {
+            let new = || Places::new(count, what);
+            let places = self.0.lock().entry((owner, what)).or_insert_with(new).clone();
+            let refusal = |_| format!("of {whose}, this node takes {count} {what} at once");
+            places.take(1).map_err(refusal).map_err(ApiError::overloaded)
+        };
+        Ok([take(Some(tenant), each, "one tenant")?, take(None, together, "all tenants")?])
+    }
+
+    /// Answers a tenant's request, which keeps its places until its answer has been made.
+    pub async fn answer(
+        &self,
+        tenant: Tenant,
+        request: Request,
+        next: Next,
+    ) -> Result<Response, ApiError> {
+        let route = request.extensions().get().map_or("", MatchedPath::as_str);
+        if crate::ingest::is_upload(route) {
+            return Ok(next.run(request).await);
+        }
+        if request.body().size_hint().lower() > BODY_BYTES_MAX as u64 {
+            let why = "a tenant's request has up to 2 MiB; send it in parts";
+            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, why));
+        }
+        let accept = request.headers().get(header::ACCEPT).and_then(|it| it.to_str().ok());
+        let streams = route == "/v1/alerts" && accept.is_some_and(|it| it.contains(EVENT_STREAM));
+        let places = match self.take(tenant, request.method(), route) {
+            Err(refusal) if streams => return events::answer(request.headers(), Err(refusal)),
+            taken => taken?,
+        };
+        let response =
+            next.run(request.map(|it| Body::new(Limited::new(it, BODY_BYTES_MAX)))).await;
+        if response.body().size_hint().exact().is_some() {
+            return Ok(response);
+        }
+        let hold = move |frame| {
+            let _held = &places;
+            frame
+        };
+        Ok(response.map(|body| Body::new(body.map_frame(hold))))
+    }
+}
