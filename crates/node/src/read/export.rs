@@ -13,7 +13,7 @@ use convoy_core::{Millis, ReceivedBatch, ShardMaps, Vehicle};
 use convoy_formats::archive::{self, decode_block};
 use convoy_history::{Erasure, Filter, Kind, Segment, Span, encode_late, overlaps};
 use convoy_net::{Address, Lane};
-use convoy_service::ServiceError;
+use convoy_service::{ClusterStatus, ServiceError};
 use futures::future::{BoxFuture, Either};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -225,7 +225,9 @@ pub async fn stream(
     kind: Kind,
 ) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
     node.known_charter()?;
-    let shards = find_shards(&node, vehicle.as_ref(), kind).await?;
+    let shards = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), kind);
+    let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
+    lost_logs::require_leaders(&node.cluster, logs).await?;
     let in_flight = if vehicle.is_some() { VEHICLE_READS_IN_FLIGHT } else { READS_IN_FLIGHT };
     let mut kept = window.clone();
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
@@ -233,23 +235,31 @@ pub async fn stream(
         if !status.retains(window.start) {
             kept.start = status.charter.settings.start_of(status.fixes_retained_from);
         }
-        for &shard in shards.iter().take(if vehicle.is_some() { usize::MAX } else { 1 }) {
-            let log = node.view()?.topology.name(node.log_of(shard)?);
-            losses::require_none_in(&status, &kept, kind, vehicle.as_ref().map(|_| &*log))?;
-        }
+        require_none_lost(&node, &status, &kept, vehicle.as_ref(), kind).await?;
     }
     let leases = Arc::new(lease::take(node.histories.clone(), shards.clone(), kept.start).await);
     kept.start = kept.start.max(leases.expired_ms());
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
-    let list = move |shard| {
-        let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
-        let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
-        ahead(match kind {
-            Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
-            _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
-        })
+    // Waiting for a leader belongs in the stream, so that the client has its answer's head at once.
+    let reads = async move {
+        let maps = fresh_maps(&node, shards[0], PATIENCE).await?;
+        let all = shards_to_read(&maps, vehicle.as_ref(), kind);
+        let leases = if all == shards {
+            leases
+        } else {
+            Arc::new(lease::take(node.histories.clone(), all.clone(), kept.start).await)
+        };
+        let list = move |shard| {
+            let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
+            let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
+            ahead(match kind {
+                Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
+                _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
+            })
+        };
+        Ok::<_, Fault>(stream::iter(all).then(list).try_flatten())
     };
-    let reads = stream::iter(shards).then(list).try_flatten();
+    let reads = stream::once(reads).try_flatten();
     let batches = reads.map_ok(ahead).try_buffered(in_flight);
     let batches = batches.map_ok(|batches| stream::iter(batches).map(Ok::<_, Fault>)).try_flatten();
     let paced = batches.then(move |batch| {
@@ -264,18 +274,26 @@ pub async fn stream(
     Ok(paced.map_err(ServiceError::from).boxed())
 }
 
-/// The shards that may have some fixes, by maps with every move that has begun. All have leaders.
-async fn find_shards(node: &ReadNode, vehicle: Option<&Vehicle>, kind: Kind) -> Result<Vec<usize>> {
-    let require_led = async |maps: Arc<ShardMaps>| {
-        let shards = shards_to_read(&maps, vehicle, kind);
-        let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
-        lost_logs::require_leaders(&node.cluster, logs).await.map(|()| shards)
-    };
-    let known = require_led(node.view()?.topology.shard_maps.clone()).await?;
-    let maps = fresh_maps(node, known[0], MAPS_TIME_MAX).await?;
-    if shards_to_read(&maps, vehicle, kind) == known { Ok(known) } else { require_led(maps).await }
+/// Fails if an export would need a file that is known to be lost. Whether a loss concerns one vehicle
+/// goes by fresh maps, since this node may not have heard of its latest move.
+async fn require_none_lost(
+    node: &ReadNode,
+    status: &ClusterStatus,
+    window: &Range<Millis>,
+    vehicle: Option<&Vehicle>,
+    kind: Kind,
+) -> Result<()> {
+    let in_any_log = losses::require_none_in(status, window, kind, None);
+    let (Some(id), Err(_)) = (vehicle, &in_any_log) else { return in_any_log };
+    let founder = node.view()?.topology.shard_maps.founder_of(id.as_bytes());
+    for shard in shards_to_read(&*fresh_maps(node, founder, MAPS_TIME_MAX).await?, vehicle, kind) {
+        let log = node.view()?.topology.name(node.log_of(shard)?);
+        losses::require_none_in(status, window, kind, Some(&log))?;
+    }
+    Ok(())
 }
 
+/// The shards that may have some fixes.
 fn shards_to_read(maps: &ShardMaps, vehicle: Option<&Vehicle>, kind: Kind) -> Vec<usize> {
     match (vehicle, kind) {
         (Some(id), Kind::Late) => vec![maps.founder_of(id.as_bytes())],
