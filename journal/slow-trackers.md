@@ -9,7 +9,7 @@
 ## How options were measured
 
 A generator crosses nine kinds of road with nine mixes of trackers, and drives convoys of five and decoys on each. Options were tuned on its seeds 1 and 2, with 16 to 48 convoys in a cell. The manual's
-figures are of seed 23, which nothing was tuned on. The six SUMO sets were looked at throughout, so their figures are not held out. One false ID there moves the mean precision by 0.1 points, and
+figures are of seed 47, which nothing was tuned on. The six SUMO sets were looked at throughout, so their figures are not held out. One false ID there moves the mean precision by 0.1 points, and
 settings that are much alike differ by 0.4.
 
 The code is in [experiments/slow-trackers](experiments/slow-trackers/). `lab.rs` scores and tunes the options in `rule.rs`. `table.py` scores a real binary, on stories from `first-study/main.rs`.
@@ -96,7 +96,7 @@ So the aims with lost fixes are still missed, and they pull against each other. 
 | four times, and refined by each pair's distance over the 3 minutes (precision 99.0; not built) | 98.1/88.5 | 2.3 |
 
 We first took four times, for being nearest to 90% on time, and tried the others after seeing its parallel roads on seed 23. It pays three false points for each timely one. Twice is the least of these that finds 97%.
-Four fifths of its false alerts are of columns whose trackers are all at 30 s. Only refining leaves that curve, so it is the next thing to build.
+Four fifths of its false alerts are of columns whose trackers are all at 30 s. Only refining leaves that curve: see [the fourth study](#the-fourth-study-confirm-a-convoy-when-it-starts).
 
 The lab's figures for each step, on seeds 1 and 2:
 
@@ -121,6 +121,55 @@ The lab's figures for each step, on seeds 1 and 2:
 or 128 bytes more a vehicle. More slack across the track, or on rough tracks' ends, doubled the parallel roads.
 
 Means may now be 5 radii apart, and a grid of that reach would test nearly three times the area. So the grid keeps its 3 radii, and the few segments with more slack search around themselves.
+
+## The fourth study: confirm a convoy when it starts
+
+Refining as the lab had it needs every vehicle's last 16 means on every copy, in checkpoints and in moving shards, and every convoy's means at a reducer in every slice.
+But a false alert is a false *start*. And at a close a shard holds 100 s of fixes before the slice's end anyway, for the second judgement. So a new set is judged once, on those. A set that fails gets no banner, and is new
+again in the next slice. Nothing is stored, and a convoy that has started cannot lose its ID by it.
+
+Two things make so short a time enough. Offsets are averaged as vectors: that between two roads is constant, while errors, and the offset within a turning convoy, point every way. And an instant counts by how sure
+both positions are. The reach then needs no slack at all.
+
+In the lab, on seed 2, with 5% lost. There are 1,944 convoys and about 1,400 of each decoy. Each row after the fourth changes one thing in it.
+
+| option | found / within 20 s | parallel roads | two minutes | precision |
+|---|---|---|---|---|
+| the third study's rule | 97.7/88.0 | 9.6 | 0.3 | 98.6 |
+| missing fixes count four times | 98.0/89.7 | 13.6 | 0.6 | 98.6 |
+| that, refined by 16 stored means | 97.9/89.6 | 6.4 | 0.6 | 98.8 |
+| that, confirmed at the start, within 61.4 m | 97.7/89.1 | 3.5 | 0.3 | 99.1 |
+| within 70 m; 80 m | 97.8/89.4; 97.9/89.6 | 4.7; 6.1 | 0.3; 0.6 | 99.0; 98.8 |
+| a tenth of the mean slack added to the reach | 97.7/89.5 | 5.7 | 0.4 | 99.1 |
+| the mean of distances, not of vectors † | 94.2/84.4 | 1.8 | 0.1 | |
+| equal weights † | 97.0/84.6 | 4.2 | 0.1 | |
+| cubics in place of lines † | 97.7/89.1 | 3.6 | 0.2 | |
+| only the first judgement's 80 s † | 97.7/88.6 | 3.8 | 0.2 | |
+| missing fixes count eight times | 97.9/89.8 | 4.0 | 0.3 | 98.7 |
+| **a sixth more slack for the mean** (kept, within 67.5 m) | 97.9/90.1 | 3.9 | 0.3 | 98.8 |
+| a third more | 98.2/90.5 | 4.5 | 0.3 | 98.7 |
+| slow trackers are reckoned for 45 s at the close | 97.8/90.3 | 3.5 | 0.3 | 99.0 |
+| the second judgement counts at once † | 97.8/90.9 | 3.4 | 0.2 | |
+
+† These had instants every 5 s and sharper weights, which alone gave 97.7/89.1 and 3.3. A slip in the lab then left SUMO's sets unconfirmed, so they have no precision.
+
+The reach is 67.5 m because at 61.4 m, half a point of SUMO's convoys came a slice late. Then `scan`, once, on seed 47, with 2,430 convoys:
+
+| | 0.5.0 | third study | **now** | aim |
+|---|---|---|---|---|
+| found / within 20 s / IDs | 78.2/62.9/1.06 | 99.0/96.0/1.01 | 99.2/96.8/1.01 | 97/90/1.05 |
+| the same with 5% lost | 70.0/50.2/1.07 | 97.6/87.5/1.04 | 98.1/**89.1**/1.03 | 97/90/1.05 |
+| frequent trackers: the very slice; 150 s; 80 m apart | 99.3; 0.4; 0 | 98.1; 0.4; 0 | 98.1; 0.4; 0 | 97; 1; 1 |
+| reported: two minutes; parallel roads | 0; 6.4 | 0; 1.9 | 0; 2.3 | 0.5.0's |
+| the same with 5% lost | 0; 6.2 | 0.4; 10.8 | **0.2**; 5.8 | 0.5.0's |
+| SUMO: found; the very slice; precision | 99.9; 95.6; 99.3 | 100; 98.0; 98.7 | 100; 98.0; 99.2 | 0.5.0's; 0.5.0's; 98.8 |
+
+**Two aims are still missed,** both with lost fixes: 0.9 points of timeliness, and 0.2% of the two-minute decoys. Taken mix by mix, convoys whose trackers are all slow and late stay far below, at 93.7/60.7/1.10; the other eight average 92.7% on time.
+The lab's last two rows would each close the overall gap. We took neither. Longer reckoning breaks what `reckon_ms_max` says, and changes which vehicles have a segment, which route alerts go by too.
+Counting the second judgement at once puts a second clustering between every close and its alerts.
+
+**What it costs.** Groups now depend on the past beyond the labels, since a convoy that was confirmed once stays. So a warm-up cannot rebuild them alone: the reference follows every set until it is handed the roster,
+and `scan` trusts the sets of `--start-groups`. Vehicles that are linked only through changing bystanders no longer start a group. And a start needs the reducers' second round, in which only its blocks' traces are sent.
 
 ## Cost
 

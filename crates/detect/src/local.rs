@@ -3,8 +3,9 @@
 //! The stages and their messages are the cluster's own, so any count of shards, parts and reducers
 //! gives the cluster's answer.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use convoy_core::{
@@ -14,7 +15,7 @@ use convoy_core::{
 use rayon::prelude::*;
 
 use crate::cells::{self, Label, Plan};
-use crate::chain::{Reducer, Scope, Wanted};
+use crate::chain::{Reducer, Scope, Trust, Wanted};
 use crate::{SHARDS_MAX, Segments, Shard};
 use convoy_core::prefetch::prefetch;
 
@@ -73,6 +74,8 @@ pub struct Local {
     lanes: Vec<Lane>,
     /// The rows being ingested, by thread and shard. It is kept for its memory.
     dealt: Vec<Vec<ReceivedBatch>>,
+    /// The slice at which a warm-up ends, and the groups that it should end with.
+    expected: Option<(Slice, Trust)>,
 }
 
 impl Local {
@@ -85,6 +88,7 @@ impl Local {
             map: ShardMap::equal(shards),
             lanes: (0..shards).map(lane).collect(),
             dealt: Vec::new(),
+            expected: None,
         }
     }
 
@@ -276,8 +280,14 @@ impl Local {
             })
             .unzip();
         done(Stage::Nominate);
-        let mut reducers: Vec<_> =
-            (0..parts).map(|_| Reducer::under(settings, slice, self.map.clone())).collect();
+        let last_found = 1..=Slice::from(settings.linger_slices) + 1;
+        let expected =
+            self.expected.as_ref().filter(|(first, _)| last_found.contains(&(first - slice)));
+        let reducer = |_| {
+            Reducer::under(settings, slice, self.map.clone())
+                .trusting(expected.map(|it| it.1.clone()))
+        };
+        let mut reducers = Vec::from_iter((0..parts).map(reducer));
         let mut reduce = |nominations| -> (Vec<_>, Vec<_>) {
             let inputs = (&mut reducers, exchange(nominations)).into_par_iter();
             inputs.map(|(reducer, inputs)| reducer.reduce(&inputs).expect(NO_COLLISION)).unzip()
@@ -306,6 +316,13 @@ impl Local {
             .for_each(|(lane, draft, answers)| lane.shard.advance(&draft.finish(&answers)));
         done(Stage::Advance);
         events
+    }
+
+    /// Begins a warm-up that [`Self::adopt`] will end before slice `first`. A run that began earlier may
+    /// have confirmed the `known` groups long ago, so they are not asked to show it again.
+    pub fn expect(&mut self, first: Slice, known: &Roster) {
+        let sets: HashSet<_> = known.groups.values().map(|it| it.vehicles.clone()).collect();
+        self.expected = Some((first, Arc::new(move |set| sets.contains(set))));
     }
 
     /// Takes over the IDs of a run that began earlier. `found` is the roster that this run's events

@@ -123,6 +123,32 @@ fn convoys_that_stop_at_lights_are_reported_though_one_tracker_is_slow() {
     assert_eq!(reported_despite_stops(30), [20, 20], "one slow tracker splits them");
 }
 
+/// The seconds at which groups start, when two columns of three drive north at 20 m/s, `aside_m` apart at each
+/// time. Their fixes are 45 s apart, as if some were lost, so that their slack links them throughout.
+fn starts_on_two_roads(aside_m: impl Fn(usize) -> f64, shards: usize) -> Vec<i64> {
+    let mut csv = String::from("vehicle,time,lat,lon\n");
+    for member in 0..6 {
+        for time_s in (7 * member..900).step_by(45) {
+            let north_m = (20 * time_s + 30 * (member % 3)) as f64;
+            let (lat, lon) = (1.0 + north_m / 111e3, (member / 3) as f64 * aside_m(time_s) / 111e3);
+            csv += &format!("m{member},{},{lat},{lon}\n", 1_780_000_000 + time_s);
+        }
+    }
+    let told = values(&run(Settings::default(), &csv, shards, shards).1);
+    let starts = told.iter().filter(|event| event["type"] == "group.started");
+    starts.map(|event| 10 * event["slice"].as_i64().unwrap() + 10 - 1_780_000_000).collect()
+}
+
+#[test]
+fn columns_on_parallel_roads_are_no_convoy_until_they_meet() {
+    for shards in [1, 4] {
+        assert_eq!(starts_on_two_roads(|_| 50.0, shards), [210]);
+        assert_eq!(starts_on_two_roads(|_| 100.0, shards), [0; 0]);
+        let met = starts_on_two_roads(|time_s| if time_s < 400 { 100.0 } else { 5.0 }, shards);
+        assert!(matches!(met[..], [400..=460]), "{met:?}");
+    }
+}
+
 /// Vehicles 30 m apart that drive north at 20 m/s for six minutes. Each is `apart_m` east of
 /// the road for the first minute.
 fn column(vehicles: usize, apart_m: impl Fn(usize) -> f64) -> String {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
 use convoy_core::{Kind, Segment, Settings, Slice, Vehicle};
+use convoy_detect::track::Trace;
 use foldhash::HashMap;
 use rayon::prelude::*;
 
@@ -87,12 +88,28 @@ pub fn refine<'a>(
     sets
 }
 
-/// The groups of the last slice of `history`.
+/// Whether a chain of close traces joins enough of them for a group.
+pub fn is_confirmed(settings: &Settings, mut traces: Vec<Trace>) -> bool {
+    while let Some(first) = traces.pop() {
+        let (mut chain, mut next) = (vec![first], 0);
+        while let Some(from) = chain.get(next).cloned() {
+            chain.extend(traces.extract_if(.., |it| from.is_close_to(it, settings.radius_m)));
+            next += 1;
+        }
+        if chain.len() >= settings.group_size as usize {
+            return true;
+        }
+    }
+    false
+}
+
+/// The groups of the last slice of `history`. A small set that is under way counts only if it `passes`.
 pub fn find(
     settings: &Settings,
     fleet: &Fleet,
     history: &VecDeque<Snapshot>,
     jumps: &Jumps,
+    passes: impl Fn(&[usize]) -> bool + Sync,
 ) -> Vec<Found> {
     if history.len() < settings.duration_slices() {
         return Vec::new();
@@ -114,5 +131,12 @@ pub fn find(
         let jumped = set.iter().filter(|&&number| jumps.has(number)).count();
         Found { vehicles, kind, is_suspect: Settings::is_suspect(set.len(), jumped) }
     };
-    sets.par_iter().map(found).collect()
+    let is_under_way = |&number: &usize| {
+        history.iter().filter(|it| it.is_moving(number)).count() > history.len() / 4 + 2
+    };
+    let counts = |set: &&Vec<usize>| {
+        !(settings.warning_sizes().contains(&set.len()) && set.iter().all(is_under_way))
+            || passes(set)
+    };
+    sets.par_iter().filter(counts).map(found).collect()
 }

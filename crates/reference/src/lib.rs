@@ -1,6 +1,6 @@
 //! The definition of a group in its plainest form, to check the production code against.
 //!
-//! It has no cells, shards or digests. It shares only [`convoy_detect::track::segment`] and
+//! It has no cells, shards or digests. It shares only [`convoy_detect::track`] and
 //! [`convoy_core::Segment::is_neighbour`] with that code.
 //!
 //! | module | defines |
@@ -31,7 +31,9 @@ use convoy_core::{
     Event, Fix, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
     TripEvent, Verdict,
 };
+use convoy_detect::track::{Trace, clean};
 use convoy_routes::local::Scorer;
+use foldhash::HashSet;
 use rayon::prelude::*;
 
 pub use bands::dbscan_in_bands;
@@ -174,9 +176,9 @@ impl Reference {
             let (next, rule) = (self.next, self.settings.at(&self.changes, self.next));
             let (settings, lag) = (&rule.settings, rule.settings.rejudge_lag() as Slice);
             self.empty_slices = if self.fleet.is_empty() { self.empty_slices + 1 } else { 0 };
-            // Warnings read the views of the slices that are waiting.
+            // Warnings and traces read the views of the slices that are waiting.
             let earliest = self.waiting.first().map_or(next, |(slice, ..)| *slice);
-            self.fleet.forget_before(settings, earliest.min(next - lag));
+            self.fleet.forget_before(settings, self.earliest_seen_at(earliest));
             let segments = self.fleet.segments(settings, next, next);
             let judgements = segments.len() * (1 + usize::from(lag > 0));
             let again = rule.rejudged_at(next).filter(|_| next >= warm_up);
@@ -221,6 +223,31 @@ impl Reference {
         )
     }
 
+    /// The earliest slice whose view is taken at a slice's close.
+    fn earliest_seen_at(&self, slice: Slice) -> Slice {
+        let rule = self.settings.at(&self.changes, slice);
+        (slice - rule.settings.rejudge_lag() as Slice).max(rule.from_slice)
+    }
+
+    /// A warm-up cannot tell which sets were confirmed before it, so it follows them all.
+    fn find_groups(&self, settings: &Settings, slice: Slice) -> Vec<groups::Found> {
+        let (fleet, from) = (&self.fleet, self.earliest_seen_at(slice));
+        let members: HashSet<_> = self.roster.groups.values().flat_map(|it| &it.vehicles).collect();
+        let trace = |&number: &usize| {
+            Trace::new(
+                settings,
+                slice,
+                &clean(settings, &fleet.view(settings, from, slice, number)),
+            )
+        };
+        let is_warm_up = slice < self.first;
+        groups::find(settings, fleet, &self.history, &self.jumps, |set| {
+            is_warm_up
+                || set.iter().any(|&number| members.contains(fleet.vehicle(number)))
+                || groups::is_confirmed(settings, set.iter().filter_map(trace).collect())
+        })
+    }
+
     /// Reports every closed slice that is still waiting.
     pub fn flush<E>(
         &mut self,
@@ -246,7 +273,7 @@ impl Reference {
             if let Some(known) = self.known.take_if(|_| slice >= self.first) {
                 self.roster = known;
             }
-            let found = groups::find(settings, &self.fleet, &self.history, &self.jumps);
+            let found = self.find_groups(settings, slice);
             let place =
                 |vehicle: &str| Some((*segments.get(self.fleet.number(vehicle)?)?)?.ends[1]);
             let lingering = events::lingering(&self.roster, &self.traces);

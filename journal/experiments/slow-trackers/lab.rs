@@ -73,10 +73,23 @@ fn sumo(truth: &str, names: &[String], zero: f64, groups: &[Vec<Group>]) -> [f64
 #[derive(Clone)]
 pub struct Group { pub id: (usize, usize), pub members: Vec<usize>, pub kind: &'static str, lingered: usize }
 const NONE: u32 = u32::MAX;
-type Slices = Vec<[Vec<(usize, Feat)>; 2]>;
+struct Slices(Vec<[Vec<(usize, Feat)>; 2]>, Vec<Vec<Fix>>);
+impl std::ops::Deref for Slices { type Target = Vec<[Vec<(usize, Feat)>; 2]>; fn deref(&self) -> &Self::Target { &self.0 } }
+/// Whether a new set holds five whose own fixes bear out their links.
+fn confirmed(p: &P, s: &Slices, n: usize, set: &[usize]) -> bool {
+    if p.gate == 0. || set.len() > 50 { return true }
+    let end = n as f64 * 10. + 10.;
+    let mut rest: Vec<_> = set.iter().map(|&k| trace(p, &today::view(&s.1[k], end - p.gate, end + 45.), end)).collect();
+    while let Some(first) = rest.pop() {
+        let (mut part, mut at) = (vec![first], 0);
+        while at < part.len() { let a = part[at].clone(); part.extend(rest.extract_if(.., |b| borne_out(p, &a, b))); at += 1 }
+        if part.len() >= 5 { return true }
+    }
+    false
+}
 fn features(p: &P, tracks: &[Vec<Fix>]) -> Slices {
     let slices = tracks.iter().map(|f| f[f.len() - 1].t).fold(0., f64::max) as usize / 10;
-    (0..slices).map(|n| {
+    Slices((0..slices).map(|n| {
         let (start, mut out) = (n as f64 * 10., [vec![], vec![]]);
         for (k, f) in tracks.iter().enumerate().filter(|(_, f)| f[0].t < start + 60. && f[f.len() - 1].t > start - 120.) {
             let v = today::view(f, start - p.back, start + 55.);
@@ -84,7 +97,7 @@ fn features(p: &P, tracks: &[Vec<Fix>]) -> Slices {
         }
         for o in &mut out { o.sort_by(|a: &(usize, Feat), b| a.1.p[2][0].total_cmp(&b.1.p[2][0])) }
         out
-    }).collect()
+    }).collect(), tracks.to_vec())
 }
 fn labels(p: &P, feats: &[(usize, Feat)], j: usize, out: &mut [u32], segs: &mut Vec<Seg>, up: &mut Vec<usize>) {
     segs.clear(); segs.extend(feats.iter().map(|f| seg(p, &f.1, j))); up.clear(); up.extend(0..segs.len());
@@ -137,7 +150,7 @@ fn tally(p: &P, s: &Slices, truth: Option<(f64, f64)>, decoy: bool) -> [f64; 5] 
         }
         if n < 17 { continue }
         let all = (n - 17..=n).fold(!0, |m, k| m & if k + lag < n + p.soon as usize && p.once == 0. && lag > 0 { masks[k + lag][1] } else { masks[k][0] });
-        if all.to_le_bytes().iter().find(|m| m.count_ones() >= 5).is_some_and(|m| !refine(p, &means, n, (0..8).filter(|k| m >> k & 1 == 1).collect()).is_empty()) {
+        if all.to_le_bytes().iter().find(|m| m.count_ones() >= 5).is_some_and(|m| !refine(p, &means, n, (0..8).filter(|k| m >> k & 1 == 1).collect()).is_empty() && (n as i32 - last <= 9 || confirmed(p, s, n, &(0..8).filter(|k| m >> k & 1 == 1).collect::<Vec<_>>()))) {
             first = first.min(n as f64 * 10. + 10.);
             if n as i32 - last > 9 { ids += 1. }
             last = n as i32;
@@ -183,6 +196,8 @@ fn run(p: &P, slices: &Slices, vehicles: usize) -> Vec<Vec<Group>> {
                 None => if old.lingered < 8 { lingering.push(Group { lingered: old.lingered + 1, ..old.clone() }) },
             }
         }
+        let mut given = best.iter();
+        now.retain(|g| *given.next().unwrap() > 0 || g.members.iter().any(|k| out.last().is_some_and(|o| o.iter().any(|o| o.members.contains(k))) || moving.iter().rev().take(need).filter(|m| m[*k]).count() < 7) || confirmed(p, slices, n, &g.members));
         now.extend(lingering);
         now.sort_by_key(|g| g.id);
         out.push(now);

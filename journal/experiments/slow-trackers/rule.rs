@@ -11,7 +11,7 @@ macro_rules! params { ($($a:ident = $x:expr),*; $($b:ident = $y:expr),*) => {
         pub fn show(&self) -> String { [$(format!("{}={:.3}", stringify!($b), self.$b)),*].join(",") }
     }
 } }
-params!(lag = 2, steep = 0, view = 80, soon = 0, once = 0, whole = 0, back = 90, weights = 12344321, newest = 0, gap = 95, reckon = 65, reach = 180, cap = 960, mode = 0, curve = 1, rss = 0, weights2 = 0, newest2 = 0, pair = 0, rms = 0, grow = 1, step = 10, own = 0, span = 0, turn = 0, turn2 = 0, across = 1, fix = 0, fixr = 0, now = 0, lin = 0, cap2 = 960, gap1 = 95, reckon1 = 65,
+params!(gate = 0, gfrom = 100, gto = 0, gstep = 5, gc = 20, g0 = 61.4, gk = 0.2, gvec = 1, gpow = 1, gcurve = 1, grk = 1, gnow = 0, eleg = 1, lag = 2, steep = 0, view = 80, soon = 0, once = 0, whole = 0, back = 90, weights = 12344321, newest = 0, gap = 95, reckon = 65, reach = 180, cap = 960, mode = 0, curve = 1, rss = 0, weights2 = 0, newest2 = 0, pair = 0, rms = 0, grow = 1, step = 10, own = 0, span = 0, turn = 0, turn2 = 0, across = 1, fix = 0, fixr = 0, now = 0, lin = 0, cap2 = 960, gap1 = 95, reckon1 = 65,
     b0 = 0.5, b2 = 0.1, br = 0.3, e0 = 1.5, e2 = 0.5, sharp = 12, kr = 0.3, kp = 0.03, k0 = 0.1, lb = 0.05, lr = 0.02, top = 1, knee = 1000, over = 1, wk = 0.5, w0 = 63, young = 1, power = 1, b3 = 2;
     floor = 5, b1 = 0.5, e1 = 0.3, er = 1, first = 1.5, efirst = 1.5, noise = 0, square = 0, wobble = 0, ewobble = 0);
 
@@ -86,7 +86,7 @@ fn feat_of(p: &P, f: &[Fix], now: f64, j: usize) -> Option<Feat> {
 pub fn seg(p: &P, f: &Feat, j: usize) -> Seg {
     let pace = f.pace as f64 + p.floor;
     let (k, ke) = if j == 0 { (p.first, p.efirst) } else { (1., 1.) };
-    let end = |e: usize| (p.e0 + ke * ((pace + p.ewobble * f.rough as f64 * 100. / 15.) * (p.e1 * f.doubt[e] as f64 * if p.steep > 0. { f.span[e] as f64 / 30. } else { 1. } + p.er * f.reck[e] as f64) / 30. + p.e2 * f.bend[e] as f64 + (p.turn + p.turn2 * pace / 20.) * f.doubt[e] as f64 * (f.rough as f64 * 100. / 225. / (f.pace as f64 + 1.)) / 30.)).min(if j == 0 { p.cap } else { p.cap2 }) as f32;
+    let end = |e: usize| (p.e0 + ke * ((pace + p.ewobble * f.rough as f64 * 100. / 15.) * (p.e1 * if j == 0 { p.eleg } else { 1. } * f.doubt[e] as f64 * if p.steep > 0. { f.span[e] as f64 / 30. } else { 1. } + p.er * f.reck[e] as f64) / 30. + p.e2 * f.bend[e] as f64 + (p.turn + p.turn2 * pace / 20.) * f.doubt[e] as f64 * (f.rough as f64 * 100. / 225. / (f.pace as f64 + 1.)) / 30.)).min(if j == 0 { p.cap } else { p.cap2 }) as f32;
     let blur = p.b0 + k * (pace * (p.b1 * f.doubt[2] as f64 + p.b2 * f.doubt2 as f64 / 180. + p.br * f.reck[2] as f64) / 240. + p.b3 * f.bend[2] as f64 / 30.);
     let blur = if p.span > 0. { p.b0 + k * (pace + p.wobble * (f.rough as f64) * 100. / 15.) * (p.b1 * shaped(p, f.spans as f64) + if p.span > 1. { p.br * f.reck[2] as f64 } else { 0. }) / 240. } else { blur };
     if p.pair > 0. {
@@ -116,3 +116,19 @@ pub fn linked(p: &P, a: &Seg, b: &Seg) -> bool {
 }
 /// Past the knee, which only a lost fix reaches, slack grows `over` times as fast.
 fn shaped(p: &P, spans: f64) -> f64 { 150. * (spans.min(p.knee) / 150.).powf(p.power) + p.over * (spans - p.knee).max(0.) + p.square * spans * spans / 150. }
+/// Positions at even steps before `end`, each with its slack.
+pub fn trace(p: &P, f: &[Fix], end: f64) -> Vec<Option<(V, f64)>> {
+    let pace = feat(p, f, end, 0).map_or(0., |it| it.pace as f64) + p.floor;
+    let q = P { curve: p.gcurve, ..p.clone() };
+    (0..=((p.gfrom + p.gto) / p.gstep) as usize).map(|k| place(&q, f, end - p.gfrom + k as f64 * p.gstep).filter(|it| p.grk > 0. || it.2 == 0.).map(|(at, d, r, _, _, span)| (at, pace * (d * span / 800. + p.grk * r / 15.)))).collect()
+}
+/// Whether the weighted mean offset of two traces is within reach.
+pub fn borne_out(p: &P, a: &[Option<(V, f64)>], b: &[Option<(V, f64)>]) -> bool {
+    let (mut v, mut d, mut s, mut w) = (V(0., 0.), 0., 0., 0.);
+    for (a, b) in a.iter().zip(b).filter_map(|(a, b)| a.zip(*b)) {
+        let slack = a.1.max(b.1);
+        let k = (p.gc * p.gc + slack * slack).powf(-p.gpow);
+        (v, d, s, w) = (v + (a.0 - b.0) * k, d + k * (a.0 - b.0).len(), s + k * slack, w + k);
+    }
+    p.gvec * v.len() + (1. - p.gvec) * d <= p.g0 * w + p.gk * s
+}

@@ -1,9 +1,9 @@
 /// Name, kind of story, generator settings, stories a cell, and whether only fast trackers.
-const SETS: [(&str, usize, &[(&str, f64)], usize, bool); 12] = [
+const SETS: [(&str, usize, &[(&str, f64)], usize, bool); 13] = [
     ("clean", 0, &[], 4, false), ("lost", 0, &[("LOST", 0.05)], 4, false), ("overtake", 7, &[], 1, false),
     ("spaced", 1, &[], 1, false), ("parallel", 2, &[], 1, false), ("brief", 5, &[], 2, false), ("four", 4, &[], 1, false), ("oncoming", 3, &[], 1, false),
     ("80m", 1, &[("GAP", 80.)], 1, false), ("150s", 5, &[("BRIEF", 150.)], 1, false), ("elastic", 6, &[], 1, false),
-    ("parallel+lost", 2, &[("LOST", 0.05)], 1, false)];
+    ("parallel+lost", 2, &[("LOST", 0.05)], 3, false), ("brief+lost", 5, &[("LOST", 0.05)], 3, false)];
 struct Data { stories: Vec<Vec<(Slices, Option<(f64, f64)>)>>, sumo: Vec<(Slices, Vec<String>, f64, String)> }
 fn data(p: &P, seed: u64, count: usize) -> Data {
     let stories = parallel(SETS.len() * 81, |c| {
@@ -44,7 +44,7 @@ fn score(p: &P, d: &Data) -> (f64, String) {
     let fast = |set: usize| rate(set, &|c| c % 9 == 0);
     loss += 2. * (over(98. - fast(0)[3]) + over(fast(8)[0] - 0.5) + over(fast(9)[0] - 0.5));
     text += &format!("  fast: very slice {:.1} (lost {:.1}, overtake {:.1}) 80m {:.1} 150s {:.1}; overtake {:.0}/{:.0}\n  decoys:", fast(0)[3], fast(1)[3], fast(2)[3], fast(8)[0], fast(9)[0], rate(2, &|_| true)[0], rate(2, &|_| true)[1]);
-    for (set, (allowed, w)) in (3..).zip([(0., 5.), (5.5, 1.), (0., 5.), (0., 5.), (0., 5.), (0., 0.1), (0., 0.1), (0., 0.), (5.5, 1.)]) {
+    for (set, (allowed, w)) in (3..).zip([(0., 5.), (5.5, 1.), (0., 5.), (0., 5.), (0., 5.), (0., 0.1), (0., 0.1), (0., 0.), (5.5, 1.), (0., 5.)]) {
         let x = (0..9).map(|m| rate(set, &|c| c % 9 == m)[0]).sum::<f64>() / 9.;
         loss += w * over(x - allowed); text += &format!(" {} {x:.2}", SETS[set].0)
     }
@@ -65,6 +65,7 @@ fn score(p: &P, d: &Data) -> (f64, String) {
     (loss, if std::env::var("BRIEFLY").is_ok() { text.lines().filter(|l| !l.starts_with("       ")).collect::<Vec<_>>().join("\n") } else { text })
 }
 /// lab SEED COUNT SECONDS RULE...: scores each rule, after tuning it for so long. A rule that starts with + reuses the features.
+/// The product's rule is about view=80,own=1,weights=12221,step=15,newest=5,weights2=12221,newest2=-15,gap=65,gap1=65,grow=0,reach=300,cap=898,mode=1,sharp=0,rss=2,span=1,lin=2,steep=1,floor=1,noise=1.4,e0=0,e2=0,b0=0,e1=1.5,er=2,eleg=0.75,efirst=1,first=1,b1=2.1,knee=160,over=4,gate=100,gto=20,gcurve=0,gk=0,gc=60,gstep=10,g0=67.5
 fn main() {
     let args: Vec<String> = std::env::args().collect();
     let (mut d, mut base) = (None, String::new());

@@ -54,6 +54,9 @@ pub fn run(Args { timings, common: mut args, triage }: Args) -> Result<()> {
     args.route_inputs()?.into_iter().for_each(|(from, input)| scorer.add_input(from, input));
     let mut local = Local::new(settings, shards, settings.closed_at(0) + 1);
     local.schedule(&changes);
+    if let Some((first, known)) = &start {
+        local.expect(*first, known);
+    }
     let mut scan = Scan {
         settings: settings.longest(&changes),
         local,

@@ -11,7 +11,7 @@ use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Settings, Vehicle};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::text;
-use super::{Banner, Candidate, Collision, Linger, Notice, Reducer, kind, spread};
+use super::{Banner, Candidate, Collision, Linger, Notice, Reducer, confirm, kind, spread};
 use super::{Labels, NO_LABELS};
 
 /// The members that have both labels in common.
@@ -98,7 +98,7 @@ pub fn decide(members: &mut [Candidate], out: &mut Reducer) -> Result<(), Collis
     };
     let mut olds: Vec<Old> = members.iter().filter_map(old).collect();
     olds.sort_unstable_by_key(|old| old.label);
-    let mut news = tabulate(&out.settings, members, &mut olds);
+    let mut news = tabulate(out, members, &mut olds);
     let adds_up = |old: &Old| {
         (1..=old.banner.size as usize).contains(&old.overlaps.iter().map(|it| it.size).sum())
     };
@@ -137,13 +137,17 @@ pub fn decide(members: &mut [Candidate], out: &mut Reducer) -> Result<(), Collis
 
 /// Finds the new groups, and the overlaps of new and old ones.
 fn tabulate<'a>(
-    settings: &Settings,
+    reducer: &Reducer,
     members: &'a [Candidate<'a>],
     olds: &mut [Old<'a>],
 ) -> Vec<New<'a>> {
     let mut news = Vec::new();
     for row in members.chunk_by(|a, b| a.label == b.label) {
-        let is_group = row[0].label != NO_LABELS && count(row) >= settings.group_size as usize;
+        let has_group =
+            |it: &Candidate| olds.binary_search_by_key(&it.old_label, |o| o.label).is_ok();
+        let is_group = row[0].label != NO_LABELS
+            && count(row) >= reducer.settings.group_size as usize
+            && (row.iter().any(has_group) || may_start(reducer, row));
         let new = is_group.then(|| {
             news.push(New { overlaps: Vec::new(), parent: None });
             news.len() - 1
@@ -161,6 +165,13 @@ fn tabulate<'a>(
         }
     }
     news
+}
+
+/// Whether a set of vehicles that are in no group becomes one.
+fn may_start(Reducer { settings, trust, .. }: &Reducer, set: &[Candidate]) -> bool {
+    !confirm::applies_to(settings, set)
+        || confirm::holds(settings, set)
+        || trust.as_ref().is_some_and(|trusts| trusts(&sorted(set.iter())))
 }
 
 /// Starts a new group or continues its parent, and returns its ID.
@@ -203,8 +214,11 @@ fn smallest<'a>(overlaps: &[Overlap<'a>]) -> &'a Candidate<'a> {
 }
 
 fn vehicles<'a>(overlaps: impl Iterator<Item = &'a Overlap<'a>>) -> Vec<Vehicle> {
-    let mut vehicles: Vec<Vehicle> =
-        overlaps.flat_map(|o| o.members).map(|c| text(c.vehicle)).collect();
+    sorted(overlaps.flat_map(|o| o.members))
+}
+
+fn sorted<'a>(members: impl Iterator<Item = &'a Candidate<'a>>) -> Vec<Vehicle> {
+    let mut vehicles = Vec::from_iter(members.map(|c| text(c.vehicle)));
     vehicles.sort_unstable();
     vehicles
 }

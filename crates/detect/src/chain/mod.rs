@@ -16,15 +16,19 @@
 //! reducer then defers the few blocks that it cannot decide without them, and asks for a second round.
 
 mod block;
+mod confirm;
 mod forming;
 mod quiet;
 mod sieve;
 mod wanted;
 mod wire;
 
-use bytes::Bytes;
-use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Warning};
+use std::sync::Arc;
 
+use bytes::Bytes;
+use convoy_core::{Event, GroupEvent, Kind, Settings, ShardMap, Slice, Vehicle, Warning};
+
+pub(crate) use confirm::is_under_way;
 pub(crate) use forming::Prospect;
 pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
@@ -79,6 +83,9 @@ fn kind(settings: &Settings, size: usize, moving: usize) -> Kind {
     }
 }
 
+/// Says whether a new set, given in order, starts without being confirmed.
+pub type Trust = Arc<dyn Fn(&[Vehicle]) -> bool + Send + Sync>;
+
 /// One reducer's work on one slice.
 pub struct Reducer {
     settings: Settings,
@@ -91,6 +98,7 @@ pub struct Reducer {
     assignments: Vec<Vec<u8>>,
     /// Whether it has asked for a second round, which is still to come.
     is_waiting: bool,
+    trust: Option<Trust>,
 }
 
 impl Reducer {
@@ -109,7 +117,17 @@ impl Reducer {
             warnings: Vec::new(),
             assignments,
             is_waiting: false,
+            trust: None,
         }
+    }
+
+    pub(crate) fn trusting(self, trust: Option<Trust>) -> Self {
+        Self { trust, ..self }
+    }
+
+    /// Release 0.5.0 confirmed nothing.
+    pub fn by_old_rule(self) -> Self {
+        self.trusting(Some(Arc::new(|_| true)))
     }
 
     /// Takes one nomination from each shard. Returns the events of the blocks that it could decide,
@@ -123,14 +141,16 @@ impl Reducer {
         for block in blocks {
             let members = &mut candidates[block];
             let lingers = members.iter().any(|member| member.lingers);
+            let lacks_traces = !self.is_waiting && confirm::needs_traces(&self.settings, members);
             if lingers && self.is_waiting {
                 entangled.extend_from_slice(members);
             } else if !lingers
+                && !lacks_traces
                 && (scope == Scope::All || quiet::account_for(&self.settings, members))
             {
                 block::decide(members, self)?;
             } else {
-                wanted::request(members, &mut request);
+                wanted::request(members, lacks_traces, &mut request);
             }
         }
         block::decide_together(&mut entangled, self)?;

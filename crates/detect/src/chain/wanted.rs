@@ -9,18 +9,20 @@ use foldhash::{HashMap, HashMapExt};
 use super::{Candidate, reducer_of};
 use crate::cells::sets::Sets;
 
-/// The digest of a block, and the tag of a group that it is tied to, or else the digest again.
+/// The digest of a block, and the tag of a group that it is tied to, or else the digest again. A block
+/// whose traces are wanted is also tied to its digest's complement.
 type Tie = [[u8; 8]; 2];
 
 /// A request for no block, from a reducer that may still be sent a group that lingers.
 pub const NO_BLOCK: [u8; size_of::<Tie>()] = [u8::MAX; size_of::<Tie>()];
 
 /// Adds a block's ties to a reducer's request.
-pub fn request(members: &[Candidate], out: &mut Vec<u8>) {
+pub fn request(members: &[Candidate], with_traces: bool, out: &mut Vec<u8>) {
     let digest = members[0].digest;
     let mut tags = Vec::from_iter(members.iter().filter(|it| it.lingers).map(|it| it.old_label));
     tags.sort_unstable();
     tags.dedup();
+    tags.extend(with_traces.then_some(!digest));
     tags.extend(tags.is_empty().then_some(digest));
     out.extend(tags.into_iter().flat_map(|tag| [digest, tag]).flat_map(u64::to_le_bytes));
 }
@@ -50,6 +52,10 @@ impl Wanted {
     #[inline]
     pub(crate) fn has(&self, digest: u64) -> bool {
         self.0.contains_key(&digest)
+    }
+
+    pub(crate) fn has_traces(&self, digest: u64) -> bool {
+        self.has(!digest)
     }
 
     /// Where a candidate goes, with all that it is tied to.

@@ -3,13 +3,14 @@
 //! A nomination is its [`Preamble`] (1 byte), its candidates, its prospects in postcard, and the length
 //! of those (4 bytes). A candidate is a [`Head`], its vehicle's ID, and its number (4 bytes) if it bears a banner.
 //! A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID, unless that is
-//! the bearer. Numbers are little-endian.
+//! the bearer. A [`Trace`] comes last, as its length (1 byte) and postcard. Numbers are little-endian.
 
 use bytes::{Buf, Bytes};
 use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::{Prospect, Scope, reducer_of};
+use crate::track::Trace;
 
 /// The two labels that tell a block's vehicles apart: for the groups of slice `n`, those of `n` and
 /// the second of `n-R`; for the groups of `n-1`, those of `n-D` and the first of `n-R`.
@@ -25,6 +26,7 @@ const BEARS_BANNER: u8 = 1;
 const HAS_PLACE: u8 = 2;
 const LINGERS: u8 = 4;
 const HAS_JUMPED: u8 = 8;
+const HAS_TRACE: u8 = 16;
 const KINDS: [Kind; 3] = [Kind::Convoy, Kind::Stationary, Kind::Crowd];
 
 /// What is known of a group besides its members. Only its smallest member carries this.
@@ -71,6 +73,8 @@ pub struct Candidate<'a> {
     pub number: Option<u32>,
     /// Its banner from slice `n-1` as it was sent, or nothing.
     pub sent_banner: &'a [u8],
+    /// Likewise its trace.
+    pub sent_trace: &'a [u8],
 }
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
@@ -120,6 +124,10 @@ impl Candidate<'_> {
             since: i64::from_le(head.since),
             is_silent: head.is_silent > 0,
         })
+    }
+
+    pub fn trace(&self) -> Option<Trace> {
+        read_all(self.sent_trace).next()
     }
 
     pub fn banner(&self) -> Option<Banner> {
@@ -188,7 +196,8 @@ impl Nominations {
             flags: (BEARS_BANNER * u8::from(bears_banner))
                 | (HAS_PLACE * u8::from(candidate.place.is_some()))
                 | (LINGERS * u8::from(candidate.lingers))
-                | (HAS_JUMPED * u8::from(candidate.has_jumped)),
+                | (HAS_JUMPED * u8::from(candidate.has_jumped))
+                | (HAS_TRACE * u8::from(!candidate.sent_trace.is_empty())),
             vehicle_bytes: candidate.vehicle.len() as u8,
         };
         let out = &mut self.candidates[reducer];
@@ -208,8 +217,19 @@ impl Nominations {
         banner: Option<(&Banner, Option<&Linger>)>,
     ) {
         let out = self.write(reducer, candidate, banner.is_some());
-        let Some((Banner { id, kind, size, place }, linger)) = banner else { return };
-        let founder = Some(id.vehicle.as_bytes()).filter(|&other| other != candidate.vehicle);
+        if let Some((banner, linger)) = banner {
+            Self::write_banner(out, candidate.vehicle, banner, linger);
+        }
+        if !candidate.sent_trace.is_empty() {
+            out.push(candidate.sent_trace.len().try_into().expect("a trace is short"));
+            out.extend_from_slice(candidate.sent_trace);
+        }
+    }
+
+    #[inline]
+    fn write_banner(out: &mut Vec<u8>, bearer: &[u8], banner: &Banner, linger: Option<&Linger>) {
+        let Banner { id, kind, size, place } = banner;
+        let founder = Some(id.vehicle.as_bytes()).filter(|&other| other != bearer);
         let founder = founder.unwrap_or_default();
         let head = BannerHead {
             born: id.born.to_le(),
@@ -282,6 +302,8 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         0 => 0,
         _ => size_of::<BannerHead>() + usize::from(rest[size_of::<BannerHead>() - 1]),
     };
+    let sent_banner = rest.split_off(..banner_bytes).expect("a nomination is whole");
+    let trace_bytes = if head.flags & HAS_TRACE > 0 { rest.get_u8().into() } else { 0 };
     Some(Candidate {
         digest: u64::from_le(head.digest),
         label: u64::from_le(head.label),
@@ -296,7 +318,8 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         }),
         vehicle,
         number,
-        sent_banner: rest.split_off(..banner_bytes).expect("a nomination is whole"),
+        sent_banner,
+        sent_trace: rest.split_off(..trace_bytes).expect("a nomination is whole"),
     })
 }
 

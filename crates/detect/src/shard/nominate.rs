@@ -12,9 +12,10 @@ use super::history::{Changes, Digests, Judgements, Mark, Past, set_bits};
 use super::{Draft, Segments, Shard};
 use crate::cells::{Label, NO_LABEL};
 use crate::chain::{
-    Candidate, Labels, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope, Wanted,
+    Candidate, Labels, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope, Wanted, is_under_way,
     quiet_moving_max, reducer_of,
 };
+use crate::track::{self, Trace};
 use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
@@ -150,7 +151,7 @@ impl Shard {
         let reducer = |it: &Candidate| {
             (!it.lingers || it.label != NO_LABELS).then(|| reducer_of(it.digest, reducers))
         };
-        self.send(segments, &reserve, &slots, reducer, &mut nominations);
+        self.send(segments, &reserve, &slots, reducer, |_| false, &mut nominations);
         self.nominate_prospects(&reserve, &mut nominations);
         let first = Changes::of(changed, &reserve.marks);
         let judgements = Judgements { first, second: self.history.unrevised() };
@@ -173,8 +174,23 @@ impl Shard {
         let slots = Vec::from_iter(slots_of(&reserve.slots).filter(is_wanted));
         let mut nominations = Nominations::new(Preamble::default(), reducers, slots.len());
         let reducer = |candidate: &Candidate| Some(wanted.reducer(candidate, reducers));
-        self.send(segments, reserve, &slots, reducer, &mut nominations);
+        let is_traced = |it: &Candidate| {
+            it.label != NO_LABELS
+                && is_under_way(self.settings(), it.moving)
+                && wanted.has_traces(it.digest)
+        };
+        self.send(segments, reserve, &slots, reducer, is_traced, &mut nominations);
         nominations.finish()
+    }
+
+    /// A vehicle's [`Trace`] as it is sent.
+    #[cold]
+    fn trace(&self, slot: Slot) -> Option<Vec<u8>> {
+        let mut window = self.window();
+        window.view_from_ms = self.views_from_ms(self.next);
+        let view = self.fleet.fixes(slot, &self.rule).view(&window);
+        let trace = Trace::new(self.settings(), self.next, &track::clean(self.settings(), &view))?;
+        Some(postcard::to_stdvec(&trace).expect("a trace is plain data"))
     }
 
     /// Writes each of `slots`, which ascend, to the reducer that `choose` gives, if any.
@@ -185,6 +201,7 @@ impl Shard {
         reserve: &Reserve,
         slots: &[usize],
         choose: impl Fn(&Candidate) -> Option<usize>,
+        is_traced: impl Fn(&Candidate) -> bool,
         out: &mut Nominations,
     ) {
         let (mut banners, mut lingering) = (reader(&self.banners), reader(&self.lingering));
@@ -201,6 +218,8 @@ impl Shard {
                 (candidate.old_label, candidate.lingers) = (linger.tag, true);
             }
             if let Some(reducer) = choose(&candidate) {
+                let trace = is_traced(&candidate).then(|| self.trace(slot as Slot)).flatten();
+                candidate.sent_trace = trace.as_deref().unwrap_or_default();
                 out.add(reducer, &candidate, banner.map(|banner| (banner, linger)));
             }
         });

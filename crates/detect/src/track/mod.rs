@@ -7,6 +7,7 @@
 mod outlook;
 mod picks;
 mod position;
+mod trace;
 
 use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Segment, Settings, Slice};
@@ -14,8 +15,9 @@ use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 pub use outlook::Outlook;
 pub(crate) use picks::{PICKS, Picks, base, pick_by};
 use picks::{RECKON_BASE_MS, pick};
-use position::Line;
+use position::{Line, Mean, mean_of};
 pub(crate) use position::{Spot, segment_of};
+pub use trace::Trace;
 
 /// How far a step may go in no time at all.
 const STEP_ALLOWANCE_M: f64 = 100.0;
@@ -76,6 +78,14 @@ pub(crate) fn segment_on(
     let picks = pick(settings, track, instants)?;
     let spot = |pick: usize| spot(&track.fix(picks.get(pick)), instants.end_ms());
     Some(segment_of(settings.radius_m, instants.after_end_ms(), spot))
+}
+
+/// The mean of a track in a slice's first judgement, which gives its pace.
+fn first_mean(track: &Cleaned, slice: Slice) -> Option<Mean> {
+    let instants = Instants::new(track.settings, slice, Judgement::First);
+    let picks = pick(track.settings, track, &instants)?;
+    let picked = |pick: usize| spot(&track.fixes[picks.get(pick)], instants.end_ms());
+    Some(mean_of(track.settings.radius_m, instants.after_end_ms(), &picked))
 }
 
 /// A fix as seen from an instant, which is at most a few legs away.

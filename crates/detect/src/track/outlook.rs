@@ -7,9 +7,9 @@ use convoy_core::WARNING_SLICES_MAX;
 use convoy_core::{Fix, Point, Segment, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
-use super::picks::{pick, pick_end};
-use super::position::{Line, mean_of};
-use super::{Cleaned, Instants, Judgement, Legs, spot};
+use super::picks::pick_end;
+use super::position::Line;
+use super::{Cleaned, Legs, first_mean, spot};
 
 /// A position and its slack at the end of a slice, and of each that a warning looks ahead to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,10 +21,7 @@ impl Outlook {
         let reckon_ms_max = settings.reckon_ms_max.max(settings.gap_ms_max);
         let loose = &Settings { reckon_ms_max, ..*settings };
         let (track, mut outlook) = (Cleaned { settings, fixes }, Self::default());
-        let instants = Instants::new(settings, slice, Judgement::First);
-        let Some(picks) = pick(settings, &track, &instants) else { return outlook };
-        let picked = |pick: usize| spot(&fixes[picks.get(pick)], instants.end_ms());
-        let mean = mean_of(settings.radius_m, instants.after_end_ms(), &picked);
+        let Some(mean) = first_mean(&track, slice) else { return outlook };
         for (slice, end) in (slice..).zip(&mut outlook.0[..=settings.warning_lead()]) {
             let at_ms = settings.end_of(slice);
             *end = pick_end(loose, &track, track.passed(at_ms), at_ms).map(|[a, b]| {

@@ -17,9 +17,9 @@ const ON_LEG_LAGGING_SCALE_MS2: f64 = 800e6;
 /// A reckoned end's slack is the pace times its doubt, over this.
 const RECKONED_SCALE_MS: f64 = 15e3;
 /// The mean's slack is the pace times the mean of doubt times span, over this.
-const MEAN_SCALE_MS2: f64 = 4_000e6;
+const MEAN_SCALE_MS2: f64 = 3_400e6;
 /// Fixes every 30 s stay below this mean of doubt times span. The rest is due to missing fixes, whose
-/// errors do not average out within the minute, so it counts twice.
+/// errors do not average out within the minute, so it counts four times.
 const COVERED_MS3: f64 = 4_800e9;
 /// In a sum with this, a number below 2^51 is rounded to a whole one, which the low bits then hold.
 const ROUNDER: f64 = (3_u64 << 51) as f64;
@@ -87,7 +87,7 @@ impl Line {
     /// The slack of an end on this line.
     #[inline(always)]
     pub fn slack(&self, mean: &Mean) -> u16 {
-        let is_reckoned = self.passed_ms > self.span_ms;
+        let is_reckoned = (self.passed_ms > self.span_ms) | (self.passed_ms < 0.0);
         let scale =
             if is_reckoned { 1.0 / RECKONED_SCALE_MS } else { self.span_ms * mean.leg_scale };
         steps(mean.steps_per_ms * self.doubt_ms2() * scale, Segment::SLACK_MAX[0])
@@ -145,7 +145,7 @@ pub(super) fn mean_of(radius_m: f64, instants_ms: [f64; 7], spot: &impl Fn(usize
     Mean {
         leg_scale: if lags { 1.0 / ON_LEG_LAGGING_SCALE_MS2 } else { 1.0 / ON_LEG_SCALE_MS2 },
         point: on_map(plus(origin, mean, 1.0)),
-        unsure_ms: (doubt_ms3 + uncovered_ms3) * (1.0 / MEAN_SCALE_MS2),
+        unsure_ms: (doubt_ms3 + 3.0 * uncovered_ms3) * (1.0 / MEAN_SCALE_MS2),
         steps_per_ms: pace * (f64::from(Segment::STEPS_A_RADIUS) / radius_m),
     }
 }

@@ -249,7 +249,10 @@ impl Step<'_> {
     /// Also returns the blocks whose quiet vehicles the part wants.
     async fn reduce(&self, part: usize) -> Result<(Done, Bytes)> {
         let (settings, map) = (self.layout.rule.settings, self.layout.map.clone());
-        let reducer = Reducer::under(settings, self.run.slice, map);
+        let mut reducer = Reducer::under(settings, self.run.slice, map);
+        if self.layout.version < THIRD_VERSION {
+            reducer = reducer.by_old_rule();
+        }
         self.decide(part, Post::Candidates, reducer).await
     }
 
