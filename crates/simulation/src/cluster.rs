@@ -251,6 +251,7 @@ impl Cluster {
             },
             names_lingering: true,
             memory_bytes_max: server.memory_bytes_max,
+            shard_bytes_max: server.memory_bytes_max,
             vehicles_max: VEHICLES_MAX,
             silence: convoy_net::Timing::default().silence,
             trusts_clock_at_boot: server.trusts_clock_at_boot.load(Relaxed),

@@ -26,6 +26,8 @@ use crate::process::{self, StopSignals};
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(15);
 /// A slice of so many takes a slow core about 5 s.
 const VEHICLES_A_CORE: usize = 2_500_000;
+/// The memory that a node needs whatever its fleet: for its code, its logs' caches and the requests in hand.
+const FIXED_BYTES: u64 = 192 << 20;
 
 #[derive(clap::Args)]
 #[command(
@@ -104,6 +106,7 @@ pub fn checked_config(options: &NodeOptions) -> Result<NodeConfig> {
 fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
     let (common, address) = (&options.common, options.address()?);
     let seeds = common.seeds.clone().unwrap_or_else(|| vec![address.clone()]);
+    let memory_bytes_max = common.memory_bytes();
     Ok(NodeConfig {
         silence: common.timing().silence,
         trusts_clock_at_boot: (common.trust_clock_at_boot)
@@ -123,7 +126,8 @@ fn node_config(options: &NodeOptions) -> Result<NodeConfig> {
         names_lingering: false,
         seeds,
         auto_init: options.own.auto_init.unwrap_or(false),
-        memory_bytes_max: common.memory_bytes(),
+        memory_bytes_max,
+        shard_bytes_max: memory_bytes_max - FIXED_BYTES.min(memory_bytes_max / 2),
         vehicles_max: VEHICLES_A_CORE * common.cores(),
     })
 }

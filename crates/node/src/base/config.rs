@@ -37,6 +37,8 @@ pub struct NodeConfig {
     pub names_lingering: bool,
     /// Above this, the node refuses fixes.
     pub memory_bytes_max: u64,
+    /// How much of that its shards' vehicles and fixes may reserve.
+    pub shard_bytes_max: u64,
     /// How many vehicles it can detect in time. With more, its shards take no new ones.
     pub vehicles_max: usize,
     /// How long a leader may be silent before it is replaced.

@@ -134,7 +134,7 @@ pub(super) fn split(
 ) -> (Vec<Part>, Vec<usize>) {
     let homes = Vec::from_iter(fixes.iter().map(|(vehicle, _)| map.shard_of(vehicle)));
     let ticket = ticket.map(Arc::new);
-    let part = |(shard, fixes)| Part { shard, fixes, ticket: ticket.clone() };
+    let part = |(shard, fixes)| Part { shard, fixes, ticket: ticket.clone(), runs: Vec::new() };
     // A tracker sends one fix a request, which needs no dealing.
     if let [shard] = homes[..] {
         return (vec![part((shard, fixes.clone()))], homes);

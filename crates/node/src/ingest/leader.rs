@@ -105,27 +105,31 @@ pub(super) fn pressure(node: &IngestNode, copy: &ShardCopy, is_light: bool) -> O
 /// Commits each batch in its shard's log. They wait for others no longer than `wait_max`.
 pub async fn append(
     node: &IngestNode,
-    batches: Vec<(usize, FixBatch)>,
+    batches: Vec<Part>,
     wait_max: Duration,
     is_light: bool,
 ) -> Vec<Outcome> {
-    let shards = Vec::from_iter(batches.iter().map(|(shard, _)| *shard));
-    let (mut parts, mut outcomes, mut held_rows) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
-    for (shard, mut fixes) in batches {
-        match node.shards.copy(shard).and_then(|copy| admit(node, &copy, is_light).map(|()| copy)) {
-            Ok(copy) if node.is_full(&copy) => {
-                let (held, is_held) = newcomers::turn_away(&copy, &fixes).await;
-                held_rows.insert(shard, is_held);
-                fixes = held;
+    let shards = Vec::from_iter(batches.iter().map(|part| part.shard));
+    let (mut parts, mut outcomes, mut taken_rows) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for mut part in batches {
+        let (shard, screened) = (part.shard, async {
+            let copy = node.shards.copy(part.shard)?;
+            admit(node, &copy, is_light)?;
+            newcomers::screen(node, &copy, &part).await
+        });
+        match screened.await {
+            Ok(Some(is_taken)) => {
+                part.fixes = part.fixes.select(&is_taken);
+                taken_rows.insert(shard, is_taken);
             }
-            Ok(_) => {}
+            Ok(None) => {}
             Err(fault) => {
                 outcomes.insert(shard, Err(fault));
                 continue;
             }
         }
-        outcomes.extend(fixes.is_empty().then_some((shard, Ok(Vec::new()))));
-        parts.extend((!fixes.is_empty()).then_some(Part { shard, fixes, ticket: None }));
+        outcomes.extend(part.fixes.is_empty().then_some((shard, Ok(Vec::new()))));
+        parts.extend((!part.fixes.is_empty()).then_some(part));
     }
     if !parts.is_empty() {
         let leader = &node.leader;
@@ -134,8 +138,8 @@ pub async fn append(
     }
     let outcome = |shard| {
         let verdicts = outcomes.remove(&shard).unwrap_or(Err(Fault::Elsewhere(None)))?;
-        Ok(match held_rows.get(&shard) {
-            Some(is_held) => newcomers::with_retries(verdicts, is_held),
+        Ok(match taken_rows.get(&shard) {
+            Some(is_taken) => newcomers::with_retries(verdicts, is_taken),
             None => verdicts,
         })
     };
@@ -216,7 +220,7 @@ pub async fn settle_until(node: &IngestNode, shard: usize, until_ms: Millis) -> 
         let left = real_span(until_ms.saturating_sub(*now_ms.start()), charter.clock_speed);
         if left.is_zero() {
             // An empty batch follows all that were stamped earlier, and tells later leaders its stamp.
-            let empty = Part { shard, fixes: FixBatch::default(), ticket: None };
+            let empty = Part { shard, ..Part::default() };
             let outcome = node.leader.queue.push(vec![empty], None).await.pop();
             return outcome.ok_or(Fault::Elsewhere(None))?.1.map(drop);
         }

@@ -18,6 +18,7 @@ pub mod leader;
 mod moved;
 pub mod newcomers;
 mod queue;
+mod reservation;
 mod search;
 
 use std::collections::BTreeMap;
@@ -30,7 +31,7 @@ use convoy_service::Admission;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::queue::{Batch, Outcome, Part};
+use self::queue::{Batch, Outcome, Part, Run};
 use crate::base::BaseNode;
 use crate::base::close;
 use crate::history::HistoryNode;
@@ -97,8 +98,8 @@ impl IngestNode {
 /// another.
 #[derive(Serialize, Deserialize)]
 pub struct Append {
-    /// Each batch's shard, and where in the body it ends.
-    ends: Vec<(usize, usize)>,
+    /// Each batch's shard, where in the body it ends, and whose its rows are.
+    ends: Vec<(usize, usize, Vec<Run>)>,
     terms: Terms,
 }
 
@@ -116,7 +117,7 @@ impl Append {
         let mut body = Vec::with_capacity(batches.iter().map(Batch::bytes).sum());
         let write = |batch: &Batch| {
             batch.write_to(&mut body);
-            (batch.shard(), body.len())
+            (batch.shard(), body.len(), batch.runs())
         };
         (Self { ends: batches.iter().map(write).collect(), terms }, body.into())
     }
@@ -135,23 +136,23 @@ impl Call for Append {
 
     async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Vec<Outcome>> {
         let Terms { wait_max, is_light, is_for_hub } = self.terms;
-        let (mut batches, mut start) = (Vec::new(), 0);
-        for &(shard, end) in &self.ends {
+        let (mut parts, mut start) = (Vec::new(), 0);
+        for (shard, end, runs) in self.ends {
             let bytes = body.get(start..end).ok_or_else(|| unavailable("a batch is cut short"))?;
-            batches.push((shard, FixBatch::from_bytes(bytes.into()).map_err(unavailable)?));
+            let fixes = FixBatch::from_bytes(bytes.into()).map_err(unavailable)?;
+            parts.push(Part { shard, fixes, ticket: None, runs });
             start = end;
         }
         drop(body);
         if is_for_hub {
             gateway::gateway(node)?;
-            let part = |(shard, fixes)| Part { shard, fixes, ticket: None };
-            let parts = batches.into_iter().map(part).collect();
+            let shards = Vec::from_iter(parts.iter().map(|part| part.shard));
             let pushed = node.forwarder.push(node, parts, is_light, wait_max.is_zero());
             let mut outcomes = BTreeMap::from_iter(pushed.await);
-            let take = |(shard, _)| outcomes.remove(&shard).unwrap_or(Err(Fault::Elsewhere(None)));
-            return Ok(self.ends.into_iter().map(take).collect());
+            let take = |shard| outcomes.remove(&shard).unwrap_or(Err(Fault::Elsewhere(None)));
+            return Ok(shards.into_iter().map(take).collect());
         }
-        let outcomes = leader::append(node, batches, wait_max, is_light).await;
+        let outcomes = leader::append(node, parts, wait_max, is_light).await;
         if let [Err(fault)] = &outcomes[..] { Err(fault.clone()) } else { Ok(outcomes) }
     }
 }

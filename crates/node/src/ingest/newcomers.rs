@@ -1,9 +1,10 @@
-//! The limit on the fleet.
+//! The limits on a shard's vehicles and fixes.
 //!
 //! Each vehicle costs time in every slice, however seldom it reports, and memory on every copy of its
 //! shard. Both fall due a whole lateness after its fixes are saved, and no slowing of ingest can take
 //! them back. So a shard that has its share of what a node can detect in time, or of what its smallest
-//! copy has room for, takes fixes only from the vehicles that it holds.
+//! copy has room for, takes fixes only from the vehicles that it holds. [`super::reservation`] says which
+//! tokens go on when room is short.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,25 +13,29 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Fix, FixBatch, Verdict};
 use convoy_net::Address;
+use convoy_service::ServiceError;
 use futures::future::join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::IngestNode;
+use super::queue::{Part, Run};
+use super::reservation::{BYTES_A_VEHICLE, FIXES_A_VEHICLE, Fill, Ledger};
 use crate::base::peers::fellows;
+use crate::health::Pressure;
 use crate::rpc::{Call, Result};
 use crate::shard::ShardCopy;
 
-/// What a node needs for a vehicle of one of its copies, at the peak of a slice.
-const BYTES_A_VEHICLE: u64 = 600;
-/// The fixes that this allows it. One that reports every 8 s has 17 held, under the default settings.
-const FIXES_A_VEHICLE: usize = 20;
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
-/// Each fellow's last answer to [`AskRoom`]. That of one which is down holds until it returns.
 #[derive(Default)]
-pub struct Rooms(Mutex<BTreeMap<Address, usize>>);
+pub struct Rooms {
+    /// Each one's last answer to [`AskRoom`]. That of one which is down holds until it returns.
+    of_fellows: Mutex<BTreeMap<Address, usize>>,
+    /// For the shards that this node has led.
+    ledgers: Mutex<BTreeMap<usize, Ledger>>,
+}
 
 /// Asks how many vehicles each of a node's shards may have, for its memory's sake.
 #[derive(Serialize, Deserialize)]
@@ -46,8 +51,10 @@ impl Call for AskRoom {
 
 pub async fn ask_fellows(node: Arc<IngestNode>) {
     loop {
-        if node.known_charter().is_ok() {
-            let (fellows, rooms) = (fellows(&node), &node.rooms.0);
+        if let Ok(charter) = node.known_charter() {
+            let expire = |it: &mut Ledger| it.expire(&charter.settings, node.guessed_ms());
+            node.rooms.ledgers.lock().values_mut().for_each(expire);
+            let (fellows, rooms) = (fellows(&node), &node.rooms.of_fellows);
             rooms.lock().retain(|address, _| fellows.contains(address));
             let ask = async |address: Address| {
                 let room = timeout(ASK_EVERY, node.call(&address, &AskRoom, Bytes::new())).await;
@@ -67,23 +74,32 @@ impl IngestNode {
     }
 
     fn room_a_shard(&self) -> usize {
-        let vehicles = self.config.memory_bytes_max / BYTES_A_VEHICLE;
+        let vehicles = self.config.shard_bytes_max / BYTES_A_VEHICLE as u64;
         usize::try_from(vehicles).unwrap_or(usize::MAX) / self.active_copies().max(1)
+    }
+
+    /// This node is the source of one in three of the shards that it holds, or of all if it is alone.
+    fn detects_a_shard(&self, copies: usize) -> usize {
+        self.config.vehicles_max.div_ceil(self.active_copies().div_ceil(copies.max(1)).max(1))
+    }
+
+    fn fill(&self, copy: &ShardCopy) -> Fill {
+        let (held, voters) = (*copy.machine.progress.borrow(), copy.replica.state().voters);
+        let known = |at| self.rooms.of_fellows.lock().get(at).copied();
+        let room = voters.values().filter_map(known).fold(self.room_a_shard(), usize::min);
+        let vehicles_max = room.min(self.detects_a_shard(voters.len()));
+        Fill { vehicles: held.vehicles, fixes: held.fixes, room, vehicles_max }
     }
 
     /// The share of one shard in the memory of whichever of its copies' nodes has least.
     pub(super) fn least_memory_a_shard(&self, copy: &ShardCopy) -> u64 {
-        let (rooms, voters) = (self.rooms.0.lock().clone(), copy.replica.state().voters);
-        let known = voters.values().filter_map(|at| rooms.get(at).copied());
-        (known.fold(self.room_a_shard(), usize::min) as u64).saturating_mul(BYTES_A_VEHICLE)
+        self.fill(copy).room.saturating_mul(BYTES_A_VEHICLE) as u64
     }
 
-    /// What this node lacks for more vehicles in a shard. It is the source of one in three of the
-    /// shards that it holds, or of all if it is alone.
+    /// What this node lacks for more vehicles in a shard.
     pub(crate) fn fleet_problem(&self, copy: &ShardCopy) -> Option<&'static str> {
         let vehicles = copy.machine.progress.borrow().vehicles;
-        let sources = self.active_copies().div_ceil(copy.replica.state().voters.len().max(1));
-        if vehicles * sources >= self.config.vehicles_max {
+        if vehicles >= self.detects_a_shard(copy.replica.state().voters.len()) {
             return Some("it has as many vehicles as its cores can detect in time");
         }
         (vehicles >= self.room_a_shard()).then_some("it has as many vehicles as its memory holds")
@@ -92,18 +108,11 @@ impl IngestNode {
     pub(super) fn overfills(&self, copy: &ShardCopy, holder: &Address) -> bool {
         let room_at = |at: &Address| match *at == self.config.address {
             true => Some(self.room_a_shard()),
-            false => self.rooms.0.lock().get(at).copied(),
+            false => self.rooms.of_fellows.lock().get(at).copied(),
         };
         let (fixes, voters) = (copy.machine.progress.borrow().fixes, copy.replica.state().voters);
         let rooms = Vec::from_iter(voters.values().map(room_at));
         room_at(holder).is_some_and(|room| overfill_alone(fixes, room, &rooms))
-    }
-
-    pub(crate) fn is_full(&self, copy: &ShardCopy) -> bool {
-        let (vehicles, voters) =
-            (copy.machine.progress.borrow().vehicles, copy.replica.state().voters);
-        let lacks_room = |at| self.rooms.0.lock().get(at).is_some_and(|room| vehicles >= *room);
-        self.fleet_problem(copy).is_some() || voters.values().any(lacks_room)
     }
 }
 
@@ -114,9 +123,40 @@ fn overfill_alone(fixes: usize, room: usize, rooms: &[Option<usize>]) -> bool {
     fixes / FIXES_A_VEHICLE >= room && roomier.count() > rooms.len() / 2
 }
 
-/// The fixes of the shard's own vehicles, and which rows those are. A fix whose time rules it out
-/// goes with them, so that it gets its final verdict and is not retried for ever.
-pub async fn turn_away(copy: &ShardCopy, batch: &FixBatch) -> (FixBatch, Vec<bool>) {
+/// Which rows a shard takes, if not all. It fails if it has no memory for any of their tokens.
+pub(super) async fn screen(
+    node: &IngestNode,
+    copy: &ShardCopy,
+    part: &Part,
+) -> Result<Option<Vec<bool>>> {
+    let (fill, now_ms, settings) =
+        (node.fill(copy), node.guessed_ms(), &copy.machine.charter.settings);
+    let ledger =
+        || MutexGuard::map(node.rooms.ledgers.lock(), |it| it.entry(part.shard).or_default());
+    let has_room = |run: &Run| ledger().takes_fixes(*run, &fill, settings, now_ms);
+    let have_room = Vec::from_iter(part.runs.iter().map(has_room));
+    if have_room.contains(&false) && !have_room.contains(&true) {
+        return Err(ServiceError::Overloaded(Pressure::Memory.to_string()).into());
+    }
+    let mut is_taken = match (fill.has_its_fleet(), have_room.contains(&false)) {
+        (false, false) => return Ok(None),
+        (false, true) => vec![true; part.fixes.len()],
+        (true, _) => held_rows(copy, &part.fixes).await,
+    };
+    let mut rest = &mut is_taken[..];
+    for (&(token, count), has_room) in part.runs.iter().zip(have_room) {
+        let rows = rest.split_off_mut(..count).expect("the runs cover the rows");
+        let newcomers = rows.iter().filter(|is_held| !**is_held).count();
+        if !has_room || ledger().takes_newcomers((token, newcomers), &fill, now_ms) {
+            rows.fill(has_room);
+        }
+    }
+    Ok(Some(is_taken))
+}
+
+/// Which rows are of the shard's own vehicles. A fix whose time rules it out goes with them, so that it
+/// gets its final verdict and is not retried for ever.
+async fn held_rows(copy: &ShardCopy, batch: &FixBatch) -> Vec<bool> {
     let (settings, open) =
         (copy.machine.charter.settings, copy.machine.progress.borrow().sealed + 1);
     let timely_ms = settings.start_of(open)..=settings.close_of(open) + settings.ahead_ms_max;
@@ -126,15 +166,14 @@ pub async fn turn_away(copy: &ShardCopy, batch: &FixBatch) -> (FixBatch, Vec<boo
         };
         Vec::from_iter(batch.iter().map(goes_on))
     };
-    let is_held = copy.machine.peek(holds).await;
-    (batch.select(&is_held), is_held)
+    copy.machine.peek(holds).await
 }
 
-/// The verdicts of the whole batch, in which the newcomers are told to retry.
-pub fn with_retries(verdicts: Vec<Verdict>, is_held: &[bool]) -> Vec<Verdict> {
+/// The verdicts of the whole batch, in which the rows that were not taken are told to retry.
+pub fn with_retries(verdicts: Vec<Verdict>, is_taken: &[bool]) -> Vec<Verdict> {
     let mut verdicts = verdicts.into_iter();
-    let verdict = |is_held: &bool| is_held.then(|| verdicts.next()).flatten();
-    is_held.iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect()
+    let verdict = |is_taken: &bool| is_taken.then(|| verdicts.next()).flatten();
+    is_taken.iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect()
 }
 
 #[cfg(test)]

@@ -19,12 +19,21 @@ use crate::rpc::Result;
 /// What became of the fixes for one shard.
 pub type Outcome = Result<Vec<Verdict>>;
 
+/// As [`Ticket::token`] gives it.
+pub type TokenHash = Option<u64>;
+
+/// So many consecutive rows of one token.
+pub type Run = (TokenHash, usize);
+
 /// Some of a caller's fixes.
+#[derive(Default)]
 pub struct Part {
     pub shard: usize,
     pub fixes: FixBatch,
     /// Kept until the shard has answered.
     pub ticket: Option<Arc<Ticket>>,
+    /// Whose the fixes are, if another node has sent them.
+    pub runs: Vec<Run>,
 }
 
 /// Answers when the last batch drops it.
@@ -51,6 +60,20 @@ impl Batch {
 
     pub fn parts(&self) -> impl Iterator<Item = &FixBatch> {
         self.0.iter().map(|(part, _)| &part.fixes)
+    }
+
+    pub fn runs(&self) -> Vec<Run> {
+        let mut runs = Vec::<Run>::new();
+        for (Part { fixes, ticket, runs: told, .. }, _) in &self.0 {
+            let own = [(ticket.as_ref().and_then(|it| it.token()), fixes.len())];
+            for &(token, rows) in if told.is_empty() { &own[..] } else { told } {
+                match runs.last_mut() {
+                    Some(last) if last.0 == token => last.1 += rows,
+                    _ => runs.push((token, rows)),
+                }
+            }
+        }
+        runs
     }
 
     pub fn bytes(&self) -> usize {

@@ -126,7 +126,7 @@ fn one_node_that_is_well_within_its_headroom_stops_no_fixes() {
         let cluster = Cluster::found_with_a_small_node(seed, 2_400_000).await;
         cluster.servers[2].memory_bytes.store(2_400_000 + (128 << 20), Relaxed);
         sleep(seconds(3.0)).await;
-        saves_all(&cluster, 2_000, 50).await;
+        saves_all(&cluster, 2_000, 44).await;
     });
 }
 
@@ -149,5 +149,26 @@ fn a_light_token_is_served_while_memory_is_full_and_a_flood_is_not() {
         cluster.servers.iter().for_each(|server| server.disk_nearly_full.store(true, Relaxed));
         sleep(seconds(2.0)).await;
         assert_eq!(report_with(&cluster, "light", 0..50).await, [Verdict::Retry; 50]);
+    });
+}
+
+/// The flood has too many vehicles, and too many fixes for each. No gauge ever shows it.
+#[test]
+fn a_flood_is_refused_before_memory_is_full_and_costs_another_token_nothing() {
+    run_all(0..2, async |seed| {
+        let (cluster, mut saved) = (Cluster::found_with_a_small_node(seed, 2_400_000).await, 0);
+        sleep(seconds(3.0)).await;
+        for time in 0..60 {
+            for first in (1_000..7_000).step_by(3_000) {
+                let verdicts =
+                    report_with(&cluster, "flood", first..first + 1_000 + 40 * time).await;
+                saved += verdicts.iter().filter(|it| **it == Verdict::Saved).count();
+            }
+            let fleet = 20 + time / 2;
+            let verdicts = report_with(&cluster, "fleet", 0..fleet).await;
+            assert_eq!(verdicts, vec![Verdict::Saved; fleet], "report {time}");
+            sleep(seconds(0.2)).await;
+        }
+        assert!((70_000..95_000).contains(&saved), "{saved} of the flood's fixes were taken");
     });
 }

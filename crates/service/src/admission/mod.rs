@@ -22,6 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::window::{Id, Window};
 use crate::{Result, ServiceError};
@@ -60,6 +61,7 @@ struct State {
 pub struct Ticket {
     admission: Admission,
     id: Id,
+    token: Option<u64>,
 }
 
 impl State {
@@ -89,7 +91,8 @@ impl Admission {
     /// Waits until a request of about so many fixes may be read.
     pub async fn admit(&self, source: Source<'_>, fixes: usize) -> Result<Ticket> {
         let (id, turn) = self.queue(|window, _| window.arrive(source, fixes));
-        let ticket = Ticket { admission: self.clone(), id };
+        let token = (!source.token.is_empty()).then(|| xxh3_64(source.token.as_bytes()));
+        let ticket = Ticket { admission: self.clone(), id, token };
         self.wait(turn, UNREAD_WAIT_MAX).await.map(|()| ticket)
     }
 
@@ -160,6 +163,11 @@ impl Admission {
 }
 
 impl Ticket {
+    /// A hash of its token's name, if the node has tokens.
+    pub fn token(&self) -> Option<u64> {
+        self.token
+    }
+
     /// Corrects the guess at the request's fixes, while it is being read.
     pub fn resize(&self, fixes: usize) {
         self.admission.change(|state, _| state.window.resize(self.id, fixes));

@@ -1,0 +1,206 @@
+//! Whose fixes a shard takes, once it is nearly full.
+//!
+//! A fix stays in memory for about two minutes, so a token's pace says how much it is about to use. The
+//! last part of a shard's room is kept for the tokens whose use will fit there. One that keeps its pace
+//! needs none, since its old fixes expire as the new ones come. A flood never fits, and so stops short of
+//! that part. New vehicles are treated alike.
+//!
+//! Each shard sees an even sample of every token, so its leader decides alone. `journal/reservation.md` has
+//! the reasons and the figures.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use convoy_core::{Millis, Settings, Slice};
+use convoy_detect::Shard;
+
+use super::queue::TokenHash;
+
+/// What a node needs for a vehicle of one of its copies, at the peak of a slice, without its fixes.
+const VEHICLE_BYTES: usize = 300;
+/// For each fix that it holds, with its row in the open archive.
+const FIX_BYTES: usize = 15;
+/// The fixes that are reserved with each vehicle. One that reports every 8 s has 17 held, by default.
+pub const FIXES_A_VEHICLE: usize = 20;
+pub const BYTES_A_VEHICLE: usize = VEHICLE_BYTES + FIXES_A_VEHICLE * FIX_BYTES;
+
+/// A token's pace is a mean over about this long.
+const PACE_SPAN_MS: f64 = 3_000.0;
+/// Its new vehicles are summed over about this long.
+const NEWCOMERS_SPAN_MS: f64 = 30_000.0;
+
+/// What a shard holds, and how many vehicles it has room for.
+#[derive(Clone, Copy)]
+pub struct Fill {
+    pub vehicles: usize,
+    pub fixes: usize,
+    /// For the sake of its smallest copy's memory.
+    pub room: usize,
+    /// For that of the cores, too.
+    pub vehicles_max: usize,
+}
+
+impl Fill {
+    /// Up to how many fixes it takes any token's, and up to how many those of a token that fits.
+    fn fix_limits(&self) -> [usize; 2] {
+        let bytes = self.room.saturating_mul(BYTES_A_VEHICLE);
+        let most = bytes.saturating_sub(self.vehicles * VEHICLE_BYTES) / FIX_BYTES;
+        let for_any = (most / 4 * 3).max(self.vehicles * FIXES_A_VEHICLE);
+        [for_any, most.max(for_any + for_any / 8)]
+    }
+
+    pub fn has_its_fleet(&self) -> bool {
+        self.vehicles >= self.vehicles_max
+    }
+}
+
+/// A sum that fades.
+#[derive(Default)]
+struct Fading {
+    sum: f64,
+    at_ms: Millis,
+}
+
+impl Fading {
+    fn add(&mut self, count: usize, now_ms: Millis, span_ms: f64) -> f64 {
+        let passed_ms = (now_ms - std::mem::replace(&mut self.at_ms, now_ms)).max(0);
+        self.sum = self.sum * (-passed_ms as f64 / span_ms).exp() + count as f64;
+        self.sum
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    /// Whether or not they were taken.
+    offered: Fading,
+    newcomers: Fading,
+    /// The fixes that were taken during each slice, oldest first.
+    taken: VecDeque<(Slice, usize)>,
+}
+
+impl Account {
+    /// By how many fixes its holding will grow at most, if so many come before those of a slice expire.
+    fn growth(&self, now: Slice, coming_before: impl Fn(Slice) -> f64) -> f64 {
+        let (mut most, mut expired) = (0.0_f64, 0);
+        for &(slice, count) in self.taken.iter().chain(&[(now, 0)]) {
+            most = most.max(coming_before(slice) - expired as f64);
+            expired += count;
+        }
+        most
+    }
+}
+
+/// What each token has lately sent to one shard.
+#[derive(Default)]
+pub struct Ledger(BTreeMap<TokenHash, Account>);
+
+/// For how many slices a shard holds a fix.
+fn slices_held(settings: &Settings) -> Slice {
+    let from_ms = Shard::late_before_ms(settings, 0).min(-settings.look_back_ms);
+    (settings.close_of(0) - from_ms) / settings.slice_ms + 1
+}
+
+impl Ledger {
+    /// Whether a token's fixes are to be taken. If so, they are booked.
+    pub fn takes_fixes(
+        &mut self,
+        (token, fixes): (TokenHash, usize),
+        fill: &Fill,
+        settings: &Settings,
+        now_ms: Millis,
+    ) -> bool {
+        let (account, now) = (self.0.entry(token).or_default(), settings.slice_of(now_ms));
+        let per_ms = account.offered.add(fixes, now_ms, PACE_SPAN_MS) / PACE_SPAN_MS;
+        let ([for_any, most], oldest) = (fill.fix_limits(), now - slices_held(settings));
+        while account.taken.pop_front_if(|(slice, _)| !(oldest..=now).contains(slice)).is_some() {}
+        let left_ms = |slice| settings.end_of(now + slice - oldest) - now_ms;
+        let growth = || account.growth(now, |slice| per_ms * left_ms(slice) as f64);
+        if fill.fixes >= for_any && fill.fixes as f64 + growth() >= most as f64 {
+            return false;
+        }
+        match account.taken.back_mut() {
+            Some((slice, count)) if *slice >= now => *count += fixes,
+            _ => account.taken.push_back((now, fixes)),
+        }
+        true
+    }
+
+    /// Whether a shard that has its fleet still takes so many of a token's fixes that are of new vehicles.
+    /// They have just been booked. Where there are no tokens, there is no other sender to spare.
+    pub fn takes_newcomers(
+        &mut self,
+        (token, fixes): (TokenHash, usize),
+        fill: &Fill,
+        now_ms: Millis,
+    ) -> bool {
+        let account = self.0.entry(token).or_default();
+        let free = (fill.vehicles_max + fill.vehicles_max / 16).saturating_sub(fill.vehicles);
+        let lately = account.newcomers.add(fixes, now_ms, NEWCOMERS_SPAN_MS);
+        let takes = token.is_some() && lately <= free as f64 / 2.0;
+        if let Some((_, count)) = account.taken.back_mut().filter(|_| !takes) {
+            *count = count.saturating_sub(fixes);
+        }
+        takes
+    }
+
+    /// Forgets the tokens whose fixes have all expired.
+    pub fn expire(&mut self, settings: &Settings, now_ms: Millis) {
+        let span_ms = slices_held(settings) * settings.slice_ms;
+        self.0.retain(|_, account| now_ms - account.offered.at_ms <= span_ms);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    /// It has room for 1,980,000 fixes, which 14,100 a second would fill.
+    const EMPTY: Fill = Fill { vehicles: 1_000, fixes: 0, room: 50_000, vehicles_max: 50_000 };
+
+    /// Each token offers so many fixes a second, in those seconds. Returns the seconds in which each was refused.
+    fn refusals<const N: usize>(tokens: [(usize, Range<i64>); N]) -> [Vec<i64>; N] {
+        let (settings, mut ledger) = (Settings::default(), Ledger::default());
+        let (mut held, mut refused) = (BTreeMap::<Slice, usize>::new(), [const { Vec::new() }; N]);
+        for now_ms in (0..900_000).step_by(100) {
+            let now = settings.slice_of(now_ms);
+            held.retain(|slice, _| now - slice <= slices_held(&settings));
+            for (token, (per_s, seconds)) in tokens.iter().enumerate() {
+                let fill = Fill { fixes: held.values().sum(), ..EMPTY };
+                assert!(fill.fixes < 1_990_000, "the shard is overfilled");
+                if !seconds.contains(&(now_ms / 1000)) {
+                    continue;
+                }
+                match ledger.takes_fixes((Some(token as u64), per_s / 10), &fill, &settings, now_ms)
+                {
+                    true => *held.entry(now).or_default() += per_s / 10,
+                    false => refused[token].push(now_ms / 1000),
+                }
+            }
+        }
+        refused
+    }
+
+    #[test]
+    fn a_flood_costs_nothing_to_a_large_token_or_to_a_small_one_that_starts_later() {
+        for flood in [8_000, 30_000, 500_000] {
+            let [large, flood, small] =
+                refusals([(9_000, 0..900), (flood, 200..600), (1_000, 400..900)]);
+            assert!(!flood.is_empty());
+            assert_eq!([large, small], [[0; 0]; 2]);
+        }
+    }
+
+    #[test]
+    fn a_steady_token_may_use_nearly_all_the_room() {
+        assert_eq!(refusals([(13_000, 0..900)]), [[0; 0]]);
+    }
+
+    #[test]
+    fn only_a_token_with_few_new_vehicles_adds_to_a_whole_fleet() {
+        let (mut ledger, fill) = (Ledger::default(), Fill { vehicles: 50_000, ..EMPTY });
+        let offers = [(Some(1), 20_000), (Some(2), 100), (Some(1), 1), (None, 1)];
+        let taken = offers.map(|offer| ledger.takes_newcomers(offer, &fill, 0));
+        assert_eq!(taken, [false, true, false, false]);
+    }
+}
