@@ -1,5 +1,9 @@
 //! Who came near a vehicle or a place. Each shard scans its own files, the kept late fixes too.
+//!
+//! A vehicle's fixes may lie on several shards, since ranges move and late fixes do not. No shard can
+//! follow such a vehicle alone, so they are then asked for its fixes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +38,35 @@ pub struct SearchNearby {
     shard: usize,
     question: Nearby,
     kept_max: usize,
+    /// The vehicles whose fixes are wanted, in place of any contacts.
+    only: Option<BTreeSet<Vehicle>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Found {
+    contacts: Contacts,
+    /// The vehicles that have been roughly near, with a contact or not.
+    near: Vec<Vehicle>,
+    /// The timely and the late fixes that were asked for.
+    fixes: [Tracks; 2],
+}
+
+/// Puts each vehicle's fixes together, in the order given.
+fn joined(parts: impl IntoIterator<Item = Tracks>) -> Tracks {
+    let mut tracks = Tracks::new();
+    for (id, fixes) in parts.into_iter().flatten() {
+        tracks.entry(id).or_default().extend(fixes);
+    }
+    tracks
+}
+
+async fn contacts(node: &ReadNode, search: &Arc<Search>, kept: Tracks) -> Contacts {
+    let (mut contacts, mut kept) = (Contacts::new(), kept.into_iter());
+    while kept.len() > 0 {
+        let (search, some) = (search.clone(), kept.by_ref().take(STEP_VEHICLES).collect());
+        contacts.extend(node.env.background.run(move || search.contacts(some)).await);
+    }
+    contacts
 }
 
 fn sift(search: &Search, filter: &Filter, blocks: &[Bytes]) -> Result<Tracks> {
@@ -53,6 +86,7 @@ fn sift(search: &Search, filter: &Filter, blocks: &[Bytes]) -> Result<Tracks> {
 /// The fixes that a search has kept so far.
 struct Sieve {
     search: Arc<Search>,
+    only: Option<BTreeSet<Vehicle>>,
     kept: Tracks,
     room: usize,
 }
@@ -71,7 +105,7 @@ impl Sieve {
         // A merged file is large, so it is read a run at a time.
         let reader =
             Reader::open(&node.histories, node.log_of(query.shard)?, segment, PATIENCE).await?;
-        for run in runs(&reader.index.blocks(&query.window, None)) {
+        for run in runs(&reader.index.blocks(&query.window, query.vehicles.as_deref())) {
             self.take(node, filter, reader.read(run).await?).await?;
         }
         Ok(())
@@ -89,6 +123,9 @@ impl Sieve {
             for (id, fixes) in
                 node.env.background.run(move || sift(&search, &filter, &blocks)).await?
             {
+                if self.only.as_ref().is_some_and(|it| !it.contains(&id)) {
+                    continue;
+                }
                 let why = "too many positions are near; search a shorter time or a smaller radius";
                 self.room = self
                     .room
@@ -103,12 +140,14 @@ impl Sieve {
 
 impl Call for SearchNearby {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
-    type Reply = Contacts;
+    type Reply = Found;
 
-    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Contacts> {
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Found> {
         let (settings, search) =
             (node.known_charter()?.settings, Arc::new(Search::new(self.question)));
-        let mut sieve = Sieve { search: search.clone(), kept: Tracks::new(), room: self.kept_max };
+        let (only, kept, room) = (self.only, Tracks::new(), self.kept_max);
+        let (mut sieve, mut fixes) =
+            (Sieve { search: search.clone(), only, kept, room }, <[Tracks; 2]>::default());
         let (copy, history) =
             (node.shards.copy(self.shard)?, node.histories.of(node.log_of(self.shard)?)?);
         history.require_replayed(&node.histories)?;
@@ -117,7 +156,8 @@ impl Call for SearchNearby {
         for (kind, delay_ms) in [(Kind::Fixes, timely_ms), (Kind::Late, LATE_AGE_MS_MAX)] {
             let window =
                 search.times_ms.start - settings.ahead_ms_max..search.times_ms.end + delay_ms;
-            let query = Query { shard: self.shard, kind, window, vehicles: None };
+            let vehicles = sieve.only.as_ref().map(|it| it.iter().cloned().collect());
+            let query = Query { shard: self.shard, kind, window, vehicles };
             let look = copy.machine.peek(|state| {
                 let timely = state.archive.unfiled_in(&query.window).cloned();
                 (query.sources(state, &history), timely, state.archive.late().clone())
@@ -151,28 +191,41 @@ impl Call for SearchNearby {
                 .map(|it| unfiled.slice(it.1))
                 .collect();
             sieve.take(node, &filter, blocks).await?;
+            fixes[usize::from(kind == Kind::Late)] = std::mem::take(&mut sieve.kept);
         }
-        let (mut contacts, mut kept) = (Contacts::new(), sieve.kept.into_iter());
-        while kept.len() > 0 {
-            let (search, some) = (search.clone(), kept.by_ref().take(STEP_VEHICLES).collect());
-            contacts.extend(node.env.background.run(move || search.contacts(some)).await);
+        if sieve.only.is_some() {
+            return Ok(Found { fixes, ..Found::default() });
         }
-        Ok(contacts)
+        let kept = node.env.background.run(|| joined(fixes)).await;
+        let near = kept.keys().cloned().collect();
+        Ok(Found { contacts: contacts(node, &search, kept).await, near, ..Found::default() })
     }
 }
 
 pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Contacts> {
     node.known_charter()?;
-    let shards = node.view()?.topology.shard_count();
+    let shards = node.view()?.topology.shard_maps.extent();
     let kept_max = (KEPT_MAX / shards).clamp(KEPT_A_SHARD[0], KEPT_A_SHARD[1]);
-    let calls = (0..shards).map(async |shard| {
-        let call = SearchNearby { shard, question: question.clone(), kept_max };
+    let ask = async |shard, only| {
+        let call = SearchNearby { shard, question: question.clone(), kept_max, only };
         node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await
-    });
-    let mut contacts = Contacts::new();
-    // A vehicle may have been on several shards.
-    for (vehicle, more) in try_join_all(calls).await?.into_iter().flatten() {
-        contacts.entry(vehicle).and_modify(|it| *it = it.join(more)).or_insert(more);
+    };
+    let (mut all, mut homes) = (Contacts::new(), BTreeMap::<_, Vec<_>>::new());
+    for (shard, found) in (0..).zip(try_join_all((0..shards).map(|it| ask(it, None))).await?) {
+        all.extend(found.contacts);
+        found.near.into_iter().for_each(|it| homes.entry(it).or_default().push(shard));
     }
-    Ok(contacts)
+    let mut divided = BTreeMap::<_, BTreeSet<_>>::new();
+    for (vehicle, shards) in homes.into_iter().filter(|it| it.1.len() > 1) {
+        all.remove(&vehicle);
+        for shard in shards {
+            divided.entry(shard).or_default().insert(vehicle.clone());
+        }
+    }
+    let parts = try_join_all(divided.into_iter().map(|(shard, only)| ask(shard, Some(only))));
+    let (timely, late): (Vec<_>, Vec<_>) =
+        parts.await?.into_iter().map(|it| it.fixes.into()).unzip();
+    let kept = node.env.background.run(|| joined(timely.into_iter().chain(late))).await;
+    all.extend(contacts(node, &Arc::new(Search::new(question)), kept).await);
+    Ok(all)
 }

@@ -1,5 +1,6 @@
 //! Copies that move away from a node, and back before it has deleted them.
 
+mod nearby;
 mod ranges;
 
 use convoy_service::{ClusterStatus, Order, ReplicaSetStatus, Service};
