@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fix, Millis, Point, Settings, Slice, Vehicle};
+use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, vehicle_hash};
 
 /// How far from a place the vehicles around it may be.
 pub const AROUND_M: f64 = 300.0;
@@ -24,6 +24,9 @@ const SQUARE_BITS: u32 = 18;
 const BEHIND_M: Range<f64> = 20.0..600.0;
 /// Only so many are named, the first by ID.
 const BEHIND_MAX: usize = 32;
+
+/// How far noise and shunting take the fixes of a vehicle that stands.
+const STANDS_M: f64 = 50.0;
 
 /// Each vehicle's fixes, in order. One that has none is missing.
 pub type Tracks = BTreeMap<Vehicle, Vec<Fix>>;
@@ -42,6 +45,27 @@ pub struct Ask {
     /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
     pub with_alarms: bool,
+    /// Of whom to take a [`Census`].
+    pub sample: Option<Sample>,
+}
+
+/// One of some equal parts of the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    pub one_in: u32,
+    pub part: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Census {
+    /// How many vehicles have fixes, in the sample or not.
+    pub fleet: u32,
+    /// Those of the sample whose fixes are all in one place.
+    pub standing: BTreeMap<Vehicle, Point>,
+}
+
+pub fn stands_at(track: &[Fix], place: Point) -> bool {
+    track.iter().all(|it| it.point.distance_m2(place) <= STANDS_M * STANDS_M)
 }
 
 /// A vehicle that may be followed: where it is, and where it was a little earlier.
@@ -90,6 +114,7 @@ pub struct Evidence {
     pub around: Vec<Around>,
     /// For each lead, the vehicles that drive behind it, in order.
     pub behind: Vec<Vec<Vehicle>>,
+    pub census: Census,
     /// Whether any fix was saved between the close before and this slice's.
     pub has_saved: bool,
     /// The vehicles asked for whose shards saved none in that time.
@@ -105,7 +130,7 @@ impl Ask {
 
     /// Whether any vehicle may bear on the answer.
     pub fn needs_all(&self) -> bool {
-        !self.places.is_empty() || !self.leads.is_empty()
+        !self.places.is_empty() || !self.leads.is_empty() || self.sample.is_some()
     }
 
     /// When the fixes that count were received.
@@ -155,6 +180,8 @@ impl Evidence {
         for (all, more) in self.behind.iter_mut().zip(other.behind) {
             more.into_iter().for_each(|vehicle| add_behind(all, vehicle));
         }
+        self.census.fleet += other.census.fleet;
+        self.census.standing.extend(other.census.standing);
         self.has_saved |= other.has_saved;
         self.empty_through = self.empty_through.min(other.empty_through);
         self
@@ -258,11 +285,19 @@ impl Collector {
 
     /// Takes each vehicle once, if the question [needs all](Ask::needs_all).
     pub fn count(&mut self, track: &[Fix], vehicle: impl Fn() -> Vehicle) {
+        if let Some((Sample { one_in, part }, last)) = self.ask.sample.zip(track.last()) {
+            let (census, vehicle) = (&mut self.evidence.census, vehicle());
+            census.fleet += 1;
+            if vehicle_hash(vehicle.as_bytes()) as u32 % one_in == part
+                && stands_at(track, last.point)
+            {
+                census.standing.insert(vehicle, last.point);
+            }
+        }
         if !self.leads.is_empty()
             && let Some(place) = place_at(track, self.end_ms)
             && let Some(leads) = self.leads.get(&square(place))
-            && Course::of(track, self.end_ms)
-                .is_some_and(|it| it.speed_kmh() >= CRAWLING_KMH_MAX / 3.0)
+            && !stands_at(track, place)
         {
             let [south, north] =
                 [-BEHIND_M.end, BEHIND_M.end].map(|m| place.moved_m([0.0, m]).lat_e7);

@@ -1,4 +1,4 @@
-//! The steps of one slice: its events, four questions, and the entries that follow.
+//! The steps of one slice: its events, a few questions, and the entries that follow.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use convoy_core::{
 
 use crate::case::{Alert, Case};
 use crate::first_day::{self, Meeting};
-use crate::guard::Patrol;
+use crate::guard::{Inquiry, Patrol};
 use crate::look::{self, Look};
 use crate::places::day_of;
 use crate::silence::OPEN_MS_MAX;
@@ -75,6 +75,7 @@ enum Stage {
     /// Those around each place: first the standing groups', then the alerts', and then the patrol's.
     Surroundings(Vec<(GroupId, Look)>, Vec<(IncidentId, Point)>),
     Approaches,
+    Departure(Inquiry),
     LastFixes,
     Speeds,
 }
@@ -147,6 +148,7 @@ impl Machine {
         self.state.alerts.is_empty()
             && !self.state.guards.values().any(|it| it.is_waiting(settings.end_of(self.slice())))
             && self.state.watches.is_empty()
+            && self.state.standing.is_empty()
             && self.roster.groups.is_empty()
     }
 
@@ -210,11 +212,13 @@ impl Machine {
         };
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
             state.places.forget(round.end_ms());
+            state.calls.expire(round.end_ms());
         }
         events.iter().for_each(|event| state.apply(&mut round, event));
         state.learn_places(&round);
         let (mut ask, stands) = (round.ask(), state.due_stands(&round));
         ask.vehicles.extend(state.summon(&mut round));
+        ask.vehicles.extend(state.callers_due(slice));
         ask.vehicles.extend(
             stands.iter().flat_map(|it| &it.1).chain(round.patrol.vehicles.keys()).cloned(),
         );
@@ -271,11 +275,13 @@ impl Turn {
                     track.retain(|fix| fix.time_ms >= from_ms);
                     !track.is_empty()
                 });
+                state.confirm_calls(round, &round.tracks);
                 state.weigh_partings(round);
                 state.see_all(round, stands)
             }
             Stage::Surroundings(stands, alerts) => {
                 let (of_stands, of_alerts) = evidence.around.split_at(stands.len());
+                state.take_census(round, evidence.census);
                 state.follow_tails(round, evidence.behind);
                 state.settle_doubts(round, &of_alerts[alerts.len()..]);
                 for ((id, place), around) in alerts.into_iter().zip(of_alerts) {
@@ -293,7 +299,11 @@ impl Turn {
             }
             Stage::Approaches => {
                 state.weigh_approaches(round, &evidence.tracks);
-                (Stage::LastFixes, state.ask_for_last_fixes(round))
+                state.inquire(round)
+            }
+            Stage::Departure(inquiry) => {
+                state.take_departure(round, inquiry, &evidence.tracks);
+                state.inquire(round)
             }
             Stage::LastFixes => {
                 state.take_last_fixes(ask, &evidence.tracks);
@@ -405,7 +415,16 @@ impl State {
         let places = stands.iter().map(|it| it.1.place).chain(alerts.iter().map(|it| it.1));
         let places = places.chain(round.patrol.doubts.iter().map(|it| it.2.point)).collect();
         let leads = round.patrol.glances.iter().map(|it| it.1.0).collect();
-        (Stage::Surroundings(stands, alerts), Ask { places, leads, ..round.ask() })
+        let sample = self.sample(round);
+        (Stage::Surroundings(stands, alerts), Ask { places, leads, sample, ..round.ask() })
+    }
+
+    /// The next question about the guarded vehicles' past.
+    fn inquire(&self, round: &mut Round) -> (Stage, Ask) {
+        match round.patrol.inquiries.pop() {
+            Some((inquiry, ask)) => (Stage::Departure(inquiry), ask),
+            None => (Stage::LastFixes, self.ask_for_last_fixes(round)),
+        }
     }
 
     fn conclude(&mut self, round: &mut Round, earlier: Earlier) -> Vec<Entry> {

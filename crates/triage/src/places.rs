@@ -13,8 +13,8 @@ const SQUARE_BITS: u32 = 14;
 /// A place is usual once it and the squares around it have this many points.
 const USUAL: u8 = 3;
 pub const DAY_MS: Millis = 86_400_000;
-const KEPT_DAYS: u32 = 30;
-const SQUARES_MAX: usize = 1_000_000;
+pub const KEPT_DAYS: u32 = 30;
+pub const SQUARES_MAX: usize = 1_000_000;
 
 pub type Square = [i32; 2];
 
@@ -32,12 +32,12 @@ impl Usage {
     }
 }
 
-fn square(place: Point) -> Square {
+pub fn square(place: Point) -> Square {
     [place.lat_e7 >> SQUARE_BITS, place.lon_e7 >> SQUARE_BITS]
 }
 
 /// A place's square and the eight around it.
-fn around(place: Point) -> impl Iterator<Item = Square> {
+pub fn around(place: Point) -> impl Iterator<Item = Square> {
     let [row, column] = square(place);
     (0..9).map(move |step| [row + step / 3 - 1, column + step % 3 - 1])
 }

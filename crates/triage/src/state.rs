@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::case::Alert;
 use crate::guard::Guard;
+use crate::guard::calls::{Calls, Standing};
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -93,6 +94,8 @@ pub struct Head {
     pub unwatched_from_ms: Option<Millis>,
     /// The groups whose start said that they are made of spoofed positions.
     pub suspects: BTreeSet<GroupId>,
+    /// How many vehicles the last census has counted.
+    pub fleet: u32,
 }
 
 #[derive(Default)]
@@ -104,6 +107,9 @@ pub struct State {
     pub watches: Table<Vehicle, Watch>,
     pub guards: Table<Vehicle, Guard>,
     pub places: Table<Square, Usage>,
+    pub calls: Table<Square, Calls>,
+    /// Those that may be calling, by the slice in which they are looked up again.
+    pub standing: Table<Slice, Standing>,
 }
 
 /// The whole state, or what has changed in it since it was last saved.
@@ -115,6 +121,8 @@ pub struct Changes {
     watches: Rows<Vehicle, Watch>,
     guards: Rows<Vehicle, Guard>,
     places: Rows<Square, Usage>,
+    calls: Rows<Square, Calls>,
+    standing: Rows<Slice, Standing>,
 }
 
 impl State {
@@ -126,16 +134,21 @@ impl State {
             watches: self.watches.save(is_whole),
             guards: self.guards.save(is_whole),
             places: self.places.save(is_whole),
+            calls: self.calls.save(is_whole),
+            standing: self.standing.save(is_whole),
         }
     }
 
-    pub fn load(&mut self, Changes { head, alerts, stands, watches, guards, places }: Changes) {
+    pub fn load(&mut self, changes: Changes) {
+        let Changes { head, alerts, stands, watches, guards, places, calls, standing } = changes;
         self.head = head;
         self.alerts.load(alerts);
         self.stands.load(stands);
         self.watches.load(watches);
         self.guards.load(guards);
         self.places.load(places);
+        self.calls.load(calls);
+        self.standing.load(standing);
     }
 }
 

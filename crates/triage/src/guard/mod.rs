@@ -5,6 +5,7 @@
 //! Without a limit from a plan, a stop or a dark tracker is raised only in a lonely place.
 
 mod alarms;
+pub mod calls;
 pub mod plan;
 pub mod rule;
 mod tail;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use convoy_core::evidence::{Around, Ask, Evidence, Tracks};
-use convoy_core::{Alarms, Fix, Millis, Settings, Slice, Vehicle};
+use convoy_core::{Alarms, Fix, Millis, Point, Settings, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use self::plan::{Plan, Plans};
@@ -65,6 +66,15 @@ pub struct Patrol {
     pub doubts: Vec<Breach>,
     waits: usize,
     pub glances: Vec<(Vehicle, tail::Glance)>,
+    pub inquiries: Vec<(Inquiry, Ask)>,
+}
+
+/// A followed vehicle, where it is, where it set off, and a follower that may have set off with it.
+pub struct Inquiry {
+    vehicle: Vehicle,
+    place: Point,
+    departure: Fix,
+    follower: Vehicle,
 }
 
 impl Patrol {
@@ -229,6 +239,14 @@ impl State {
         }
     }
 
+    fn is_known_place(&self, round: &Round, place: Point, vehicle: &Vehicle) -> bool {
+        let zones = round.rules.zones_of(place, round.settings.close_of(round.slice));
+        let is_of_risk = |zone| round.rules.weights().risk_zones.contains(zone);
+        self.places.is_usual(place, round.end_ms())
+            || (!zones.iter().any(is_of_risk)
+                && (!zones.is_empty() || self.calls.is_frequented(place, vehicle, round.end_ms())))
+    }
+
     /// Raises a breach, unless an open alert tells of it or its place may excuse it.
     fn weigh(&self, round: &mut Round, breach: Breach, if_lonely: bool) {
         let (vehicle, rule, fix, _) = &breach;
@@ -239,14 +257,7 @@ impl State {
             Rule::Stop if is_open(Subject::Guard(Rule::Frozen)) => true,
             _ => is_open(Subject::Guard(*rule)),
         };
-        let is_known_place = || {
-            self.places.is_usual(fix.point, round.end_ms()) || {
-                let zones = round.rules.zones_of(fix.point, round.settings.close_of(round.slice));
-                !zones.is_empty()
-                    && zones.iter().all(|it| !round.rules.weights().risk_zones.contains(it))
-            }
-        };
-        if is_told || (if_lonely && is_known_place()) {
+        if is_told || (if_lonely && self.is_known_place(round, fix.point, vehicle)) {
             return;
         } else if matches!(rule, Rule::Stop | Rule::Dark) {
             round.patrol.waits += 1;
@@ -289,15 +300,37 @@ impl State {
             behind
                 .retain(|other| !teams(other).any(|a| teams(&vehicle).any(|b| Arc::ptr_eq(a, b))));
             let mut guard = self.guards[&vehicle].clone();
-            let finding = guard.tail.take(glance, &behind, now_ms);
-            self.guards.put(vehicle.clone(), guard);
-            match finding {
-                Some(Broken(fix, words)) => {
-                    self.weigh(round, (vehicle, Rule::Tail, fix, words), false)
-                }
-                Some(Kept) => self.clear(round, &vehicle, Rule::Tail, None),
-                None => {}
+            guard.tail.take(glance, &behind, guard.trace.departure, now_ms);
+            // The rest wait for their next turn.
+            let (place, room) = (glance.0.place, LOOK_BACKS_MAX - round.patrol.inquiries.len());
+            for (follower, departure) in guard.tail.unexamined().take(room) {
+                let (times_ms, vehicles) = (tail::before(&departure), [follower.clone()].into());
+                let ask = Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() };
+                let (vehicle, follower) = (vehicle.clone(), follower.clone());
+                round.patrol.inquiries.push((Inquiry { vehicle, place, departure, follower }, ask));
             }
+            self.guards.put(vehicle.clone(), guard);
+            self.judge_tail(round, vehicle, place);
+        }
+    }
+
+    /// Takes a follower's fixes from before a vehicle set off.
+    pub fn take_departure(&mut self, round: &mut Round, inquiry: Inquiry, tracks: &Tracks) {
+        let Inquiry { vehicle, place, departure, follower } = inquiry;
+        let track = tracks.get(&follower).map_or(&[][..], |it| it);
+        let bay = tail::parked_near(track, departure.point);
+        let was_parked = bay.is_some_and(|it| self.is_known_place(round, it, &follower));
+        if let Some(guard) = self.guards.edit(&vehicle) {
+            guard.tail.examine(&follower, track, was_parked);
+        }
+        self.judge_tail(round, vehicle, place);
+    }
+
+    fn judge_tail(&self, round: &mut Round, vehicle: Vehicle, place: Point) {
+        match self.guards[&vehicle].tail.finding(place) {
+            Some(Broken(fix, words)) => self.weigh(round, (vehicle, Rule::Tail, fix, words), false),
+            Some(Kept) => self.clear(round, &vehicle, Rule::Tail, None),
+            None => {}
         }
     }
 

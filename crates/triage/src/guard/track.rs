@@ -5,6 +5,7 @@ use std::sync::Arc;
 use convoy_core::{Fix, Millis, Point};
 use serde::{Deserialize, Serialize};
 
+use super::calls::CALL_MS;
 use super::plan::Plan;
 use super::rule::Finding::{self, Broken, Kept};
 use crate::last_leg;
@@ -103,6 +104,8 @@ pub struct Trace {
     /// Where it stands, and since when.
     pub stand: Option<Fix>,
     pub has_driven: bool,
+    /// Where and when it last set off after a call.
+    pub departure: Option<Fix>,
     /// The first of the fixes that repeat one place, after a halt which no brakes allow.
     frozen: Option<Fix>,
     /// The fixes on both sides of a step that no vehicle makes.
@@ -131,8 +134,13 @@ impl Trace {
         let Some(both @ [_, last]) = scene.last_two() else { return };
         let is_at = |place: &Fix, fix: &Fix| place.point.distance_m(fix.point) <= STANDS_M;
         let has_left = |place: &Fix| both.iter().all(|it| !is_at(place, it));
+        let had_driven = self.has_driven;
         self.has_driven |= has_left(&self.stand.unwrap_or(scene.track[0]));
-        self.stand.take_if(|it| has_left(it));
+        let call = self
+            .stand
+            .take_if(|it| has_left(it))
+            .filter(|it| last.time_ms - it.time_ms >= CALL_MS || !had_driven);
+        self.departure = call.map(|it| Fix::new(both[0].time_ms, it.point)).or(self.departure);
         let first = scene.track.iter().rev().take_while(|it| is_at(&last, it)).last();
         self.stand = self.stand.or(first
             .copied()

@@ -39,6 +39,11 @@ fn stories() -> Vec<(Story, Option<Planner>, &'static str)> {
         );
         story
     };
+    let after_callers = |callers: i32, mut story: Story| {
+        let calls = |it| move |s: f64| (s < 680.0).then_some([4_000.0, 70.0 * f64::from(it - 1)]);
+        story.ways.extend((0..callers).map(|it| Box::new(calls(it)) as Way));
+        story
+    };
     let (route, secure, brief): (Planner, Planner, Planner) = (
         corridor,
         |_| Plan {
@@ -77,6 +82,16 @@ fn stories() -> Vec<(Story, Option<Planner>, &'static str)> {
         (story("a stop of 12 min", |s| pauses(s, 720.0)), None, ""),
         (story("a stop of 17 min", |s| pauses(s, 1_020.0)), None, "stop."),
         (in_company(story("a rest among others", |s| Some(halts(s)))), None, ""),
+        (
+            after_callers(2, story("17 min where two have called", |s| pauses(s, 1_020.0))),
+            None,
+            "stop.",
+        ),
+        (
+            after_callers(3, story("17 min where three have called", |s| pauses(s, 1_020.0))),
+            None,
+            "",
+        ),
         (story("parked all along", |_| Some([0.0, 0.0])), None, ""),
         (
             story("stopped, jammed, back 9 km on", |s| {
@@ -212,13 +227,13 @@ fn a_truck_that_drives_as_it_should_adds_nothing_to_a_checkpoint() {
     }
 }
 
-/// One in thirty is watched, with no plan and no zone. Stops at their trips' ends are counted apart, since zones would excuse those.
+/// A hundred are watched, with no plan and no zone, and no place is known at first.
 #[test]
-#[ignore = "it measures a day, which takes minutes"]
 fn a_day_of_honest_trips() {
+    let vehicles: u32 = std::env::var("CORPUS_VEHICLES").map_or(300, |it| it.parse().unwrap());
     let hours: i64 = std::env::var("CORPUS_HOURS").map_or(24, |it| it.parse().unwrap());
     let options = TrafficOptions {
-        vehicles: Some(3_000),
+        vehicles: Some(vehicles),
         seed: 77 + seed(),
         convoys: Some(0),
         anomaly_share: Some(0.0),
@@ -231,25 +246,17 @@ fn a_day_of_honest_trips() {
             .map(|it| (Vehicle::from_utf8_lossy(it.vehicle.as_bytes()), it.fix(), it.received_ms))
     };
     let mut rules = Watched::default();
-    rules.0.extend(BTreeSet::from_iter(rows(120_000).map(|it| it.0)).into_iter().step_by(30));
+    rules.0.extend(
+        BTreeSet::from_iter(rows(120_000).map(|it| it.0))
+            .into_iter()
+            .step_by(vehicles as usize / 100),
+    );
     let (watched, mut counts) = (rules.0.len(), BTreeMap::<_, u32>::new());
-    let ends =
-        world.trips(START_MS - 7_200_000..START_MS + 3_600_000 * hours, true).filter_map(|it| {
-            match it {
-                convoy_traffic::Planted::Trip(trip) => {
-                    Some(Point::from_degrees(trip.to[0], trip.to[1]))
-                }
-                _ => None,
-            }
-        });
-    let (ends, mut calls) = (BTreeSet::from_iter(ends), 0);
     for entry in triage(rows(3_600_000 * hours + 60_000), 3_600 * hours, rules, false) {
         if let Some(rule) = entry.raised.and(entry.assessment.incident.subject.rule()) {
-            let is_at = |end: &Point| end.distance_m(entry.assessment.place) < 300.0;
-            let is_call = rule == convoy_triage::Rule::Stop && ends.iter().any(is_at);
-            *if is_call { &mut calls } else { counts.entry(rule).or_default() } += 1;
+            *counts.entry(rule).or_default() += 1;
         }
     }
-    println!("{watched} watched vehicles in {hours} hours: {calls} long calls, and {counts:?}");
+    println!("{watched} watched vehicles in {hours} hours: {counts:?}");
     assert!(i64::from(counts.values().sum::<u32>()) * 240 <= watched as i64 * hours);
 }
