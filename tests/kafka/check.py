@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 
+import mock_broker
 from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
@@ -23,11 +24,15 @@ parser.add_argument(
     "--vehicles", type=int, default=1000, help="each reports once a second"
 )
 parser.add_argument("--stop-s", type=int, default=30, help="how long no bridge runs")
+parser.add_argument(
+    "--mock", action="store_true", help="check takeovers, without tansu"
+)
 ARGS = parser.parse_args()
 CONVOY, PORT = os.environ["CONVOY"], ARGS.port
 BROKER = f"127.0.0.1:{PORT + 60}"
 URLS = ",".join(f"http://127.0.0.1:{PORT + node}" for node in range(3))
-PARTITIONS = {"positions": 6, "alerts": 3, "dead": 1}
+PARTITIONS = {"positions": 6, "alerts": 3, "dead": 1, "backlog": 1}
+BACKLOG = 30_000
 FOLDER = tempfile.TemporaryDirectory()
 os.chdir(FOLDER.name)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -53,7 +58,7 @@ def said(log):
 
 
 def until(what, test, seconds=120):
-    began = time.time()
+    began, what = time.time(), f"{what} (mock)" if ARGS.mock else what
     while not test():
         if time.time() > began + seconds:
             subprocess.run("tail -n 12 b*.log | cut -c 1-400", shell=True, check=False)
@@ -160,9 +165,9 @@ def read_topic(topic):
     return records
 
 
-def is_stored(fleet):
+def stored():
     rows = (line.split(",") for line in convoy("export --late")[1:])
-    return fleet.good <= {(row[0], row[1]) for row in rows}
+    return {(row[0], row[1]) for row in rows}
 
 
 def has_alerts(feed):
@@ -175,22 +180,50 @@ def has_alerts(feed):
     return all(list(found.get(key, ()))[: len(it)] == it for key, it in wanted.items())
 
 
-def check_faults(broker, nodes):
-    bridges, fleet = [start_bridge("a")], Fleet()
+def start_two_bridges():
+    first, fleet = start_bridge("a"), Fleet()
     until("one bridge writes alerts", lambda: "writing alerts" in said("bridge-a"))
     until("the topic has alerts", lambda: read_topic("alerts"))
-    bridges.append(start_bridge("b"))
-    time.sleep(8)
+    return [first, start_bridge("b")], fleet
 
-    # It dies with rows in hand that no node has taken.
+
+def kill_with_a_node(bridge, nodes):
+    """The bridge dies with rows in hand that no node has taken."""
     for node in nodes:
         node.send_signal(signal.SIGSTOP)
     time.sleep(3)
-    kill(bridges.pop(0))
+    kill(bridge)
     kill(nodes[0])
     for node in nodes[1:]:
         node.send_signal(signal.SIGCONT)
     nodes[0] = start_node(0)
+
+
+def check_takeover(broker, nodes):
+    bridges, fleet = start_two_bridges()
+    until("both bridges have partitions", lambda: len(broker.committers) > 1)
+    writer = int("writing alerts" in said("bridge-b"))
+    kill_with_a_node(bridges.pop(writer), nodes)
+    sent, told = fleet.good.copy(), len(convoy("alerts --triage"))
+    until("the survivor reads every partition", lambda: sent <= stored())
+    until("there are further alerts", lambda: len(convoy("alerts --triage")) > told)
+    feed = convoy("alerts --triage")
+    until("the survivor writes them", lambda: has_alerts(feed))
+    assert not broker.groups_share_a_connection
+
+    broker.committers.clear()
+    bridges.append(start_bridge("c"))
+    until("a newcomer gets partitions", lambda: len(broker.committers) > 1)
+    for bridge in bridges:
+        bridge.terminate()
+    assert [bridge.wait(10) for bridge in bridges] == [0, 0]
+    check_nothing_is_missing(fleet)
+
+
+def check_faults(broker, nodes):
+    bridges, fleet = start_two_bridges()
+    time.sleep(8)
+    kill_with_a_node(bridges.pop(0), nodes)
     # tansu drops a dead member after 10 s, but rebalances only when another joins.
     time.sleep(12)
     bridges.append(start_bridge("c"))
@@ -213,12 +246,18 @@ def check_faults(broker, nodes):
     assert bridges[0].wait(10) == 0
     kill(bridges[1])
     time.sleep(ARGS.stop_s)
+    check_nothing_is_missing(fleet)
+    return broker
+
+
+def check_nothing_is_missing(fleet):
     bridge = start_bridge("d")
     time.sleep(5)
+    until("the fleet has driven a minute", lambda: len(fleet.bad) > 120)
     fleet.stopping.set()
     fleet.join()
 
-    until(f"all {len(fleet.good)} positions are stored", lambda: is_stored(fleet))
+    until(f"all {len(fleet.good)} positions are stored", lambda: fleet.good <= stored())
 
     def letters():
         lines = (json.loads(it.value()) for it in read_topic("dead"))
@@ -237,7 +276,35 @@ def check_faults(broker, nodes):
     bridge.terminate()
     bridge.wait(10)
     print(said("bridge-d").splitlines()[-1])
-    return broker
+
+
+def check_backlog():
+    """A new position overtakes old ones, and those outlast the bridge that skipped them."""
+    producer = Producer({"bootstrap.servers": BROKER, "log_level": 0})
+
+    def produce(vehicle, time_s):
+        fix = {"vehicle": vehicle, "time": f"{time_s:.3f}", "lat": 1, "lon": 2}
+        producer.produce("backlog", json.dumps(fix), timestamp=int(time_s * 1000))
+        return vehicle, fix["time"]
+
+    now = int(time.time())
+    old = {produce(f"old{it % 4}", now - 9000 + it // 4) for it in range(BACKLOG)}
+    assert producer.flush(120) == 0
+    new = produce("new", time.time())
+    assert producer.flush(120) == 0
+    flags = f"--broker kafka://{BROKER} --group late --topic backlog"
+    # This one reaches no cluster, so it must commit nothing.
+    lost = spawn(
+        "bridge-e", f"{CONVOY} bridge --url http://127.0.0.1:{PORT + 69} {flags}"
+    )
+    until("a bridge skips the backlog", lambda: "old records" in said("bridge-e"))
+    time.sleep(2)
+    lost.terminate()
+    lost.wait(10)
+    bridge = spawn("bridge-f", f"{CONVOY} bridge --url {URLS} {flags}")
+    until("the backlog is stored", lambda: old | {new} <= stored())
+    assert "old records" in said("bridge-f")
+    kill(bridge)
 
 
 async def serve_tls():
@@ -288,12 +355,19 @@ def check_login(broker):
 
 
 def main():
-    nodes, broker = [start_node(node) for node in range(3)], start_broker()
+    nodes = [start_node(node) for node in range(3)]
+    if ARGS.mock:
+        PARTITIONS.update(dict.fromkeys(PARTITIONS, mock_broker.PARTITIONS))
+        check_takeover(mock_broker.MockBroker(PORT + 60, list(PARTITIONS)), nodes)
+        return
+    broker = start_broker()
     admin = AdminClient({"bootstrap.servers": BROKER, "log_level": 0})
     topics = [NewTopic(name, count, 1) for name, count in PARTITIONS.items()]
     for made in admin.create_topics(topics).values():
         made.result()
-    check_login(check_faults(broker, nodes))
+    broker = check_faults(broker, nodes)
+    check_backlog()
+    check_login(broker)
 
 
 main()

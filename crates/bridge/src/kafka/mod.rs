@@ -4,6 +4,7 @@
 //! own. Any number may run with the same flags: they share the partitions, and one writes the alerts.
 
 mod alerts;
+mod backlog;
 mod offsets;
 mod positions;
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use convoy_client::{Client, SendOptions, Sender, Start};
 use krafka::auth::{AuthConfig, TlsConfig};
-use krafka::consumer::{AutoOffsetReset, Consumer, IsolationLevel};
+use krafka::consumer::{AutoOffsetReset, Consumer, ConsumerBuilder, IsolationLevel};
 use krafka::error::{ErrorCode, KrafkaError};
 use krafka::producer::Producer;
 use krafka::{Compression, Kafka, Record};
@@ -122,23 +123,34 @@ pub(crate) async fn run(
     let security = options.kafka.security(&options.broker, servers, has_tls)?;
     let mut recorder = Recorder::open(options.refusals.as_deref())?;
     let all_topics = Vec::from_iter(topics.iter().chain(written));
-    let connect = persist(async || connect(servers, &security, &all_topics).await);
-    let Some(kafka) = stop.run_until_cancelled(connect).await.transpose()? else { return Ok(()) };
+    // A broker answers a connection's requests in order, and holds a join until the group is whole. On
+    // a shared connection, one group's rebalance would stop the other's heartbeats.
+    let connect = || connect(servers, &security, &all_topics);
+    let connect = persist(async || Ok((connect().await?, connect().await?, connect().await?)));
+    let Some((kafka, for_gaps, for_alerts)) =
+        stop.run_until_cancelled(connect).await.transpose()?
+    else {
+        return Ok(());
+    };
+    eprintln!("connected to Kafka");
 
     let (answered, receipts) = tokio::sync::mpsc::unbounded_channel();
     let observe = move |receipt| _ = answered.send(receipt);
     let sender = (!topics.is_empty())
         .then(|| Sender::observed(cluster.clone(), SendOptions::default(), observe));
+    let of_gaps = reader(for_gaps.consumer_without_group()).await?;
     let writers = format!("{group}.alerts");
-    let (reader, writer) = (member(&kafka, group).await?, member(&kafka, &writers).await?);
+    let (reader, writer) =
+        (reader(kafka.consumer(group)).await?, reader(for_alerts.consumer(&writers)).await?);
     let read = async {
         let Some(sender) = &sender else { return std::future::pending().await };
-        positions::read((&kafka, &reader), options, (sender, receipts), &mut recorder).await
+        positions::read((&kafka, &reader, &of_gaps), options, (sender, receipts), &mut recorder)
+            .await
     };
     let write = async {
         let Some(topic) = alerts_topic else { return std::future::pending().await };
         let first = if *alerts_from_now { Start::Now } else { Start::Oldest };
-        alerts::write((&kafka, &writer), topic, &cluster, first).await
+        alerts::write((&for_alerts, &writer), topic, &cluster, first).await
     };
     let both = async { tokio::try_join!(read, write) };
     let ended: Option<Result<(Infallible, Infallible)>> = stop.run_until_cancelled(both).await;
@@ -163,14 +175,12 @@ async fn connect(
     if let Some(topic) = topics.iter().find(|it| !known.contains(it)) {
         return Err(KrafkaError::unknown_topic(*topic));
     }
-    eprintln!("connected to Kafka");
     Ok(kafka)
 }
 
 /// A consumer that commits only when it is told to. It joins its group once it subscribes.
-async fn member(kafka: &Kafka, group: &str) -> krafka::Result<Consumer> {
-    kafka
-        .consumer(group)
+async fn reader(builder: ConsumerBuilder) -> krafka::Result<Consumer> {
+    builder
         .enable_auto_commit(false)
         .auto_offset_reset(AutoOffsetReset::Earliest)
         .isolation_level(IsolationLevel::ReadCommitted)

@@ -13,32 +13,41 @@ use convoy_client::{Receipt, Rows, Sender};
 use krafka::consumer::{Consumer, ConsumerRecord, OffsetAndMetadata, TopicPartition};
 use krafka::{Kafka, Record};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::offsets::Offsets;
-use super::{Patience, persist, producer, publish};
+use super::offsets::{Offsets, Partition};
+use super::{Patience, backlog, persist, producer, publish};
 use crate::payload::Read;
 use crate::record::{Line, Recorder, is_news};
 use crate::{BridgeOptions, PayloadOptions};
 
 pub const POLL_RECORDS: i32 = 10_000;
-const POLL_WAIT: Duration = Duration::from_millis(500);
+pub const POLL_WAIT: Duration = Duration::from_millis(500);
 const COMMIT_GAP: Duration = Duration::from_millis(500);
 /// With more refusals than this unwritten, the bridge stops fetching.
 const UNWRITTEN_BYTES_MAX: usize = 32 << 20;
 
-struct Intake<'a> {
-    offsets: Offsets,
+pub struct Intake<'a> {
+    pub offsets: Offsets,
     recorder: &'a mut Recorder,
 }
 
 impl Intake<'_> {
-    fn take(&mut self, records: &[ConsumerRecord], payload: &PayloadOptions) -> Rows {
+    pub fn has_room(&self, sender: &Sender) -> bool {
+        sender.has_room() && self.recorder.unwritten_bytes() < UNWRITTEN_BYTES_MAX
+    }
+
+    pub fn send(
+        &mut self,
+        records: &[ConsumerRecord],
+        (payload, is_of_gap): (&PayloadOptions, bool),
+        sender: &Sender,
+    ) -> Result<()> {
         let (mut rows, values) = (Rows::default(), records.iter().map(|it| it.value.as_deref()));
         let values = Vec::from_iter(values.map(Option::unwrap_or_default));
         payload.read_each(&values, |at, read| {
             let ConsumerRecord { topic, partition, offset, value, .. } = &records[at];
-            let mut add = |rows| self.offsets.add((topic, *partition), *offset, rows);
+            let mut add = |rows| self.offsets.add((topic, *partition), *offset, rows, is_of_gap);
             match read {
                 // A tombstone only tells a compacted topic to forget a key.
                 _ if value.is_none() => _ = add(0),
@@ -55,7 +64,10 @@ impl Intake<'_> {
             }
         });
         self.offsets.close();
-        rows
+        if !rows.is_empty() {
+            sender.add(rows)?;
+        }
+        Ok(())
     }
 
     /// A late row that is kept is stored, so it is no dead letter.
@@ -74,7 +86,7 @@ impl Intake<'_> {
 }
 
 pub async fn read(
-    (kafka, consumer): (&Kafka, &Consumer),
+    (kafka, consumer, of_gaps): (&Kafka, &Consumer, &Consumer),
     options: &BridgeOptions,
     (sender, mut receipts): (&Sender, UnboundedReceiver<Receipt>),
     recorder: &mut Recorder,
@@ -88,6 +100,7 @@ pub async fn read(
     };
     tokio::select! {
         ended = fetch(consumer, &options.payload, sender, &intake) => ended,
+        ended = backlog::read(of_gaps, options, sender, &intake) => ended,
         ended = crate::settle(sender, &mut receipts, settle) => ended,
         ended = commit((kafka, consumer), options.kafka.dead_letters.as_deref(), &intake) => ended,
     }
@@ -99,12 +112,10 @@ async fn fetch(
     sender: &Sender,
     intake: &RefCell<Intake<'_>>,
 ) -> Result<Infallible> {
-    let mut patience = Patience::default();
+    let (mut patience, mut look_due) = (Patience::default(), Instant::now());
     loop {
         // A consumer that stopped polling would hold up its group's next rebalance.
-        let has_room =
-            sender.has_room() && intake.borrow().recorder.unwritten_bytes() < UNWRITTEN_BYTES_MAX;
-        if has_room {
+        if intake.borrow().has_room(sender) {
             for (topic, partition) in consumer.paused_partitions().await {
                 consumer.resume(&topic, &[partition]).await;
             }
@@ -114,13 +125,18 @@ async fn fetch(
             }
         }
         let records = patience.bear(consumer.poll(POLL_WAIT).await).await?.unwrap_or_default();
-        let rows = intake.borrow_mut().take(&records, payload);
-        if !rows.is_empty() {
-            sender.add(rows)?;
-        }
+        intake.borrow_mut().send(&records, (payload, false), sender)?;
+        let is_own = ownership(consumer).await;
+        intake.borrow_mut().offsets.keep(is_own);
+        backlog::overtake(consumer, intake, &mut look_due).await;
         // A poll that finds records at hand does not wait, and the sender needs its turn.
         tokio::task::yield_now().await;
     }
+}
+
+async fn ownership(consumer: &Consumer) -> impl Fn(&Partition) -> bool {
+    let own = consumer.assignment().await;
+    move |(topic, number)| own.get(&**topic).is_some_and(|it| it.contains(number))
 }
 
 async fn commit(
@@ -144,8 +160,8 @@ async fn commit(
             intake.borrow_mut().recorder.commit()?;
         }
         // To commit for a partition's new owner would only set it back.
-        let own = consumer.assignment().await;
-        due.retain(|(topic, number), _| own.get(&**topic).is_some_and(|it| it.contains(number)));
+        let is_own = ownership(consumer).await;
+        due.retain(|partition, _| is_own(partition));
         let offsets = due.iter().map(|((topic, number), &offset)| {
             (TopicPartition::new(&**topic, *number), OffsetAndMetadata::new(offset))
         });
