@@ -52,6 +52,9 @@ impl Series {
             while gap != step && gap != 0 {
                 (step, gap) = (gap, step % gap);
             }
+            if step == 1 {
+                break;
+            }
         }
         NonZeroU32::new(step).map_or(Self::WHOLE, |step| Self { first: keys[0] % step, step })
     }

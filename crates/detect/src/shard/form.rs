@@ -6,7 +6,7 @@
 //! south to north, and by default 262 s, which is enough for nearly every vehicle. Both are exact.
 
 use convoy_core::Point;
-use fearless_simd::{i32x8, prelude::*};
+use fearless_simd::{i32x8, prelude::*, u32x8};
 
 const OFFSET_BITS: u32 = 21;
 /// A narrow fix's stamp is below this.
@@ -137,15 +137,22 @@ impl Form {
     /// a search for each.
     #[inline(always)]
     pub fn count_each_below<S: Simd>(self, simd: S, words: &[u32], stamps: i32x8<S>) -> [i32; 8] {
+        const RUN: usize = 8;
         const PASS_WORDS_MAX: usize = 512;
         if words.len() > PASS_WORDS_MAX {
             return stamps.to_array().map(|stamp| self.count_below(words, stamp.into()) as i32);
         }
-        let mut counts = i32x8::splat(simd, 0);
-        for [high, _] in words.as_chunks().0 {
-            counts -= (i32x8::splat(simd, (high >> NARROW_SHIFT) as i32) - stamps) >> 31;
+        // Whole words are compared, so that a fix goes from memory straight to every lane.
+        let (fixes, mut counts) = (words.as_chunks::<2>().0, i32x8::splat(simd, 0));
+        let highest: u32x8<S> = ((stamps << NARROW_SHIFT) - 1).bitcast();
+        let mut count = |[high, _]: [u32; 2]| counts = highest.simd_ge(high).select(counts + 1, counts);
+        let (runs, rest) = fixes.as_chunks::<RUN>();
+        runs.iter().for_each(|run| run.iter().copied().for_each(&mut count));
+        // A loop's end is seldom foreseen, so the last run is filled up with repeats of the last fix.
+        if let Some(last) = fixes.len().checked_sub(1) {
+            (0..RUN - 1).for_each(|at| count(fixes[(fixes.len() - rest.len() + at).min(last)]));
         }
-        counts.to_array()
+        stamps.simd_gt(0).select(counts.min(fixes.len() as i32), stamps).to_array()
     }
 }
 

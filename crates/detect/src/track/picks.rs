@@ -1,6 +1,7 @@
 //! Which fixes a segment is worked out from.
 
 use convoy_core::{Millis, Settings};
+use fearless_simd::{Level, dispatch, i32x8, prelude::*};
 
 use super::{Instants, Legs};
 
@@ -27,12 +28,14 @@ impl Picks {
 #[inline(always)]
 pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<Picks> {
     let passed = |at: usize| instants.0.get(at).map_or(0, |&it| track.passed(it) as i32);
-    pick_by(settings, track, instants, &std::array::from_fn(passed))
+    let passed: [i32; 8] = std::array::from_fn(passed);
+ dispatch!(Level::baseline(), simd => pick_by(simd, settings, track, instants, &passed))
 }
 
 /// The same, given how many fixes are at or before each instant. An eighth count fills a vector.
 #[inline(always)]
-pub fn pick_by(
+pub fn pick_by<S: Simd>(
+ simd: S,
     settings: &Settings,
     track: &impl Legs,
     instants: &Instants,
@@ -49,18 +52,16 @@ pub fn pick_by(
     if passed[6] as usize > last && is_short(track, last - 1) {
         before_last = base(track, last, (first..last).rev()) as i32;
     }
-    let (first, last, mut picks) = (first as i32, last as i32, [[0; 8]; 4]);
-    for (at, &passed) in passed.iter().enumerate() {
-        // All ones or none, so that this is one vector's arithmetic.
-        let (is_before, is_after) = ((passed - first - 1) >> 31, (last - passed) >> 31);
-        let is_on_leg = !(is_before | is_after);
-        let a_off_legs = first & is_before | before_last & is_after;
-        let b_off_legs = after_first & is_before | last & is_after;
-        picks[0][at] = (passed - 2).max(first) & is_on_leg | a_off_legs;
-        picks[1][at] = (passed - 1) & is_on_leg | a_off_legs;
-        picks[2][at] = passed & is_on_leg | b_off_legs;
-        picks[3][at] = (passed + 1).min(last) & is_on_leg | b_off_legs;
-    }
+    // Written out as vectors, since the compiler would merge a loop into the scalar loads that follow.
+    let counts = i32x8::from_slice(simd, passed);
+    let (first, last) = (i32x8::splat(simd, first as i32), i32x8::splat(simd, last as i32));
+    let (is_before, is_after) = (counts.simd_le(first), counts.simd_gt(last));
+    let a = is_before.select(first, is_after.select(i32x8::splat(simd, before_last), counts - 1));
+    let b = is_before.select(i32x8::splat(simd, after_first), counts.min(last));
+    let is_off_legs = is_before | is_after;
+    let before = is_off_legs.select(a, (counts - 2).max(first));
+    let after = is_off_legs.select(b, (counts + 1).min(last));
+    let mut picks = [before.to_array(), a.to_array(), b.to_array(), after.to_array()];
     for (at, [a, b]) in [start, end].into_iter().enumerate() {
         (picks[1][at], picks[2][at]) = (a as i32, b as i32);
     }
