@@ -7,7 +7,7 @@
 
 use convoy_core::Segment;
 use convoy_core::geo::{EARTH_RADIUS_M, METRES_PER_E7, cos_lat};
-use fearless_simd::prelude::*;
+use fearless_simd::{f32x4, i32x4, prelude::*};
 
 use super::sets::Sets;
 
@@ -53,16 +53,17 @@ impl Reach {
 #[derive(Clone, Copy, Default)]
 pub struct Candidate {
     pub segment: Segment,
-    /// The square of the reach at each point, by its own slack.
-    reaches: [f32; 3],
+    /// The square of the reach at each point, by its own slack. A fourth fills a vector.
+    reaches: [f32; 4],
 }
 
 impl Candidate {
     #[inline(always)]
-    pub fn prepare(&mut self, reach: &Reach) {
-        let squared = |slack: u16| (reach.least_e7 + f32::from(slack) * reach.step_e7).powi(2);
-        let [start, end, mean] = self.segment.slack;
-        self.reaches = [squared(start), squared(end), squared(mean)];
+    pub fn prepare<S: Simd>(&mut self, simd: S, reach: &Reach) {
+        let [.., slack]: &[[u16; 4]; 4] = bytemuck::cast_ref(&self.segment);
+        let slack: f32x4<S> = i32x4::from_slice(simd, &slack.map(i32::from)).to_float();
+        let reaches = slack * reach.step_e7 + reach.least_e7;
+        self.reaches = (reaches * reaches).to_array();
     }
 }
 
@@ -148,14 +149,11 @@ impl<'a, S: Simd> Block<'a, S> {
         [near.to_bitmask() as u16 & self.filled, sure.to_bitmask() as u16]
     }
 
-    /// A looser [`Self::test`], which leaves out the ends.
+    /// A looser [`Self::test`], by the starts alone. The grid has roughly tested the means.
     #[inline(always)]
     fn may_be_near(&self, other: &Candidate) -> u16 {
         let (start, start_reach) = self.points[0].measure(other, 0);
-        let (mean, mean_reach) = self.points[2].measure(other, 2);
-        let near =
-            start.simd_le(start_reach) & mean.simd_le(mean_reach.max(self.reach.face_value[2]));
-        near.to_bitmask() as u16 & self.filled
+        start.simd_le(start_reach).to_bitmask() as u16 & self.filled
     }
 
     /// Settles a lane that may be a neighbour.

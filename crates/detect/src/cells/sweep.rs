@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use convoy_core::Segment;
 use convoy_core::geo::{LAT_E7_MAX, LON_E7_MAX};
-use fearless_simd::{Level, dispatch, prelude::*};
+use fearless_simd::{Level, dispatch, i32x8, prelude::*};
 
 use super::block::{Block, Candidate, LANES_MAX, Reach, Stretch, longest_reach_m};
 use super::grid::{Entry, Grid};
@@ -183,7 +183,7 @@ impl Sweep<'_> {
         let mut first = 0;
         for &end in self.grid.row_ends.iter().chain(self.grid.row_ends.last()) {
             std::mem::swap(&mut row, &mut above);
-            self.load(&mut above, first..end as usize);
+            self.load(simd, &mut above, first..end as usize);
             if !row.candidates.is_empty() {
                 self.visit_row(simd, &row, &above, visitor);
             }
@@ -196,7 +196,7 @@ impl Sweep<'_> {
         let candidate = |id: usize| {
             let mut candidate = Candidate::default();
             candidate.segment = self.segments[self.entries[id].index()].segment;
-            candidate.prepare(&self.reach);
+            candidate.prepare(simd, &self.reach);
             candidate
         };
         let mut others = Vec::new();
@@ -217,7 +217,7 @@ impl Sweep<'_> {
     }
 
     #[inline(always)]
-    fn load(&mut self, row: &mut Row, ids: Range<usize>) {
+    fn load<S: Simd>(&mut self, simd: S, row: &mut Row, ids: Range<usize>) {
         let entries = &self.entries[ids.clone()];
         self.prefetched = ids.end;
         row.first = ids.start;
@@ -229,19 +229,24 @@ impl Sweep<'_> {
         for (candidate, entry) in row.candidates.iter_mut().zip(entries) {
             candidate.segment = self.segments[entry.index()].segment;
         }
-        let mut lat_e7_max = 0;
-        for (candidate, id) in row.candidates.iter_mut().zip(ids) {
-            candidate.prepare(&self.reach);
-            lat_e7_max = candidate.segment.mean.lat_e7.unsigned_abs().max(lat_e7_max);
-            let [start, end, mean] = candidate.segment.points().map(|it| it.lon_e7.unsigned_abs());
-            if start.max(end).max(mean) >= self.seam_e7 {
-                self.left_over.push(id..id + 1);
-            }
+        let mut furthest = i32x8::splat(simd, 0);
+        for (candidate, id) in row.candidates.iter_mut().zip(ids.clone()) {
+            candidate.prepare(simd, &self.reach);
+            let words =
+                i32x8::from_slice(simd, bytemuck::cast_ref::<_, [i32; 8]>(&candidate.segment));
+            furthest = furthest.max(words.max(-words));
             if candidate.segment.slack[2] > self.grid_slack {
                 self.wide.push(id);
             }
         }
-        row.lat_e7_max = lat_e7_max;
+        let furthest: Segment = bytemuck::cast(furthest.to_array());
+        row.lat_e7_max = furthest.mean.lat_e7.unsigned_abs();
+        let is_at_seam =
+            |it: &Segment| it.points().iter().any(|it| it.lon_e7.unsigned_abs() >= self.seam_e7);
+        if is_at_seam(&furthest) {
+            let at_seam = ids.zip(&row.candidates).filter(|(_, it)| is_at_seam(&it.segment));
+            self.left_over.extend(at_seam.map(|(id, _)| id..id + 1));
+        }
     }
 
     #[inline(always)]
