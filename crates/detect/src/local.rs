@@ -344,12 +344,8 @@ impl Local {
 pub fn label(settings: &Settings, plan: &Plan, segments: &[Segments]) -> Vec<Vec<Label>> {
     let group = segments.len().div_ceil(SOURCES_MAX);
     let scatter = |group: &[Segments]| {
-        if let [only] = group {
-            return cells::scatter(plan, only.segments(), only.keys());
-        }
-        let segments: Vec<_> = group.iter().map(Segments::segments).collect();
-        let keys: Vec<_> = group.iter().map(Segments::keys).collect();
-        cells::scatter(plan, &segments.concat(), &keys.concat())
+        let lists = Vec::from_iter(group.iter().map(|it| (it.segments(), it.keys())));
+        cells::scatter_together(plan, &lists)
     };
     let (scattered, routings): (Vec<_>, Vec<_>) = segments.par_chunks(group).map(scatter).unzip();
     let (clustered, boundaries): (Vec<_>, Vec<_>) = exchange(scattered)

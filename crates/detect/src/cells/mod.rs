@@ -30,6 +30,7 @@ mod wire;
 pub use amend::amend;
 pub use part::{Clustered, cluster};
 pub use plan::{CellInfo, Plan};
+pub(crate) use scatter::scatter_together;
 pub use scatter::{Routing, scatter};
 pub use stitch::stitch;
 

@@ -23,15 +23,22 @@ pub struct Routing {
 
 /// Makes one message for each part. A key is unique in the fleet, and below [`super::NO_LABEL`].
 pub fn scatter(plan: &Plan, segments: &[Segment], keys: &[u32]) -> (Vec<Bytes>, Routing) {
-    assert_eq!(segments.len(), keys.len(), "each segment has one key");
+    scatter_together(plan, &[(segments, keys)])
+}
+
+/// The same for several lists of segments and their keys, as if they were joined.
+pub fn scatter_together(plan: &Plan, lists: &[(&[Segment], &[u32])]) -> (Vec<Bytes>, Routing) {
+    assert!(lists.iter().all(|it| it.0.len() == it.1.len()), "each segment has one key");
+    let count = lists.iter().map(|(_, keys)| keys.len()).sum();
     let halos = Halos::new(plan);
-    let series = Series::of(keys);
-    let writer =
-        |cell: &CellInfo| ParcelWriter::new(series, (cell.share * segments.len() as f64) as usize);
+    let series = if let [(_, keys)] = lists { Series::of(keys) } else { Series::WHOLE };
+    let writer = |cell: &CellInfo| ParcelWriter::new(series, (cell.share * count as f64) as usize);
     let mut parcels: Vec<_> = plan.cells().iter().map(writer).collect();
-    let (mut lanes, mut ghosts) = (vec![0; segments.len()], Vec::new());
-    let batches = segments.chunks(BATCH_LEN).zip(keys.chunks(BATCH_LEN));
-    for (batch, ((segments, keys), lanes)) in batches.zip(lanes.chunks_mut(BATCH_LEN)).enumerate() {
+    let (mut lanes, mut ghosts) = (vec![0; count], Vec::new());
+    let mut first = 0;
+    let batches = lists.iter().flat_map(|it| it.0.chunks(BATCH_LEN).zip(it.1.chunks(BATCH_LEN)));
+    for (segments, keys) in batches {
+        let lanes = &mut lanes[first..][..keys.len()];
         plan.find_owners(segments, lanes);
         for (lane, segment) in lanes.iter_mut().zip(segments) {
             *lane = 2 * *lane + wire::class_of(segment) as u16;
@@ -42,11 +49,12 @@ pub fn scatter(plan: &Plan, segments: &[Segment], keys: &[u32]) -> (Vec<Bytes>, 
                 for part in halos.holders(segment, owner) {
                     parcels[owner].export_next(class, part);
                     parcels[part].haunt(segment, owner);
-                    ghosts.push((batch * BATCH_LEN + row, part));
+                    ghosts.push((first + row, part));
                 }
             }
             parcels[owner].own(class, segment, key);
         }
+        first += keys.len();
     }
     let sizes = parcels.iter().flat_map(ParcelWriter::sizes).collect();
     (parcels.into_iter().map(ParcelWriter::finish).collect(), Routing { lanes, sizes, ghosts })

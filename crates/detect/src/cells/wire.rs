@@ -43,7 +43,7 @@ pub struct Series {
 }
 
 impl Series {
-    const WHOLE: Self = Self { first: 0, step: NonZeroU32::MIN };
+    pub const WHOLE: Self = Self { first: 0, step: NonZeroU32::MIN };
 
     pub fn of(keys: &[u32]) -> Self {
         let mut step = 0;
@@ -51,9 +51,6 @@ impl Series {
             let mut gap = pair[0].abs_diff(pair[1]);
             while gap != step && gap != 0 {
                 (step, gap) = (gap, step % gap);
-            }
-            if step == 1 {
-                break;
             }
         }
         NonZeroU32::new(step).map_or(Self::WHOLE, |step| Self { first: keys[0] % step, step })

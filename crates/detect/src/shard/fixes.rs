@@ -371,7 +371,8 @@ impl<'a> Fixes<'a> {
         let stamps = offsets_ms.max(0).min(NARROW_STAMP_END >> lead_bits) << lead_bits;
         let counts = self.form.count_each_below(simd, fixes.words, stamps);
         let track = Smooth { fixes, first: counts[7] as usize };
-        let Some(picks) = track::pick_by(simd, &self.rule.settings, &track, &window.instants, &counts)
+        let Some(picks) =
+            track::pick_by(simd, &self.rule.settings, &track, &window.instants, &counts)
         else {
             return false;
         };

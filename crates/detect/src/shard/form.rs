@@ -145,7 +145,8 @@ impl Form {
         // Whole words are compared, so that a fix goes from memory straight to every lane.
         let (fixes, mut counts) = (words.as_chunks::<2>().0, i32x8::splat(simd, 0));
         let highest: u32x8<S> = ((stamps << NARROW_SHIFT) - 1).bitcast();
-        let mut count = |[high, _]: [u32; 2]| counts = highest.simd_ge(high).select(counts + 1, counts);
+        let mut count =
+            |[high, _]: [u32; 2]| counts = highest.simd_ge(high).select(counts + 1, counts);
         let (runs, rest) = fixes.as_chunks::<RUN>();
         runs.iter().for_each(|run| run.iter().copied().for_each(&mut count));
         // A loop's end is seldom foreseen, so the last run is filled up with repeats of the last fix.

@@ -29,13 +29,13 @@ impl Picks {
 pub fn pick(settings: &Settings, track: &impl Legs, instants: &Instants) -> Option<Picks> {
     let passed = |at: usize| instants.0.get(at).map_or(0, |&it| track.passed(it) as i32);
     let passed: [i32; 8] = std::array::from_fn(passed);
- dispatch!(Level::baseline(), simd => pick_by(simd, settings, track, instants, &passed))
+    dispatch!(Level::baseline(), simd => pick_by(simd, settings, track, instants, &passed))
 }
 
 /// The same, given how many fixes are at or before each instant. An eighth count fills a vector.
 #[inline(always)]
 pub fn pick_by<S: Simd>(
- simd: S,
+    simd: S,
     settings: &Settings,
     track: &impl Legs,
     instants: &Instants,
