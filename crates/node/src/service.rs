@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::evidence::{Ask, Evidence};
+use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{
     Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, RouteInput, Slice, Vehicle,
 };
@@ -77,7 +77,10 @@ impl Service for Node {
     }
 
     async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested {
-        ingest::gateway::save(&self.ingest, ticket, fixes).await
+        let alarmed = read::bell::alarmed(&fixes);
+        let ingested = ingest::gateway::save(&self.ingest, ticket, fixes).await;
+        read::bell::ring(&self.reads, alarmed);
+        ingested
     }
 
     fn shard_of(&self, vehicle: &[u8]) -> u32 {
@@ -150,6 +153,14 @@ impl Service for Node {
         question: convoy_core::nearby::Nearby,
     ) -> Result<convoy_core::nearby::Contacts> {
         Ok(read::nearby::gather(&self.reads, question).await?)
+    }
+
+    async fn next_alarmed(&self) -> Vec<(Vehicle, convoy_core::Alarms)> {
+        read::bell::hear(&self.reads).await
+    }
+
+    async fn alarms(&self, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Tracks> {
+        Ok(read::evidence::alarms::so_far(&self.reads, slice, vehicles).await?)
     }
 
     async fn evidence(&self, ask: Ask) -> Result<Evidence> {

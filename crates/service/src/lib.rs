@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::evidence::{Ask, Evidence};
+use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, Slice, SliceEvents};
 use convoy_core::{RouteInput, Vehicle, Verdict};
 use futures::stream::BoxStream;
@@ -308,6 +308,16 @@ pub trait Service: Send + Sync + 'static {
         _: convoy_core::nearby::Nearby,
     ) -> Result<convoy_core::nearby::Contacts> {
         Err(ServiceError::Rejected("this service cannot search by place".into()))
+    }
+
+    /// On the coordinator, waits for vehicles that have just sent alarms. Some may be missed.
+    async fn next_alarmed(&self) -> Vec<(Vehicle, convoy_core::Alarms)> {
+        std::future::pending().await
+    }
+
+    /// Those of some vehicles' [`Evidence::alarms`] that are already stored, before the slice has closed.
+    async fn alarms(&self, _: Slice, _: Vec<Vehicle>) -> Result<Tracks> {
+        Ok(Tracks::new())
     }
 
     /// What the saved fixes say of a slice that has closed. The answer never changes, unless

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{
-    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster, Settings,
-    Slice, Vehicle,
+    Alarms, Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster,
+    Settings, Slice, Vehicle,
 };
 
 use crate::case::{Alert, Case};
@@ -18,7 +18,8 @@ use crate::silence::OPEN_MS_MAX;
 use crate::standing::{SETTLED_MS, Stand};
 use crate::state::{Changes, Seed, State};
 use crate::{
-    Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, change_members, is_end,
+    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, change_members,
+    is_end,
 };
 
 /// How far before a slice's end its evidence begins. The shards have that in memory for three more slices.
@@ -94,6 +95,26 @@ pub enum Step {
 }
 
 impl Round {
+    fn new(slice: Slice, settings: Settings, rules: Arc<dyn Rules>, intake: Intake) -> Self {
+        let (roster, ended, tracks, cases, meetings, partings, watched, heard, patrol) =
+            Default::default();
+        Self {
+            slice,
+            settings,
+            rules,
+            intake,
+            roster,
+            ended,
+            tracks,
+            cases,
+            meetings,
+            partings,
+            watched,
+            heard,
+            patrol,
+        }
+    }
+
     pub fn end_ms(&self) -> Millis {
         self.settings.end_of(self.slice)
     }
@@ -188,28 +209,35 @@ impl Machine {
         self.roster = roster;
     }
 
+    /// Whether one of these alarms could raise an alert, if it arrived before the next close.
+    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms) -> bool {
+        self.state.heeds(vehicle, alarms)
+    }
+
+    /// The alerts for some alarms that have arrived since the last close. The next slice raises
+    /// each of them under the same ID, whatever else arrives or changes.
+    pub fn foresee(
+        &self,
+        settings: Settings,
+        rules: Arc<dyn Rules>,
+        alarms: &Tracks,
+    ) -> Vec<Assessment> {
+        let mut round = Round::new(self.slice() + 1, settings, rules, Intake::Open);
+        alarms.iter().for_each(|(id, fixes)| self.state.foresee_alarm(&mut round, id, fixes));
+        let cases = std::mem::take(&mut round.cases).into_values();
+        let entries = cases
+            .filter_map(|it| it.conclude(&round, &BTreeMap::new(), &mut |_, _, _| Vec::new()).1);
+        entries.map(|it| it.assessment).collect()
+    }
+
     /// Begins the next slice.
     pub fn take(self, Input { events, settings, rules, intake }: Input) -> Turn {
         let Self { mut state, roster } = self;
         state.head.slice += 1;
         let (slice, watched) = (state.head.slice, rules.watched());
-        let (ended, tracks, cases, meetings, partings, heard) = Default::default();
         let patrol = Patrol::new(&settings, slice, &*rules, &watched);
-        let mut round = Round {
-            patrol,
-            slice,
-            settings,
-            rules,
-            intake,
-            roster,
-            ended,
-            tracks,
-            cases,
-            meetings,
-            partings,
-            watched,
-            heard,
-        };
+        let mut round =
+            Round { patrol, watched, roster, ..Round::new(slice, settings, rules, intake) };
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
             state.places.forget(round.end_ms());
             state.calls.expire(round.end_ms());
@@ -224,10 +252,12 @@ impl Machine {
         );
         ask.vehicles
             .extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
+        let released = state.guards.keys().filter(|it| !round.patrol.vehicles.contains_key(*it));
+        ask.vehicles.extend(released.cloned());
+        ask.with_alarms = !state.guards.is_empty() || !round.patrol.vehicles.is_empty();
         // A watched vehicle that reported at the last slice's end was not remembered, so its
         // fixes from then must be in this evidence, however long a slice is.
         if !round.patrol.vehicles.is_empty() {
-            ask.with_alarms = true;
             ask.times_ms.start =
                 ask.times_ms.start.min(settings.start_of(slice) - WATCHED_BEFORE_MS);
         }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::{Board, RECENT_MS, backlog};
 use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
-use crate::triage::entries;
+use crate::triage::{entries, urgent};
 use crate::{Dispatch, locate, losses};
 
 /// How long the board is kept after the last request.
@@ -312,9 +312,11 @@ async fn learn_records(dispatch: &Dispatch) -> Result<()> {
 
 pub(super) async fn read_assessments(dispatch: &Dispatch) -> Result<()> {
     let last = dispatch.board.work(|board| board.last_assessment).await?;
-    let found = entries::read(&*dispatch.service, last, Hour::MIN..=Hour::MAX, Vec::new()).await?;
+    let service = &*dispatch.service;
+    let found = entries::read(service, last, Hour::MIN..=Hour::MAX, Vec::new());
+    let (found, urgent) = tokio::try_join!(found, urgent::read(service))?;
     let learn = move |board: &mut Board, _: &mut Beat| {
-        board.last_assessment >= last && board.learn_assessments(found)
+        (board.last_assessment >= last && board.learn_assessments(found)) | board.foresee(urgent)
     };
     dispatch.board.change(learn).await
 }

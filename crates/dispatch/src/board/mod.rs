@@ -171,34 +171,43 @@ impl Board {
 
     fn assess_through(&mut self, slice: Slice) {
         let ahead = self.assessments_ahead.split_off(&(slice + 1));
-        for assessment in
-            std::mem::replace(&mut self.assessments_ahead, ahead).into_values().flatten()
-        {
-            let id = assessment.incident.clone();
-            // The incident of an older one may have ended, and left the board.
-            if !self.incidents.contains_key(&id) && assessment.due() > self.began.max(self.recent())
-            {
-                let told = Incident::assessed(&assessment, self.began);
-                self.incidents.extend(told.map(|it| (id.clone(), it)));
+        let due = std::mem::replace(&mut self.assessments_ahead, ahead);
+        due.into_values().flatten().for_each(|it| self.assess(it));
+    }
+
+    /// Takes alerts that a later slice will raise. Returns whether any was new.
+    pub fn foresee(&mut self, mut urgent: Vec<Assessment>) -> bool {
+        urgent
+            .retain(|it| it.slice >= self.published && !self.incidents.contains_key(&it.incident));
+        let is_news = !urgent.is_empty();
+        urgent.into_iter().for_each(|it| self.assess(it));
+        is_news
+    }
+
+    fn assess(&mut self, assessment: Assessment) {
+        let id = assessment.incident.clone();
+        // The incident of an older one may have ended, and left the board.
+        if !self.incidents.contains_key(&id) && assessment.due() > self.began.max(self.recent()) {
+            let told = Incident::assessed(&assessment, self.began);
+            self.incidents.extend(told.map(|it| (id.clone(), it)));
+        }
+        // Triage may be so far behind that what it raises has already ended, and left the board.
+        let is_late = self.follows_triage || assessment.slice > self.began;
+        let has_no_event = assessment.concern.is_some() || assessment.silence.is_some();
+        if is_late && has_no_event && !self.incidents.contains_key(&id) {
+            self.backlog.want(id.clone(), assessment.slice);
+            self.belated.insert(id.clone());
+        }
+        if let Some(incident) = self.incidents.get_mut(&id) {
+            let Self { settings, rules, published, .. } = self;
+            let (published, was) = (assessment.slice.max(*published), incident.surfaced);
+            incident.assess(settings, rules, Arc::new(assessment));
+            if incident.surfaced > was {
+                incident.surfaced = published;
             }
-            // Triage may be so far behind that what it raises has already ended, and left the board.
-            let is_late = self.follows_triage || assessment.slice > self.began;
-            let has_no_event = assessment.concern.is_some() || assessment.silence.is_some();
-            if is_late && has_no_event && !self.incidents.contains_key(&id) {
-                self.backlog.want(id.clone(), assessment.slice);
-                self.belated.insert(id.clone());
-            }
-            if let Some(incident) = self.incidents.get_mut(&id) {
-                let Self { settings, rules, published, .. } = self;
-                let (published, was) = (assessment.slice.max(*published), incident.surfaced);
-                incident.assess(settings, rules, Arc::new(assessment));
-                if incident.surfaced > was {
-                    incident.surfaced = published;
-                }
-                let now_ms = self.now_ms.max(settings.close_of(published));
-                let actions = self.actions.get(&id).map_or(&[][..], Vec::as_slice);
-                Judge { settings, rules, published, now_ms }.settle(incident, actions);
-            }
+            let now_ms = self.now_ms.max(settings.close_of(published));
+            let actions = self.actions.get(&id).map_or(&[][..], Vec::as_slice);
+            Judge { settings, rules, published, now_ms }.settle(incident, actions);
         }
     }
 

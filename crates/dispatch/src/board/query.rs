@@ -202,7 +202,7 @@ pub struct Detail {
     pub abridged: bool,
     /// The latest 200, oldest first.
     pub actions: Vec<Action>,
-    /// The latest slice published.
+    /// The latest slice published, or that of an alarm which is ahead of it.
     pub published: i64,
     /// The end of that slice.
     #[serde(skip)]
@@ -357,7 +357,7 @@ impl Board {
             timeline: incident.timeline.iter().map(entry).collect(),
             abridged: incident.abridged,
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
-            published: self.published,
+            published: self.published.max(id.born),
             shown_until: stamp(self.settings.end_of(self.published)),
             hour: crate::ledger::hour_of(
                 &self.settings,

@@ -174,7 +174,14 @@ pub async fn prepare(
 ) -> Result<Arc<BTreeSet<IncidentId>>, ApiError> {
     let ids = ids.iter().map(|id| id.parse().map_err(|_| unknown()));
     let ids = Arc::new(ids.collect::<Result<BTreeSet<IncidentId>, _>>()?);
-    await_birth(dispatch, ids.last().map_or(0, |id| id.born)).await?;
+    // An alarm is on the boards before its slice is published.
+    let is_alarm = |id: &&IncidentId| id.subject.rule() == Some(convoy_triage::Rule::Alarm);
+    await_birth(dispatch, ids.iter().rfind(|id| !is_alarm(id)).map_or(0, |id| id.born)).await?;
+    if let Some(alarm) = ids.iter().rfind(is_alarm)
+        && alarm.born >= dispatch.board.read(|it| it.published).await?
+    {
+        crate::board::catch_up(dispatch).await?;
+    }
     let named = ids.clone();
     dispatch.history.hasten(dispatch, move |id| named.contains(id)).await?;
     Ok(ids)

@@ -17,11 +17,11 @@ use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
 use super::pins::Pins;
-use super::{RETRY_GAP, entries, legacy};
+use super::{RETRY_GAP, entries, legacy, urgent};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
-use crate::{Dispatch, losses};
+use crate::{Dispatch, losses, store};
 
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long a new coordinator waits for the earlier meetings, which may lie in an object store.
@@ -124,7 +124,11 @@ impl Driver {
     pub async fn advance(&mut self, mut machine: Machine) -> Result<Machine> {
         let dispatch = self.dispatch.clone();
         let (service, after) = (&*dispatch.service, machine.slice());
-        let page = patiently(|| losses::feed(&dispatch, after, FEED_WAIT)).await?;
+        let page = tokio::select! {
+            biased;
+            page = patiently(|| losses::feed(&dispatch, after, FEED_WAIT)) => page?,
+            never = urgent::tell(&dispatch, &machine) => match never {},
+        };
         if page.through <= after {
             return Ok(machine);
         }
@@ -159,6 +163,7 @@ impl Driver {
             }
         }
         let mut changes = Vec::from_iter(pins.release(machine.slice()));
+        changes.push(store::remove(urgent::KEY));
         // Boards may have taken an hour that is long past for one that has nothing more for them.
         let raised = found.iter().filter(|it| it.raised.is_some());
         let hours =

@@ -19,6 +19,7 @@ pub mod ranking;
 mod simulated;
 #[cfg(test)]
 mod tests;
+pub mod urgent;
 pub mod weights;
 
 use std::sync::Arc;
@@ -46,6 +47,8 @@ const STOPPED_AFTER: Duration = Duration::from_secs(20);
 pub struct Shared {
     /// The ledger has all the entries of the slices up to this one.
     done: watch::Sender<Slice>,
+    /// The alerts that have been foreseen last.
+    pub urgent: watch::Sender<Vec<convoy_triage::Assessment>>,
     used: Notify,
     marks: feed::Marks,
 }

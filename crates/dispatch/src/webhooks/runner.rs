@@ -100,9 +100,18 @@ impl<'a> Runner<'a> {
     async fn follow(&mut self, version: u64) -> Result<()> {
         let (service, key) =
             (&*self.dispatch.service, [endpoints::PREFIX, self.state.name].concat());
+        let mut urgent = self.dispatch.triage.urgent.subscribe();
         loop {
             let after = self.state.progress.after.through();
-            let page = service.feed(Some(after), FEED_WAIT).await;
+            let page = tokio::select! {
+                biased;
+                page = service.feed(Some(after), FEED_WAIT) => page,
+                _ = urgent.changed() => {
+                    let alerts = urgent.borrow_and_update().clone();
+                    self.foretell(alerts, (&key, version)).await?;
+                    continue;
+                }
+            };
             // The feed stops at a lost file, and its refusal names the cursor that gets past it.
             if let Err(ServiceError::Rejected(cause)) = &page {
                 super::delivery::note_failure(&mut self.state, cause.clone(), Vec::new()).await?;
@@ -135,7 +144,46 @@ impl<'a> Runner<'a> {
                 self.state.save_if_due().await?;
             }
             self.state.save().await?;
+            urgent.mark_changed();
         }
+    }
+
+    /// Delivers alerts that its next slice will raise. The memory keeps them from being sent again then.
+    async fn foretell(
+        &mut self,
+        mut alerts: Vec<Assessment>,
+        (key, version): (&str, u64),
+    ) -> Result<()> {
+        let (service, after) = (&*self.dispatch.service, self.state.progress.after);
+        alerts.retain(|it| Cursor::after_slice(it.slice - 1) == after);
+        if alerts.is_empty()
+            || self.state.progress.remembered() != after
+            || !self.endpoint.filter.types.is_empty()
+        {
+            return Ok(());
+        }
+        let rules = &*self.dispatch.rules.current(service).await?;
+        if store::get::<()>(service, key).await?.is_none_or(|it| it.version != version) {
+            return Ok(());
+        }
+        let (mut memory, mut messages) = (self.state.memory().clone(), Vec::new());
+        let (charter, assessed, none) = (&*self.charter, &*self.assessed.latest, Roster::default());
+        let terms = (&self.endpoint.filter, rules, &*self.past.1);
+        let judge = Judge::new(charter, terms, after.through() + 1, assessed, &none);
+        for (it, silence) in alerts.iter().filter_map(|it| Some((it, it.silence?))) {
+            if memory.hear(
+                &judge,
+                it,
+                IncidentKind::Guard,
+                std::slice::from_ref(&it.incident.vehicle),
+            ) {
+                let mut message = Writer { charter, rules, assessed }.of_silence(it, silence);
+                message.receipt.learnt.push(memory.entry(&it.incident));
+                messages.push(message);
+            }
+        }
+        self.delivery.deliver(&mut self.state, &mut messages.into_iter()).await?;
+        self.state.save().await
     }
 
     /// The first slice in which a message may be due, if none before `limit` has events.

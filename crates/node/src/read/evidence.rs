@@ -2,7 +2,7 @@
 //!
 //! Both give the same answer, so triage may be any number of slices behind.
 
-mod alarms;
+pub mod alarms;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

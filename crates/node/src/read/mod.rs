@@ -1,6 +1,7 @@
 //! Answers for readers. Each file holds one question: the call that a copy serves, and the code
 //! that puts it from any node. Long work runs on the background threads, so it never delays a close.
 
+pub mod bell;
 pub mod evidence;
 pub mod export;
 pub mod feed;
@@ -41,6 +42,8 @@ crate::rpc::calls! {
     169 => paths::ReadPaths,
     150 => evidence::ReadEvidence,
     160 => nearby::SearchNearby,
+    161 => bell::Ring,
+    162 => evidence::alarms::ReadAlarms,
 }
 
 /// A node's part in serving readers.
@@ -54,6 +57,7 @@ pub struct ReadNode {
     cluster: Arc<ClusterNode>,
     slices: Arc<SliceNode>,
     tail: feed::Tail,
+    bell: bell::Bell,
     rosters: groups::RosterCache,
 }
 
@@ -79,6 +83,7 @@ impl ReadNode {
             cluster: cluster.clone(),
             slices: slices.clone(),
             tail: Default::default(),
+            bell: Default::default(),
             rosters: Default::default(),
         })
     }

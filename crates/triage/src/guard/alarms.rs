@@ -23,12 +23,20 @@ pub struct Heard {
     latest_ms: BTreeMap<Alarms, Millis>,
     /// Those that have an open alert, and when the last of them arrived.
     open: Option<(Alarms, Millis)>,
+    /// Those that its plans named at the last close. They count until the next, whatever changes meanwhile.
+    planned: Alarms,
 }
 
 impl Heard {
+    pub fn heeds(&self, alarms: Alarms) -> bool {
+        let (open, _) = self.open.unwrap_or_default();
+        GRAVE.union(self.planned).bits() & !open.bits() & alarms.bits() != 0
+    }
+
     /// Takes the fixes with alarms that have arrived by `now_ms`. Only an alarm that has no open alert is `Broken`.
     pub fn take(&mut self, fixes: &[Fix], also: Alarms, now_ms: Millis) -> Option<Finding> {
         let (mut news, mut first) = (Alarms::NONE, None);
+        let also = also.union(std::mem::replace(&mut self.planned, also));
         for fix in fixes {
             for alarm in fix.alarms.names().map(|it| Alarms::parse(it.as_bytes())) {
                 if !GRAVE.union(also).contains(alarm)

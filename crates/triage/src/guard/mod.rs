@@ -168,6 +168,10 @@ impl State {
     /// Takes the guarded vehicles' fixes and alarms.
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
         let vehicles = std::mem::take(&mut round.patrol.vehicles);
+        // Its alarm may have been told before its guard ended.
+        for (vehicle, fixes) in evidence.alarms.iter().filter(|it| !vehicles.contains_key(it.0)) {
+            self.foresee_alarm(round, vehicle, fixes);
+        }
         self.guards.retain(|vehicle, _| vehicles.contains_key(vehicle));
         for id in self.alerts.keys().filter(|it| it.subject.is_of_triage()) {
             round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
@@ -180,6 +184,20 @@ impl State {
             let mut guard = self.guards.get(&vehicle).cloned().unwrap_or_else(new);
             self.check(round, evidence, (&vehicle, plans), &mut guard);
             self.guards.put(vehicle, guard);
+        }
+    }
+
+    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms) -> bool {
+        self.guards.get(vehicle).is_some_and(|it| it.alarms.heeds(alarms))
+    }
+
+    /// Raises what the last close's guard makes of some alarms, and remembers nothing.
+    pub fn foresee_alarm(&self, round: &mut Round, vehicle: &Vehicle, fixes: &[Fix]) {
+        let Some(mut heard) = self.guards.get(vehicle).map(|it| it.alarms.clone()) else { return };
+        if let Some(Broken(fix, words)) =
+            heard.take(fixes, Alarms::NONE, round.settings.close_of(round.slice))
+        {
+            raise(round, (vehicle.clone(), Rule::Alarm, fix, words));
         }
     }
 

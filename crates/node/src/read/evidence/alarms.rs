@@ -2,18 +2,63 @@
 //!
 //! A shard keeps no list of them. Its open file has them apart, and a filed block says whether it has any.
 
-use convoy_core::evidence::{Ask, Evidence};
-use convoy_core::{Fix, Millis, Vehicle};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use convoy_core::evidence::{Ask, Evidence, Tracks};
+use convoy_core::{Fix, Millis, Slice, Vehicle};
 use convoy_formats::archive::{Buffer, decode_block, has_alarms};
 use convoy_history::{Filter, Kind};
 use convoy_service::ServiceError;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 
 use crate::read::ReadNode;
 use crate::read::export::Query;
-use crate::rpc::{Fault, Result, unavailable};
+use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::ShardCopy;
+use crate::shard::owners::Guess;
 
-/// Adds those of the vehicles that are asked for. The slice must be sealed.
+/// After this, an alarm is left to the close.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadAlarms {
+    shard: usize,
+    ask: Ask,
+}
+
+impl Call for ReadAlarms {
+    type Reply = Evidence;
+
+    async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Evidence> {
+        let copy = node.shards.copy(self.shard)?;
+        copy.replica.read_barrier().await?;
+        add(node, (self.shard, &copy), self.ask, Evidence::default()).await
+    }
+}
+
+/// Those that are stored so far of a slice which need not have closed, from the shards that answer.
+pub async fn so_far(node: &ReadNode, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Tracks> {
+    let (settings, guess) = (node.known_charter()?.settings, Guess::first(node, PATIENCE)?);
+    let (times_ms, vehicles) =
+        (settings.start_of(slice)..Millis::MAX, vehicles.into_iter().collect());
+    let ask = Ask { slice, times_ms, vehicles, with_alarms: true, ..Ask::default() };
+    let parts = super::divide(&settings, &guess, &ask).into_iter();
+    let calls = parts.filter(|it| !it.heard.is_empty()).map(async |it| {
+        let call = ReadAlarms { shard: it.shard, ask: Ask { vehicles: it.heard, ..it.ask } };
+        node.call_group(node.log_of(call.shard)?, &call, Bytes::new(), PATIENCE).await
+    });
+    Ok(join_all(calls)
+        .await
+        .into_iter()
+        .flatten()
+        .fold(Evidence::default(), Evidence::merge)
+        .alarms)
+}
+
+/// Adds those of the vehicles that are asked for. They are all there once the slice is sealed.
 pub async fn add(
     node: &ReadNode,
     (shard, copy): (usize, &ShardCopy),
