@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::ensure;
 use convoy_client::{Client, ConnectArgs};
 use convoy_core::SettingsChange;
 use convoy_core::time::rfc3339;
@@ -36,11 +37,6 @@ enum Action {
         /// The node's address, as `convoy status` shows it
         node: String,
     },
-    /// Set how many copies every log has. With five, any two machines may fail at once
-    Copies {
-        /// 3 or 5
-        count: usize,
-    },
     /// Let the node at --url vote although it cannot hear from all its peers, and let its logs go on
     /// without a majority whose disks have been replaced
     TrustDisk {
@@ -69,7 +65,7 @@ enum Action {
     /// Follow the clocks after a jump or a long stop, and count that time towards retention
     TrustClock,
     /// Change radius_m, group_size, duration_ms, density, crowd_above, rejudge_slices, linger_slices
-    /// or warning_slices
+    /// or warning_slices; or copies, which is 3 or 5
     Set {
         #[arg(required = true, value_name = "NAME=VALUE", value_parser = parse_setting)]
         values: Vec<(String, f64)>,
@@ -144,6 +140,17 @@ async fn set(
     values: BTreeMap<String, f64>,
     from_slice: Option<i64>,
 ) -> anyhow::Result<()> {
+    if let Some(&count) = values.get("copies") {
+        // Two orders could leave one carried out and the other refused.
+        ensure!(
+            values.len() == 1 && from_slice.is_none(),
+            "set copies alone: it holds at once, and not from a slice on"
+        );
+        ensure!([3.0, 5.0].contains(&count), "copies must be 3 or 5");
+        client.order(&Order::Copies { count: count as usize }).await?;
+        eprintln!("every log is to have {count} copies; `convoy status --wait` waits for that");
+        return Ok(());
+    }
     client.order(&Order::Set { values, from_slice }).await?;
     let charter = client.status().await?.charter;
     match charter.changes.last() {
@@ -189,10 +196,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Undrain { node } => (format!("{node} takes work again"), Order::Undrain { node }),
         Action::Remove { node } => (format!("{node} is removed"), Order::Remove { node }),
-        Action::Copies { count } => (
-            format!("every log is to have {count} copies; `convoy status --wait` waits for that"),
-            Order::Copies { count },
-        ),
         Action::TrustDisk { all: true, .. } => {
             ("the nodes that answered now vote".into(), Order::TrustDisks)
         }

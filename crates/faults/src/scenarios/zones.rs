@@ -52,7 +52,7 @@ async fn until_a_close(lab: &mut Lab) {
 }
 
 async fn keep_copies(lab: &mut Lab, count: usize) -> Result<()> {
-    lab.admin(0, &["copies", &count.to_string()]).await?;
+    lab.admin(0, &["set", &format!("copies={count}")]).await?;
     eventually(PATIENCE, || async {
         let status: Status = lab.recorder.nodes.status().await?;
         let mut counts =

@@ -21,7 +21,7 @@ spec:
           {{- include "convoy.client" . | nindent 10 }}
       containers:
         - name: copies
-          args: [admin, {{ $url }}, copies, {{ .Values.copies | quote }}]
+          args: [admin, {{ $url }}, set, "copies={{ .Values.copies }}"]
           {{- include "convoy.client" . | nindent 10 }}
       volumes:
         - name: keys
