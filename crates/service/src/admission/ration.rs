@@ -1,14 +1,16 @@
 //! Which tokens send so little that they are served even while memory is full.
 //!
-//! Memory is filled by fixes that are saved already, so it cannot be shared out as the window is.
-//! But a small ration adds little before it expires, and keeps a flood from silencing light senders.
+//! The shards' leaders reserve the memory that saved fixes need. But a flood's requests take memory too,
+//! and can fill a small node by themselves. The ration keeps that from silencing the other senders.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// What a gateway takes from all light tokens together.
+/// What a gateway takes from all light tokens together, at least.
 const FIXES_PER_S: f64 = 1_000.0;
+/// Or this part of all that it is offered.
+const SHARE: f64 = 0.25;
 /// A token's offers are summed over about this long.
 const SPAN: Duration = Duration::from_secs(10);
 /// How often a request of a token that is not light is read all the same, to count its fixes.
@@ -79,7 +81,8 @@ impl Ration {
     pub fn covers(&self, token: usize, now: Instant) -> bool {
         let own = self.0.get(token).map_or(0.0, |offers| offers.faded(now).offered);
         let all = self.0.iter().map(|offers| offers.faded(now).offered);
-        all.filter(|offered| *offered <= own).sum::<f64>() <= FIXES_PER_S * SPAN.as_secs_f64()
+        let ration = (SHARE * all.clone().sum::<f64>()).max(FIXES_PER_S * SPAN.as_secs_f64());
+        all.filter(|offered| *offered <= own).sum::<f64>() <= ration
     }
 }
 
@@ -92,7 +95,7 @@ mod tests {
         let (mut ration, began) = (Ration::default(), Instant::now());
         let at = |second| began + Duration::from_secs(second);
         for second in 0..=60 {
-            for (token, fixes) in [100_000, 600, 1, 500].into_iter().enumerate() {
+            for (token, fixes) in [100_000, 30_000, 1, 20_000].into_iter().enumerate() {
                 ration.note_read(token, fixes, fixes, at(second));
             }
         }
