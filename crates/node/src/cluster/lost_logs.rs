@@ -9,6 +9,7 @@ use convoy_replica::GroupId;
 use convoy_service::ServiceError;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use super::ClusterNode;
 use super::hosting::AskLatestEpoch;
@@ -18,6 +19,7 @@ use crate::topology::{CONTROL, Topology};
 
 /// Outlasts a failover, and the restart of a node.
 const LEADER_TIME_MAX: Duration = Duration::from_secs(10);
+const PASSING_ON_MAX: Duration = Duration::from_secs(30);
 
 fn rejected(why: String) -> Fault {
     ServiceError::Rejected(why).into()
@@ -80,16 +82,19 @@ pub async fn require_leaders(node: &ClusterNode, groups: Vec<GroupId>) -> Result
     })
 }
 
-/// Has a node trust its disk, if one of its logs is waiting.
+/// Has a node trust its disk, if one of its logs is waiting, and it has run since the order was given.
 #[derive(Serialize, Deserialize)]
-pub struct TrustDisk;
+pub struct TrustDisk {
+    given_ago: Duration,
+}
 
 impl Call for TrustDisk {
     type Reply = ();
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
         let waits = |log| node.replica(log).is_none_or(|copy| copy.state().leader.is_none());
-        if node.view()?.topology.held_by(node.id).any(|(log, _)| waits(log)) {
+        let is_meant = node.started.elapsed() >= self.given_ago;
+        if is_meant && node.view()?.topology.held_by(node.id).any(|(log, _)| waits(log)) {
             tracing::warn!("trusting this disk on the operator's order");
             node.host.trust_disk();
         }
@@ -97,13 +102,28 @@ impl Call for TrustDisk {
     }
 }
 
-/// Passes that order to every member that answers. It needs no coordinator.
+/// Passes that order to every member. It needs no coordinator. Machines that have just started are busy, and
+/// often taken for dead, so one that gives no answer is tried for a while longer.
 pub async fn trust_disks(node: &ClusterNode) -> Result<()> {
     let mut topology = node.view()?.topology.clone();
     super::whereabouts::record(node, &mut topology);
-    let members = topology.by_address().into_keys();
-    join_all(Vec::from_iter(members.map(|at| node.call(at, &TrustDisk, Bytes::new())))).await;
+    let given = Instant::now();
+    let first_tries = topology.by_address().into_keys().cloned().map(|at| async move {
+        if !pass_on(node, &at, given).await {
+            let sender = node.shared();
+            node.spawn(async move {
+                while given.elapsed() < PASSING_ON_MAX && !pass_on(&sender, &at, given).await {
+                    sleep(sender.config.silence / 3).await;
+                }
+            });
+        }
+    });
+    join_all(Vec::from_iter(first_tries)).await;
     Ok(())
+}
+
+async fn pass_on(node: &ClusterNode, to: &str, given: Instant) -> bool {
+    node.call(to, &TrustDisk { given_ago: given.elapsed() }, Bytes::new()).await.is_ok()
 }
 
 /// Asks a holder whether its copy of a log has no entry, and may have it begin that log.

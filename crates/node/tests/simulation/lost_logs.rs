@@ -97,6 +97,22 @@ fn every_log_goes_on_from_its_last_copy() {
 }
 
 #[test]
+fn an_order_to_trust_all_disks_reaches_a_node_that_is_silent_for_a_moment() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        cluster.start(0).await;
+        cluster.start(1).await;
+        sleep(seconds(2.0)).await;
+        cluster.net.set_loss(1.0);
+        cluster.node(0).unwrap().order(Order::TrustDisks).await.unwrap();
+        sleep(seconds(1.0)).await;
+        cluster.net.set_loss(0.0);
+        cluster.within(seconds(3.0), "alerts are up to date", |it| it.lag_slices == 0).await;
+    });
+}
+
+#[test]
 fn exports_and_backups_name_the_logs_that_they_lack() {
     run_all(0..2, async |seed| {
         let (cluster, _clients, logs) = two_teams(seed).await;
