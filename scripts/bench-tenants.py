@@ -81,11 +81,13 @@ def summary(waits: list[float]) -> str:
 
 
 async def measure() -> None:
-    messages = []
+    messages, connections = [], []
 
     async def receive(
         inlet: asyncio.StreamReader, outlet: asyncio.StreamWriter
     ) -> None:
+        # A task that nothing refers to may be collected, which would end a dead endpoint's silence.
+        connections.append(asyncio.current_task())
         try:
             while head := await inlet.readuntil(b"\r\n\r\n"):
                 body = await inlet.readexactly(

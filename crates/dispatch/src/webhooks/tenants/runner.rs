@@ -22,6 +22,8 @@ const SAVE_GAP: Duration = Duration::from_secs(2);
 /// By how often an endpoint has failed in a row: never, once, or more. So one that has a hiccup does not
 /// queue behind the dead ones, whose tries take 15 s each.
 const CONNECTIONS_MAX: [usize; 3] = [1_024, 128, 128];
+/// So soon a first try gives way, if all connections are taken. Thousands of endpoints may share a host that dies.
+const CROWDED_TIME_MAX: Duration = Duration::from_secs(2);
 
 struct Shared {
     service: Arc<dyn Service>,
@@ -117,6 +119,14 @@ fn failure(cause: impl ToString) -> Failure {
     Failure { cause: cause.to_string(), retry_after: None }
 }
 
+/// Ends when a message has waited long, and its queue has no connection to spare.
+async fn is_in_the_way(queue: &Semaphore) {
+    sleep(CROWDED_TIME_MAX).await;
+    while queue.available_permits() > 0 {
+        sleep(CROWDED_TIME_MAX / 4).await;
+    }
+}
+
 impl Follower {
     async fn follow(self) {
         let mut gap = RETRY_GAP_FIRST;
@@ -193,7 +203,13 @@ impl Follower {
             let id = format!("{cluster}_{}_{}_{}", self.tenant, cursor.slice, data["index"]);
             let body =
                 json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
-            sender.post(&id, body.to_string().as_bytes()).await?;
+            let body = body.to_string();
+            tokio::select! {
+                posted = sender.post(&id, body.as_bytes()) => posted?,
+                () = is_in_the_way(queue), if std::ptr::eq(queue, &shared.connections[0]) => {
+                    return Err(failure("it was slow to answer while others waited"));
+                }
+            }
             self.reach(*cursor);
             *events = rest;
         }
