@@ -13,16 +13,14 @@ use convoy_core::Settings;
 use krafka::consumer::{Consumer, ConsumerRecord};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Patience;
 use super::offsets::Partition;
 use super::positions::{Intake, POLL_RECORDS, POLL_WAIT};
+use super::{Patience, REQUEST_TIME_MAX};
 use crate::BridgeOptions;
 
 /// Fewer records than one poll's delay nothing.
 const GAP_RECORDS_MIN: i64 = POLL_RECORDS as i64;
 const LOOK_GAP: Duration = Duration::from_secs(5);
-/// No partition is read meanwhile.
-const LOOK_TIME_MAX: Duration = Duration::from_secs(3);
 /// The rest of the sender's room is for new positions.
 const UNSETTLED_ROWS_MAX: usize = 200_000;
 const IDLE_GAP: Duration = Duration::from_millis(50);
@@ -58,8 +56,10 @@ pub async fn overtake(consumer: &Consumer, intake: &RefCell<Intake<'_>>, due: &m
             }
         }
     };
-    timeout(LOOK_TIME_MAX, look).await.ok();
-    *due = Instant::now() + LOOK_GAP;
+    let began = Instant::now();
+    timeout(REQUEST_TIME_MAX, look).await.ok();
+    // No partition is read during a look, so a broker that hangs is asked seldom.
+    *due = Instant::now() + LOOK_GAP.max(4 * began.elapsed());
 }
 
 pub async fn read(
