@@ -11,7 +11,7 @@
 | `kafka-protocol`, with group logic of our own | a mature codec | we would own rebalancing, SASL and idempotence |
 | **`krafka` 0.28** | pure Rust on rustls, with groups, SCRAM and an idempotent producer | young, 125,000 lines to compile, and needs Kafka 3.9 |
 
-Only the last was built. It cannot connect to librdkafka's mock cluster ("array length exceeds safety limit"); we did not find out whose fault that is.
+Only the last was built.
 
 ## Offsets
 
@@ -37,11 +37,46 @@ Reading the topic's last records instead would be wrong with several partitions:
 `scripts/check-kafka` uses tansu 0.6.0 on SQLite, since neither Debian nor conda-forge has Apache Kafka. **Apache Kafka itself is untested.** At 1,000 positions a second it adds a bridge, kills one
 that holds unsaved rows, kills a node and the broker, and stops all bridges. Three things were tansu's, and the check goes round them:
 
-- It drops a dead member without a rebalance. A librdkafka consumer also kept 2 of 4 partitions, 26 s after its partner's death. So a survivor's takeover is tested only with a newcomer's help.
+- It drops a dead member without a rebalance. A librdkafka consumer also kept 2 of 4 partitions, 26 s after its partner's death. So [takeovers](#takeovers) are tested on another broker.
 - A leader that leaves during a rebalance stays the leader, and nobody can join again.
 - It takes `--cert` but serves no TLS, so a relay does.
 
 It then passed twice with a stop of 30 s, and once with `--stop-s 600`. There all 670,000 positions were in the export 30 s after the bridge's return, most of them as kept late ones.
 All 1,340 bad records were dead letters, and all 152 alerts were in order.
 
-**Not built.** After a long stop, new positions wait behind the backlog, and are late until it has drained. A second reader at the partitions' ends would mend that.
+## Takeovers
+
+The check had been loosened after it failed, and tansu was blamed. Its source bears that out. In `tansu-broker` 0.6.0, `Inner<Formed>::heartbeat` drops the dead member but leaves the group formed, in the same generation.
+A survivor that rejoins with unchanged metadata starts no rebalance, and `sync` ignores its new assignments. `Inner<Forming>::leave` never clears the leader.
+
+But the loose check hid a fault of ours. **The bridge's two groups shared one connection.** A broker answers a connection's requests in order, and holds a join until the group is whole.
+So one group's join stopped the other's heartbeats and joins, and they timed out in turn. Each group now has a client of its own.
+
+| on librdkafka's mock broker | a newcomer has partitions after | a survivor has stored all after |
+|---|---|---|
+| one connection | 28 s in 3 runs | over 120 s; with an earlier relay, 50 and 62 s |
+| a connection each | 10 s in 4 runs | 18 to 19 s in 4 runs |
+
+The session lasts 10 s, and the mock holds every rebalance for 9 s, so 19 s is about its floor. The check on the mock has the strict steps back: no third bridge helps, the survivor writes the alerts, and two bridges stop cleanly together.
+It runs beside the one on tansu, which still covers the broker's death, TLS and SCRAM.
+
+The mock needs a relay (`tests/kafka/mock_broker.py`). Its refusal of a newer ApiVersions has a one-byte array length where the protocol has four, which was why `krafka` could not connect.
+It also refuses a follower whose SyncGroup comes after the leader's. We first held the leader's for a second, and takeovers then took 26 to 40 s: `krafka` 0.28.1 keeps sending heartbeats of the old generation during a join,
+and a poll that sees one refused before the sync has ended gives up the membership. The relay now holds the leader only until the followers have come. A real broker with a slow sync would cost such a further round too.
+
+## A backlog
+
+After a stop, new positions waited behind the old ones, and became late too. A second reader at the partitions' ends would send every new row twice, until the first had caught up.
+Instead the group's reader skips to the records of the last 45 s, and a reader in no group fills the gap, with at most about 200,000 rows unsettled. The committed offset stays before the gap, so a crash costs only repeats.
+A bridge that loses a partition must also forget what it read beyond the gap, or it could commit that when the partition came back.
+
+With 3,000,000 old records in one partition of tansu, three nodes on a busy machine, and three alternating runs:
+
+| seconds from the bridge's start | a new position is stored | the backlog is stored |
+|---|---|---|
+| in order | 8.3, 7.2, 7.1 | 8.1, 7.2, 7.2 |
+| with a gap | 1.6, 1.4, 1.5 | 9.6, 8.2, 8.8 |
+
+In a first attempt, two of three runs skipped nothing. Their backlog had been written under 45 s before, and tansu's memory engine seems to look up offsets by the time of writing.
+
+**Next.** Run the check against Apache Kafka. Take the 45 s from the cluster's lateness, not from the default. One old record with a timestamp in the future stops a skip at that record.

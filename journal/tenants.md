@@ -24,8 +24,43 @@ The door is instead the proof of scope that every handler already takes. It refu
 One of the service's own endpoints judges every event of the fleet, and saves a record for each slice. For 5,000 that is 5,000 passes over each slice, and 500 commits a second.
 A tenant's endpoint is only a cursor in its feed, which is dealt out once for all. One record holds the slice that most have reached, and lists the rest.
 
-In one run on one node, 5,000 convoys of two tenants each began in the same slice, and 100 of the 5,000 endpoints never answered. The other 4,900 got all their 19,600 messages.
-An endpoint's first came 2.7 s after the close at the median, and 4.4 s at worst. The node shared four busy cores with a receiver in Python. We did not time the service's own feed meanwhile.
+`scripts/bench-tenants.py --seconds 55` has 5,000 tenants, each with a convoy that forms and breaks up, on three nodes and a receiver in Python, over plain HTTP. They shared eight busy cores.
+Each figure is one run's slowest wait from a close, in seconds:
+
+| webhooks | that never answer | the service's feed | a message to a living endpoint |
+|---|---|---|---|
+| none | | 0.04, 0.04 | |
+| 5,000 | 100 | 0.06, 0.09, 0.15 | 1.0, 1.0, 1.4 |
+| 5,000 | 2,500 | 0.05, 0.06, 0.07 | 5.9, 10.8, 6.2 |
+| 5,000, and first tries give way | 2,500 | 0.19, 0.12, 0.10 | 1.7, 1.1, 1.6 |
+
+In the third row, the dead held all 1,024 connections for 15 s each. A first try now gives way after 2 s if none is free. The rows were not timed alternately, and the last had other tests beside it.
+Second tries have a queue of their own, so that a hiccup does not wait behind the dead; that was not measured.
+
+## Incidents and the console
+
+| option | against it |
+|---|---|
+| strike strangers from each answer | `?vehicle=`, `?tag=`, the counts and the order would still tell of them, and each new field would leak by default |
+| a board for each tenant, over a filtered `Service` | each would read the whole fleet's last hour |
+| **a small board for each request, built from the shared one** | one index by tenant after each change of the shared board |
+
+Only the last was built. Its incidents hold only what the tenant may know, so the list, the search, the map and the exports run on it unchanged.
+A group goes on after a tenant's last truck has left it, and its live place would then track strangers. So an incident remembers how each tenant last saw it.
+Tenants cannot acknowledge: that would take a mixed convoy off the service's own list. Their plans name no tags, which would reach other fleets' vehicles.
+
+## Quotas
+
+One table at the door bounds each tenant's requests in flight, and those of all tenants to three quarters of the node's places. It uses the same `Places` as the rest, so a stuck reader is evicted.
+A tenant may have a fiftieth of the cluster's tags and plans.
+
+## An independent test
+
+A model that had not yet read the code set up two tenants in one convoy from the manual, and found no leak in any GET route, feed or webhook. A revoked token's event stream and WebSocket ended.
+The manual did not say that `send --now` fails for a tenant. It did not try sign-in or expiry, which only the project's own tests cover. Reading the code then found two faults:
+
+- The list of keys that a tenant may see lacked `reason`, so an SOS looked like a long stop.
+- A node whose last read of the tokens had failed did not wait for the next one, however long ago that was. It so took a revoked token once more.
 
 ## Tokens
 
@@ -37,4 +72,5 @@ The console could have shown the provider's token with each request. Those last 
 The browser keeps the state, nonce and PKCE verifier, so any node can finish. The `openidconnect` crate does the protocol, and the browser test runs against `oidc-provider`. No other provider has been tried.
 Tenants have a map of roles of their own, so that a missing tenant claim grants nothing instead of everything.
 
-**Not built.** A console, incidents, groups and guards for tenants. Quotas: tenants share the places for exports and readers, and the limits on tags.
+**Next.** Quotas are fixed, and bound requests in flight but not their rate. Declared destinations have none. A tenant's map and whole export each scan the whole fleet, and many open consoles have not been timed.
+Tenants have no zones, actions or early warnings in the console. One that sends made-up trucks can learn where strangers stand, though not who they are.
