@@ -149,11 +149,14 @@ impl<'a, S: Simd> Block<'a, S> {
         [near.to_bitmask() as u16 & self.filled, sure.to_bitmask() as u16]
     }
 
-    /// A looser [`Self::test`], by the starts alone. The grid has roughly tested the means.
+    /// A looser [`Self::test`], which leaves out the ends.
     #[inline(always)]
     fn may_be_near(&self, other: &Candidate) -> u16 {
         let (start, start_reach) = self.points[0].measure(other, 0);
-        start.simd_le(start_reach).to_bitmask() as u16 & self.filled
+        let (mean, mean_reach) = self.points[2].measure(other, 2);
+        let near =
+            start.simd_le(start_reach) & mean.simd_le(mean_reach.max(self.reach.face_value[2]));
+        near.to_bitmask() as u16 & self.filled
     }
 
     /// Settles a lane that may be a neighbour.
