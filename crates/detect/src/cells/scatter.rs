@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use convoy_core::Segment;
+use convoy_core::prefetch::prefetch;
 
 use super::halo::Halos;
 use super::wire::{self, ParcelWriter, Series};
 use super::{CellInfo, Label, Plan};
 
 /// So many segments stay in the first-level cache while their owners are found.
-const BATCH_LEN: usize = 512;
+const BATCH_LEN: usize = 128;
 
 /// Which part each of a source's segments went to.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +45,7 @@ pub fn scatter_together(plan: &Plan, lists: &[(&[Segment], &[u32])]) -> (Vec<Byt
             *lane = 2 * *lane + wire::class_of(segment) as u16;
         }
         for (row, ((segment, &key), &lane)) in segments.iter().zip(keys).zip(&*lanes).enumerate() {
+            prefetch((&raw const *segment).wrapping_add(BATCH_LEN));
             let (owner, class) = (usize::from(lane / 2), usize::from(lane % 2));
             if !halos.is_interior(segment, owner) {
                 for part in halos.holders(segment, owner) {

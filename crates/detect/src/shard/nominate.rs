@@ -86,6 +86,7 @@ impl Shard {
         assert_eq!(segments.keys().len(), labels.len(), "each segment has one label");
         let mut marks = vec![Mark::NONE; self.fleet.records.len()];
         for ((label, key), segment) in labels.iter().zip(segments.keys()).zip(segments.segments()) {
+            prefetch((&raw const *segment).wrapping_add(8 * PREFETCH_AHEAD));
             let [surely, maybe] = segment.moving_bounds();
             // Kept whole, since each part alone would be a branch that cannot be predicted.
             let is_doubtful = black_box((*label != NO_LABEL) & maybe & !surely);
