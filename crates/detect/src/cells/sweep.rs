@@ -226,7 +226,11 @@ impl Sweep<'_> {
         row.columns.extend([u32::MAX; LANES_MAX]);
         row.candidates.resize(entries.len(), Candidate::default());
         // This loop waits for memory, so it is kept short enough for many loads to be under way.
-        for (candidate, entry) in row.candidates.iter_mut().zip(entries) {
+        for ((candidate, entry), id) in row.candidates.iter_mut().zip(entries).zip(ids.clone()) {
+            let ahead = self.entries.get(id + 2 * PREFETCH_AHEAD).map_or(0, |entry| entry.index());
+            let ahead = self.segments.as_ptr().wrapping_add(ahead);
+            prefetch(ahead);
+            prefetch(ahead.wrapping_byte_add(size_of::<Segment>() - 1));
             candidate.segment = self.segments[entry.index()].segment;
         }
         let mut furthest = i32x8::splat(simd, 0);
@@ -267,7 +271,9 @@ impl Sweep<'_> {
                 continue;
             }
             for entry in self.entries.iter().skip(self.prefetched).take(S::f32s::LEN) {
-                prefetch(self.segments.as_ptr().wrapping_add(entry.index()));
+                let ahead = self.segments.as_ptr().wrapping_add(entry.index());
+                prefetch(ahead);
+                prefetch(ahead.wrapping_byte_add(size_of::<Segment>() - 1));
             }
             self.prefetched += S::f32s::LEN;
             let block = Block::new(simd, &self.reach, row.stretch(start..end));

@@ -6,6 +6,7 @@
 //! south to north, and by default 262 s, which is enough for nearly every vehicle. Both are exact.
 
 use convoy_core::Point;
+use convoy_core::prefetch::prefetch;
 use fearless_simd::{i32x8, prelude::*, u32x8};
 
 const OFFSET_BITS: u32 = 21;
@@ -137,6 +138,7 @@ impl Form {
     /// a search for each.
     #[inline(always)]
     pub fn count_each_below<S: Simd>(self, simd: S, words: &[u32], stamps: i32x8<S>) -> [i32; 8] {
+        const AHEAD_BYTES: usize = 2_048;
         const RUN: usize = 8;
         const PASS_WORDS_MAX: usize = 512;
         if words.len() > PASS_WORDS_MAX {
@@ -148,7 +150,12 @@ impl Form {
         let mut count =
             |[high, _]: [u32; 2]| counts = highest.simd_ge(high).select(counts + 1, counts);
         let (runs, rest) = fixes.as_chunks::<RUN>();
-        runs.iter().for_each(|run| run.iter().copied().for_each(&mut count));
+        for run in runs {
+            // Shelves lie in slot order, so this is some track that is soon to come.
+            prefetch(run.as_ptr().wrapping_byte_add(AHEAD_BYTES));
+            run.iter().copied().for_each(&mut count);
+        }
+        prefetch(rest.as_ptr().wrapping_byte_add(AHEAD_BYTES));
         // A loop's end is seldom foreseen, so the last run is filled up with repeats of the last fix.
         if let Some(last) = fixes.len().checked_sub(1) {
             (0..RUN - 1).for_each(|at| count(fixes[(fixes.len() - rest.len() + at).min(last)]));
