@@ -4,10 +4,8 @@
 //! one time. So an epoch that is in received order is left as it is, unless such a pair was
 //! received in the same millisecond with the larger position first.
 
-use std::hash::BuildHasher;
-
-use convoy_core::{FixBatch, Millis, Point, ReceivedBatch};
-use foldhash::{HashMap, fast::FixedState};
+use convoy_core::{FixBatch, Millis, Point, ReceivedBatch, vehicle_hash};
+use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::BATCH_ROWS;
@@ -32,16 +30,18 @@ fn ties_are_settled(batches: &[ReceivedBatch], at: usize) -> bool {
     // Keyed by a hash of vehicle and time: a collision can only cause a needless sort.
     let mut seen: HashMap<u64, Point> = HashMap::default();
     let mut run_ms = None;
-    for (vehicle, fix, received_ms) in batches[at..].iter().flat_map(ReceivedBatch::iter) {
-        if Some(&received_ms) > last_ms {
-            break;
-        }
-        if run_ms.replace(received_ms) != Some(received_ms) {
-            seen.clear();
-        }
-        let key = FixedState::default().hash_one((vehicle, fix.time_ms));
-        if seen.insert(key, fix.point).is_some_and(|earlier| earlier > fix.point) {
-            return false;
+    for batch in &batches[at..] {
+        for (vehicle, fix, received_ms) in batch.iter() {
+            if Some(&received_ms) > last_ms {
+                return true;
+            }
+            if run_ms.replace(received_ms) != Some(received_ms) {
+                seen.clear();
+            }
+            let key = vehicle_hash(vehicle).wrapping_add_signed(fix.time_ms);
+            if seen.insert(key, fix.point).is_some_and(|earlier| earlier > fix.point) {
+                return false;
+            }
         }
     }
     true
