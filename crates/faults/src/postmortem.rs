@@ -34,7 +34,7 @@ pub fn write(failures: &[Failure]) -> String {
     logs.chain(reports).collect()
 }
 
-/// A line with the scenarios that came nearest to a limit of time.
+/// A line with the scenarios that came nearest to a limit.
 pub fn near_misses(mut margins: Vec<(String, Margin)>) -> String {
     margins.sort_by_key(|(_, margin)| -margin.percent_used());
     let nearest = margins.iter().take(NEAR_MISSES_MAX).map(|(name, it)| format!("{name} ({it})"));

@@ -114,11 +114,7 @@ pub async fn run(args: Args, convoy: &Path) -> Result<bool> {
             queue.end(&scenario);
             outcomes.push(failure);
             let nearest = used.into_iter().max_by_key(Margin::percent_used);
-            margins.extend(
-                nearest
-                    .filter(|_| args.judges_time(&scenario))
-                    .map(|it| (scenario.name.clone(), it)),
-            );
+            margins.extend(nearest.map(|it| (scenario.name.clone(), it)));
             continue;
         };
         let name = &scenario.name;

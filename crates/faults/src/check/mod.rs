@@ -27,7 +27,7 @@ use crate::promise::{ALERT_MS_MAX, Evidence, Promise, STALL_MS_MAX};
 use crate::record::Recorder;
 use crate::record::answer::Said;
 use crate::record::feed::{Feed, Place, Style};
-use crate::record::figures::Figures;
+use crate::record::figures::{Figures, Margin};
 use crate::record::ledger::Ledger;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -256,6 +256,11 @@ impl Checks {
             findings
                 .add(Promise::Timely, || format!("{count} fixes of second {second} ended as late"));
         }
+        recorder.figures.lock().margins.extend(self.memory_bytes_max.map(|limit| {
+            let [worst, limit] =
+                [figures.memory_bytes_max, limit].map(|bytes| (bytes >> 20) as i64);
+            Margin { what: "Memory".into(), worst, limit, unit: "MiB".into() }
+        }));
         if self.memory_bytes_max.is_some_and(|limit| figures.memory_bytes_max > limit) {
             findings.add(Promise::Memory, || format!("{} bytes", figures.memory_bytes_max));
         }

@@ -27,7 +27,7 @@ pub struct Figures {
     pub timely_but_late: BTreeMap<i64, u64>,
     /// The longest wait of a batch, with the requests that it was spent on.
     pub longest_stall: (i64, String),
-    /// The worst value under each limit of time that was judged.
+    /// The worst value under each limit that was judged.
     pub margins: Vec<Margin>,
     /// How far the load fell behind its schedule.
     pub load_behind_ms_max: i64,
@@ -65,25 +65,31 @@ pub struct Figures {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Margin {
     pub what: String,
-    pub worst_ms: i64,
-    pub limit_ms: i64,
+    pub worst: i64,
+    pub limit: i64,
+    pub unit: String,
 }
 
 impl Margin {
     pub fn percent_used(&self) -> i64 {
-        100 * self.worst_ms / self.limit_ms
+        100 * self.worst / self.limit
     }
 }
 
 impl fmt::Display for Margin {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{} {} of {} ms", self.what, self.worst_ms, self.limit_ms)
+        write!(out, "{} {} of {} {}", self.what, self.worst, self.limit, self.unit)
     }
 }
 
 impl Figures {
     pub fn note_margin(&mut self, what: &str, worst_ms: i64, limit_ms: i64) {
-        self.margins.push(Margin { what: what.into(), worst_ms, limit_ms });
+        self.margins.push(Margin {
+            what: what.into(),
+            worst: worst_ms,
+            limit: limit_ms,
+            unit: "ms".into(),
+        });
     }
 
     /// Notes the margin, and says whether the limit was passed.
