@@ -18,6 +18,8 @@ At 250 kbit/s the turn of each connection takes so long that the answers are lat
 We did not have them desert every leader that calls itself slow. One with a slow disk hands over in one step, and an election would race with that.
 
 **Test.** `a_leader_whose_own_connections_fill_is_replaced_though_it_answers_promptly`. The simulation had missed it because its network has one queue for a node's calls and answers.
+On its six seeds, ingest stalls for 1.5 to 1.7 s without the fix, and 0.6 to 0.9 s with it. Two earlier forms of the test passed without the fix.
+Their traffic was sparse, so a growing queue left gaps between the leader's messages, and the followers deserted it for those.
 
 ## A new coordinator sent a distant follower its backlog for every read
 
@@ -41,11 +43,16 @@ The longest stall of each run, in seconds. The limit is 3. Up to six scenarios r
 |---|---|---|---|
 | `2b0f53e` | **4.1, 9.5, 6.8** | **3.1**, 2.9 | **3.2, 4.0** |
 | the first fix | 1.5, 2.8, 1.6 | | |
-| both | 1.5, 1.6 | 1.5, 1.6 | 1.3, 1.3 |
+| both | 1.5, 1.6, 1.8 | 1.5, 1.6, 2.5 | 1.3, 1.3, 1.1 |
 
 Six more runs with both fixes shared those cores with a nine-node scenario, the simulation's tests and a linter. Five of them failed, with stalls of up to 64 s.
 A scenario needs about one core, and these had less. `nice` did not help, since Linux's autogroups share a core equally between sessions.
 
+## Not adopted
+
+The stall of 2.5 s came with 800 ms of jitter, and its logs were not kept. One guess is that a follower forgets a leader's round trip when a pulse fails, and so is loyal again until the next is answered.
+[A patch](../experiments/shun-after-a-missed-pulse.patch) keeps it. But 18 more such steps without the patch stalled for at most 1.2 s, so we could not have shown a gain, and did not run it.
+
 ## What else changed
 
-A failed run now ends with a line for each failure. Each report gives the worst time beside each limit, and the requests of its slowest batch. [The margins](../fault-margins.md) are from those.
+A failed run now ends with a line for each failure. Each report gives the worst value beside each limit, and the requests of its slowest batch. [The margins](../fault-margins.md) are from those.

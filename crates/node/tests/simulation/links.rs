@@ -153,18 +153,22 @@ fn fixes_that_are_stuck_with_a_slow_machine_go_to_its_successors() {
 fn a_leader_whose_own_connections_fill_is_replaced_though_it_answers_promptly() {
     run_all(0..6, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
-        let (gateway, slow) = (seed as usize % 3, (seed as usize + 1) % 3);
-        let clients = Clients::start(&cluster, seed);
+        let (gateway, slow) = (cluster.node(seed as usize % 3).unwrap(), (seed as usize + 1) % 3);
         sleep(seconds(15.0)).await;
-        let fill = async {
-            for step in 0..100 {
-                let slowness = Slowness { backlog: seconds(0.08) * step, ..Slowness::default() };
-                cluster.net.set_slowness(&cluster.servers[slow].address, slowness);
-                sleep(seconds(0.01)).await;
+        // Batches come so often that the leader's messages never pause, however late they are.
+        let send = async |step: u32| {
+            sleep(seconds(0.01) * step).await;
+            let slowness = Slowness { backlog: seconds(0.02) * step, ..Slowness::default() };
+            cluster.net.set_slowness(&cluster.servers[slow].address, slowness);
+            let (batch, sent) = (probes(&cluster, step as usize), Instant::now());
+            while gateway.ingest("", batch.clone()).await.verdicts.contains(&Verdict::Retry) {
+                sleep(seconds(0.1)).await;
             }
+            sent.elapsed()
         };
-        let (stall, ()) = join(longest_stall(&cluster, &clients, gateway), fill).await;
-        assert!(stall <= STALL / 2, "ingest stalled for {stall:?}");
+        let stall = join_all((0..200).map(send)).await.into_iter().max().unwrap();
+        println!("seed {seed}: ingest stalled for {stall:?}");
+        assert!(stall <= seconds(1.2));
     });
 }
 
