@@ -163,7 +163,6 @@ def judge(report: Any, calm_slices: int) -> bool:
     print("fixes:", *(f"{it} {name}," for name, it in report["fixes"].items() if it))
     print("ack, ms:", *(f"{name} {it:.0f}" for name, it in ingest["ack_ms"].items()))
     print(f"timely but late: {ingest['late_with_time_to_spare']}")
-    print("verified:", report["verified"])
     return bool(max(calm) <= 2_000 and max(after) <= 10_000)
 
 
@@ -187,7 +186,7 @@ def measure(cluster: Cluster) -> bool:
         f"--preset=peak --url={','.join(cluster.urls)} --vehicles={options.vehicles} "
         f"--batch={options.batch} --in-flight=32768 --late-s-max=44 --start={start} "
         f"--warm-up-s={WARM_UP_S} --duration-s={duration_s}"
-    ).split() + ["--verify"] * options.verify
+    ).split()
     command = [options.convoy, "bench", f"--report={report}", *flags]
     with (
         (cluster.folder / "bench.log").open("w") as log,
@@ -215,6 +214,10 @@ def measure(cluster: Cluster) -> bool:
     found = json.loads(report.read_text())
     first_struck = round(struck_ms / settings["slice_ms"]) - 1
     is_prompt = judge(found, first_struck - found["alerts"]["slices"][0]["slice"])
+    if options.verify:
+        began = time.time()
+        print(cluster.run("verify", f"--url={','.join(cluster.urls)}"), end="")
+        print(f"verify took {time.time() - began:.0f} s")
     return is_prompt and not load.returncode
 
 
