@@ -157,7 +157,7 @@ impl Knowledge {
         self.annex.lost.retain(|_, lost| *lost > 0);
         if !lesson.votes.is_empty() {
             let (now_ms, round) = (self.settings.end_of(slice), slice.div_euclid(round_slices));
-            Arc::make_mut(&mut self.conditions).learn(&lesson.votes, now_ms, round, rules);
+            Arc::make_mut(&mut self.conditions).learn(lesson, now_ms, round);
         }
         self.count_strays(lesson);
         for journey in &lesson.journeys {

@@ -8,10 +8,11 @@ use crate::conditions::{self, Stretch, Votes};
 use crate::format;
 use crate::legacy::{self, Rules};
 use crate::model::Stop;
+use crate::quota::Reach;
 use crate::relay::Baton;
 use crate::trail::{Journey, Trail};
 
-/// The most that one slice teaches. 2M vehicles finish about 10,000 trips of 30 points in 10 s.
+/// The most that one slice teaches, at the usual [`Reach`]. 2M vehicles finish about 10,000 trips of 30 points in 10 s.
 const JOURNEYS_MAX: usize = 1 << 14;
 const POINTS_MAX: usize = 1 << 19;
 const VOTES_MAX: usize = 1 << 16;
@@ -62,6 +63,7 @@ pub(crate) struct LessonAnnex {
     pub lost: u64,
     /// Each with its vehicle's hash.
     pub stops: Vec<(u64, Stop)>,
+    pub reach: Reach,
 }
 
 /// What a look has to tell.
@@ -98,6 +100,7 @@ impl Lesson {
             lesson.votes.append(&mut part.votes);
             lesson.census = lesson.census.plus(&part.census);
             lesson.annex.stops.append(&mut part.annex.stops);
+            lesson.annex.reach = lesson.annex.reach.max(part.annex.reach);
             lesson.annex.lost += part.annex.lost;
             lesson.annex.habitual_looks += part.annex.habitual_looks;
         }
@@ -124,23 +127,25 @@ impl Lesson {
     /// Brings it into the one form that does not depend on the order of its parts. Each bound keeps
     /// the start of a fixed order, so a part that is cut short loses nothing that the whole keeps.
     pub(crate) fn settle(&mut self) {
+        let [journeys_max, points_max, votes_max] =
+            [JOURNEYS_MAX, POINTS_MAX, VOTES_MAX].map(|it| self.annex.reach.times(it));
         self.journeys.sort_unstable_by_key(|journey| journey.vehicle);
-        self.journeys.truncate(JOURNEYS_MAX);
+        self.journeys.truncate(journeys_max);
         let mut points = 0;
         self.journeys.retain(|journey| {
             let before = points;
             points += journey.trail.points();
-            before < POINTS_MAX
+            before < points_max
         });
         // A vehicle's own keep their order.
         self.annex.stops.sort_by_key(|(vehicle, _)| *vehicle);
-        self.annex.stops.truncate(JOURNEYS_MAX);
+        self.annex.stops.truncate(journeys_max);
         conditions::tally(&mut self.votes);
-        if self.votes.len() > VOTES_MAX {
+        if self.votes.len() > votes_max {
             // By a hash, so that no part of the map is always the one left out.
             let hash = |stretch: &Stretch| xxh3_64(&format::encode(format::KNOWLEDGE, stretch));
             self.votes.sort_by_cached_key(|(stretch, _)| hash(stretch));
-            self.votes.truncate(VOTES_MAX);
+            self.votes.truncate(votes_max);
             conditions::tally(&mut self.votes);
         }
     }
@@ -163,7 +168,13 @@ mod tests {
 
     /// The lesson of a slice in which every vehicle ends a trip and votes, merged from some shards.
     fn lesson(vehicles: u64, shards: usize) -> Lesson {
-        let mut parts = vec![Lesson::default(); shards];
+        lesson_within(0, vehicles, shards)
+    }
+
+    fn lesson_within(route_memory_mib: u32, vehicles: u64, shards: usize) -> Lesson {
+        let mut part = Lesson::default();
+        part.annex.reach = Reach::of(&convoy_core::Settings { route_memory_mib, ..<_>::default() });
+        let mut parts = vec![part; shards];
         for number in 0..vehicles {
             let vehicle = xxh3_64(&number.to_le_bytes());
             let point = |step: i64| Point { lat_e7: step as i32 * 30_000, lon_e7: 0 };
@@ -194,5 +205,13 @@ mod tests {
         assert_eq!((full.votes.len(), overfull.votes.len()), (VOTES_MAX, VOTES_MAX));
         assert!(bytes(&overfull) < bytes(&full) * 21 / 20 && bytes(&overfull) < 5 << 20);
         assert!(overfull == lesson(75_000, 2) && overfull == lesson(75_000, 50));
+    }
+
+    #[test]
+    fn twice_the_memory_doubles_a_full_lesson() {
+        let (usual, double) = (lesson(50_000, 1), lesson_within(2_048, 50_000, 1));
+        assert_eq!(double.votes.len(), 2 * VOTES_MAX);
+        assert!(double.journeys.len() > usual.journeys.len() * 19 / 10);
+        assert!(double == Lesson::from_bytes(&lesson_within(2_048, 50_000, 3).to_bytes()));
     }
 }

@@ -1,9 +1,10 @@
-//! Which trips are recorded and scored, so that what the fleet teaches and raises has a bound.
+//! Which trips are recorded, so that what the fleet teaches has a bound. Every trip is scored.
 //!
-//! The model and its lessons are shared by all, and so must not grow with the fleet. Every choice
-//! here follows from the latest census and from hashes, and is the same however the fleet is sharded.
+//! The model and its lessons are shared by all, so they grow with the [`Reach`] and not with the fleet. Every
+//! choice here follows from the latest census and from hashes, and is the same however the fleet is sharded.
 
-use convoy_core::{Millis, Point, Slice};
+use convoy_core::{Millis, Point, ROUTE_MEMORY_MIB_USUAL, Settings, Slice};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::lesson::Census;
@@ -12,14 +13,12 @@ use crate::model::Model;
 /// Up to this size, a fleet records whatever may teach the model anything.
 const SMALL_FLEET: u64 = 1 << 17;
 /// Up to this size, the whole map learns at once. The model has room for about such a fleet's routes.
-const WHOLE_FLEET: u64 = 2_200_000;
+const WHOLE_FLEET: usize = 2_200_000;
 /// A larger one cannot be covered whole, and needs its machines more. The larger it is, the fewer of
 /// its vehicles record, down to so many.
 const RECORDERS_MIN: u64 = 1 << 18;
-/// While so many trips are being scored, no other is begun.
-const SCORED_MAX: u64 = 1 << 21;
 /// While so many trips are kept for silent vehicles, no other is.
-const LOST_MAX: u64 = 1 << 21;
+const LOST_MAX: usize = 1 << 21;
 /// In a fleet that is not small, an origin with so many trips for each flow needs only a trickle more.
 const RICH_FLOW_TRIPS: u32 = 24;
 /// A trickle is one trip in so many.
@@ -28,12 +27,25 @@ const TRICKLE: u64 = 4;
 const DISTRICT_SHIFT: u32 = 18;
 const TURN_MS: Millis = 6 * 3_600_000;
 
+/// How many whole times the usual memory routes have, beyond the first. Each of them multiplies the
+/// bounds on what is learned, which suit two million vehicles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Reach(u32);
+
+impl Reach {
+    pub fn of(settings: &Settings) -> Self {
+        Self((settings.route_memory_mib / ROUTE_MEMORY_MIB_USUAL).saturating_sub(1))
+    }
+
+    pub fn times(self, usual: usize) -> usize {
+        usual * (1 + self.0 as usize)
+    }
+}
+
 pub(crate) struct Quota {
     is_small: bool,
     /// Out of 2^32, how many districts have their turn at recording.
     odds: u64,
-    /// Whether a trip that starts now may be scored.
-    pub scores: bool,
     /// Whether a trip whose vehicle falls silent now is kept.
     pub keeps_lost: bool,
     slice: Slice,
@@ -45,16 +57,17 @@ fn draw(of: &[u8], seed: i64) -> u64 {
 }
 
 impl Quota {
-    pub fn new(census: Census, lost_trips: u64, slice: Slice, now_ms: Millis) -> Self {
-        let fleet = census.vehicles.max(WHOLE_FLEET);
-        let recorders = (WHOLE_FLEET * WHOLE_FLEET / fleet).max(RECORDERS_MIN);
+    pub fn new(settings: &Settings, census: Census, lost_trips: u64, slice: Slice) -> Self {
+        let [whole, lost_max] =
+            [WHOLE_FLEET, LOST_MAX].map(|it| Reach::of(settings).times(it) as u64);
+        let fleet = census.vehicles.max(whole);
+        let recorders = (whole * whole / fleet).max(RECORDERS_MIN);
         Self {
             is_small: census.vehicles <= SMALL_FLEET,
             odds: (recorders << 32) / fleet,
-            scores: census.scorable < SCORED_MAX,
-            keeps_lost: lost_trips < LOST_MAX,
+            keeps_lost: lost_trips < lost_max,
             slice,
-            turn: now_ms / TURN_MS,
+            turn: settings.end_of(slice) / TURN_MS,
         }
     }
 
@@ -80,8 +93,9 @@ mod tests {
     use super::*;
 
     /// How many of a fleet's vehicles would record, judged by a sample from all over the map.
-    fn recorders(vehicles: u64) -> u64 {
-        let quota = Quota::new(Census { vehicles, ..Census::default() }, 0, 0, 0);
+    fn recorders(vehicles: u64, route_memory_mib: u32) -> u64 {
+        let settings = Settings { route_memory_mib, ..Settings::default() };
+        let quota = Quota::new(&settings, Census { vehicles, ..Census::default() }, 0, 0);
         let from = |n: i32| Point { lat_e7: n / 300 * 300_000, lon_e7: n % 300 * 300_000 };
         let sample =
             (0..100_000).filter(|&n| quota.records(n as u64, from(n), &Model::default(), true));
@@ -90,9 +104,16 @@ mod tests {
 
     #[test]
     fn two_million_vehicles_all_record_and_no_larger_fleet_records_more() {
-        assert_eq!(recorders(2_000_000), 2_000_000);
+        assert_eq!(recorders(2_000_000, 0), 2_000_000);
         for vehicles in [2_500_000, 8_000_000, 20_000_000, 100_000_000] {
-            assert!((200_000..=WHOLE_FLEET).contains(&recorders(vehicles)), "{vehicles}");
+            assert!((200_000..=WHOLE_FLEET as u64).contains(&recorders(vehicles, 0)), "{vehicles}");
         }
+    }
+
+    #[test]
+    fn each_gib_of_memory_lets_two_million_more_record() {
+        assert_eq!(recorders(2_000_000, 128), 2_000_000);
+        assert_eq!(recorders(12_000_000, 6_144), 12_000_000);
+        assert!(recorders(12_000_000, 4_096) < 8_800_000);
     }
 }

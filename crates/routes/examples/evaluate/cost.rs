@@ -19,6 +19,8 @@ pub struct Args {
     duration_s: i64,
     #[arg(long, default_value_t = 12)]
     shards: usize,
+    #[arg(long, default_value_t = 0)]
+    route_memory_mib: u32,
     #[command(flatten)]
     traffic: TrafficOptions,
 }
@@ -108,7 +110,8 @@ impl Costs {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let (settings, world) = (Settings::default(), World::new(&args.traffic)?);
+    let settings = Settings { route_memory_mib: args.route_memory_mib, ..Settings::default() };
+    let world = World::new(&args.traffic)?;
     let batches = run::batches(world.stream(START_MS..START_MS + args.duration_s * 1_000));
     let mut costs = Costs::default();
     run::replay(batches, &mut Scorer::new(settings, args.shards), |scorer, slice, fleets| {

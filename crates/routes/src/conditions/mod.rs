@@ -13,7 +13,7 @@ use convoy_core::{Millis, Point};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::legacy::Rules;
+use crate::lesson::{Lesson, LessonAnnex};
 use crate::plane;
 
 /// The sides of a stretch's square, and of one that marks a way round.
@@ -233,20 +233,28 @@ impl Conditions {
     }
 
     /// Takes a slice's tallied votes. In one round, every vehicle is looked at once.
-    pub fn learn(&mut self, votes: &[(Stretch, Votes)], now_ms: Millis, round: i64, rules: Rules) {
+    pub fn learn(&mut self, lesson: &Lesson, now_ms: Millis, round: i64) {
         self.stretches.retain(|&stretch, condition| {
             condition.is_remembered(stretch, now_ms)
                 && (condition.lead != [0; 3] || round - condition.round <= 1)
         });
         self.turn_tides(now_ms, round);
-        for (stretch, votes) in votes {
+        for (stretch, votes) in &lesson.votes {
             for stretch in std::iter::once(*stretch).chain(tide::wider(*stretch)) {
-                self.add(stretch, votes, now_ms, round, rules);
+                self.add(stretch, votes, now_ms, round, lesson);
             }
         }
     }
 
-    fn add(&mut self, stretch: Stretch, votes: &Votes, now_ms: Millis, round: i64, rules: Rules) {
+    fn add(
+        &mut self,
+        stretch: Stretch,
+        votes: &Votes,
+        now_ms: Millis,
+        round: i64,
+        lesson: &Lesson,
+    ) {
+        let LessonAnnex { rules, reach, .. } = lesson.annex;
         let is_for = votes.heads > 0 || votes.lead.iter().any(|&lead| lead > 0);
         // Marked ways and places leave room for the rest.
         let room = if stretch.square & (BYPASS | STRANDING) != 0 {
@@ -254,7 +262,9 @@ impl Conditions {
         } else {
             STRETCHES_MAX
         };
-        if !self.stretches.contains_key(&stretch) && (!is_for || self.stretches.len() >= room) {
+        if !self.stretches.contains_key(&stretch)
+            && (!is_for || self.stretches.len() >= reach.times(room))
+        {
             return;
         }
         let condition = self.stretches.entry(stretch).or_default();

@@ -98,12 +98,7 @@ impl<'a> Scene<'a> {
             model: knowledge.model(),
             conditions: &knowledge.conditions,
             sample_looks: tide::sample_looks(knowledge.census().travelling),
-            quota: Quota::new(
-                knowledge.census(),
-                knowledge.lost_trips(),
-                slice,
-                settings.end_of(slice),
-            ),
+            quota: Quota::new(settings, knowledge.census(), knowledge.lost_trips(), slice),
             novelty_bits: knowledge.novelty_bits(),
             waits_for_ends: knowledge.waits_for_ends,
             has_outage: knowledge.conditions.has_outage(knowledge.census().travelling, round),
@@ -321,7 +316,7 @@ impl<'a> Look<'a> {
         if self.has_leapt(moved_m) {
             return;
         }
-        self.state.set(flag::SCORED, scene.quota.scores);
+        self.state.set(flag::SCORED, true);
         let has_habits = scene.model.has_habits(anchor);
         self.state.note(note::HABITUAL, has_habits);
         self.state.note(note::UNDER_WAY, self.state.is(note::UNDER_WAY) && !has_rested);

@@ -21,6 +21,7 @@ use crate::knowledge::Knowledge;
 use crate::lesson::{Census, Lesson, Report};
 use crate::look::{Look, Scene, Sighting};
 use crate::model::Stop;
+use crate::quota::Reach;
 use crate::trail::Journey;
 
 /// So many vehicles' routes are loaded together.
@@ -72,6 +73,7 @@ pub struct Assessment {
     census: Census,
     habitual_looks: u64,
     lost: u64,
+    reach: Reach,
     /// Whether it began as another copy's brief, and so can give only the events.
     is_brief: bool,
 }
@@ -114,6 +116,7 @@ impl Trips {
             keys: fleet.keys().to_vec(),
             looked: vec![Looked::default(); batch.states.len()],
             census: Census { declared: batch.declared.len() as u64, ..Census::default() },
+            reach: Reach::of(&self.settings),
             ..Assessment::default()
         };
         let (mut order, mut declared) =
@@ -368,6 +371,7 @@ impl Assessment {
         lesson.census = Census { vehicles, ..self.census };
         lesson.annex.habitual_looks = self.habitual_looks;
         (lesson.annex.lost, lesson.annex.stops) = (self.lost, self.stops.clone());
+        lesson.annex.reach = self.reach;
         lesson.settle();
         lesson
     }
