@@ -372,7 +372,7 @@ fn among_many_borrowed_routes_an_unknown_street_is_an_alert_near_or_far() {
 }
 
 #[test]
-fn no_trip_is_scored_beyond_the_bound() {
+fn a_trip_is_scored_however_many_others_are() {
     let alerts = |others: u64| {
         let mut world = World::with_history();
         world.now_s += 1_500.0;
@@ -390,7 +390,7 @@ fn no_trip_is_scored_beyond_the_bound() {
             });
         events.iter().filter(|(_, event)| event.reason == "detour").count()
     };
-    assert_eq!([2_000_000, 2_200_000].map(alerts), [1, 0]);
+    assert_eq!([2_000_000, 2_200_000, 12_000_000].map(alerts), [1; 3]);
 }
 
 #[test]
