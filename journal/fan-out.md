@@ -31,4 +31,22 @@ The hubs are the nodes with the lowest IDs that seem well to the gateway and hol
 
 **Cost.** A second batch interval, of up to 200 ms. And in the first 2 s of a shard's failure, a hub's answer for the other shards waits with it.
 
-**Tests.** `node/tests/simulation/fan_out.rs`: with 36 nodes and 4 shards, a request costs under 2 calls, and none gets `retry` when a third of the nodes die. **Hubs have not been run on real processes.**
+**Tests.** `node/tests/simulation/fan_out.rs`: with 36 nodes and 4 shards, a request costs under 2 calls, and none gets `retry` when a third of the nodes die.
+
+## 1,000 loaded nodes
+
+`scripts/bench-large.py`: 1,000 nodes of one core and 512 MiB, under 30 machines' names, on one 32-core machine. Two million vehicles send to all of them, 100 fixes a request.
+Just before a close the machine that leads most logs is killed, and 35 or 40 s later the coordinator. On 28 cores, 0.5.0 gave alerts after 11 and 99 s, and most positions were late.
+
+| run | whole after | cores in use | slowest alert: calm | at the machine's death | at the coordinator's | late; sent again |
+|---|---|---|---|---|---|---|
+| 190 s, alone on the machine, before any group | 13 s | 8.2 | 0.16 s | 0.45 s | 0.57 s | 0; 700 of 40M |
+| 310 s, on 16 cores, with the others busy | 16 s | 9.5 | 0.70 s | 1.04 s | 1.31 s | 0; 3,372 of 70M |
+
+In the second, `verify` found that 76.6 million fixes give the cluster's 156,666 events. It had been given all 1,000 URLs, and was stopped while it compared their feeds one by one.
+A third run used 8.5 cores, and its waits were lost when it was stopped likewise. The script now names nine nodes.
+
+In the first run the coordinator took 125 ms of CPU a second, a leader 25, a follower 21, the busiest other node 73, and one without a copy 5. There were 22,000 sockets and 36 GB of memory in use.
+So the topology and the layout are still sent whole: at this size the coordinator uses an eighth of a core.
+
+**Next.** The same on separate machines: the script's `--hosts` has never been run. A paused or cut machine, which takes a silence of 1 s to notice, where a killed one refuses at once.

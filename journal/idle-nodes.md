@@ -54,4 +54,5 @@ Now only a doubt about a peer that is not up stirs it.
 
 - The goal was 25 wake-ups. A node of one core still has two runtime threads, and each message is followed by a tick of the network's watch at both ends.
 - Each change of the topology is still sent whole to every node, and each source of a slice that is not empty still gets the whole layout.
-- 1,000 nodes were not measured under load.
+- With six nodes, of which each holds six logs, a busy machine showed 42 and 55 wake-ups, and 2.6 and 4.7 ms, in two runs.
+- [Under load](fan-out.md#1000-loaded-nodes), 1,000 nodes take 8 to 10 cores.

@@ -80,6 +80,35 @@ With that pace, and phases of 60, 135 and 125 s. The first is too short for the 
 Handovers took 0.4 to 1.4 s. None of 21.8 million fixes was late, and the slowest alert took 1.3 s. The growth cost no `retry`, and the last phase 51,023, with a stall of 2.7 s.
 The run also showed that 18 shards would never have merged to 12 by themselves, since a merge had to halve the count. A third off is now enough.
 
-Not measured: a quiet machine, and a donor of a million vehicles, whose rebuilding holds up all its fixes in each of its handovers.
+Not measured: a donor of a million vehicles, whose rebuilding holds up all its fixes in each of its handovers.
 
 In the simulation, 200 seeds of random faults had 2,739 handovers, and broke no promise.
+
+### From 3 to 30 nodes, on cores of their own
+
+One run each, on 12 and 9 cores, while other benchmarks used the machine's other cores. The phases were 180 s, 240 or 290 s, and 110 or 130 s. Neither run has a result of `verify`.
+
+| vehicles | split took | busiest node's CPU, ms/s | the coordinator's | busiest node's memory, MiB | mean memory | late or sent again |
+|---|---|---|---|---|---|---|
+| 1M | 74 s | 165 to 89 (54%) | 170 to 108 | 950 to 540 (57%) | 30% | 0 of 66M |
+| 4M | 195 s | 493 to 122 (25%) | 501 to 144 | 2,699 to 1,078 (40%) | 24% | 0 of 286M |
+
+At 4M the slowest alert of the growth took 1.06 s. A handover took 0.7 to 1.7 s, and the slowest acknowledgement 1.8 s.
+
+- **CPU.** Among 30 nodes, each pays about 78 ms a second whatever the fleet, and 11 for each million vehicles. In a profile at 1M, 90% was on the runtime's threads, half of that in the kernel,
+  with 1,050 wake-ups a second and no function of ours above 1.5%. Only fewer messages would help.
+- **Memory.** At 1M the three founders held about 520 MiB, and the others 250 with as many shards. We suspect half-empty pages that the allocator keeps, but have not shown it.
+
+### A drain was too quick
+
+At 4M, draining the 27 nodes at once made one alert wait 4.9 s. A draining node counted as lost, so the three that stayed each restored 27 shards at the same moment.
+A node now takes two shards at a time from draining nodes that are up. Copies of a node that is down are still made at once.
+
+### The test that failed on one seed
+
+`a_copy_that_is_wanted_again_is_not_deleted_once_it_votes` fails on 1 of 500 seeds of `f1a68783`, and on none of 1,000 since. No copy was deleted. Status joins heartbeats of different ages:
+for one poll, a new leader's list of voters met the returning copy's last word that it was current. Its next heartbeat said that the change of voters had yet to end.
+
+## Next
+
+Let a donor pack a range beside its log, so that its other vehicles do not wait (K43). Give the founders' memory back. Try fewer shards than nodes for a small fleet.

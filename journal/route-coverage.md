@@ -70,10 +70,23 @@ whole would have cut too, so the reference agrees without knowing the shards. Th
 crosses the limit. Without it, a shard could drop a long trip and the merge then admit a later, shorter one.
 
 That bounds the log, but the coordinator could still be sent a full lesson by every shard. So the census, which every
-shard has, also limits who records and how many trips are scored. A fleet beyond 2.2M records *fewer* vehicles than
+shard has, also limits who records. A fleet beyond 2.2M records *fewer* vehicles than
 one of 2.2M. It cannot be covered whole anyway, and 8M on three small machines has no CPU or memory to spare.
 
 Spreading route events over the annexes was left out. At 2M there are about 500 a slice.
+
+## Larger fleets
+
+Those bounds were constants, so no number of machines covered more than about 2M vehicles.
+
+| option | verdict |
+|---|---|
+| let the bounds follow the census | Not built. Three small machines with 16M vehicles would need about 32 core-seconds a slice. |
+| let them follow the number of nodes | Not built. Events would then depend on the cluster's size, and every node still holds the whole model. |
+| **let them follow `route_memory_mib`** | Kept. Each whole GiB multiplies the recorders, the lesson, the road conditions and the lost trips. A lesson carries its factor, so old ones are learned as before. |
+| **no bound on scored trips** | Kept. Scoring is spread over the shards, and a watched vehicle's trip can no longer be turned away. |
+
+The default stays at 1 GiB at most, so 12M vehicles need `route_memory_mib = 6144` when the cluster is founded.
 
 ## Found on the way
 
@@ -88,3 +101,5 @@ Spreading route events over the annexes was left out. At 2M there are about 500 
 - Routes gain times for each hour of the day, about 250 bytes each. By that count 2M vehicles need about 600 MB after some
   days. That is under the bound, but was not run either.
 - A mature model's accuracy was measured with the large fleet's rules forced on 20,000 vehicles, not on 2M.
+- The share that is scored at 12M is not measured: `evaluate cost` had not reached its first half hour after 12 minutes on seven cores. By proportion, a lesson is then 10 MB, and each node learns for 2.4 s a slice.
+- `route_memory_mib` cannot be changed on a running cluster. In a fleet too large for it, a watched vehicle's roads get no preference.

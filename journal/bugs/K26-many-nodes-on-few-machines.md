@@ -8,7 +8,6 @@ State: open
 
 **Cause.** Each node has a fixed cost. With no load at all, the 33 nodes of one machine used 60% of it. That cost would have to fall to a tenth.
 
-**Fix.** None has been tried, for lack of time.
+**Fix.** [Idle nodes rest](../idle-nodes.md), and [the fan-out is bounded](../fan-out.md#1000-loaded-nodes). On one machine, 1,000 nodes now carry that load on 8 to 10 cores.
 
-**No test shows it.** It takes 990 processes and thirty machines. Fewer nodes on one busy machine would show only that the machine is busy. The simulation could count an idle node's messages,
-but the cost has not been profiled, so we do not know that they are its cause, or what count would be low enough.
+**What remains** is to run `scripts/bench-large.py --hosts` on thirty machines.
