@@ -49,4 +49,6 @@ A third run used 8.5 cores, and its waits were lost when it was stopped likewise
 In the first run the coordinator took 125 ms of CPU a second, a leader 25, a follower 21, the busiest other node 73, and one without a copy 5. There were 22,000 sockets and 36 GB of memory in use.
 So the topology and the layout are still sent whole: at this size the coordinator uses an eighth of a core.
 
-**Next.** The same on separate machines: the script's `--hosts` has never been run. A paused or cut machine, which takes a silence of 1 s to notice, where a killed one refuses at once.
+**Next.** Do thirty 2-core machines hold too? The mean is 0.3 cores a machine, but the hubs, the leaders and the slices' bursts are uneven.
+The script's `--hosts` has only been tried with 18 nodes on loopback addresses, at a load average of 130 to 210. `verify` passed, but an alert took 11.7 s after the coordinator's death, and we did not find out why.
+Also untried: a paused or cut machine, which takes a silence of 1 s to notice, where a killed one refuses at once.

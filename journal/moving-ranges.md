@@ -94,15 +94,17 @@ One run each, on 12 and 9 cores, while other benchmarks used the machine's other
 | 4M | 195 s | 493 to 122 (25%) | 501 to 144 | 2,699 to 1,078 (40%) | 24% | 0 of 286M |
 
 At 4M the slowest alert of the growth took 1.06 s. A handover took 0.7 to 1.7 s, and the slowest acknowledgement 1.8 s.
+A second, shorter run of each, with the patch below, gave 87 and 125 ms/s, and 508 and 1,034 MiB, on 30 nodes. At 1M, its slowest alert took 0.32 s, and `verify` passed on 95,370 events.
 
 - **CPU.** Among 30 nodes, each pays about 78 ms a second whatever the fleet, and 11 for each million vehicles. In a profile at 1M, 90% was on the runtime's threads, half of that in the kernel,
   with 1,050 wake-ups a second and no function of ours above 1.5%. Only fewer messages would help.
 - **Memory.** At 1M the three founders held about 520 MiB, and the others 250 with as many shards. We suspect half-empty pages that the allocator keeps, but have not shown it.
 
-### A drain was too quick
+### A drain is too quick
 
 At 4M, draining the 27 nodes at once made one alert wait 4.9 s. A draining node counted as lost, so the three that stayed each restored 27 shards at the same moment.
-A node now takes two shards at a time from draining nodes that are up. Copies of a node that is down are still made at once.
+[A patch](experiments/paced-drain.patch) lets a node take two shards at a time from draining nodes that are up. In one run the slowest alert then took 2.5 s, at the drain's start, and the shrinking 89 s in place of 69.
+It is not merged: it still misses 2 s, and the simulation's seed 149 failed with it.
 
 ### The test that failed on one seed
 

@@ -88,6 +88,11 @@ Those bounds were constants, so no number of machines covered more than about 2M
 
 The default stays at 1 GiB at most, so 12M vehicles need `route_memory_mib = 6144` when the cluster is founded.
 
+| `evaluate cost` at 4M vehicles, after 30 minutes, one run each | trips scorable | model | a slice: looks; learning; lesson |
+|---|---|---|---|
+| 1 GiB | 32% | 177 MB | 2.6 s; 43 ms; 0.7 MB |
+| 2 GiB | 71% | 415 MB | 3.3 s; 152 ms; 1.8 MB |
+
 ## Found on the way
 
 - The table of road conditions, 131,000 stretches, was full after half an hour at 2M, with 1% of trips scorable. A full
