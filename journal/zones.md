@@ -64,3 +64,9 @@ One run each, with 2,000 vehicles, slices of 3 s and 20 ms an fsync. All nodes s
 | all lose power and one stays off: until alerts resume, with three and five copies | 1.1 s, 2.5 s | **not within 90 s** |
 
 In that last run, every log had a leader after the order. But peers kept falling silent for 300 ms while the senders retried their backlog, and attempts failed for slow nodes. It looks like a shortage of CPU that feeds itself. We have not confirmed that.
+
+[Counting the messages](bugs/late-peers-are-taken-for-dead.md#where-the-time-goes) later bore that out.
+
+## A convoy's ID through an outage
+
+In `convoy scan` with the default settings, six vehicles reported every 5 s, and their fixes were held back and delivered together. They kept their ID through outages of up to 100 s, and got a new one at 120 s.

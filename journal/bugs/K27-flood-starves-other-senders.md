@@ -16,9 +16,7 @@ of their own, from cluster version 2, and neither end refuses them for memory. A
 
 **Cost.** A gateway with both light and other tokens makes up to twice the calls. A full node still takes about 3,000 fixes a second. That is 9 MiB of known vehicles' fixes, or about 120 MiB if each has a new ID.
 
-**What remains.** What is refused until its close is now [kept](../late-positions.md) when it is sent again, but raises no alert. A token that sends more is still refused along with the flood, and so are a light token's new vehicles once the fleet is at its limit. What handlers hold is still outside the budget.
+**Second fix.** That still refused a token that sent more, and a light token's new vehicles. Leaders now [reserve memory by token](../reservation.md), and the ration is up to a quarter of what a gateway is offered. That entry lists what remains.
+The test is `a_flood_is_refused_before_memory_is_full_and_costs_another_token_nothing`.
 
-**Not taken.** Refusing only the token that holds most. A gateway sees only its own senders, so it would take an ordinary fleet for the flood if that came through another node. And memory that is full stays so for two minutes,
-in which a large second token would take the node well past it. That needs shares of memory that are kept to before it is full.
-
-**Expected failure.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. The tester's first version had a single tracker there, and passes.
+**Script.** `tests/known-bugs/stress/K27-flood-starves-other-tokens.py` floods a node of 256 MiB with one token, beside 8,000 fixes a second of another. It now passes.

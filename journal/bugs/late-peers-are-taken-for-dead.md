@@ -31,3 +31,34 @@ With the fix, these passed in one run each: `zone-lost-30`, `pause-at-close`, `l
 - Five copies come near the limit even on 12 or 16 cores. In the run on 16, a coordinator took 3.4 s and its first alerts 4.2 s more.
 - In the first run, a node found itself slow and well by turns, and handed over its leads 34 times. That may be a second loop.
 - The log says "silent for 300 ms" also after a longer wait.
+
+## An order that was lost
+
+`trust-disk --all` was passed on once. In one run, 1,632 peers were marked down around the order, 5 of 29 nodes obeyed it, and the control log waited for ever.
+The order is now repeated for 30 s to each member that gives no answer. A node that has started since it was given ignores it. The test is `an_order_to_trust_all_disks_reaches_a_node_that_is_silent_for_a_moment`.
+
+## Where the time goes
+
+On nine nodes, five copies resumed after 2.3 s: 0.4 s to start, 1.2 s for the [fence](../five-voters.md) and the election, and 0.7 s for the overdue slices. Three copies took 0.9 s from the order.
+That run's stall of 10.2 s includes the 8 s for which the scenario itself holds the cluster down. Thirty nodes and their proxy saturate eight cores, and the rest is congestion.
+
+Our first guess was polling: each gateway asks each holder of each leaderless shard every 15 ms. With that batched, thirty nodes on eight cores took 5.8 s, beside 5.4 and 5.9 s without. Two earlier runs with it, on a noisier host, took 11.6 and 16.6 s.
+
+We then counted the frames that two nodes wrote, with that change, in a cluster that had collapsed under other programs' load before any fault. Writes rose from about 300 to 1,000 a second on a node.
+
+| frames | share, roughly |
+|---|---|
+| pings and their acknowledgements: each link that waits pings all three lanes every 50 ms | 50% |
+| answers | 20% |
+| `Rouse`, for peers that are merely late | 9% |
+| pulses, direct and relayed | 10% |
+| searches for leaders | 6% |
+| fixes | 3% |
+
+So the load that keeps answers late is mostly that of finding out why they are late.
+
+[A patch](../experiments/quieter-when-late.patch) on `a7cdd6ac` batches the searches, backs off the other polls, pings one lane in place of three, and rouses for two peers at most.
+In its one run, on twelve shared cores at a load of about 80, alerts resumed after 1.8 s with three copies and 7.8 s with five. That shows no gain, and it changes how silence is judged, so it is not in the product.
+Only its first two parts have passed the simulation's tests.
+
+**Next.** Time it against the present code on a quiet machine, with the `slow-*` scenarios. Try giving every peer `Leeway` for a node's first seconds: most false deaths came within 2 s of the start.
