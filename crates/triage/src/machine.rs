@@ -16,7 +16,7 @@ use crate::look::{self, Look};
 use crate::places::day_of;
 use crate::silence::OPEN_MS_MAX;
 use crate::standing::{SETTLED_MS, Stand};
-use crate::state::{Changes, Seed, State};
+use crate::state::{Changes, Seed, State, walk};
 use crate::{
     Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, change_members,
     is_end,
@@ -63,6 +63,7 @@ pub struct Round {
     pub meetings: Vec<Meeting>,
     /// The groups that have ended in what may be a depot, and where they stood.
     pub partings: Vec<(GroupId, Point)>,
+    /// In order.
     pub watched: Vec<Vehicle>,
     /// How many of the watched vehicles still report.
     pub heard: usize,
@@ -234,8 +235,12 @@ impl Machine {
     pub fn take(self, Input { events, settings, rules, intake }: Input) -> Turn {
         let Self { mut state, roster } = self;
         state.head.slice += 1;
-        let (slice, watched) = (state.head.slice, rules.watched());
-        let patrol = Patrol::new(&settings, slice, &*rules, &watched);
+        let (slice, mut watched) = (state.head.slice, rules.watched());
+        watched.sort();
+        let mut patrol = Patrol::new(&settings, slice, &*rules, &watched);
+        let mut plans = walk(&patrol.vehicles);
+        patrol.released =
+            state.guards.keys().filter(move |it| plans(it).is_none()).cloned().collect();
         let mut round =
             Round { patrol, watched, roster, ..Round::new(slice, settings, rules, intake) };
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
@@ -245,15 +250,12 @@ impl Machine {
         events.iter().for_each(|event| state.apply(&mut round, event));
         state.learn_places(&round);
         let (mut ask, stands) = (round.ask(), state.due_stands(&round));
-        ask.vehicles.extend(state.summon(&mut round));
-        ask.vehicles.extend(state.callers_due(slice));
-        ask.vehicles.extend(
-            stands.iter().flat_map(|it| &it.1).chain(round.patrol.vehicles.keys()).cloned(),
-        );
-        ask.vehicles
-            .extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
-        let released = state.guards.keys().filter(|it| !round.patrol.vehicles.contains_key(*it));
-        ask.vehicles.extend(released.cloned());
+        let mut vehicles = state.summon(&mut round);
+        vehicles.extend(state.callers_due(slice));
+        vehicles.extend(stands.iter().flat_map(|it| &it.1).cloned());
+        vehicles.extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
+        vehicles.extend(round.patrol.vehicles.keys().chain(&round.patrol.released).cloned());
+        ask.vehicles = vehicles.into_iter().collect();
         ask.with_alarms = !state.guards.is_empty() || !round.patrol.vehicles.is_empty();
         // A watched vehicle that reported at the last slice's end was not remembered, so its
         // fixes from then must be in this evidence, however long a slice is.

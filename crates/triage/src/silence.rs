@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::case::Case;
 use crate::last_leg::{self, LEG_MS, was_driving};
 use crate::machine::{Round, VIEW_MS};
-use crate::state::State;
+use crate::state::{State, walk};
 use crate::{IncidentId, SilenceEnd, Subject, motion};
 
 pub const OPEN_MS_MAX: Millis = 6 * 3_600_000;
@@ -153,9 +153,12 @@ impl State {
         let open = self.alerts.keys().filter(|id| id.subject == Subject::Silent);
         let open = BTreeSet::from_iter(open.map(|id| &id.vehicle));
         self.watches.retain(|vehicle, _| round.rules.is_watched(vehicle));
+        let (mut known, mut tracks) = (walk(&self.watches), walk(&evidence.tracks));
+        let mut changed = Vec::new();
         for vehicle in std::mem::take(&mut round.watched) {
-            let mut watch = self.watches.get(&vehicle).cloned().unwrap_or_default();
-            if let Some(fixes) = evidence.tracks.get(&vehicle) {
+            let before = known(&vehicle);
+            let mut watch = before.cloned().unwrap_or_default();
+            if let Some(fixes) = tracks(&vehicle) {
                 watch.take(&round.settings, fixes);
             }
             // A flood that is refused must not hide the vehicles of a quiet shard for good.
@@ -167,8 +170,15 @@ impl State {
             }
             round.heard += usize::from(watch.heard_ms() >= round.end_ms());
             match !watch.fixes.is_empty() && (open.contains(&vehicle) || watch.is_needed(round)) {
-                true => self.watches.put(vehicle, watch),
-                false => _ = self.watches.remove(&vehicle),
+                true => changed.push((vehicle, Some(watch))),
+                false => changed.extend(before.map(|_| (vehicle, None))),
+            }
+        }
+        drop(known);
+        for (vehicle, watch) in changed {
+            match watch {
+                Some(watch) => self.watches.put(vehicle, watch),
+                None => _ = self.watches.remove(&vehicle),
             }
         }
     }

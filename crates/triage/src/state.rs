@@ -2,6 +2,7 @@
 //!
 //! The groups and their members are not part of it, since the feed has those.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 
@@ -75,6 +76,18 @@ impl<K: Clone + Ord, V: Clone + PartialEq> Table<K, V> {
                 Some(row) => self.rows.insert(key, row),
                 None => self.rows.remove(&key),
             };
+        }
+    }
+}
+
+/// Looks up keys that come in order. For most keys of a map, that takes one comparison each.
+pub fn walk<'a, K: Ord, V>(map: &'a BTreeMap<K, V>) -> impl FnMut(&K) -> Option<&'a V> {
+    let mut rows = map.iter().peekable();
+    move |key| loop {
+        match rows.peek()?.0.cmp(key) {
+            Ordering::Less => _ = rows.next(),
+            Ordering::Equal => return rows.next().map(|it| it.1),
+            Ordering::Greater => return None,
         }
     }
 }

@@ -12,7 +12,7 @@ mod tail;
 mod track;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use convoy_core::evidence::{Around, Ask, Evidence, Tracks};
@@ -26,7 +26,7 @@ use self::track::{Scene, Trace};
 use crate::case::Case;
 use crate::machine::{Round, WATCHED_BEFORE_MS};
 use crate::standing::COMPANY_MIN;
-use crate::state::State;
+use crate::state::{State, walk};
 use crate::{IncidentId, Intake, Rules, SilenceEnd, Subject, last_leg, look};
 
 const STOP_MS_DEFAULT: Millis = 900_000;
@@ -60,6 +60,8 @@ pub struct Guard {
 pub struct Patrol {
     /// The guarded vehicles, each with its plans that are in force or about to be.
     pub vehicles: Plans,
+    /// Those whose guard ends with this slice.
+    pub released: Vec<Vehicle>,
     /// The open alerts of single vehicles.
     open: BTreeMap<Vehicle, Vec<IncidentId>>,
     /// What is raised unless the vehicle has company.
@@ -172,19 +174,27 @@ impl State {
         for (vehicle, fixes) in evidence.alarms.iter().filter(|it| !vehicles.contains_key(it.0)) {
             self.foresee_alarm(round, vehicle, fixes);
         }
-        self.guards.retain(|vehicle, _| vehicles.contains_key(vehicle));
+        round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
         for id in self.alerts.keys().filter(|it| it.subject.is_of_triage()) {
             round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
             if id.subject != Subject::Silent && !vehicles.contains_key(&id.vehicle) {
                 self.end_breach(round, id, SilenceEnd::Unguarded, None);
             }
         }
+        let (mut known, mut changed) = (walk(&self.guards), Vec::new());
+        let mut fixes = [&evidence.tracks, &evidence.alarms].map(walk);
         for (vehicle, plans) in vehicles {
             let new = || Guard { unheard_since: Some(round.slice), ..Guard::default() };
-            let mut guard = self.guards.get(&vehicle).cloned().unwrap_or_else(new);
-            self.check(round, evidence, (&vehicle, plans), &mut guard);
-            self.guards.put(vehicle, guard);
+            let before = known(&vehicle);
+            let mut guard = before.cloned().unwrap_or_else(new);
+            let fixes = fixes.each_mut().map(|it| it(&vehicle).map_or(&[][..], |it| it));
+            self.check(round, fixes, &evidence.unreached, (&vehicle, plans), &mut guard);
+            if before != Some(&guard) {
+                changed.push((vehicle, guard));
+            }
         }
+        drop(known);
+        changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));
     }
 
     pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms) -> bool {
@@ -204,12 +214,11 @@ impl State {
     fn check(
         &self,
         round: &mut Round,
-        evidence: &Evidence,
+        [seen, alarmed]: [&[Fix]; 2],
+        unreached: &BTreeSet<Vehicle>,
         (vehicle, mut plans): (&Vehicle, Vec<Arc<Plan>>),
         guard: &mut Guard,
     ) {
-        let [seen, alarmed] =
-            [&evidence.tracks, &evidence.alarms].map(|it| it.get(vehicle).map_or(&[][..], |it| it));
         let also = plans.iter().fold(Alarms::NONE, |all, it| all.union(it.alarms));
         let alarm = guard.alarms.take(alarmed, also, round.settings.close_of(round.slice));
         plans.retain(|it| it.span_ms.start <= round.end_ms());
@@ -223,7 +232,7 @@ impl State {
         // A flood that is refused must not hide the vehicles of a quiet shard for good.
         let is_turned_away = round.intake == Intake::Refusing
             && guard.deaf_ms < DARK_MS_DEFAULT
-            && evidence.unreached.contains(vehicle);
+            && unreached.contains(vehicle);
         guard.remember(round, &track, self.head.deaf_slice == Some(round.slice) || is_turned_away);
         round
             .patrol

@@ -96,6 +96,9 @@ impl Tail {
 
     /// Whether to look behind a vehicle at an instant.
     pub fn glance(&self, track: &[Fix], now_ms: Millis) -> Option<Glance> {
+        if stands_at(track, track.first()?.point) {
+            return None;
+        }
         let (lead, is_turn) = bend(track, now_ms)?;
         let place = lead.place;
         let is_turn = is_turn || bend(track, now_ms - 5_000).is_some_and(|it| it.1);
