@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_api::TriageFeed;
-use convoy_core::{Fix, FixBatch, Millis, Point, Slice, SliceEvents};
+use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Slice, SliceEvents};
 use convoy_service::Service;
 use convoy_simulation::cluster::Cluster;
 use convoy_simulation::{runner, seconds, traffic};
@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::inputs;
+use crate::board::{self, Board};
 use crate::input::stamp;
 use crate::rules::mutes::Mute;
 use crate::tags::Tags;
@@ -191,4 +192,42 @@ async fn pass(cluster: &Cluster, span_s: i64) {
 #[test]
 fn a_replay_finds_the_same_after_a_stop_of_all_nodes_and_with_a_mute() {
     runner::run_all(0..2, stop_and_mute);
+}
+
+#[test]
+fn an_alarm_is_on_the_board_before_the_close_and_in_the_feed_after_it_even_if_its_guard_ends() {
+    runner::run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
+        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+        let mut duties = Vec::from_iter((1..3).map(|index| start_dispatch(&cluster, index)));
+        let desk = Dispatch::new(node.clone());
+        duties[0].spawn(desk.clone().run());
+        pass(&cluster, 90).await;
+        desk.board.read(|_| ()).await.unwrap();
+        let slice = settings.closed_at(cluster.now_ms()) + 2;
+        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 3).await;
+
+        // With the second seed its position is late.
+        let fix = Fix::new(cluster.now_ms() - 600_000 * seed as i64, Point::from_degrees(1.0, 1.0));
+        let mut batch = FixBatch::default();
+        batch.push(b"lone", &Fix { alarms: Alarms::parse(b"sos"), ..fix }).unwrap();
+        node.ingest("", batch).await;
+        pass(&cluster, 2).await;
+        board::catch_up(&desk).await.unwrap();
+        let ids = |it: &Board| Vec::from_iter(it.iter().map(|it| it.0.clone()));
+        let shown = desk.board.read(ids).await.unwrap();
+        let opened = crate::incidents::find(&desk, &shown[0].to_string(), None).await;
+        assert!(opened.is_ok_and(|it| it.published == slice));
+        node.change_records(Tags::from_csv("vehicle,watched\nother,true\n").records())
+            .await
+            .unwrap();
+        assert!(shown.len() == 1 && cluster.now_ms() < settings.close_of(slice), "{shown:?}");
+
+        pass(&cluster, 30).await;
+        let (found, _) = desk.page(slice - 1, slice + 1).await.unwrap();
+        let found = found.into_values().flatten().map(|it| it.assessment);
+        let found = Vec::from_iter(found.map(|it| (it.is_closed(), it.incident)));
+        assert_eq!(found, [false, true].map(|it| (it, shown[0].clone())));
+    });
 }
