@@ -99,3 +99,59 @@ The second and third are choices between two readings of one input, and we take 
 Two ways to win back short halts were [tried](experiments/short-halt-and-back.patch). With 100 s in place of 105 s, the halt of 110 s was raised, and so was the light of 110 s in the other test.
 Raising a halt of 60 s from which the trucks drive back passed a test with scripted groups, and fired in 0 of 8 runs behind real detection: the way out and back has made them a convoy by then, which is an alert anyway.
 So a short halt loses its place, and seldom its alert. `trucks_whose_halt_is_as_short_as_a_light…` holds that for trucks that drive on, drive back or are switched off. Those that part at once are not raised, like trucks at a junction.
+
+## The rules in detail
+
+Speed, heading and length come from the last fixes of up to 40 members, and are renewed every minute.
+
+A standing group of at most three times `group_size` is *alone* if its place is not *usual*, and fewer than three other vehicles stand or
+crawl within 300 m. It is a gathering once its fixes show that it has stood alone for `duration_ms`, or for 105 s if it has driven over 300 m
+from where it last had company. A group that forms alone has done so when it is born, and one that has driven there and is then switched off is raised when it ends.
+
+A place is usual once three different groups have stood there, or one has for an hour. It is forgotten
+after 30 days without any. An alert that has lapsed is raised anew if its group moves and is a concern again. So is one that
+others have taken over.
+
+A suspect group is never a concern. If it is a convoy, it counts as muted for as long as it lasts, with that reason and no points. So no webhook is sent it.
+
+On its first day triage knows few depots. A group that was not seen to move then also needs most of its first members to have been over 300 m from
+there shortly before they met. If they were not, or if members have both joined and left, the place is taken for a depot. Those that join within `gap_ms_max` of its start are first members.
+
+If it finds over 20 unknown places in ten minutes, as in a large fleet, a group without a watched member must also stay alone for another `duration_ms`,
+or for 15 minutes if some of its members had long been standing there. One that ends sooner is raised at its end,
+unless it was held for the 15 minutes and most of its members still stand there, as when one vehicle leaves a depot.
+
+One fix may be a bad one, so the
+last 10 s of driving count only if earlier fixes, or the last fix's own `speed`, bear them out.
+
+The alert ends when the vehicle reports again, is no longer watched, or has been silent for six hours. A lone fix at a new place after a long gap
+neither ends it nor keeps it from being raised.
+
+| when | then |
+|---|---|
+| the cluster was down, or refused all positions | that time does not count, and vehicles get `gap_ms_max` to report again |
+| it has refused positions for over `lateness_ms`, and the vehicle's shard saves none | likewise, for up to five minutes |
+| it has refused positions for that long, but the shard saves others | the silence is raised with the reason "unheard: positions were refused", and gets no points for being silent or new while that lasts |
+| over 20 go silent in one slice, and more than still report | the feed may have failed. They get five more minutes, and are then raised at 100 a slice |
+
+- The part of a halt in which no positions were saved counts only if the vehicles are next heard at the same place.
+- On a large fleet's first day, unwatched vehicles that join some that are parked look like a depot if one leaves within 15 minutes and most stay.
+
+- A truck whose tracker gives no `speed`, and reports every 15 s or less often, can be missed if it is cut off just after setting off or turning round.
+
+| | limit |
+|---|---|
+| alerts whose members are looked up in a slice | 4,000, those that have waited longest first. All are ranked |
+| standing groups looked at in a slice | 2,000 that are new or moving, watched ones first, and 2,000 others, each at most every 30 s |
+| on the first day, groups whose approach is read in a slice | 64. The rest wait; past that many, one that ends is not raised |
+| earlier meetings | among the latest 200,000 alerts on groups |
+
+Triage runs on the coordinator, and commits its state together with its assessments. A new coordinator goes on from there. The shards answer
+from memory while it is up to three slices behind, and from their files beyond that. Webhooks wait for it, and the feed does not.
+`GET /v1/triage` gives the first and the last slice that it has taken.
+
+Earlier meetings are read in the background, the latest first. While the object store is slow or down,
+alerts are raised and ranked as ever, unless triage is so far behind that it needs fixes from there. But their `earlier` may be short.
+
+If triage finishes nothing for 20 s while slices are published, `convoy status` names that as a problem, with its cause.
+It does not hold up `status --wait`.
