@@ -86,7 +86,7 @@ One that was parked beside it in a known place is a companion. That is hard on t
 | parked for 2 minutes within 300 m: never a tail, nor part of a column | 185 | 97 | 1 |
 | within 200 m, and part of a column | 230 | 7 | 5 in 167 |
 | parked for 4 minutes | 267 | 7 | |
-| for 5 minutes, and waiting through a call counts as a turn | 288 | 11 | about 13 in 167 |
+| for 5 minutes, and waiting through a call counts as a turn | 288 | 11 | 13 in 167 |
 | waiting counts as two turns (dropped) | 298 | 30 | |
 | 170 m; turns sought twice a slice, from 30 degrees; a column needs four turns | 298 | 21 | about 11 in 167 |
 | a companion is raised after 12 turns in all (dropped) | 300 | 18 | 12 in 100, in a fleet of 300 |
@@ -130,12 +130,12 @@ In a profile, comparing IDs in ordered maps was over a fifth of the difference. 
 Four lone nodes then took 100,000 vehicles side by side, with one or 5,000 watched. Before, guarding cost 9.3, 8.7 and 10.6%; after, 6.6, 6.0 and 6.9%. The machine was crowded, and a point cost 9 µs in all.
 A run with three times the vehicles showed 2%, but only because both nodes were saturated and triage had fallen back to the archive.
 
-## Next steps
-
-- `read/evidence.rs` still builds each shard's sets one ID at a time, and merges the answers in pairs. Tracks travel as nine seconds of fixes for each new one.
-- Even with one watched vehicle, decoding the archive took 19% of a young node's CPU. The first day's approaches are the likely cause.
-- Tenants' webhooks get alarms only with their slice.
-
 ## Alarms that do not arrive (K39)
 
 `send` and the bridges check rows themselves, and send only valid ones. So an alarm on an invalid position is refused with it, and never reaches the node that would store it. The sender needs a way to pass on such a row.
+
+## Next steps
+
+- `read/evidence.rs` still builds each shard's sets one ID at a time, and merges the answers in pairs. Each fix is in the evidence of about ten slices.
+- Even with one watched vehicle, decoding the archive took 19% of a young node's CPU. The first day's approaches are the likely cause.
+- Tenants' webhooks get alarms only with their slice.
