@@ -130,10 +130,6 @@ In a profile, comparing IDs in ordered maps was over a fifth of the difference. 
 Four lone nodes then took 100,000 vehicles side by side, with one or 5,000 watched. Before, guarding cost 9.3, 8.7 and 10.6%; after, 6.6, 6.0 and 6.9%. The machine was crowded, and a point cost 9 µs in all.
 A run with three times the vehicles showed 2%, but only because both nodes were saturated and triage had fallen back to the archive.
 
-## Alarms that do not arrive (K39)
-
-`send` and the bridges check rows themselves, and send only valid ones. So an alarm on an invalid position is refused with it, and never reaches the node that would store it. The sender needs a way to pass on such a row.
-
 ## Next steps
 
 - `read/evidence.rs` still builds each shard's sets one ID at a time, and merges the answers in pairs. Each fix is in the evidence of about ten slices.
