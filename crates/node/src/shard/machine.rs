@@ -7,19 +7,20 @@
 //! that they could bear on reads or changes the state. Only the leader works out their verdicts at once.
 //!
 //! A checkpoint leaves out the recent fixes, which are most of the state: the archive files that
-//! it lists hold them anyway, and a restore reads them back from there.
+//! it lists hold them anyway, and a restore reads them back from there. At the start, they are
+//! decoded only once the state is first used, since a copy that was away for long gets a snapshot first.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{HashRange, Millis, Slice};
 use convoy_detect::{Backlog, PackedFixes, Segments, Shard};
-use convoy_formats::archive::decode_tracks;
+use convoy_formats::archive::{decode_tracks, split};
 use convoy_history::Kind;
 use convoy_replica::{Applied, Checkpoint, Files, Machine};
 use convoy_routes::{Assessment, Trips};
@@ -50,6 +51,8 @@ const WAITING_FIXES_MAX: usize = 250_000;
 
 pub struct State {
     pub shard: Shard,
+    /// The archive files whose fixes a restored shard has yet to take back.
+    unloaded: Vec<Bytes>,
     backlog: Backlog,
     pub trips: ShardTrips,
     /// The outcome of the shard's next slice.
@@ -97,6 +100,8 @@ pub struct ShardMachine {
     proposers: Arc<()>,
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
     state: Arc<RwLock<State>>,
+    /// Whether it has been given a checkpoint or an entry.
+    has_begun: AtomicBool,
     pub progress: watch::Sender<Progress>,
     /// The latest `received` time that this copy has seen or given. No part of the replicated state.
     stamp_ms: AtomicI64,
@@ -108,6 +113,7 @@ impl State {
     fn new(shard: Shard, trips: ShardTrips, archive: Archive) -> Self {
         Self {
             shard,
+            unloaded: Vec::new(),
             backlog: Backlog::default(),
             trips,
             staged: None,
@@ -161,10 +167,17 @@ impl State {
 
     /// Whether it has stored all that the next slice's views can hold so far.
     fn has_views(&self) -> bool {
-        self.backlog.is_empty() || self.shard.sealed() >= self.shard.next()
+        self.unloaded.is_empty()
+            && (self.backlog.is_empty() || self.shard.sealed() >= self.shard.next())
     }
 
     fn store_backlog(&mut self) {
+        for file in std::mem::take(&mut self.unloaded) {
+            for tracks in decode_tracks(&file, self.shard.floor_ms()).expect("it has been split") {
+                self.shard.reload(tracks.expect("the file has its checksum").iter());
+            }
+            self.shard.tidy();
+        }
         let Self { shard, backlog, archive, .. } = self;
         shard.ingest_backlog(backlog, |id, memo, fix, at_ms| archive.push(id, memo, fix, at_ms));
     }
@@ -242,6 +255,7 @@ impl ShardMachine {
             stamp_ms: AtomicI64::new(0),
             erased_before_ms: Mutex::default(),
             state: Arc::new(RwLock::new(state)),
+            has_begun: AtomicBool::new(false),
         }
     }
 
@@ -266,7 +280,17 @@ impl ShardMachine {
 
     /// [`Self::peek`], for a look that can do without the last few seconds' fixes of open slices.
     pub async fn glance<T>(&self, look: impl FnOnce(&State) -> T) -> T {
-        look(&*self.state.read().await)
+        loop {
+            let state = self.state.read().await;
+            if state.unloaded.is_empty() {
+                return look(&state);
+            }
+            drop(state);
+            let (is_loaded, published) =
+                (|it: &State| it.unloaded.is_empty(), self.progress.clone());
+            let publish = move |state: &State| state.publish(&published);
+            study(self.compute.clone(), self.state.clone(), is_loaded, publish).await;
+        }
     }
 
     /// Works on the next slice on a compute thread. The log is not applied meanwhile. Fixes that came
@@ -415,6 +439,7 @@ impl Machine for ShardMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
         let mut applied = Applied::default();
+        self.glance(|_| self.has_begun.store(true, Relaxed)).await;
         match command {
             Command::Fixes { received_ms } => {
                 applied.reply =
@@ -465,24 +490,28 @@ impl Machine for ShardMachine {
         self.note_stamp(archive.bounds.stamp_ms);
         let (trips, shard): (Bytes, Bytes) = split_entry(&shard);
         let trips = ShardTrips::restore(trips, &files, &self.compute).await?;
-        let mut shard =
+        let shard =
             self.compute.run(move || Shard::load(&shard)).await.map_err(io::Error::other)?;
         let from_ms = shard.reload_from_ms();
         let recent = archive.files(Kind::Fixes).filter(|(_, (_, last_ms))| *last_ms >= from_ms);
+        let mut unloaded = Vec::new();
         for (name, span_ms) in Vec::from_iter(recent) {
             let [first, last] = <[_; 2]>::from(span_ms).map(rfc3339);
             let holding = format!("the fixes received from {first} through {last}");
             let file = files.read_needed(&name, holding).await?;
-            let reload = move || {
-                for tracks in decode_tracks(&file, shard.floor_ms()).map_err(io::Error::other)? {
-                    shard.reload(tracks.map_err(io::Error::other)?.iter());
-                }
-                shard.tidy();
-                io::Result::Ok(shard)
-            };
-            shard = self.compute.run(reload).await?;
+            split(&file).map_err(io::Error::other)?;
+            unloaded.push(file);
         }
-        self.change(usize::MAX, move |state| *state = State::new(shard, trips, archive)).await;
+        let former = {
+            let state = &mut *self.state.write().await;
+            let restored = State { unloaded, ..State::new(shard, trips, archive) };
+            restored.publish(&self.progress);
+            std::mem::replace(state, restored)
+        };
+        self.compute.run(move || drop(former)).await;
+        if self.has_begun.swap(true, Relaxed) {
+            self.glance(|_| ()).await;
+        }
         Ok(())
     }
 }
@@ -522,6 +551,7 @@ mod tests {
             checkpoint_turn: Arc::default(),
             progress: watch::Sender::new(state.progress()),
             state: Arc::new(RwLock::new(state)),
+            has_begun: AtomicBool::new(false),
         }
     }
 
