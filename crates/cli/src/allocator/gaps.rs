@@ -1,38 +1,62 @@
 //! The free parts of a range of addresses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// Each gap's end, by its start. No two touch.
+/// No two gaps touch.
 #[derive(Default)]
-pub struct Gaps(BTreeMap<usize, usize>);
+pub struct Gaps {
+    /// Each gap's end, by its start.
+    ends: BTreeMap<usize, usize>,
+    /// Each gap's length and start.
+    by_length: BTreeSet<(usize, usize)>,
+}
 
 impl Gaps {
-    /// Takes the lowest range of that length.
-    pub fn take_first(&mut self, length: usize) -> Option<usize> {
-        let (&start, _) = self.0.iter().find(|&(start, end)| end - start >= length)?;
-        self.take(start..start + length).then_some(start)
+    /// Takes a range of that length from the shortest gap that holds it, and of those the lowest.
+    pub fn take_best(&mut self, length: usize) -> Option<usize> {
+        let &(_, start) = self.by_length.range((length, 0)..).next()?;
+        let end = self.remove(start)?;
+        self.insert(start + length..end);
+        Some(start)
     }
 
     /// Takes a range, if all of it is free.
     pub fn take(&mut self, range: Range<usize>) -> bool {
-        let around = self.0.range(..=range.start).next_back();
+        let around = self.ends.range(..=range.start).next_back();
         let Some((&start, &end)) = around.filter(|&(_, &end)| end >= range.end) else {
             return false;
         };
-        self.0.remove(&start);
-        let rests = [(start, range.start), (range.end, end)];
-        self.0.extend(rests.into_iter().filter(|(start, end)| start < end));
+        self.remove(start);
+        self.insert(start..range.start);
+        self.insert(range.end..end);
         true
     }
 
-    /// Frees a range that is not empty, and of which no part is free.
-    pub fn put(&mut self, range: Range<usize>) {
-        let end = self.0.remove(&range.end).unwrap_or(range.end);
-        match self.0.range_mut(..range.start).next_back() {
-            Some((_, before_end)) if *before_end == range.start => *before_end = end,
-            _ => _ = self.0.insert(range.start, end),
+    /// Frees a range of which no part is free.
+    pub fn put(&mut self, mut range: Range<usize>) {
+        range.end = self.remove(range.end).unwrap_or(range.end);
+        if let Some((&start, &end)) = self.ends.range(..range.start).next_back()
+            && end == range.start
+        {
+            self.remove(start);
+            range.start = start;
         }
+        self.insert(range);
+    }
+
+    fn insert(&mut self, gap: Range<usize>) {
+        if !gap.is_empty() {
+            self.ends.insert(gap.start, gap.end);
+            self.by_length.insert((gap.len(), gap.start));
+        }
+    }
+
+    /// Removes the gap that starts here, if one does, and returns its end.
+    fn remove(&mut self, start: usize) -> Option<usize> {
+        let end = self.ends.remove(&start)?;
+        self.by_length.remove(&(end - start, start));
+        Some(end)
     }
 }
 
@@ -52,9 +76,11 @@ mod tests {
                 is_free[range.clone()].fill(true);
                 gaps.put(range);
             } else {
-                let first = is_free.windows(length).position(|part| !part.contains(&false));
-                assert_eq!(gaps.take_first(length), first);
-                if let Some(start) = first {
+                let addresses = Vec::from_iter(0..is_free.len());
+                let runs = addresses.split(|&at| !is_free[at]).filter(|run| run.len() >= length);
+                let best = runs.min_by_key(|run| run.len()).map(|run| run[0]);
+                assert_eq!(gaps.take_best(length), best);
+                if let Some(start) = best {
                     assert!(!gaps.take(start..start + 1));
                     is_free[start..start + length].fill(false);
                     taken.push(start..start + length);

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 
-use self::pool::{ALIGN_BYTES, Pool};
+use self::pool::{ALIGN_BYTES, HUGE_PAGE_BYTES, Pool};
 use self::small::Small;
 
 #[global_allocator]
@@ -32,13 +32,14 @@ const PURGE_DELAY: mi_option_t = 15;
 const PURGE_KIB_MIN: mi_option_t = 44;
 /// So long that only the watch ever purges.
 const PURGE_DELAY_MS: c_long = 3_600_000;
-const HUGE_PAGE_KIB: c_long = 2_048;
+/// While memory is short, pieces this small go back, so that a flood's scattered blocks hold little.
+const SHORT_PIECE_BYTES: usize = 64 << 10;
 /// A little more than the minute in which a node does everything once.
 const KEEP: Duration = Duration::from_secs(70);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 const WATCH_WITH_ROOM_EVERY: Duration = Duration::from_secs(1);
-/// Above this, mimalloc would set 4 MiB aside for each size and thread.
-const SMALL_BYTES_MAX: usize = 80 << 10;
+/// Above about this, mimalloc would set 512 KiB or more aside for each size and thread.
+const SMALL_BYTES_MAX: usize = 8 << 10;
 
 /// mimalloc has whatever is small, and whatever the pool has no room for.
 struct Allocator(OnceLock<Pool>);
@@ -122,14 +123,19 @@ pub fn keep_freed_memory(bytes_max: u64) {
             let held = memory_stats::memory_stats().map_or(bytes_max, |m| m.physical_mem as u64);
             pause = if held < bytes_max / 2 { WATCH_WITH_ROOM_EVERY } else { WATCH_EVERY };
             let is_short = held > bytes_max / 16 * 15;
+            let (idle, piece_bytes) = if is_short {
+                (Duration::ZERO, SHORT_PIECE_BYTES)
+            } else {
+                (KEEP, HUGE_PAGE_BYTES)
+            };
             if is_short || collected.elapsed() > KEEP {
-                set_option(PURGE_KIB_MIN, if is_short { 0 } else { HUGE_PAGE_KIB });
+                set_option(PURGE_KIB_MIN, (piece_bytes >> 10) as c_long);
                 // SAFETY: it has no precondition, and may be called from any thread.
                 unsafe { mi_collect(true) };
                 collected = Instant::now();
             }
             if let Some(pool) = ALLOCATOR.0.get() {
-                pool.give_back(if is_short { Duration::ZERO } else { KEEP });
+                pool.give_back(idle, piece_bytes);
             }
         }
     });
@@ -157,7 +163,7 @@ mod tests {
             safe fn mi_option_get_size(option: mi_option_t) -> usize;
         }
         assert_eq!(mi_option_get_size(PURGE_KIB_MIN), 0);
-        set_option(PURGE_KIB_MIN, HUGE_PAGE_KIB);
+        set_option(PURGE_KIB_MIN, 2_048);
         assert_eq!(
             mi_option_get_size(PURGE_KIB_MIN),
             2 << 20,
@@ -192,7 +198,7 @@ mod tests {
                 places[usize::from(pool.owns(block))] += usize::from(bytes > SMALL_BYTES_MAX);
             }
             if step % 16 == 0 {
-                pool.give_back(Duration::ZERO);
+                pool.give_back(Duration::ZERO, SHORT_PIECE_BYTES);
             }
         }
         assert!(places.iter().all(|&count| count > 0), "{places:?}");

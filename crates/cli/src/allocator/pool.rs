@@ -1,4 +1,4 @@
-//! One stretch of address space for large blocks, which always gives out the lowest that fits.
+//! One stretch of address space for large blocks, which always fills the smallest gap that fits.
 //!
 //! So the memory that it has ever touched stays close to the most that was in use at once.
 
@@ -15,8 +15,8 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use super::gaps::Gaps;
 
 /// Every block starts on a multiple of this, and takes a whole number of them.
-pub const ALIGN_BYTES: usize = 4 << 10;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const ALIGN_BYTES: usize = 2 << 10;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Pool {
     addresses: Range<usize>,
@@ -43,16 +43,13 @@ impl Free {
         address / HUGE_PAGE_BYTES - self.first_page
     }
 
-    /// Takes the first huge page from a number on that has been wholly free for so long.
-    fn take_idle_page(&mut self, from: usize, idle: Duration) -> Option<(usize, Range<usize>)> {
+    /// The number and the start of the first huge page, from a number on, that no block has left for so long.
+    fn next_idle_page(&mut self, from: usize, idle: Duration) -> Option<(usize, usize)> {
         let now = Instant::now();
         (from..self.freed.len()).find_map(|number| {
-            self.freed[number].filter(|&freed| now - freed >= idle)?;
-            let start = (self.first_page + number) * HUGE_PAGE_BYTES;
             // If part of it is in use, the time will be set again when that is freed.
-            self.freed[number] = None;
-            let page = start..start + HUGE_PAGE_BYTES;
-            self.gaps.take(page.clone()).then_some((number, page))
+            self.freed[number].take_if(|freed| now - *freed >= idle)?;
+            Some((number, (self.first_page + number) * HUGE_PAGE_BYTES))
         })
     }
 }
@@ -92,7 +89,7 @@ impl Pool {
     }
 
     pub fn take(&self, bytes: usize) -> Option<*mut u8> {
-        self.free().gaps.take_first(bytes.next_multiple_of(ALIGN_BYTES)).map(pointer)
+        self.free().gaps.take_best(bytes.next_multiple_of(ALIGN_BYTES)).map(pointer)
     }
 
     /// # Safety
@@ -114,17 +111,25 @@ impl Pool {
         new_end <= old_end || free.gaps.take(old_end..new_end)
     }
 
-    /// Returns each huge page that has been free for so long to the system, and counts them. The
-    /// lock is not held while the system works.
-    pub fn give_back(&self, idle: Duration) -> usize {
+    /// Returns the free pieces of each huge page that has been idle for so long to the system, and
+    /// counts them. A piece is a power of two of the system's pages, up to a huge one. The lock is
+    /// not held while the system works.
+    pub fn give_back(&self, idle: Duration, piece_bytes: usize) -> usize {
         let (mut from, mut count) = (0, 0);
         loop {
-            let Some((number, page)) = self.free().take_idle_page(from, idle) else { return count };
-            // SAFETY: the page is out of the gaps and in no block, so nothing reads it.
-            #[cfg(target_os = "linux")]
-            unsafe { madvise(pointer(page.start), page.len(), Advice::LinuxDontNeed) }.ok();
-            self.free().gaps.put(page);
-            (from, count) = (number + 1, count + 1);
+            let Some((number, page)) = self.free().next_idle_page(from, idle) else { return count };
+            for start in (page..page + HUGE_PAGE_BYTES).step_by(piece_bytes) {
+                let piece = start..start + piece_bytes;
+                if !self.free().gaps.take(piece.clone()) {
+                    continue;
+                }
+                // SAFETY: the piece is out of the gaps and in no block, so nothing reads it.
+                #[cfg(target_os = "linux")]
+                unsafe { madvise(pointer(start), piece_bytes, Advice::LinuxDontNeed) }.ok();
+                self.free().gaps.put(piece);
+                count += 1;
+            }
+            from = number + 1;
         }
     }
 }
@@ -141,10 +146,21 @@ mod tests {
         let [large, small] = [5 << 20, 1 << 20].map(|bytes| pool.take(bytes).unwrap());
         // SAFETY: each block is freed once, with its size, and never used.
         unsafe { pool.put(large, 5 << 20) };
-        assert_eq!(pool.give_back(Duration::MAX), 0);
-        assert_eq!([(); 2].map(|()| pool.give_back(Duration::ZERO)), [2, 0]);
+        assert_eq!(pool.give_back(Duration::MAX, HUGE_PAGE_BYTES), 0);
+        assert_eq!([(); 2].map(|()| pool.give_back(Duration::ZERO, HUGE_PAGE_BYTES)), [2, 0]);
         // SAFETY: as above.
         unsafe { pool.put(small, 1 << 20) };
-        assert_eq!(pool.give_back(Duration::ZERO), 1);
+        assert_eq!(pool.give_back(Duration::ZERO, HUGE_PAGE_BYTES), 1);
+    }
+
+    #[test]
+    fn small_pieces_go_back_from_around_a_block_in_use() {
+        let (pool, piece) = (Pool::reserve(32 << 20).unwrap(), 64 << 10);
+        let start = pool.addresses.start;
+        pool.take(start.next_multiple_of(HUGE_PAGE_BYTES) - start + HUGE_PAGE_BYTES).unwrap();
+        let [freed, _kept] = [piece, ALIGN_BYTES].map(|bytes| pool.take(bytes).unwrap());
+        // SAFETY: the block is freed once, with its size, and never used.
+        unsafe { pool.put(freed, piece) };
+        assert_eq!(pool.give_back(Duration::ZERO, piece), HUGE_PAGE_BYTES / piece - 1);
     }
 }
