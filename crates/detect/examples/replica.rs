@@ -93,7 +93,7 @@ fn ingest(shards: &mut [Shard], backlogs: &mut [Backlog], second: &[Report], met
         meter.map("0 judge", inputs, |((shard, backlog), (entry, at_ms))| {
             let fixes = PackedFixes::open(&entry, at_ms);
             match &*role {
-                "leader" => drop(shard.judge_packed(backlog, fixes, |_, _, _, _| {})),
+                "leader" => drop(shard.judge_packed(backlog, fixes, |_, _, _| {})),
                 _ => backlog.push(fixes),
             }
         });
@@ -133,6 +133,9 @@ fn detect(shards: &mut [Shard], mut segments: Vec<Segments>, meter: &mut Meter) 
         shard.advance(o);
         shard.settler()();
     });
+    if slice % 6 == 0 {
+        meter.map("9 unfiled", &mut *shards, |shard| shard.take_unfiled().each_track(|_, _| {}));
+    }
     if meter.on {
         let saved = meter.map("8 save", &*shards, |shard| Bytes::from(shard.capture().save()));
         meter.weigh("saved state", &saved);
@@ -164,7 +167,7 @@ fn main() {
         let closes = settings.closed_at(now_ms + 1_000) == shards[0].next();
         let store_backlogs = |shards: &mut [Shard], backlogs: &mut [Backlog], meter: &mut Meter| {
             meter.map("1 ingest", shards.iter_mut().zip(backlogs), |(shard, backlog)| {
-                shard.ingest_backlog(backlog, |_, _, _, _| {});
+                shard.ingest_backlog(backlog, |_, _, _| {});
             });
         };
         if closes || now_ms % 10_000 == 0 {

@@ -22,4 +22,6 @@ pub mod track;
 
 pub use convoy_core::{SHARDS_MAX, shard_of};
 pub use deferred::Deferred;
-pub use shard::{Backlog, Capture, Draft, LoadError, PackedFixes, Parcel, Segments, Shard};
+pub use shard::{
+    Backlog, Capture, Draft, LoadError, PackedFixes, Parcel, Segments, Shard, Unfiled,
+};

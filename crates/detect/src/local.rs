@@ -180,17 +180,14 @@ impl Local {
             let hands = self.dealt.iter().map(|hands| &hands[index]);
             lane.shard.expect_fixes(hands.clone().map(|hand| hand.fixes.len()).sum());
             let mut received_ms = hands.clone().flat_map(|hand| &hand.received_ms);
-            lane.shard.ingest_rows(
-                hands.flat_map(ReceivedBatch::iter),
-                |vehicle, fix, verdict, _| {
-                    let received_ms = *received_ms.next().expect("each fix has a time");
-                    lane.verdicts.0[verdict as usize] += 1;
-                    if verdict == Verdict::Saved {
-                        lane.latest_saved_ms = lane.latest_saved_ms.max(Some(fix.time_ms));
-                        saved(companion, vehicle, fix, received_ms);
-                    }
-                },
-            );
+            lane.shard.ingest_rows(hands.flat_map(ReceivedBatch::iter), |vehicle, fix, verdict| {
+                let received_ms = *received_ms.next().expect("each fix has a time");
+                lane.verdicts.0[verdict as usize] += 1;
+                if verdict == Verdict::Saved {
+                    lane.latest_saved_ms = lane.latest_saved_ms.max(Some(fix.time_ms));
+                    saved(companion, vehicle, fix, received_ms);
+                }
+            });
         });
     }
 

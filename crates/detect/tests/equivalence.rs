@@ -332,8 +332,19 @@ fn varied_batch(rows: &[Row], rng: &mut StdRng) -> FixBatch {
     batch
 }
 
-fn keep(saved: &mut Vec<Row>) -> impl FnMut(&[u8], &mut u64, &Fix, Millis) {
-    |name, _, fix, at_ms| saved.push((str::from_utf8(name).unwrap().into(), *fix, at_ms))
+fn keep(saved: &mut Vec<Row>) -> impl FnMut(&[u8], &Fix, Millis) {
+    |name, fix, at_ms| saved.push((str::from_utf8(name).unwrap().into(), *fix, at_ms))
+}
+
+/// In the order of its vehicles, and then of time.
+fn rows_of(unfiled: convoy_detect::Unfiled) -> Vec<Row> {
+    let mut rows = Vec::new();
+    unfiled.each_track(|name, track| {
+        let start = rows.len();
+        track.iter().for_each(|(fix, at_ms)| keep(&mut rows)(name, fix, *at_ms));
+        rows[start..].sort_by_key(|row| row.1.time_ms);
+    });
+    rows
 }
 
 #[test]
@@ -360,7 +371,7 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
                 plain.ingest(&batch, at_ms, |name, fix, verdict| {
                     verdicts.push(verdict);
                     if verdict == Verdict::Saved {
-                        keep(&mut saved[0])(name, &mut 0, fix, at_ms);
+                        keep(&mut saved[0])(name, fix, at_ms);
                     }
                 });
                 let (entry, named) = seen.pack(batch.as_bytes());
@@ -385,6 +396,18 @@ fn entries_packed_earlier_give_the_same_one_by_one_and_as_a_backlog() {
         }
         saved.iter_mut().for_each(|rows| rows.sort_by_key(|row| (row.0.clone(), row.1.time_ms)));
         assert!(saved[0] == saved[1] && saved[0] == saved[2]);
+        // By now most of them have left the tracks.
+        for shard in runs[1..].iter_mut().flat_map(|run| run.local.shards_mut()) {
+            let few = Vec::from_iter(saved[0].iter().step_by(500).map(|row| row.0[..].into()));
+            let theirs = saved[0].iter().filter(|row| few.contains(&row.0[..].into()));
+            assert!(rows_of(shard.unfiled_of(&few)).iter().eq(theirs));
+            let mut alarmed = shard.unfiled_alarms();
+            alarmed.sort_by_key(|row| (row.0.clone(), row.1.time_ms));
+            let expected = saved[0].iter().filter(|row| !row.1.alarms.is_empty());
+            assert!(expected.map(|row| (row.0[..].into(), row.1, row.2)).eq(alarmed));
+            assert!(rows_of(shard.take_unfiled()) == saved[0]);
+            assert_eq!(shard.unfiled().count(), 0);
+        }
         slotted
     });
 }
@@ -423,10 +446,7 @@ fn an_entry_whose_slot_has_gone_to_another_vehicle_saves_nothing() {
     let shard = run.local.shards_mut().next().unwrap();
     assert_eq!(shard.slots(), 1);
     let fixes = PackedFixes::open(&entry.into(), 2_000_001);
-    assert_eq!(
-        shard.judge_packed(&mut Backlog::default(), fixes, |_, _, _, _| ()),
-        [Verdict::Retry]
-    );
+    assert_eq!(shard.judge_packed(&mut Backlog::default(), fixes, |_, _, _| ()), [Verdict::Retry]);
     assert_eq!(shard.track(b"second").len(), 1);
 }
 

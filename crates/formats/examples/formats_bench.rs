@@ -47,10 +47,7 @@ fn run(path: &Path) -> Result {
     assert_eq!(replayed, rows);
     report("read and replay", start, rows, "");
 
-    // The first minute pays for fresh memory, and has no file before it to take its parts from.
-    let mut buffers = vec![archive::Buffer::default(); SHARDS];
-    archives(&minute, &mut buffers)?;
-    archives(&minute, &mut buffers)?;
+    archives(&minute)?;
     let mut sample = Vec::new();
     for batch in file::open(path, &options)? {
         sample.push(batch?);
@@ -90,7 +87,7 @@ fn digest(batches: &[ReceivedBatch]) -> u64 {
     batches.iter().flat_map(ReceivedBatch::iter).map(row).fold(0, u64::wrapping_add)
 }
 
-fn archives(minute: &[ReceivedBatch], buffers: &mut [archive::Buffer]) -> Result {
+fn archives(minute: &[ReceivedBatch]) -> Result {
     let mut entries = Vec::new();
     for batch in minute {
         let mut parts = vec![ReceivedBatch::default(); SHARDS];
@@ -100,19 +97,12 @@ fn archives(minute: &[ReceivedBatch], buffers: &mut [archive::Buffer]) -> Result
         entries.extend(parts);
     }
     let rows = count(minute);
-    buffers.iter_mut().for_each(|buffer| *buffer = buffer.successor());
-    let start = Instant::now();
+    let mut buffers = vec![archive::Buffer::default(); SHARDS];
     for (at, entry) in entries.iter().enumerate() {
         entry
             .iter()
             .for_each(|(id, fix, received_ms)| buffers[at % SHARDS].push(id, &fix, received_ms));
     }
-    report(
-        "archive push",
-        start,
-        rows,
-        &size(buffers.iter().map(|b| b.memory_bytes()).sum(), rows),
-    );
     let start = Instant::now();
     let files: Vec<_> = buffers.iter().map(archive::Buffer::encode).collect();
     report("archive encode", start, rows, &size(files.iter().map(Vec::len).sum(), rows));

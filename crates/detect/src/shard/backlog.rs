@@ -8,7 +8,7 @@ use convoy_core::prefetch::prefetch;
 use convoy_core::{Fix, Millis, Verdict};
 
 use super::Shard;
-use super::fleet::{Record, Slot};
+use super::fleet::Slot;
 use super::ingest::take_run;
 use super::packed::PackedFixes;
 
@@ -60,11 +60,11 @@ struct Row {
 
 impl Shard {
     /// Empties a backlog: judges its fixes, and stores those that are [`Verdict::Saved`]. `saved` gets
-    /// each one's vehicle, memo (see [`Self::ingest_rows`]), fix and `received` time.
+    /// each one's vehicle, fix and `received` time.
     pub fn ingest_backlog(
         &mut self,
         backlog: &mut Backlog,
-        mut saved: impl FnMut(&[u8], &mut u64, &Fix, Millis),
+        mut saved: impl FnMut(&[u8], &Fix, Millis),
     ) {
         if backlog.is_empty() {
             return;
@@ -99,7 +99,7 @@ impl Shard {
         &mut self,
         fixes: &PackedFixes,
         mut deal: impl FnMut(Slot, Fix),
-        saved: &mut impl FnMut(&[u8], &mut u64, &Fix, Millis),
+        saved: &mut impl FnMut(&[u8], &Fix, Millis),
     ) {
         let (epoch, at_ms) = (self.epoch(), self.received_ms(fixes));
         let (mut rows, mut run) = (fixes.named_rows(), Vec::new());
@@ -118,7 +118,7 @@ impl Shard {
         &mut self,
         rows: &[Row],
         order: &[u32],
-        saved: &mut impl FnMut(&[u8], &mut u64, &Fix, Millis),
+        saved: &mut impl FnMut(&[u8], &Fix, Millis),
     ) {
         let (epoch, closed_ms) = (self.epoch(), self.settings().close_of(self.sealed));
         let (mut latest_ms, mut stored) = (Millis::MIN, 0);
@@ -131,8 +131,8 @@ impl Shard {
             let received_ms = closed_ms + Millis::from(received_after_ms);
             if self.judge(&epoch, &mut Some(slot), &(&[], fix, received_ms)) == Verdict::Saved {
                 (latest_ms, stored) = (latest_ms.max(fix.time_ms), stored + 1);
-                let Record { vehicle, memo, .. } = &mut self.fleet.records[slot as usize];
-                saved(vehicle.as_bytes(), memo, &fix, received_ms);
+                self.receipts.push(&self.fleet, slot, &fix, received_ms);
+                saved(self.fleet.records[slot as usize].vehicle.as_bytes(), &fix, received_ms);
             }
         }
         if stored > 0 {

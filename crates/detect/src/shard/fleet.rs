@@ -31,8 +31,6 @@ const SWEEP_AHEAD: usize = 16;
 pub struct Record {
     pub vehicle: Vehicle,
     pub shelf: Shelf,
-    /// For the caller of [`super::Shard::ingest_rows`].
-    pub memo: u64,
 }
 
 #[derive(Clone, Default)]

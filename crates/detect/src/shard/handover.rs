@@ -191,9 +191,10 @@ impl Shard {
         }
         ranges.iter().for_each(|range| self.holding.ranges.remove(*range));
         self.holding.renumbered_at = Some(self.sealed);
-        self.clear();
+        let former = self.clear();
         let kept = packers.pop().expect("the last is for those that stay");
         self.take_in(&kept.profiles, &kept.tracks);
+        self.receipts.carry_over(&self.rule, [&former, &self.fleet], self.floor_ms);
 
         let latest_ms = self.arrivals.values().copied().max().unwrap_or(Millis::MIN);
         let parcel = |(&range, packed): (&HashRange, Packer)| Parcel {
@@ -219,7 +220,7 @@ impl Shard {
         }
         self.holding.ranges.insert(parcel.range);
         self.seal(parcel.sealed);
-        self.floor_ms = self.floor_ms.max(parcel.floor_ms);
+        self.set_floor(self.floor_ms.max(parcel.floor_ms));
         for (slice, latest_ms) in parcel.arrivals {
             let own_ms = self.arrivals.entry(slice).or_insert(latest_ms);
             *own_ms = latest_ms.max(*own_ms);
@@ -241,15 +242,15 @@ impl Shard {
         }
     }
 
-    /// Forgets every vehicle.
-    fn clear(&mut self) {
-        self.fleet = Fleet::default();
+    /// Forgets every vehicle, and returns the fleet that it had.
+    fn clear(&mut self) -> Fleet {
         self.history = Deferred::new(History::new(self.settings()));
         self.banners.clear();
         self.lingering.clear();
         self.forming.clear();
         self.jumped.clear();
         self.arrived.clear();
+        std::mem::take(&mut self.fleet)
     }
 
     fn take_in(&mut self, profiles: &[u8], tracks: &[u8]) {

@@ -45,20 +45,17 @@ impl Shard {
         &mut self,
         batch: &FixBatch,
         received_ms: Millis,
-        mut each: impl FnMut(&[u8], &Fix, Verdict),
+        each: impl FnMut(&[u8], &Fix, Verdict),
     ) {
         let rows = batch.iter().map(|(vehicle, fix)| (vehicle, fix, received_ms));
-        self.ingest_rows(rows, |vehicle, fix, verdict, _| each(vehicle, fix, verdict));
+        self.ingest_rows(rows, each);
     }
 
     /// [`Self::ingest`] for checked fixes that each have their own `received` time.
-    ///
-    /// With a saved fix, `each` also gets a *memo*: a word of its own in the vehicle's record, which
-    /// spares it a look-up. That is 0 when the vehicle is new, has been forgotten, or was loaded.
     pub fn ingest_rows<'a>(
         &mut self,
         rows: impl Iterator<Item = Row<'a>>,
-        mut each: impl FnMut(&[u8], &Fix, Verdict, Option<&mut u64>),
+        mut each: impl FnMut(&[u8], &Fix, Verdict),
     ) {
         self.pending.forget();
         let (epoch, open) = (self.epoch(), self.sealed + 1);
@@ -78,8 +75,7 @@ impl Shard {
                 let saved = slot.filter(|_| verdict == Verdict::Saved);
                 latest_ms = latest_ms.max(saved.map(|_| fix.time_ms));
                 stored += usize::from(saved.is_some());
-                let memo = saved.map(|at| &mut self.fleet.records[at as usize].memo);
-                each(vehicle, fix, verdict, memo);
+                each(vehicle, fix, verdict);
             }
         }
         self.fleet.sweep(&self.rule, self.floor_ms, count * SWEPT_A_ROW);

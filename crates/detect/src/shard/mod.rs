@@ -22,6 +22,7 @@ mod packed;
 mod page;
 mod pending;
 mod prospects;
+mod receipts;
 mod segments;
 mod snapshot;
 mod views;
@@ -43,6 +44,7 @@ pub use handover::Parcel;
 use history::{History, Judgements};
 pub use outcome::Draft;
 pub use packed::PackedFixes;
+pub use receipts::Unfiled;
 pub use segments::Segments;
 pub use snapshot::{Capture, LoadError};
 
@@ -69,6 +71,7 @@ pub struct Shard {
     floor_ms: Millis,
     fleet: Fleet,
     pending: pending::Pending,
+    receipts: receipts::Receipts,
     history: Deferred<History>,
     /// Whether slice `next - 1` has any label, which can so be known without settling the history.
     has_labels: bool,
@@ -111,6 +114,7 @@ impl Shard {
             floor_ms: 0,
             fleet: Fleet::default(),
             pending: Default::default(),
+            receipts: Default::default(),
             history: Deferred::new(History::new(&settings)),
             has_labels: false,
             banners: BTreeMap::new(),
@@ -163,6 +167,7 @@ impl Shard {
         let banners = self.banners.len() * size_of::<(Slot, Banner)>() * 3 / 2;
         self.fleet.memory_bytes()
             + self.pending.memory_bytes()
+            + self.receipts.memory_bytes()
             + self.history.memory_bytes()
             + banners
             + allocated(&self.touched)
@@ -244,7 +249,8 @@ impl Shard {
     /// Makes a slice the next, and forgets what neither it nor a repeat can need.
     fn move_to(&mut self, next: Slice) {
         let floor_ms = self.views_from_ms(next).min(self.repeats_from_ms());
-        (self.next, self.floor_ms) = (next, floor_ms);
+        self.next = next;
+        self.set_floor(floor_ms);
         let history = &*self.history;
         self.has_labels = history.has_labels();
         let pause = self.rule.settings.warning_pause();

@@ -159,7 +159,7 @@ impl Shard {
         &mut self,
         backlog: &mut Backlog,
         fixes: PackedFixes,
-        mut saved: impl FnMut(&[u8], &mut u64, &Fix, Millis),
+        mut saved: impl FnMut(&[u8], &Fix, Millis),
     ) -> Vec<Verdict> {
         if backlog.has_unjudged {
             self.ingest_backlog(backlog, &mut saved);
@@ -197,7 +197,7 @@ impl Shard {
         &mut self,
         epoch: &Epoch,
         row: &(&[u8], Fix, Millis),
-        saved: &mut impl FnMut(&[u8], &mut u64, &Fix, Millis),
+        saved: &mut impl FnMut(&[u8], &Fix, Millis),
     ) -> Verdict {
         let mut added = None;
         let verdict = self.judge(epoch, &mut added, row);
@@ -206,7 +206,8 @@ impl Shard {
                 *head = Head::default();
             }
             self.note_arrival(epoch.open, row.1.time_ms, 1);
-            saved(row.0, &mut self.fleet.records[slot as usize].memo, &row.1, row.2);
+            self.receipts.push(&self.fleet, slot, &row.1, row.2);
+            saved(row.0, &row.1, row.2);
         }
         verdict
     }

@@ -11,8 +11,6 @@
 mod block;
 mod buffer;
 mod entropy;
-mod names;
-mod part;
 mod track;
 
 use std::ops::Range;
@@ -63,11 +61,28 @@ impl Tracks {
 
 /// A file of tracks that come in the order of their vehicles.
 pub fn encode<'a>(tracks: impl Iterator<Item = Track<'a>>) -> Vec<u8> {
-    let mut encoder = BlockEncoder::new(0);
-    for (id, rows) in tracks {
-        encoder.add_track(id, rows.iter().map(|(fix, at_ms)| track::Row::new(fix, *at_ms)));
+    let mut encoder = FileEncoder::new(0);
+    tracks.for_each(|(id, rows)| encoder.push(id, rows));
+    encoder.finish()
+}
+
+/// [`encode`], a track at a time.
+pub struct FileEncoder(BlockEncoder);
+
+impl FileEncoder {
+    /// For about so many rows.
+    pub fn new(rows: usize) -> Self {
+        Self(BlockEncoder::new(rows))
     }
-    encoder.into_file()
+
+    #[inline]
+    pub fn push(&mut self, id: &[u8], rows: &[(Fix, Millis)]) {
+        self.0.add_track(id, rows.iter().map(|(fix, at_ms)| track::Row::new(fix, *at_ms)));
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.0.into_file()
+    }
 }
 
 /// The last vehicle of a block from [`split`] or from an [`Encoder`].

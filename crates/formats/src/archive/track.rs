@@ -19,7 +19,6 @@ pub(super) struct Row {
     pub alarms: Alarms,
 }
 
-const HEADINGS: u32 = 36_001;
 /// Until a block is ended, a row's alarms lie above its heading, and so are sorted with it.
 pub(super) const ALARMS_SHIFT: u32 = 16;
 const _: () = assert!(ALARMS_SHIFT + Alarms::BITS < i64::BITS);
@@ -52,16 +51,6 @@ impl Row {
         let heading = i64::from(heading) | (alarms.bits() as i64) << ALARMS_SHIFT;
         let delay_ms = received_ms.wrapping_sub(time_ms);
         [time_ms, delay_ms, point.lat_e7.into(), point.lon_e7.into(), speed.into(), heading]
-    }
-
-    #[inline]
-    pub fn packed_motion(&self) -> u32 {
-        self.speed * HEADINGS + self.heading
-    }
-
-    #[inline]
-    pub fn unpack_motion(packed: u32) -> [u32; 2] {
-        [packed / HEADINGS, packed % HEADINGS]
     }
 }
 

@@ -92,17 +92,17 @@ impl ReadEvidence {
         let query =
             Query { shard, kind: Kind::Fixes, window: ask.received_ms(&settings), vehicles };
         let history = node.histories.of(node.log_of(shard)?)?;
-        let look = copy.machine.peek(|state| {
+        let look = |state: &crate::shard::State| {
             let (archive, later) = (&state.archive, query.window.start..Millis::MAX);
             let catalog = history.catalog();
             let filed = catalog.segments.iter().filter(|it| it.kind == Kind::Fixes);
             let spans = filed.map(|it| it.span_ms).chain(archive.spans());
             let next_ms = spans.filter(|it| later.contains(&it.1)).map(|it| it.0).min();
             let empty = next_ms.map_or(i64::MAX, |it| settings.closed_at(it));
-            let unfiled = archive.unfiled_in(&query.window).cloned();
-            (query.sources(state, &history), unfiled, empty.min(state.shard.sealed()))
-        });
-        let ((sources, mut erasures), unfiled, empty_through) = look.await;
+            (query.sources(state, &history), empty.min(state.shard.sealed()))
+        };
+        let (((sources, mut erasures), empty_through), unfiled) =
+            node.shards.peek_with_unfiled(&copy.machine, &query.window, None, look).await;
         let mut blocks = Vec::new();
         for source in sources {
             match query.blocks(node, source).await {
@@ -118,7 +118,7 @@ impl ReadEvidence {
             erasures.extend(erased);
         }
         let work = move || {
-            if let Some(file) = unfiled.map(|it| Bytes::from(it.encode())) {
+            if let Some(file) = unfiled {
                 let places = split(&file).map_err(unavailable)?.into_iter();
                 blocks.extend(places.map(|(_, place)| file.slice(place)));
             }

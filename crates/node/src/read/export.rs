@@ -14,7 +14,7 @@ use convoy_formats::archive::{self, decode_block};
 use convoy_history::{Erasure, Filter, Kind, Segment, Span, encode_late, overlaps};
 use convoy_net::{Address, Lane};
 use convoy_service::{ClusterStatus, ServiceError};
-use futures::future::{BoxFuture, Either};
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -173,29 +173,23 @@ impl Call for ListArchive {
         history.require_replayed(&node.histories)?;
         crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
-        let look = copy.machine.peek(|state| {
+        let look = |state: &State| {
             let ((sources, erasures), archive) = (query.sources(state, &history), &state.archive);
             let (unfiled_span_ms, expired_ms) =
                 (archive.unfiled_span(query.kind), archive.expired_ms());
-            let unfiled = match query.kind {
-                Kind::Late => Either::Right(archive.late().clone()),
-                _ => Either::Left(archive.unfiled_in(&query.window).cloned()),
-            };
-            (
-                Listing { sources, erasures, unfiled: Vec::new(), unfiled_span_ms, expired_ms },
-                unfiled,
-            )
-        });
-        let (listing, unfiled) = look.await;
+            Listing { sources, erasures, unfiled: Vec::new(), unfiled_span_ms, expired_ms }
+        };
+        if query.kind == Kind::Fixes {
+            let (machine, vehicles) = (&copy.machine, query.vehicles.as_deref());
+            let (listing, file) =
+                node.shards.peek_with_unfiled(machine, &query.window, vehicles, look).await;
+            let unfiled = file.map_or(Ok(Vec::new()), |file| query.pick(file))?;
+            return Ok(Listing { unfiled, ..listing });
+        }
+        let (listing, late) = copy.machine.peek(|it| (look(it), it.archive.late().clone())).await;
         let encode = move || {
-            let file = match unfiled {
-                Either::Left(None) => return Ok(Vec::new()),
-                Either::Left(Some(timely)) => timely.encode(),
-                Either::Right(late) => {
-                    encode_late(late.rows_in(&query.window).filter(|row| query.wants(row.0)))
-                }
-            };
-            query.pick(file.into())
+            let rows = late.rows_in(&query.window).filter(|row| query.wants(row.0));
+            query.pick(encode_late(rows).into())
         };
         Ok(Listing { unfiled: node.env.background.run(encode).await?, ..listing })
     }

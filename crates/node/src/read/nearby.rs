@@ -24,6 +24,7 @@ use crate::history::read::Reader;
 use crate::history::read::hold;
 use crate::history::read::runs;
 use crate::rpc::{Call, Result, unavailable};
+use crate::shard::State;
 
 const PATIENCE: Duration = Duration::from_secs(900);
 /// The most fixes that one search holds in all shards, at 32 bytes each, unless they are very many.
@@ -158,15 +159,15 @@ impl Call for SearchNearby {
                 search.times_ms.start - settings.ahead_ms_max..search.times_ms.end + delay_ms;
             let vehicles = sieve.only.as_ref().map(|it| it.iter().cloned().collect());
             let query = Query { shard: self.shard, kind, window, vehicles };
-            let look = copy.machine.peek(|state| {
-                let timely = state.archive.unfiled_in(&query.window).cloned();
-                (query.sources(state, &history), timely, state.archive.late().clone())
-            });
-            let ((sources, erasures), timely, late) = look.await;
-            let window = query.window.clone();
-            let encode = move || match timely.filter(|_| kind == Kind::Fixes) {
-                Some(timely) => timely.encode(),
-                None => encode_late(late.rows_in(&window).take_while(|_| kind == Kind::Late)),
+            let look = |it: &State| (query.sources(it, &history), it.archive.late().clone());
+            let (window, vehicles) = (query.window.clone(), query.vehicles.as_deref());
+            let (((sources, erasures), late), timely) = match kind {
+                Kind::Late => (copy.machine.peek(look).await, None),
+                _ => node.shards.peek_with_unfiled(&copy.machine, &window, vehicles, look).await,
+            };
+            let encode = move || {
+                let rows = late.rows_in(&window).take_while(|_| kind == Kind::Late);
+                timely.unwrap_or_else(|| encode_late(rows).into())
             };
             let names = sources
                 .iter()
@@ -184,7 +185,7 @@ impl Call for SearchNearby {
             for source in sources {
                 sieve.read(node, &filter, &query, source).await?;
             }
-            let unfiled = Bytes::from(node.env.background.run(encode).await);
+            let unfiled = node.env.background.run(encode).await;
             let blocks = split(&unfiled)
                 .map_err(unavailable)?
                 .into_iter()

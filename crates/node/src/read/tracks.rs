@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Fix, Millis, Settings, Vehicle, vehicle_hash};
 
-use convoy_formats::archive::Buffer;
 use convoy_history::{Erasure, Filter, Kind, LATE_AGE_MS_MAX};
 use convoy_service::ServiceError;
 use futures::future::try_join_all;
@@ -160,7 +159,7 @@ impl Call for ReadTracks {
                 sources.clear();
             }
             let rest = self.is_whole.then(|| {
-                let unfiled = state.archive.unfiled_in(&query.window).cloned();
+                let unfiled = state.shard.unfiled_alarms();
                 (unfiled, late.sources(state, &history).0, state.archive.late().clone())
             });
             self.premise.holds(&state.shard).then_some((
@@ -180,7 +179,10 @@ impl Call for ReadTracks {
         }
         if let Some((unfiled, late_sources, late_unfiled)) = rest {
             let received = late.window.clone();
-            found.with(node, move |it| it.add(unfiled.iter().flat_map(Buffer::alarmed))).await;
+            let add_unfiled = move |found: &mut Found| {
+                found.add(unfiled.iter().map(|(id, fix, at_ms)| (id.as_bytes(), *fix, *at_ms)))
+            };
+            found.with(node, add_unfiled).await;
             found.origin = Origin::Late;
             found.read(node, late, late_sources).await?;
             found.with(node, move |it| it.add(late_unfiled.rows_in(&received))).await;

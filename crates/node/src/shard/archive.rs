@@ -1,17 +1,18 @@
-//! A shard's lists of the archive files that history has not taken over, and the fixes that are not in
-//! one yet. Timely fixes and late ones have separate files.
+//! A shard's lists of the archive files that history has not taken over, and the late fixes that are
+//! not in one yet. The shard itself keeps the timely ones. The two kinds have separate files.
 //!
 //! Every copy cuts its files at the same log entries, so they are the same files, and a damaged
 //! one can be fetched from a peer.
 
 use std::collections::VecDeque;
 use std::io;
-use std::mem::{replace, take};
+use std::mem::take;
 use std::ops::Range;
 
 use bytes::Bytes;
-use convoy_core::{Fix, Millis};
-use convoy_formats::archive::Buffer;
+use convoy_core::Millis;
+use convoy_detect::Shard;
+use convoy_formats::archive::FileEncoder;
 use convoy_history::{Kind, Span, cover, overlaps};
 use serde::{Deserialize, Serialize};
 
@@ -37,8 +38,6 @@ pub struct Archive {
     pub bounds: Bounds,
     late: FileList,
     #[serde(skip)]
-    open: Buffer,
-    #[serde(skip)]
     open_span: Option<Span>,
     #[serde(skip)]
     open_late: Unfiled,
@@ -63,6 +62,12 @@ fn file_name(kind: Kind, number: u64) -> String {
 /// What a shard's file holds, whether it has been merged or not.
 pub fn kind_of(file_name: &str) -> Kind {
     if file_name.starts_with(LATE_PREFIX) { Kind::Late } else { Kind::Fixes }
+}
+
+pub(super) fn encode_timely(fixes: convoy_detect::Unfiled) -> Vec<u8> {
+    let mut encoder = FileEncoder::new(fixes.count());
+    fixes.each_track(|vehicle, rows| encoder.push(vehicle, rows));
+    encoder.finish()
 }
 
 impl FileList {
@@ -93,14 +98,9 @@ impl Archive {
         }
     }
 
-    /// `memo` is the vehicle's own, and starts as 0. It keeps the vehicle's number in the open file.
+    /// Notes that the shard has stored a timely fix.
     #[inline]
-    pub fn push(&mut self, vehicle: &[u8], memo: &mut u64, fix: &Fix, received_ms: Millis) {
-        let file = self.timely.next_number() + 1;
-        if *memo >> 32 != file {
-            *memo = file << 32 | u64::from(self.open.number(vehicle));
-        }
-        self.open.push_numbered(*memo as u32, fix, received_ms);
+    pub fn note_saved(&mut self, received_ms: Millis) {
         let (first_ms, last_ms) = self.open_span.unwrap_or((received_ms, received_ms));
         self.open_span = Some((first_ms.min(received_ms), last_ms.max(received_ms)));
     }
@@ -153,9 +153,9 @@ impl Archive {
         self.files(kind_of(name)).find(|(listed, _)| listed == name).map(|(_, span)| span)
     }
 
-    /// The timely fixes that are in no file, if some may have been received in the window.
-    pub fn unfiled_in(&self, window: &Range<Millis>) -> Option<&Buffer> {
-        self.open_span.is_some_and(|span| overlaps(span, window)).then_some(&self.open)
+    /// Whether some timely fix that is in no file may have been received in the window.
+    pub fn has_unfiled_in(&self, window: &Range<Millis>) -> bool {
+        self.open_span.is_some_and(|span| overlaps(span, window))
     }
 
     pub fn unfiled_span(&self, kind: Kind) -> Option<Span> {
@@ -168,15 +168,16 @@ impl Archive {
     }
 
     /// Lists the unfiled fixes as the next files, and returns the work of making those.
-    pub fn cut(&mut self) -> impl FnOnce() -> Vec<(String, Vec<u8>)> + Send + use<> {
-        let timely = self.open_span.take().map(|span| {
-            let next = self.open.successor();
-            (self.timely.add(Kind::Fixes, span), replace(&mut self.open, next))
-        });
+    pub fn cut(
+        &mut self,
+        shard: &mut Shard,
+    ) -> impl FnOnce() -> Vec<(String, Vec<u8>)> + Send + use<> {
+        let span = self.open_span.take();
+        let timely = span.map(|span| (self.timely.add(Kind::Fixes, span), shard.take_unfiled()));
         let late = take(&mut self.open_late);
         let late = late.span().map(|span| (self.late.add(Kind::Late, span), late));
         move || {
-            let timely = timely.map(|(name, fixes)| (name, fixes.encode()));
+            let timely = timely.map(|(name, fixes)| (name, encode_timely(fixes)));
             timely.into_iter().chain(late.map(|(name, fixes)| (name, fixes.encode()))).collect()
         }
     }
@@ -201,10 +202,10 @@ mod tests {
     fn a_checkpoint_has_the_bounds_and_both_kinds_of_file() {
         let mut archive = Archive::default();
         for received_ms in [5, 9] {
-            archive.push(b"a", &mut 0, &Fix::default(), received_ms);
+            archive.note_saved(received_ms);
             let header = LateHeader { received_ms, erased_before_ms: None, wants_room: false };
             archive.push_late(header, &[]);
-            assert_eq!(archive.cut()().len(), 2);
+            assert_eq!(archive.cut(&mut Shard::new(Default::default(), 0, 1, 0))().len(), 2);
         }
         assert_eq!(archive.expire(7), ["fixes-00000000", "late-00000000"]);
         let loaded = Archive::load(&archive.save()).unwrap();

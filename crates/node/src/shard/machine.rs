@@ -28,7 +28,7 @@ use convoy_service::Charter;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, watch};
 use tokio::task::JoinHandle;
 
 use super::ShardNode;
@@ -154,9 +154,7 @@ impl State {
 
     fn judge(&mut self, fixes: PackedFixes) -> Bytes {
         let Self { shard, backlog, archive, .. } = self;
-        let verdicts = shard.judge_packed(backlog, fixes, |id, memo, fix, at_ms| {
-            archive.push(id, memo, fix, at_ms)
-        });
+        let verdicts = shard.judge_packed(backlog, fixes, |_, _, at_ms| archive.note_saved(at_ms));
         encode(&verdicts).into()
     }
 
@@ -179,7 +177,7 @@ impl State {
             self.shard.tidy();
         }
         let Self { shard, backlog, archive, .. } = self;
-        shard.ingest_backlog(backlog, |id, memo, fix, at_ms| archive.push(id, memo, fix, at_ms));
+        shard.ingest_backlog(backlog, |_, _, at_ms| archive.note_saved(at_ms));
     }
 
     /// Returns the work that it has deferred.
@@ -215,7 +213,7 @@ impl State {
         number: i64,
         keep_from_ms: Millis,
     ) -> impl FnOnce() -> Checkpoint + Send + use<> {
-        let make_files = self.archive.cut();
+        let make_files = self.archive.cut(&mut self.shard);
         let remove_files = self.archive.expire(keep_from_ms.min(self.shard.reload_from_ms()));
         let archive = self.archive.save();
         let (trips, shard) = (self.trips.capture(number), self.shard.capture());
@@ -280,10 +278,15 @@ impl ShardMachine {
 
     /// [`Self::peek`], for a look that can do without the last few seconds' fixes of open slices.
     pub async fn glance<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&*self.hold().await)
+    }
+
+    /// The state as [`Self::glance`] sees it. The log is not applied meanwhile.
+    pub(super) async fn hold(&self) -> OwnedRwLockReadGuard<State> {
         loop {
-            let state = self.state.read().await;
+            let state = self.state.clone().read_owned().await;
             if state.unloaded.is_empty() {
-                return look(&state);
+                return state;
             }
             drop(state);
             let (is_loaded, published) =

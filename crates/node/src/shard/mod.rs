@@ -13,6 +13,7 @@ pub mod late;
 mod machine;
 pub mod owners;
 mod trips;
+mod unfiled;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -54,6 +55,8 @@ pub struct ShardNode {
     pub copies: Mutex<BTreeMap<usize, Arc<ShardCopy>>>,
     /// Shards make their checkpoints one at a time, since each takes a copy of much of its state.
     checkpoint_turn: Arc<tokio::sync::Mutex<()>>,
+    /// So do those who read all of a shard's unfiled fixes.
+    unfiled_turn: tokio::sync::Mutex<()>,
 }
 
 crate::base::part!(ShardNode);
@@ -66,6 +69,7 @@ impl ShardNode {
             histories: histories.clone(),
             copies: Default::default(),
             checkpoint_turn: Default::default(),
+            unfiled_turn: Default::default(),
         })
     }
 

@@ -28,14 +28,14 @@ pub struct ShardTrips {
     /// How many of the last checkpoint's parts the next can keep: all or none.
     parts: u8,
     /// The outcomes since then, each encoded after the slice that follows it.
-    unsaved: Vec<Vec<u8>>,
+    unsaved: Vec<Box<[u8]>>,
 }
 
 /// The trips' share of a checkpoint.
 pub struct Capture {
     pub kept_parts: u8,
     whole: Option<Deferred<Trips>>,
-    outcomes: Vec<Vec<u8>>,
+    outcomes: Vec<Box<[u8]>>,
 }
 
 impl Capture {
@@ -61,7 +61,7 @@ impl ShardTrips {
 
     /// Takes in the outcome of the slice before `next`, once the trips are next read.
     pub fn advance(&mut self, outcome: TripsOutcome, next: Slice) {
-        self.unsaved.extend((self.parts > 0).then(|| encode(&(next, &outcome))));
+        self.unsaved.extend((self.parts > 0).then(|| encode(&(next, &outcome))[..].into()));
         self.trips.defer(move |trips| outcome.apply(trips, next));
     }
 

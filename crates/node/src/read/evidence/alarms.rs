@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{Fix, Millis, Slice, Vehicle};
-use convoy_formats::archive::{Buffer, decode_block, has_alarms};
+use convoy_formats::archive::{decode_block, has_alarms};
 use convoy_history::{Filter, Kind};
 use convoy_service::ServiceError;
 use futures::future::join_all;
@@ -78,7 +78,7 @@ pub async fn add(
             let spans = spans.filter(|it| it.1 >= epoch.start);
             spans.map(|it| settings.closed_at(it.0)).fold(through, Ord::min)
         });
-        let unfiled = (state.archive.unfiled_in(&epoch).cloned(), state.archive.late().clone());
+        let unfiled = (state.shard.unfiled_alarms(), state.archive.late().clone());
         (queries.each_ref().map(|it| it.sources(state, &history)), unfiled, empty_through)
     });
     let ([(timely, erasures), (late, _)], (unfiled, unfiled_late), empty_through) = look.await;
@@ -102,7 +102,7 @@ pub async fn add(
                 }
             }
         };
-        unfiled.iter().flat_map(Buffer::alarmed).for_each(&mut take);
+        unfiled.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms)));
         unfiled_late.rows_in(&epoch).for_each(&mut take);
         for block in blocks.iter().filter(|it| has_alarms(it).unwrap_or(true)) {
             for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {

@@ -1,0 +1,41 @@
+//! Reading the timely fixes that are in no archive file yet.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use convoy_core::{Millis, Vehicle};
+use futures::future::OptionFuture;
+
+use super::archive::encode_timely;
+use super::{ShardMachine, ShardNode, State};
+
+/// For more vehicles than this, copying all is quicker than picking theirs out.
+const PICKED_VEHICLES_MAX: usize = 64;
+
+impl ShardNode {
+    /// [`ShardMachine::peek`], and a file with that state's unfiled fixes, if some may have been
+    /// received in the window. It may have other fixes and other vehicles too.
+    pub async fn peek_with_unfiled<T>(
+        &self,
+        machine: &ShardMachine,
+        window: &Range<Millis>,
+        vehicles: Option<&[Vehicle]>,
+        look: impl FnOnce(&State) -> T,
+    ) -> (T, Option<Bytes>) {
+        let few = vehicles.filter(|ids| ids.len() <= PICKED_VEHICLES_MAX).map(<[_]>::to_vec);
+        let has_any = machine.peek(|state| state.archive.has_unfiled_in(window)).await;
+        let turn = (has_any && few.is_none()).then(|| self.unfiled_turn.lock());
+        let _turn = OptionFuture::from(turn).await;
+        let state = machine.hold().await;
+        let seen = look(&state);
+        if !state.archive.has_unfiled_in(window) {
+            return (seen, None);
+        }
+        let copy = move || match few {
+            Some(vehicles) => state.shard.unfiled_of(&vehicles),
+            None => state.shard.unfiled(),
+        };
+        let fixes = self.env.urgent.run(copy).await;
+        (seen, Some(self.env.background.run(move || encode_timely(fixes)).await.into()))
+    }
+}
