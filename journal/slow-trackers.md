@@ -164,6 +164,8 @@ The reach is 67.5 m because at 61.4 m, half a point of SUMO's convoys came a sli
 | the same with 5% lost | 0; 6.2 | 0.4; 10.8 | **0.2**; 5.8 | 0.5.0's |
 | SUMO: found; the very slice; precision | 99.9; 95.6; 99.3 | 100; 98.0; 98.7 | 100; 98.0; 99.2 | 0.5.0's; 0.5.0's; 98.8 |
 
+Seed 53 agreed: 99.5/97.5, and with 5% lost 98.4/89.8, with parallel roads at 5.9% (0.5.0: 6.3) and two minutes at 0.3%.
+
 **Two aims are still missed,** both with lost fixes: 0.9 points of timeliness, and 0.2% of the two-minute decoys. Taken mix by mix, convoys whose trackers are all slow and late stay far below, at 93.7/60.7/1.10; the other eight average 92.7% on time.
 The lab's last two rows would each close the overall gap. We took neither. Longer reckoning breaks what `reckon_ms_max` says, and changes which vehicles have a segment, which route alerts go by too.
 Counting the second judgement at once puts a second clustering between every close and its alerts.
@@ -187,7 +189,7 @@ Old and new ran side by side, three times, on a very busy machine and in an incr
 A segment reads 24 fixes where it read 8, and takes 32 bytes where it took 20. Our first version worked out each one alone, and took three times as long as 0.5.0. Picking the fixes first, and doing the
 arithmetic for 32 vehicles at once, brought that to the figures above. Dropping the rolling digest saved 8 bytes a vehicle.
 
-Not tried: by default, the two judgements at one close take their means at the same instants. The second could reuse the first's, if both had the same view.
+[Later work](slice-cost.md) won back some of it.
 
 ## The upgrade
 
