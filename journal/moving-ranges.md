@@ -104,7 +104,12 @@ A second, shorter run of each, with the patch below, gave 87 and 125 ms/s, and 5
 
 At 4M, draining the 27 nodes at once made one alert wait 4.9 s. A draining node counted as lost, so the three that stayed each restored 27 shards at the same moment.
 [A patch](experiments/paced-drain.patch) lets a node take two shards at a time from draining nodes that are up. In one run the slowest alert then took 2.5 s, at the drain's start, and the shrinking 89 s in place of 69.
-It is not merged: it still misses 2 s, and the simulation's seed 149 failed with it.
+It is not merged, since it still misses 2 s and has been through no fault scenario.
+
+### A move lost a file
+
+The simulation's seed 149 lost a file of late fixes in 10 of 14 runs. A new copy sought a snapshot's files only on the leader and on the voters that the snapshot named, of which two had since been replaced.
+The leader had no good copy, so the newcomer took the file for lost, became a voter, and a holder of the file left. It now asks the present holders too, and 64 of 64 runs pass.
 
 ### The test that failed on one seed
 

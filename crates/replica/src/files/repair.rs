@@ -44,6 +44,8 @@ impl Files {
         self.0.receiving.lock().push(Arc::downgrade(manifest));
         let mut pulled = self.0.pulled.lock().await;
         let mut others = manifest.meta.membership.voters();
+        // Copies may have moved since the checkpoint.
+        others.extend(self.holders());
         others.remove(&leader.0);
         let sources: Vec<_> = [leader].into_iter().chain(others).collect();
         let group = self.0.caller.group;
