@@ -10,6 +10,8 @@ const HAS_SPEED: u8 = 1;
 const HAS_HEADING: u8 = 2;
 const HAS_ALARMS: u8 = 4;
 const FIXED_BYTES: usize = 15;
+/// Nearly every row fits. To copy so much and cut it back is cheaper than a copy of any length.
+const USUAL_ROW_BYTES: usize = 48;
 
 /// Fixes with their vehicles, every one of which has passed [`Fix::check`]. Only a sender's batch may
 /// also have [unplaced](Fix::unplaced) alarms.
@@ -55,6 +57,10 @@ impl FixBatch {
         self.bytes.capacity()
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         (self.len, self.span_ms) = (0, None);
@@ -73,7 +79,7 @@ impl FixBatch {
     }
 
     /// Checks a fix and adds it.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, vehicle: &[u8], fix: &Fix) -> Result<(), Invalid> {
         check_vehicle(vehicle)?;
         fix.check()?;
@@ -90,7 +96,7 @@ impl FixBatch {
         check_vehicle(vehicle).map(|()| self.write_row(vehicle, fix))
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_row(&mut self, vehicle: &[u8], fix: &Fix) {
         let mut fixed = [0; FIXED_BYTES];
         fixed[..8].copy_from_slice(&fix.time_ms.to_le_bytes());
@@ -100,7 +106,10 @@ impl FixBatch {
         fixed[7..11].copy_from_slice(&fix.point.lat_e7.to_le_bytes());
         fixed[11..].copy_from_slice(&fix.point.lon_e7.to_le_bytes());
         self.bytes.push(vehicle.len() as u8);
-        self.bytes.extend_from_slice(vehicle);
+        match vehicle.len() {
+            8..=24 => extend_by_words(&mut self.bytes, vehicle),
+            _ => self.bytes.extend_from_slice(vehicle),
+        }
         self.bytes.extend_from_slice(&fixed);
         for extra in [fix.speed_cms, fix.heading_cdeg].into_iter().flatten() {
             self.bytes.extend_from_slice(&extra.to_le_bytes());
@@ -129,24 +138,37 @@ impl FixBatch {
     }
 
     /// Deals the fixes out to `count` batches, keeping their order.
-    pub fn split(&self, count: usize, mut choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
+    pub fn split(&self, count: usize, choose: impl FnMut(&[u8]) -> usize) -> Vec<Self> {
         let capacity = self.bytes.len() / count * 5 / 4;
         let part = |_| Self { bytes: Vec::with_capacity(capacity), ..Self::default() };
         let mut parts: Vec<Self> = (0..count).map(part).collect();
+        self.deal(&mut parts, choose);
+        parts
+    }
+
+    fn deal(&self, parts: &mut [Self], mut choose: impl FnMut(&[u8]) -> usize) {
         let (mut row, mut rest) = (self.as_bytes(), self.as_bytes());
         while let Some((vehicle, fix)) = Self::read_row(&mut rest) {
-            let part = &mut parts[choose(vehicle)];
-            part.bytes.extend_from_slice(&row[..row.len() - rest.len()]);
+            let (part, length) = (&mut parts[choose(vehicle)], row.len() - rest.len());
+            let end = part.bytes.len() + length;
+            match row.first_chunk::<USUAL_ROW_BYTES>().filter(|_| length <= USUAL_ROW_BYTES) {
+                Some(usual) => part.bytes.extend_from_slice(usual),
+                None => part.bytes.extend_from_slice(&row[..length]),
+            }
+            part.bytes.truncate(end);
             part.count(1, (fix.time_ms, fix.time_ms));
             row = rest;
         }
-        parts
     }
 
     /// The fixes whose places are marked.
     pub fn select(&self, is_chosen: &[bool]) -> Self {
-        let mut marks = is_chosen.iter();
-        self.split(2, |_| usize::from(marks.next() == Some(&true))).swap_remove(1)
+        let (mut parts, mut marks) = (<[Self; 2]>::default(), is_chosen.iter());
+        let rows = is_chosen.iter().filter(|it| **it).count();
+        parts[1].reserve(rows * (self.bytes.len() / self.len.max(1) + 1));
+        self.deal(&mut parts, |_| usize::from(marks.next() == Some(&true)));
+        let [_, chosen] = parts;
+        chosen
     }
 
     /// Reads back what [`Self::as_bytes`] gave, checking every row.
@@ -162,7 +184,7 @@ impl FixBatch {
     }
 
     /// Takes one row, unchecked, off the front of `rest`; `None` if no whole row is there.
-    #[inline]
+    #[inline(always)]
     pub fn read_row<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], Fix)> {
         let (&length, tail) = rest.split_first()?;
         let (vehicle, tail) = tail.split_at_checked(usize::from(length))?;
@@ -191,9 +213,21 @@ impl FixBatch {
     }
 }
 
+/// Appends 8 to 24 bytes as three words that may overlap, which takes no branch on their number.
+#[inline(always)]
+fn extend_by_words(bytes: &mut Vec<u8>, source: &[u8]) {
+    let (start, last) = (bytes.len(), source.len() - 8);
+    bytes.extend_from_slice(&[0; 24]);
+    let target = &mut bytes[start..][..source.len()];
+    for at in [0, last / 2, last] {
+        target[at..at + 8].copy_from_slice(&source[at..at + 8]);
+    }
+    bytes.truncate(start + source.len());
+}
+
 impl ReceivedBatch {
     /// Checks a fix and adds it.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, vehicle: &[u8], fix: &Fix, received_ms: Millis) -> Result<(), Invalid> {
         self.fixes.push(vehicle, fix)?;
         self.received_ms.push(received_ms);
@@ -204,5 +238,30 @@ impl ReceivedBatch {
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Fix, Millis)> {
         let rows = self.fixes.iter().zip(&self.received_ms);
         rows.map(|((vehicle, fix), &received_ms)| (vehicle, fix, received_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_every_length_are_written_and_dealt_whole() {
+        let rows = Vec::from_iter((1..=128_u8).flat_map(|length| {
+            let fix = Fix::new(length.into(), Point { lat_e7: -1, lon_e7: length.into() });
+            let full =
+                Fix { speed_cms: Some(1), heading_cdeg: Some(2), alarms: Alarms::SOS, ..fix };
+            [fix, full].map(|fix| (Vec::from_iter(0..length), fix))
+        }));
+        let owned = |it: &FixBatch| Vec::from_iter(it.iter().map(|(id, fix)| (id.to_vec(), fix)));
+        let mut batch = FixBatch::default();
+        rows.iter().for_each(|(id, fix)| batch.push(id, fix).unwrap());
+        assert_eq!(owned(&batch), rows);
+        for (at, part) in batch.split(3, |id| id.len() % 3).iter().enumerate() {
+            let is_own = |row: &(Vec<u8>, Fix)| row.0.len() % 3 == at;
+            assert_eq!(owned(part), Vec::from_iter(rows.iter().filter(|it| is_own(it)).cloned()));
+            assert_eq!(*part, batch.select(&Vec::from_iter(rows.iter().map(is_own))));
+            assert_eq!(*part, FixBatch::from_bytes(part.as_bytes().into()).unwrap());
+        }
     }
 }

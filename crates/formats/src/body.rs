@@ -1,11 +1,11 @@
 //! Request bodies. A `received` column is ignored: only the receiver's clock sets that time.
 
 use std::borrow::Cow;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
 use convoy_core::{Fix, FixBatch, Vehicle};
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use foldhash::{HashMap, HashSet};
 
 pub use crate::binary::encode as encode_binary;
 use crate::row::Rows;
@@ -83,13 +83,7 @@ impl Parsed {
     /// Of the fixes that give one vehicle several positions at one time, puts the smallest (lat, lon)
     /// first. A shard keeps the first, so the order of the rows then decides nothing.
     pub fn put_winners_first(&mut self) {
-        let hasher = RandomState::default();
-        let mut seen = HashSet::with_capacity_and_hasher(self.fixes.len(), hasher.clone());
-        if self
-            .fixes
-            .iter()
-            .all(|(vehicle, fix)| seen.insert(hasher.hash_one((vehicle, fix.time_ms))))
-        {
+        if !has_later_winner(&self.fixes) {
             return;
         }
         let mut rows: Vec<_> = self.fixes.iter().zip(self.indexes.iter().copied()).collect();
@@ -108,6 +102,36 @@ impl Parsed {
         self.indexes = rows.iter().map(|&(_, index)| index).collect();
         self.fixes = fixes;
     }
+}
+
+/// Whether some fix has the vehicle and the time of an earlier one, and a smaller position.
+/// Most large bodies have plain repeats, and few have that.
+fn has_later_winner(fixes: &FixBatch) -> bool {
+    let (all, state) = (fixes.as_bytes(), RandomState::default());
+    // An open table of the first rows, each as the bytes from its start on. A body has under 4 GiB.
+    let mut firsts = vec![0_u32; (3 * fixes.len()).next_power_of_two()];
+    let (mask, mut left, mut rest) = (firsts.len() - 1, all.len(), all);
+    while let Some((vehicle, fix)) = FixBatch::read_row(&mut rest) {
+        let mut hasher = state.build_hasher();
+        hasher.write(vehicle);
+        hasher.write_i64(fix.time_ms);
+        let mut at = hasher.finish() as usize & mask;
+        loop {
+            let first = FixBatch::read_row(&mut &all[all.len() - firsts[at] as usize..]);
+            match first {
+                Some((id, first)) if first.time_ms != fix.time_ms || id != vehicle => {
+                    at = (at + 1) & mask;
+                    continue;
+                }
+                Some((_, first)) if fix.point < first.point => return true,
+                Some(_) => {}
+                None => firsts[at] = left as u32,
+            }
+            break;
+        }
+        left = rest.len();
+    }
+    false
 }
 
 /// Reads a body. It fails only if the rows cannot be told apart, or nearly all is bad.

@@ -158,7 +158,7 @@ async fn read<E: ToString>(
         let message = inlet.next().await.ok_or("closed")?.map_err(|error| error.to_string())?;
         client.note_request(true);
         if message.is_binary() || message.is_text() {
-            place.send(Received::admit(api, source.clone(), message.into_data().into()).await);
+            place.send(Received::admit(api, source.clone(), message.into_data()).await);
         }
     }
 }

@@ -87,14 +87,14 @@ impl Origin {
 /// A body that has been read and unpacked.
 pub struct Received {
     pub ticket: Ticket,
-    pub body: Vec<u8>,
+    pub body: Bytes,
     pub charge: Charge,
     pub origin: Arc<Origin>,
 }
 
 impl Received {
     /// Waits for the admission of a body that is already in hand.
-    pub async fn admit(api: &Api, origin: Arc<Origin>, body: Vec<u8>) -> Result<Self, ApiError> {
+    pub async fn admit(api: &Api, origin: Arc<Origin>, body: Bytes) -> Result<Self, ApiError> {
         let mut charge = Charge::new(&api.gateway)?;
         charge.add(body.len())?;
         let ticket = api.service.admit(origin.source(), 1 + body.len() / BYTES_A_FIX).await?;
@@ -165,7 +165,7 @@ impl Upload {
             (bytes, charge) =
                 gateway.parsers.run(move || unpack(&bytes, bytes_max, charge)).await?;
         }
-        Ok(Received { ticket, body: bytes, charge, origin: origin.into() })
+        Ok(Received { ticket, body: bytes.into(), charge, origin: origin.into() })
     }
 }
 

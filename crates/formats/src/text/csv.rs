@@ -14,6 +14,8 @@ use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+/// What a fix with a VIN for its ID takes in a batch.
+const USUAL_FIX_BYTES: usize = 33;
 /// How many lines of titles and notes may stand above the header.
 pub(crate) const TITLE_LINES_MAX: usize = 50;
 
@@ -245,6 +247,7 @@ impl Layout {
         let mut record = Record::new();
         let line_ends = memchr::memchr_iter(b'\n', text).count();
         rows.batch.received_ms.reserve_exact(line_ends.min(text.len() / 8));
+        rows.batch.fixes.reserve(text.len().min(line_ends * USUAL_FIX_BYTES));
         while !text.is_empty() && !rows.is_hopeless(refused_max) {
             if let Some(plain) = plain
                 && let Some((vehicle, fix, received_ms, rest)) = plain.read(text, options)

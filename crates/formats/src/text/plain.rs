@@ -8,30 +8,46 @@ use convoy_core::{Fix, Millis};
 use crate::ReadOptions;
 use crate::row::{Field, Mapping, decimal, heading_cdeg, is_rounded_id, time};
 
+const USUAL: [Field; 4] = [Field::Vehicle, Field::Time, Field::Lat, Field::Lon];
+
 #[derive(Clone, Debug)]
 pub(super) struct PlainRows {
     delimiter: u8,
     /// What each column holds.
     columns: Vec<Option<Field>>,
     has_date: bool,
+    /// Whether the first columns are the [`USUAL`] ones, which are read without asking what each holds.
+    starts_as_usual: bool,
 }
 
 impl PlainRows {
     /// `None` if no row under this header can take the fast path.
     pub fn new(mapping: &Mapping, width: usize, delimiter: u8) -> Option<Self> {
         let has_date = mapping.column(Field::Date).is_some();
-        Some(Self { delimiter, columns: columns(mapping, width)?, has_date })
+        let columns = columns(mapping, width)?;
+        let starts_as_usual = columns.starts_with(&USUAL.map(Some));
+        Some(Self { delimiter, columns, has_date, starts_as_usual })
     }
 
     /// Reads the first row: its vehicle, its unchecked fix, its received time, and the text after it.
-    #[inline]
+    #[inline(always)]
     pub fn read<'a>(
         &self,
         mut text: &'a [u8],
         options: &ReadOptions,
     ) -> Option<(&'a [u8], Fix, Millis, &'a [u8])> {
         let (mut vehicle, mut fix, mut received_ms) = (&[][..], Fix::default(), None);
-        for (at, column) in self.columns.iter().enumerate() {
+        if self.starts_as_usual {
+            vehicle = self.take_text(&mut text)?;
+            text = text.strip_prefix(&[self.delimiter])?;
+            fix.time_ms = self.take_time(&mut text, options)?;
+            text = text.strip_prefix(&[self.delimiter])?;
+            fix.point.lat_e7 = take_degrees(&mut text)?;
+            text = text.strip_prefix(&[self.delimiter])?;
+            fix.point.lon_e7 = take_degrees(&mut text)?;
+        }
+        let first = USUAL.len() * usize::from(self.starts_as_usual);
+        for (at, column) in (first..).zip(&self.columns[first..]) {
             if at > 0 {
                 text = text.strip_prefix(&[self.delimiter])?;
             }
@@ -39,12 +55,8 @@ impl PlainRows {
                 Some(Field::Vehicle) => vehicle = self.take_text(&mut text)?,
                 Some(Field::Time) => fix.time_ms = self.take_time(&mut text, options)?,
                 Some(Field::Received) => received_ms = Some(self.take_time(&mut text, options)?),
-                Some(Field::Lat) => {
-                    fix.point.lat_e7 = decimal::take::<7>(&mut text)?.try_into().ok()?
-                }
-                Some(Field::Lon) => {
-                    fix.point.lon_e7 = decimal::take::<7>(&mut text)?.try_into().ok()?
-                }
+                Some(Field::Lat) => fix.point.lat_e7 = take_degrees(&mut text)?,
+                Some(Field::Lon) => fix.point.lon_e7 = take_degrees(&mut text)?,
                 Some(Field::Speed) => {
                     fix.speed_cms =
                         decimal::take::<2>(&mut text).and_then(|cms| cms.try_into().ok());
@@ -95,6 +107,11 @@ impl PlainRows {
         }
         time::parse_usual(self.take_text(text)?, options).ok()
     }
+}
+
+#[inline(always)]
+fn take_degrees(text: &mut &[u8]) -> Option<i32> {
+    decimal::take::<7>(text)?.try_into().ok()
 }
 
 /// What each column holds, if the mapping suits a fast path.
