@@ -104,6 +104,9 @@ pub async fn screen(node: &IngestNode, fixes: &FixBatch) -> Result<Withheld> {
             passed_ms = time_ms;
         }
     }
+    if fixes.span_ms().is_none_or(|(_, last_ms)| last_ms <= passed_ms) {
+        return Ok(Withheld::default());
+    }
     let verdict = |time_ms| {
         let refusal = if time_ms > refused_ms { Verdict::Ahead } else { Verdict::Retry };
         (time_ms > passed_ms).then_some(refusal)

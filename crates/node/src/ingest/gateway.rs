@@ -1,6 +1,5 @@
 //! Deals a client's fixes out to the shards' leaders, and gathers the verdicts.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -132,33 +131,33 @@ pub(super) fn split(
     map: &ShardMap,
     ticket: Option<Ticket>,
 ) -> (Vec<Part>, Vec<usize>) {
-    let homes = Vec::from_iter(fixes.iter().map(|(vehicle, _)| map.shard_of(vehicle)));
     let ticket = ticket.map(Arc::new);
     let part = |(shard, fixes)| Part { shard, fixes, ticket: ticket.clone(), runs: Vec::new() };
     // A tracker sends one fix a request, which needs no dealing.
-    if let [shard] = homes[..] {
-        return (vec![part((shard, fixes.clone()))], homes);
+    if let (1, Some((vehicle, _))) = (fixes.len(), fixes.iter().next()) {
+        let shard = map.shard_of(vehicle);
+        return (vec![part((shard, fixes.clone()))], vec![shard]);
     }
-    let mut rows = homes.iter();
-    let parts =
-        fixes.split(map.shards(), |_| *rows.next().expect("each fix has a home")).into_iter();
+    let mut homes = Vec::with_capacity(fixes.len());
+    let home_of = |vehicle: &[u8]| {
+        let shard = map.shard_of(vehicle);
+        homes.push(shard);
+        shard
+    };
+    let parts = fixes.split(map.shards(), home_of).into_iter();
     (parts.enumerate().filter(|(_, fixes)| !fixes.is_empty()).map(part).collect(), homes)
 }
 
 /// Puts the verdicts in the order of the fixes. Those of a shard that gave none are `Retry`.
 pub(super) fn gather(homes: &[usize], outcomes: Vec<(usize, Outcome)>) -> Gathered {
-    let (mut by_shard, mut cause) = (BTreeMap::new(), None);
-    for (shard, outcome) in outcomes {
+    let shards = outcomes.iter().map(|(shard, _)| shard + 1).max().unwrap_or(0);
+    let (mut rest, mut cause) = (vec![[].iter(); shards], None);
+    for (shard, outcome) in &outcomes {
         match outcome {
-            Ok(verdicts) => _ = by_shard.insert(shard, verdicts),
-            Err(fault) => cause = Some(fault.into()),
+            Ok(verdicts) => rest[*shard] = verdicts.0.iter(),
+            Err(fault) => cause = Some(fault.clone().into()),
         }
     }
-    let is_saved = |verdicts: &Vec<_>| verdicts.iter().all(|it| *it == Verdict::Saved);
-    if by_shard.values().filter(|it| is_saved(it)).map(Vec::len).sum::<usize>() == homes.len() {
-        return (vec![Verdict::Saved; homes.len()], None);
-    }
-    let mut rest = BTreeMap::from_iter(by_shard.iter().map(|(shard, all)| (shard, all.iter())));
-    let verdict = |shard| rest.get_mut(shard).and_then(Iterator::next).copied();
+    let verdict = |&shard: &usize| rest.get_mut(shard).and_then(Iterator::next).copied();
     (homes.iter().map(verdict).map(|verdict| verdict.unwrap_or(Verdict::Retry)).collect(), cause)
 }

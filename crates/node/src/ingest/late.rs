@@ -23,6 +23,7 @@ use super::leader::{pressure, stamp};
 use super::queue::{Batch, Queue, Wave};
 use super::search::{PATIENCE, call_leader};
 use crate::base::replicas::require_leading;
+use crate::codec::Verdicts;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::shard::late::LateHeader;
 use crate::shard::{ShardCopy, State};
@@ -152,9 +153,9 @@ pub struct Keep {
 
 impl Call for Keep {
     const LANE: Lane = Lane::Bulk;
-    type Reply = Vec<Verdict>;
+    type Reply = Verdicts;
 
-    async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Vec<Verdict>> {
+    async fn serve(self, node: &Arc<IngestNode>, body: Bytes) -> Result<Verdicts> {
         let copy = node.shards.copy(self.shard)?;
         require_leading(&copy.replica)?;
         let fixes = FixBatch::from_bytes(body.into()).map_err(unavailable)?;
@@ -166,7 +167,7 @@ impl Call for Keep {
             let part = rows.by_ref().take(ENTRY_ROWS_MAX);
             verdicts.extend(commit(node, self.shard, &copy, part, has_time).await?);
         }
-        Ok(verdicts)
+        Ok(Verdicts(verdicts))
     }
 }
 

@@ -15,7 +15,7 @@ use super::newcomers;
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
 use crate::base::replicas::require_leading;
 use crate::clock::{Bounds, TOLERANCE_MS, real_span, until_close};
-use crate::codec::decode;
+use crate::codec::Verdicts;
 use crate::health::Pressure;
 use crate::rpc::{Fault, Result, unavailable};
 use crate::shard::{Command, ShardCopy};
@@ -128,7 +128,7 @@ pub async fn append(
                 continue;
             }
         }
-        outcomes.extend(part.fixes.is_empty().then_some((shard, Ok(Vec::new()))));
+        outcomes.extend(part.fixes.is_empty().then_some((shard, Ok(Verdicts::default()))));
         parts.extend((!part.fixes.is_empty()).then_some(part));
     }
     if !parts.is_empty() {
@@ -139,7 +139,7 @@ pub async fn append(
     let outcome = |shard| {
         let verdicts = outcomes.remove(&shard).unwrap_or(Err(Fault::Elsewhere(None)))?;
         Ok(match taken_rows.get(&shard) {
-            Some(is_taken) => newcomers::with_retries(verdicts, is_taken),
+            Some(is_taken) => Verdicts(newcomers::with_retries(verdicts.0, is_taken)),
             None => verdicts,
         })
     };
@@ -168,9 +168,9 @@ async fn commit(node: &IngestNode, batch: &Batch) -> Outcome {
     let (received_ms, latest_ms) = stamp(node, &copy).await?.into_inner();
     let mut bytes = Vec::with_capacity(batch.bytes());
     batch.write_to(&mut bytes);
-    let mut verdicts: Vec<_> = decode(&copy.propose(Command::Fixes { received_ms }, &bytes).await?);
+    let mut verdicts = copy.propose_fixes(received_ms, &bytes).await?;
     excuse_ahead(batch, &mut verdicts, latest_ms + copy.machine.charter.settings.ahead_ms_max);
-    Ok(verdicts)
+    Ok(Verdicts(verdicts))
 }
 
 /// `received` may be behind the true time: by a late reading of a clock. A fix that is ahead only

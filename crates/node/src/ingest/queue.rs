@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use convoy_core::{FixBatch, Verdict};
+use convoy_core::FixBatch;
 use convoy_service::Ticket;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::codec::Verdicts;
 use crate::rpc::Result;
 
 /// What became of the fixes for one shard.
-pub type Outcome = Result<Vec<Verdict>>;
+pub type Outcome = Result<Verdicts>;
 
 /// As [`Ticket::token`] gives it.
 pub type TokenHash = Option<u64>;
@@ -94,7 +95,7 @@ impl Batch {
         for (part, caller) in self.0 {
             let rows = start..start + part.fixes.len();
             start = rows.end;
-            let share = outcome.as_ref().map(|verdicts| verdicts[rows].to_vec());
+            let share = outcome.as_ref().map(|verdicts| Verdicts(verdicts.0[rows].to_vec()));
             caller.outcomes.lock().push((part.shard, share.map_err(Clone::clone)));
         }
     }

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use convoy_core::{FixBatch, Millis, Point, Slice, Vehicle};
+use convoy_core::{FixBatch, Millis, Point, Slice, Vehicle, Verdict};
 use convoy_detect::PackedFixes;
 use convoy_replica::Replica;
 use convoy_routes::Trips;
@@ -32,7 +32,7 @@ pub use self::machine::{ShardMachine, State};
 use crate::Env;
 use crate::base::BaseNode;
 use crate::chunks::Proposer;
-use crate::codec::{decode, encode, entry};
+use crate::codec::{decode, entry};
 use crate::history::HistoryNode;
 use crate::rpc::{Call, Fault, Result};
 
@@ -99,7 +99,7 @@ pub enum Command {
         next: Slice,
         keep_from_ms: Millis,
     },
-    /// What [`ShardCopy::propose`] makes of `Fixes`: the payload is from [`convoy_detect::Shard::pack`].
+    /// What [`ShardCopy::propose_fixes`] makes of `Fixes`: the payload is from [`convoy_detect::Shard::pack`].
     PackedFixes {
         received_ms: Millis,
     },
@@ -126,10 +126,7 @@ impl ShardCopy {
     }
 
     pub async fn propose(&self, command: Command, payload: &[u8]) -> Result<Bytes> {
-        Ok(match command {
-            Command::Fixes { received_ms } => self.propose_fixes(received_ms, payload).await?,
-            _ => self.proposer.propose(&command, payload).await?,
-        })
+        Ok(self.proposer.propose(&command, payload).await?)
     }
 
     /// Returns whether the fixes are kept. Like timely ones, they enter the log without a wait.
@@ -139,15 +136,15 @@ impl ShardCopy {
     }
 
     /// It waits for nothing before the entry is in the log, so entries keep the order of the calls.
-    async fn propose_fixes(&self, received_ms: Millis, batch: &[u8]) -> Result<Bytes> {
+    pub async fn propose_fixes(&self, received_ms: Millis, batch: &[u8]) -> Result<Vec<Verdict>> {
         let _awaiting = self.machine.await_verdicts();
         let Some((packed, named_rows)) = self.machine.pack(batch) else {
             let named = entry(&Command::Fixes { received_ms }, batch);
-            return Ok(self.replica.propose_bulk(named).await?);
+            return Ok(decode(&self.replica.propose_bulk(named).await?));
         };
         let packed = entry(&Command::PackedFixes { received_ms }, &packed);
         let verdicts = decode(&self.replica.propose_bulk(packed).await?);
-        Ok(encode(&PackedFixes::reorder(verdicts, &named_rows)).into())
+        Ok(PackedFixes::reorder(verdicts, &named_rows))
     }
 }
 
