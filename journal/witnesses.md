@@ -56,3 +56,11 @@ The logs also began to rest between the run that passed and the one that failed.
 
 In `replica`, three of the four new tests pass. One is 40 seeds of random faults with roles that change at any moment. In another, a witness that alone has the last commands passes on the lead within 600 ms of the leader's silence.
 The fourth, in which a witness is the only copy left, elects no leader. We have not found out whether it sets its scene wrongly.
+
+## Why it is still not merged
+
+We weighed it again, and did not run it. Its open failures are not local: with one full follower, every choice of a source, a hedge or a heir has one option less, and each mend so far broke another story.
+The fault scenarios for slow links were themselves failing then. A patch that adds seconds to alerts in those very cases has to wait until they have been steady for a while.
+
+A simpler form to try first: all copies apply the log, but only one encodes each archive file, and the others fetch it. No choice of a source changes, and it saves no memory.
+The archive's coder took 240 to 330 ns a point on three copies, so that could save 5 to 6%, less the fetching.

@@ -41,16 +41,52 @@ Before any of it, with 4 ms between fsyncs, the figures were 4,898, 3,284, 531, 
 
 [K22](bugs/K22-backlog-makes-fixes-late.md)'s script gave no late fix in one run of the last row's build. But it gave only 67 before these changes, which also passes, so on this machine it shows little.
 
+## A second pass
+
+We profiled three nodes at 2M for 20 s, half a minute into the load, with `perf record -e cpu-clock -g`. Old and new ran side by side, once, on a busy 2.8 GHz Xeon.
+Kernel time is sorted by system call, and the rest by the symbol that ran. The whole node cost 3,265 ns a point before.
+
+| ns a point | before | after | the change, or the floor |
+|---|---|---|---|
+| looking for conflicts in a body | 37 | 15 | Nearly every large body has a plain repeat, and so took the slow path. Now only a later row that wins does. |
+| parsing | 110 | 102 | The usual four columns are read without asking what each is, and IDs are copied as three words. |
+| the rest of HTTP's threads | 344 | 276 | Rows are hashed and dealt in one pass, short ones are copied in one size, and a frame is not copied. |
+| encoding, mostly of verdicts | 42 | 19 | They cross the network as runs, and are coded once less. |
+| Raft | 108 | 85 | A turn visits only the logs that have news. |
+| packing and judging | 179 | 173 | [75](storing-in-bulk.md) |
+| sockets, wake-ups and TLS between nodes | 303 | 298 | 14 wake-ups a wave: 110 to 220 |
+| the rest of the runtime's thread: Tokio, allocation, copies, our tasks | 504 | 505 | about 50 for the bytes |
+| the disk's threads | 238 | 245 | one fsync a wave: 80 |
+| **all** | **1,865** | **1,718** | **400 to 520** |
+
+The first two rows' old figures are from a profile taken a little earlier.
+
+Then four clusters ran side by side on one 32-core AMD EPYC, three times, changing cores each time: `scripts/bench-capacity.py cost --warm-up-s 20 --healthy-s 60 --down-s 0`.
+The host was busy in the second and third runs. All twelve held.
+
+| | ns a point | against the row that it builds on | acknowledgement p99, ms |
+|---|---|---|---|
+| `9aae1efa` | 3,047; 3,645; 3,749 | | 89; 125; 163 |
+| the changes above: **kept** | 3,053; 3,410; 3,634 | 0, -6%, -3% | 87; 122; 176 |
+| and heartbeats leave with a wave's appends | 2,949; 3,397; 3,563 | -3%, 0, -2% | 83; 138; 146 |
+| or a leader's own fsync waits for the next that it needs as a follower | 2,990; 3,449; 3,637 | -2%, +1%, 0 | 85; 119; 161 |
+
+The last two are in [a patch](experiments/fewer-messages.patch). Riding stretches a heartbeat from 60 to 75 ms, where a follower may give up on a quiet leader after 100. We would not risk that for 2%, and did not run the fault scenarios with it.
+
+**Wrong guesses.** We had expected 250 to 300 ns from the changes that were kept. TLS reads a client's socket 4 KiB at a time, but all those calls cost 9 to 15 ns, so a buffer under it was not built.
+We looked for a stall in the parser, and found none: no instruction has over 3% of its time.
+
 ## What is left
 
-No function of the write path has over 3% of the profile, but `memmove` has 5%, and we did not find whose it is.
+**The aim is still missed by more than half.** About 1,100 ns is on the runtime's and the disk's threads, outside packing and judging, in functions of which hardly any has 20 ns. We put that down to the number of messages, each of which finds its code and data cold.
 
 | where | about, ns | idea |
 |---|---|---|
-| 500 sleeps a second, where the waves need 230 | 200 | Let pulses, heartbeats and the network's ticks ride on the waves. |
-| HTTP's threads, against a floor of 90 | 475 | Parse, look for conflicts, hash and deal in one pass. |
-| Raft's turn, which visits every log and takes the write-ahead log's lock for each question | 100 | Visit only the logs that have work. |
-| verdicts, which are encoded and decoded three times | 40 | Send only those that are not `saved`. |
-| link-time optimisation | 5 to 9% in earlier trials | `scripts/release` now builds with it. It takes minutes on one core for each binary, so `--release` does not. |
+| 50 frames a second, each of which makes two calls and gets two answers | 300, estimated | Senders deal rows to the leaders themselves. Two thirds of all rows would cross TLS once less. |
+| pulses, heartbeats and the network's ticks | 200 | One timer and one packet for all of them. Heartbeats alone gave 2%. |
+| the parser | 100 | Find a row's delimiters with one vector, so that its fields do not wait for each other. |
+| a shard's reply, which still has a code for each verdict | 15 | Have `State::judge` encode `codec::Verdicts`. |
+| refusals in a burst | not measured | `refusals::Memory` hashes each with SipHash, and `Answer::new` looks each up in a tree. |
 
-The log's files are not preallocated. They are reused from the first checkpoints on, which these runs were too short to reach.
+`scripts/release` builds with link-time optimisation, which gained 5 to 9% in earlier trials. None of these figures has it.
+The log's files are not preallocated. They are reused from the first checkpoints on, which these runs were too short to reach. Fresh pages took 48 of the 97 ns for writes in one profile.

@@ -234,3 +234,25 @@ pub fn encode(format: BodyFormat, fixes: &FixBatch) -> Vec<u8> {
     let lines: Vec<&[u8]> = body.trim_ascii_end().split(|&byte| byte == b'\n').collect();
     [b"[", &lines.join(&b',')[..], b"]"].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_later_winner_is_noticed(rows in prop::collection::vec((0..9_u8, 0..9_i64, 1..3), 0..30)) {
+            let mut fixes = FixBatch::default();
+            for &(id, time_ms, lat_e7) in &rows {
+                fixes.push(&[id], &Fix::new(time_ms, Point { lat_e7, lon_e7: 0 })).unwrap();
+            }
+            let wins = |&(id, time_ms, lat_e7): &_| {
+                rows.iter().find(|it| (it.0, it.1) == (id, time_ms)).is_some_and(|it| it.2 > lat_e7)
+            };
+            prop_assert_eq!(has_later_winner(&fixes), rows.iter().any(wins));
+        }
+    }
+}
