@@ -11,6 +11,7 @@ It checks that each `saved` row is in the export, and each kept one in `export -
 |---|---|---|---|---|---|
 | `2b0f53e` | 1 to 3, 150 s each, on a very busy machine | 4.3M | 1.3M | 0 | passed: 274 slices, 875 events |
 | with [K39](bugs/K39-alarms-on-refused-rows.md)'s fix | 4, for 200 s | 2.4M | 1.0M | 0 | passed: 112 slices, 466 events |
+| with the write path's [second pass](write-path.md#a-second-pass) | 5, for 120 s | 1.9M | 1.3M | 0 | passed: 73 slices, 175 events |
 
 One check was wrong at first. It took a row that is `saved`, and answered `kept` when it is repeated after its close, for a fault. The manual says that late repeats get that answer.
 

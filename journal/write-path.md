@@ -52,7 +52,7 @@ Kernel time is sorted by system call, and the rest by the symbol that ran. The w
 | parsing | 110 | 102 | The usual four columns are read without asking what each is, and IDs are copied as three words. |
 | the rest of HTTP's threads | 344 | 276 | Rows are hashed and dealt in one pass, short ones are copied in one size, and a frame is not copied. |
 | encoding, mostly of verdicts | 42 | 19 | They cross the network as runs, and are coded once less. |
-| Raft | 108 | 85 | A turn visits only the logs that have news. |
+| Raft | 108 | 85 | A turn visits only the logs that have news. **Not merged.** |
 | packing and judging | 179 | 173 | [75](storing-in-bulk.md) |
 | sockets, wake-ups and TLS between nodes | 303 | 298 | 14 wake-ups a wave: 110 to 220 |
 | the rest of the runtime's thread: Tokio, allocation, copies, our tasks | 504 | 505 | about 50 for the bytes |
@@ -67,13 +67,16 @@ The host was busy in the second and third runs. All twelve held.
 | | ns a point | against the row that it builds on | acknowledgement p99, ms |
 |---|---|---|---|
 | `9aae1efa` | 3,047; 3,645; 3,749 | | 89; 125; 163 |
-| the changes above: **kept** | 3,053; 3,410; 3,634 | 0, -6%, -3% | 87; 122; 176 |
+| the changes above | 3,053; 3,410; 3,634 | 0, -6%, -3% | 87; 122; 176 |
 | and heartbeats leave with a wave's appends | 2,949; 3,397; 3,563 | -3%, 0, -2% | 83; 138; 146 |
 | or a leader's own fsync waits for the next that it needs as a follower | 2,990; 3,449; 3,637 | -2%, +1%, 0 | 85; 119; 161 |
 
-The last two are in [a patch](experiments/fewer-messages.patch). Riding stretches a heartbeat from 60 to 75 ms, where a follower may give up on a quiet leader after 100. We would not risk that for 2%, and did not run the fault scenarios with it.
+Raft's change is [a patch](experiments/visit-logs-with-news.patch). It passed the replica's and the node's simulations and six fault scenarios on `9aae1efa`.
+But it can change the order of events in every seed, and a loss in one seed was being traced just then. Merge it next.
 
-**Wrong guesses.** We had expected 250 to 300 ns from the changes that were kept. TLS reads a client's socket 4 KiB at a time, but all those calls cost 9 to 15 ns, so a buffer under it was not built.
+The last two rows are [another patch](experiments/fewer-messages.patch), on top of that one. Riding stretches a heartbeat from 60 to 75 ms, where a follower may give up on a quiet leader after 100. We would not risk that for 2%, and did not run the fault scenarios with it.
+
+**Wrong guesses.** We had expected 250 to 300 ns from the first table's changes. TLS reads a client's socket 4 KiB at a time, but all those calls cost 9 to 15 ns, so a buffer under it was not built.
 We looked for a stall in the parser, and found none: no instruction has over 3% of its time.
 
 ## What is left
