@@ -121,3 +121,18 @@ fn a_copy_that_was_cut_off_is_not_current_until_it_has_caught_up() {
         assert_eq!(cluster.replica(leader).voters_abreast().len(), 3);
     });
 }
+
+/// The snapshot names only the leader, whose copy of one file is damaged.
+#[test]
+fn a_newcomer_gets_a_file_from_a_holder_that_joined_after_the_checkpoint() {
+    each_seed(async |seed| {
+        let cluster = Cluster::found(seed, 1, 3).await;
+        cluster.write(130).await;
+        sleep(ms(2_000)).await;
+        cluster.reconfigure(&[0, 1]).await;
+        cluster.disks[0].flip_bit(&cluster.path(0, "part-1.").unwrap(), 0);
+        tell_holders(&cluster, 2, &[0, 1, 2]);
+        cluster.reconfigure(&[0, 1, 2]).await;
+        assert!(cluster.path(2, "part-1.").is_some());
+    });
+}
