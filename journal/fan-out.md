@@ -50,5 +50,5 @@ In the first run the coordinator took 125 ms of CPU a second, a leader 25, a fol
 So the topology and the layout are still sent whole: at this size the coordinator uses an eighth of a core.
 
 **Next.** Do thirty 2-core machines hold too? The mean is 0.3 cores a machine, but the hubs, the leaders and the slices' bursts are uneven.
-The script's `--hosts` has only been tried with 18 nodes on loopback addresses, at a load average of 130 to 210. `verify` passed, but an alert took 11.7 s after the coordinator's death, and we did not find out why.
+The script's `--hosts` has only been tried with 18 nodes on loopback addresses. `verify` passed twice. One run's slowest alert took 0.22 s. In the other, at a load average of 130 to 210, one took 11.7 s after the coordinator's death, and we did not find out why.
 Also untried: a paused or cut machine, which takes a silence of 1 s to notice, where a killed one refuses at once.
