@@ -16,6 +16,7 @@ found it, its cause, the fix and what that cost.
 | [changing-settings](changing-settings.md) | Changing the detection settings of a running cluster. |
 | [vehicle-state](vehicle-state.md) | How a shard holds each vehicle's recent fixes. Extended by packed-entries. |
 | [storing-in-bulk](storing-in-bulk.md) | Judging a fix from a short summary, storing in bulk, and checkpoints of trips as outcomes. |
+| [slice-cost](slice-cost.md) | What a slice costs to detect, and each attempt to lower it. |
 | [cell-plan](cell-plan.md) | Cutting the map into cells, and what crosses their edges. |
 | [clustering-kernel](clustering-kernel.md) | Finding neighbours and clusters within a cell. |
 | [hot-spots](hot-spots.md) | Clustering 400,000 vehicles that are all within reach of each other. |
@@ -87,6 +88,7 @@ found it, its cause, the fix and what that cost.
 |---|---|
 | [admission](admission.md) | Today's ingest: one admission window and one batch interval. |
 | [write-path](write-path.md) | What a fix costs from the socket to the log. |
+| [reservation](reservation.md) | Reserving memory for each token before it is used. |
 | [fan-out](fan-out.md) | Hubs in large clusters, and shards without a leader. |
 | [ingest-beat](ingest-beat.md) | Batching on one *beat* for the whole cluster. **Replaced** by admission. |
 | [overload](overload.md) | Keeping alerts on time in an overloaded cluster. Its *gate* is **replaced** by admission. |
@@ -133,6 +135,8 @@ found it, its cause, the fix and what that cost.
 |---|---|
 | [simulation](simulation.md) | Simulating whole clusters from a seed. |
 | [fault-testing](fault-testing.md) | The fault runner, its checker, and each audit of the promises. |
+| [fault-margins](fault-margins.md) | How near each fault scenario comes to its limits. |
+| [dirty-writes](dirty-writes.md) | A tester's repeats, conflicts and late rows against the write path. |
 | [fault-results-0.3.0](fault-results-0.3.0.md) | The fault runs and hand checks that release 0.3.0 reported. |
 | [final-check](final-check.md) | Each promise of release 0.4.0, checked at the full load while machines failed. |
 | [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
@@ -157,6 +161,8 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [interfaces](interfaces.md) | The speed of every other way in and out. |
 | [scaling](scaling.md) | The first runs on many machines. Its figures are **replaced** by scaling-again. |
 | [against-the-baseline](against-the-baseline.md) | Each release, timed against earlier ones. |
+| [against-0.5.0](against-0.5.0.md) | The work on cost, timed against 0.5.0. |
+| [performance-0.5.0](performance-0.5.0.md) | The figures of releases 0.5.0 and 0.4.0. |
 | [eight-million](eight-million.md) | Eight million vehicles on three small machines. |
 | [scaling-again](scaling-again.md) | Release 0.2.0 on up to 30 machines. Dataflow corrects its diagnosis. |
 | [a-thousand-machines](a-thousand-machines.md) | Release 0.2.0 on 1,000 machines. |

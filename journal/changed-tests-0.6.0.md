@@ -106,3 +106,15 @@ and `tests/releases` is untouched.
 
 After that review, the table in `every_documented_route_asks_for_its_scope` gained `POST /v1/nearby`, which only reads and so needs the scope `read`.
 `F80-send-keeps-a-late-rival.py` expected the SOS on a conflicting row to be dropped. It now expects that row in `export --late`, and not in the plain export.
+
+## After `2b0f53e`
+
+These are their authors' accounts.
+
+| test | what changed |
+|---|---|
+| `tests/kafka/check.py` | The strict takeover is back, on librdkafka's mock. The loosened check had [hidden a fault of ours](kafka.md#takeovers). |
+| `a_day_of_honest_trips` | No longer ignored, and it counts every stop. Its fleet is 300, not 3,000, with the same 100 watched. |
+| `no_trip_is_scored_beyond_the_bound` | The bound is gone by design, so its successor expects the alert. |
+| `one_node_that_is_well_within_its_headroom_stops_no_fixes` | 44 reports, not 50, since the reservation refuses the 45th. The rule under test would refuse from 40. |
+| `ration.rs` | The two middle tokens offer more, for the larger ration. |
