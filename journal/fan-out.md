@@ -49,6 +49,50 @@ A third run used 8.5 cores, and its waits were lost when it was stopped likewise
 In the first run the coordinator took 125 ms of CPU a second, a leader 25, a follower 21, the busiest other node 73, and one without a copy 5. There were 22,000 sockets and 36 GB of memory in use.
 So the topology and the layout are still sent whole: at this size the coordinator uses an eighth of a core.
 
-**Next.** Do thirty 2-core machines hold too? The mean is 0.3 cores a machine, but the hubs, the leaders and the slices' bursts are uneven.
-The script's `--hosts` has only been tried with 18 nodes on loopback addresses. `verify` passed twice. One run's slowest alert took 0.22 s. In the other, at a load average of 130 to 210, one took 11.7 s after the coordinator's death, and we did not find out why.
-Also untried: a paused or cut machine, which takes a silence of 1 s to notice, where a killed one refuses at once.
+The script's `--hosts` was first tried with 18 nodes on loopback addresses. `verify` passed twice. One run's slowest alert took 0.22 s. In the other, at a load average of 130 to 210, one took 11.7 s after the coordinator's death, and we did not find out why.
+
+## Thirty small machines
+
+**The question.** Do thirty 2-core machines hold too? The mean is 0.3 cores a machine, but the hubs, the leaders and the slices' bursts are uneven.
+
+**They carry the load and a machine's death, but a change of coordinator can take over 10 s.** Both runs missed the goal. `verify` passed in both.
+
+**Method.** `f37c1f9b`, with 33 nodes on each of thirty virtual machines of 2 cores and 8 GiB, over TLS. The load was as above. A wrapper around `bench-large.py --hosts` put it, and `verify`, on a further machine of 8 cores.
+The network is a tunnel that runs on the machines' own cores, so it is slower than a real one. The machines' speeds vary, between runs and by up to a factor of 2 among them. We also asked for status every 20 s.
+
+| | first run: `--fault-s 80` | second: `--calm-s 120 --fault-s 130` |
+|---|---|---|
+| whole after | 8 s | 19 s |
+| alerts before any fault: median, slowest | 0.47 s, 1.86 s (the first groups, 32,000 events) | 0.39 s, 0.51 s (before any group) |
+| a machine's 33 nodes are killed | 1.59 s | 1.59 s |
+| another machine is cut off for good, 2 s before a close | not tried | 2.92 s; two slices later 4.34 s, as the coordinator changed |
+| the coordinator is killed | **10.03 s** | 2.88 s; two slices later 2.96 s, as `store` timed out |
+| about 70 s later, as its copy of the control log is replaced | 7.80 s, in the last slice measured | **18.9, 21.5, 13.5** and 4.7 s |
+| timely fixes that ended as `late` | 6 of 108M | 3,591 of 88M |
+| fixes sent again | 14,424 | 2.5M |
+| acknowledgements: p99, slowest | 0.54 s, 4.7 s | 5.8 s, 19.6 s |
+| `verify`, with no route event yet | 291,494 events, in 194 s | 214,120 events, in 145 s |
+
+**The steady cost is no longer the problem.** These are the first run's machines, as the median and the most. Busy includes time that the host took away.
+
+| | busy | in the kernel | nodes' CPU, ms/s | sockets | memory |
+|---|---|---|---|---|---|
+| before the load | 11%, 48% | 6%, 18% | 87, 216 | 443, 1,883 | 0.9, 1.0 GiB |
+| loaded | 35%, 60% | 19%, 35% | 317, 537 | 587, 2,170 | 1.2, 1.6 GiB |
+
+**The time goes into finding a coordinator that stays.** The last attempt's stages took 0.9 s of the 10.03 s, and 1.3 s of the 21.5 s.
+
+1. When the coordinator died in the first run, all nodes turned to the control log's two other holders. One's machine accepted 1,910 connections in 5 s, and was over 90% busy for 6 s, half of that in the kernel.
+2. 918 nodes took that holder for down, as "silent for 990 ms". So did the other holder, which needed its vote. It began to coordinate after 6.7 s.
+3. A coordinator that finds itself slow hands over at once (`better_leader` in `cluster/leadership.rs`). In both runs that happened as the dead copy was replaced, with round trips of 373 and 75 ms and disk delays of 190 and 112 ms.
+4. The heir gets the same rush, finds itself slow too, and hands over or is voted out. In the second run a node began to coordinate eight times in 34 s. That run also had three such changes after the cut, and five while it was founded.
+
+The second run's kill cost only 2.88 s. Both other holders had coordinated before, and their machines accepted about 200 and 70 connections. That fits the rush as the cause, but no run has isolated it.
+We do not know how much the tunnel adds. In the second run, both series of handovers under load began within 2 s of one of our status calls. In the first, the series did not.
+
+**Next,** all untried:
+- Keep each node connected to every holder of the control log, so that a change of coordinator needs no handshakes.
+- Keep handshakes from delaying the control log's votes and heartbeats.
+- Do not judge a new coordinator's pace by the rush that its election causes.
+- Measure for at least 120 s after the coordinator's death. The script's default of 40 s ends before the copy is replaced, so the runs on one machine did not cover that.
+- Pause a machine, and cut off the coordinator's.

@@ -4,10 +4,11 @@ State: open
 
 **Found by** the developers (models), while [measuring 0.4.0](../capacity-0.4.0.md#a-thousand-nodes-on-thirty-machines).
 
-**How it showed.** At 2 million vehicles, alerts took 39 to 74 s, and 1.2% of timely fixes ended as `late`. Besides, no checked fault run has had over 21 nodes.
+**How it showed.** At 2 million vehicles, alerts took 39 to 74 s, and 1.2% of timely fixes ended as `late`. Besides, no checked fault run had had over 21 nodes.
 
 **Cause.** Each node has a fixed cost. With no load at all, the 33 nodes of one machine used 60% of it. That cost would have to fall to a tenth.
 
 **Fix.** [Idle nodes rest](../idle-nodes.md), and [the fan-out is bounded](../fan-out.md#1000-loaded-nodes). On one machine, 1,000 nodes now carry that load on 8 to 10 cores.
 
-**What remains** is to run `scripts/bench-large.py --hosts` on thirty machines.
+**What remains.** In [two runs on thirty 2-core machines](../fan-out.md#thirty-small-machines), alerts came within 2 s, also when a machine's nodes were killed, and `verify` passed.
+But changes of coordinator delayed alerts by up to 10.03 and 21.5 s, and 6 and 3,591 timely fixes ended as `late`.
