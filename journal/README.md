@@ -157,6 +157,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 |---|---|
 | [baseline](baseline.md) | Version 0.1.0, which later versions are measured against. |
 | [memory](memory.md) | The allocator, and where a node's memory goes. |
+| [receipts-and-the-pool](receipts-and-the-pool.md) | A count of every resident byte, and encoding the archive from the tracks. |
 | [scan](scan.md) | `convoy scan` against the fastest DBSCAN. |
 | [interfaces](interfaces.md) | The speed of every other way in and out. |
 | [scaling](scaling.md) | The first runs on many machines. Its figures are **replaced** by scaling-again. |

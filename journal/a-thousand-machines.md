@@ -27,7 +27,7 @@ third try was not repeated with the two fixes.
 
 ## What the third try showed
 
-[Performance](../docs/performance.md#a-thousand-machines) has the figures. Stages of a healthy slice, in ms:
+[Performance](performance-0.5.0.md#a-thousand-machines) has the figures. Stages of a healthy slice, in ms:
 
 | vehicles | cells | scatter | cluster | label | nominate | reduce | recall and resume | store | at the coordinator | at the client |
 |---|---|---|---|---|---|---|---|---|---|---|

@@ -118,3 +118,4 @@ These are their authors' accounts.
 | `no_trip_is_scored_beyond_the_bound` | The bound is gone by design, so its successor expects the alert. |
 | `one_node_that_is_well_within_its_headroom_stops_no_fixes` | 44 reports, not 50, since the reservation refuses the 45th. The rule under test would refuse from 40. |
 | `ration.rs` | The two middle tokens offer more, for the larger ration. |
+| `an_archive_is_the_same_in_any_parts`; the allocator's test of gaps | The first went with the parts. The second expects best fit, not first fit. |

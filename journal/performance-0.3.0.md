@@ -27,7 +27,7 @@ One hour with no fault, on commit `c140370`. All 3.7 million events equalled the
 | memory | 2.0 GiB a node |
 | route model, at the end | 305 MB and growing; half of the trips under way could be scored |
 
-Route scoring has since become cheaper; [routes](../docs/routes.md#cost) has its share. The archive takes 6.8 bytes a fix, without speed or heading.
+Route scoring has since become cheaper; [routes](../docs/internals/route-rules.md#cost) has its share. The archive takes 6.8 bytes a fix, without speed or heading.
 
 `scripts/bench-small-machines` imitates this on one large machine, for a few minutes. In three runs at `3d9b2de`, the slowest wait with the coordinator
 paused was 0.36 to 0.40 s, and a core did 223,000 to 242,000 points/s. [Against the baseline](against-the-baseline.md) compares them with 0.1.0.

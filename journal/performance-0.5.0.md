@@ -71,13 +71,13 @@ The run took 30 minutes, of which the first 290 s are not measured. It reported 
 | route model, at the end | 162 MB and growing; 65% of the trips under way could be scored |
 | CPU with no load | 0.17 cores in all |
 
-[Guarantees](../docs/guarantees.md#on-separate-machines) has the waits while machines fail. [The journal](against-the-baseline.md) times each release against earlier ones, in turn.
+[Guarantees](#on-separate-machines) has the waits while machines fail. [The journal](against-the-baseline.md) times each release against earlier ones, in turn.
 
 ### Bursts
 
 On 0.4.0, three small machines did not absorb the backlog of a large mobile carrier in time. With `--outage-s 60`, nine times the usual rate arrives for 4 s.
 With one machine down, that backlog's acknowledgements had a p99 of 7 s, and 0.8% of the positions that were sent in time over two minutes ended as `late`.
-Alerts took 2.5 s at most. Senders that ignore `Retry-After` make it [much worse](../docs/guarantees.md#on-separate-machines).
+Alerts took 2.5 s at most. Senders that ignore `Retry-After` make it [much worse](#on-separate-machines).
 
 ### More load, more machines
 
@@ -107,7 +107,7 @@ Give each node a core or more: 990 nodes on thirty small machines formed a clust
 
 ## On separate machines
 
-These figures are of release 0.4.0, since 0.5.0 [was checked on one machine](final-check-0.5.0.md). Three [small machines](../docs/performance.md#release-040-on-separate-machines) ran the full load over TLS, with [`convoy-faults record`](../docs/fault-tests.md#testing-a-cluster-on-other-machines)
+These figures are of release 0.4.0, since 0.5.0 [was checked on one machine](final-check-0.5.0.md). Three [small machines](#release-040-on-separate-machines) ran the full load over TLS, with [`convoy-faults record`](../docs/internals/fault-tests.md#testing-a-cluster-on-other-machines)
 on a fourth. Routes, webhooks and dispatchers' writes were in use. In a power loss, the machine's unsynced writes really vanished.
 
 One run of 14 minutes had 28 faults, one at a time. [The journal](final-check.md) has each kind's figures, and how each promise was checked.

@@ -47,7 +47,7 @@ I had expected memory to be the obstacle. It was CPU: about 12 core-seconds for 
 
 ## Result
 
-[The manual](../docs/routes.md#cost) has today's figures. The large fleet learns as fast as the small one.
+[The manual](../docs/internals/route-rules.md#cost) has today's figures. The large fleet learns as fast as the small one.
 Its three nodes need about 4 core-seconds a slice at the peak of learning, which **misses the aim** of 3.3 on this loaded
 machine. The old code took 1.7 by the same sum, at 2.6% coverage. On an idle machine, the sum for
 400,000 vehicles at 60 minutes was 0.60 s (three runs, 0.58 to 0.64), against 0.71 s here. That would make the peak about 3.5.

@@ -12,7 +12,7 @@ Other work ran on its other cores, and some builds on ours at idle priority. So 
 
 Runs have TLS, fsync, the real clock, the hot spot and the jam, and `--duration-ms 60000`. They warm up for 150 s and measure for 80. Twelve one-core nodes always
 run at once, as four clusters of three, two of six or one of twelve, so each size loads the shared parts alike. Each node has 1.25M vehicles, which is two thirds of
-what [11M on three small machines](../docs/performance.md#more-load-more-machines) gives a core. At 1.5M the generator fell 30 s behind on its two cores.
+what [11M on three small machines](performance-0.5.0.md#more-load-more-machines) gives a core. At 1.5M the generator fell 30 s behind on its two cores.
 
 ## CPU does not grow
 
