@@ -109,13 +109,13 @@ After that review, the table in `every_documented_route_asks_for_its_scope` gain
 
 ## After `2b0f53e`
 
-These are their authors' accounts.
+A model that wrote none of them compared these with the diff. It found no change in a fault scenario's limits, timing, workload or seed.
 
 | test | what changed |
 |---|---|
 | `tests/kafka/check.py` | The strict takeover is back, on librdkafka's mock. The loosened check had [hidden a fault of ours](kafka.md#takeovers). |
 | `a_day_of_honest_trips` | No longer ignored, and it counts every stop. Its fleet is 300, not 3,000, with the same 100 watched. |
 | `no_trip_is_scored_beyond_the_bound` | The bound is gone by design, so its successor expects the alert. |
-| `one_node_that_is_well_within_its_headroom_stops_no_fixes` | 44 reports, not 50, since the reservation refuses the 45th. The rule under test would refuse from 40. |
-| `ration.rs` | The two middle tokens offer more, for the larger ration. |
-| `an_archive_is_the_same_in_any_parts`; the allocator's test of gaps | The first went with the parts. The second expects best fit, not first fit. |
+| `one_node_that_is_well_within_its_headroom_stops_no_fixes` | **Weaker:** 44 reports, not 50. The reservation refuses the 45th, which used to be saved, since that pace would overfill the node. By arithmetic, the rule under test would refuse from 40. |
+| `ration.rs` | The two middle tokens offer more, for the larger ration. A second test keeps the old amounts, without the flood. |
+| `an_archive_is_the_same_in_any_parts`; the allocator's test of gaps | The first went with the parts, and so did a bound on an open row's bytes. **Open:** receipts have no such bound, and no unit test across a handover. The second expects best fit, not first fit. |

@@ -76,3 +76,6 @@ In a profile before these changes, storing took 7.3% of the samples, laying page
 - Lay pages out in place. Today each layout copies a page twice.
 - Save IDs as differences between whole checkpoints, for about 2 bytes a fix.
 - Keep one list of segments on a source, not two, and let the feed drop its unpacked events once they are rendered.
+
+A review by reading found no loss in receipts, and two costs that nobody has measured. A checkpoint copies its shard's tracks before it waits for its turn, so several shards that catch up can each hold a copy.
+And after a split, each unfiled fix that has left takes about 64 bytes until the next checkpoint.

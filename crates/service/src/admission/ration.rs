@@ -103,4 +103,16 @@ mod tests {
         assert_eq!(covered(60), [false, false, true, true]);
         assert_eq!(covered(120), [true; 4]);
     }
+
+    #[test]
+    fn it_has_a_least_size_when_little_is_offered() {
+        let (mut ration, began) = (Ration::default(), Instant::now());
+        let at = |second| began + Duration::from_secs(second);
+        for second in 0..=60 {
+            for (token, fixes) in [600, 1, 500].into_iter().enumerate() {
+                ration.note_read(token, fixes, fixes, at(second));
+            }
+        }
+        assert_eq!([0, 1, 2].map(|token| ration.covers(token, at(60))), [false, true, true]);
+    }
 }
