@@ -22,3 +22,35 @@ With the coordinator killed, the slowest alert took 0.39 s, and the node was rea
 
 **What failed.** We gave the runs a limit of 440 s, which cut off five of the six with 8M vehicles and a backlog. The one that ended, of `8b7e30e`, took 2,654 ns a point and 5,207 MiB.
 It did not hold: one alert took 2.9 s, and the returning node was not ready after 29 s.
+
+## At `8a880ded`
+
+**Method.** A 32-core AMD EPYC virtual machine that ran nothing else; `cargo build --release --bin convoy`. The commits ran in turn, 0.5.0 first, three times each, with no untimed run. `8a880ded`'s `scripts/bench-capacity.py` and generator served both, with `--seed 5`, and `--post` for 0.5.0 (the newer one got a stream). Three nodes of two pinned cores, TLS, fsync, loopback. Three tests ran side by side, sharing caches and disk:
+- (a) cores 0-9: `cost --warm-up-s 190 --healthy-s 60 --down-s 0`
+- (b) cores 10-27: `cost --warm-up-s 190 --healthy-s 10 --down-s 20 --back-s 20`; `--verify` in the newer commit's third run only
+- (c) cores 28-31: `scan` (65.3M rows)
+
+| runs 1; 2; 3 | 0.5.0 | `8a880ded` | goal |
+|---|---|---|---|
+| (a) CPU, ns a point | 3,819; 5,048; 5,394 | 3,275; 4,453; 3,453 | a third: missed |
+| (b) the same, over 10 s | 3,744; 4,937; 5,084 | 3,264; 4,064; 3,916 | |
+| (a) MiB, largest node | 1,356; 1,357; 1,344 | 1,184; 1,173; 1,194 | half: missed (0.87) |
+| (b) MiB, healthy | 1,281; 1,257; 1,238 | 1,090; 1,074; 1,077 | |
+| (b) MiB, returned node | 1,530; 1,541; 1,554 | 1,170; 1,174; 1,142 | |
+| (a) bytes written a fix and copy | 59.4; 68.8; 67.7 | 44.8; 44.7; 47.6 | half: missed (0.66) |
+| (b) the same, over 10 s | 39.4; 39.3; 39.2 | 36.1; 36.2; 32.5 | |
+| (a) ack p50/p99/max, ms | 10/17/82; 12/23/63; 13/29/79 | 30/74/178; 32/83/124; 29/73/106 | p99 100: met, but 3 times worse |
+| (b) the same, with the kill | 10/22/283; 13/30/382; 13/32/532 | 31/80/162; 36/92/140; 32/82/150 | |
+| (a) slowest alert, ms | 435; 496; 574 | 433; 707; 429 | |
+| (b) slowest alert of the run, ms | 541; 533; 571 | 477; 574; 448 | 1 s: met |
+| (b) the same, while the coordinator was down | 208; 289; 302 | 281; 306; 266 | |
+| (b) returning node ready, s | 6.0; 6.9; 7.8 | 4.9; 6.6; 4.4 | |
+| (c) scan, M points/s | 1.076; 0.820; 0.861 | 1.103; 0.840; 0.860 | 2.3: missed, no gain |
+| the virtual CPUs' wait for the host, s | 0.4; 332; 25 | 0.4; 17; 2 | |
+
+All 12 cluster runs held, with no fix late or given up. The one `verify` passed in 51 s: 25 slices, 58,119,116 fixes, 35,041 events, none of them of routes or pace. The other runs were not compared with the reference.
+
+**How to read it.**
+- The host got busy after the first pair, and 0.5.0 suffered more. So the CPU medians' ratio of 0.68 overstates, and the ranges overlap. Pairs give 0.86, 0.88, 0.64 in (a), and 0.87, 0.82, 0.77 in (b). **We take the one quiet pair: 14% less CPU.**
+- Bytes written depend on the window: 0.66 in (a), 0.92 in (b). The runs above had 40 for 0.5.0 in a later window. The cause was not looked into; (a) is not shown to be a steady rate.
+- Runs lasted about 250 s: the route model had not grown, and groups are reported only in the last slices, after the time in which the node was down. The slowest alerts of (b) came after its return.
