@@ -12,7 +12,6 @@ use crate::config::LogFormat;
 
 const HTTP_THREAD_NAME: &str = "http";
 const OWN_FILES_MIN: usize = 512;
-const HTTP_NICENESS: i32 = 5;
 /// Calls and requests are light; the heavy work has threads of its own.
 const RUNTIME_THREADS_MAX: usize = 8;
 
@@ -62,16 +61,10 @@ pub fn node_runtime(cores: usize) -> io::Result<Runtime> {
     runtime("node", cores.div_ceil(2)).build()
 }
 
-/// For clients' requests. Its threads give way to the node's, so that no load delays a heartbeat.
+/// For clients' requests. Its threads must not give way to the node's: on a full core they could
+/// no longer refuse a flood in time. See `journal/bugs/refusals-starve-on-a-slow-core.md`.
 pub fn http_runtime(cores: usize) -> io::Result<Runtime> {
-    let niceness = rustix::process::getpriority_process(None)? + HTTP_NICENESS;
-    let give_way = move || {
-        // Elsewhere, niceness belongs to the whole process.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::setpriority_process(None, niceness);
-        }
-    };
-    runtime(HTTP_THREAD_NAME, cores).on_thread_start(give_way).build()
+    runtime(HTTP_THREAD_NAME, cores).build()
 }
 
 fn runtime(name: &str, threads: usize) -> Builder {
