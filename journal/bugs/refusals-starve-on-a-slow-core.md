@@ -17,7 +17,7 @@ All are `burst`, with seed 1. The host's load varied, so the rows do not compare
 | `f37c1f9b`, three runs | 15, 25, 42; 55, 55, 53 | 180,902 to 624,000 | 11 to 18 |
 | `2b0f53e`, beside two of those | 42; 45 | 600,000 | 13 |
 | [longer intervals while HTTP is behind](../experiments/interval-by-pickup.patch), two runs, stopped before their checks | about 30, 15; 32, 46 | | |
-| that, and equal priority; also stopped early | about 8; 20 | | |
+| that, and equal priority | 5.3; 19.6 | 0 | **21** |
 | **equal priority alone** | 5.5; 9.0 | 0 | 8.9 |
 
 **Wrong guesses.**
@@ -28,4 +28,4 @@ All are `burst`, with seed 1. The host's load varied, so the rows do not compare
 
 **Test.** Only `burst` on a slow core shows it. There is no deterministic test.
 
-**Left.** Alerts in these floods are still near their limit. Detection at the node's priority has not been tried.
+**Left.** Alerts in these floods still reach or pass their limit ([F221](F221-swamped-slower-after-a-restart.md)). Detection at the node's priority has not been tried.
