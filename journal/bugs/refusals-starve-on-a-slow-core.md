@@ -1,6 +1,6 @@
 # On a slow core, some of a flood's requests got no answer
 
-State: fixed
+State: fixed, at the cost of later alerts in a flood
 
 **Found by** the scenarios `burst` and `overload`, while the machine's host was busy and took up to 40% of its time. In `burst`, three nodes share one core, which then saved about 200,000 rows a second.
 
@@ -28,4 +28,7 @@ All are `burst`, with seed 1. The host's load varied, so the rows do not compare
 
 **Test.** Only `burst` on a slow core shows it. There is no deterministic test.
 
-**Left.** Alerts in these floods still reach or pass their limit ([F221](F221-swamped-slower-after-a-restart.md)). Detection at the node's priority has not been tried.
+**What it costs.** In the next run of all scenarios, on `3d7b3afa`, every request of `burst` and `overload` was answered. But the slowest alert took 23 s in `burst`, and **27 s in `swamped`, where it had taken 9.2 s**.
+`overload` took 8.9 s. The one good run above had misled us: refusals now take CPU from detection. That breaks the promise of 10 s, and makes [F221](F221-swamped-slower-after-a-restart.md) worse.
+
+**Next.** Give detection the node's priority too, which restores its share against HTTP. Then make a refusal cheaper. Neither has been tried.
