@@ -54,3 +54,41 @@ All 12 cluster runs held, with no fix late or given up. The one `verify` passed 
 - The host got busy after the first pair, and 0.5.0 suffered more. So the CPU medians' ratio of 0.68 overstates, and the ranges overlap. Pairs give 0.86, 0.88, 0.64 in (a), and 0.87, 0.82, 0.77 in (b). **We take the one quiet pair: 14% less CPU.**
 - Bytes written depend on the window: 0.66 in (a), 0.92 in (b). The runs above had 40 for 0.5.0 in a later window. The cause was not looked into; (a) is not shown to be a steady rate.
 - Runs lasted about 250 s: the route model had not grown, and groups are reported only in the last slices, after the time in which the node was down. The slowest alerts of (b) came after its return.
+
+## The same commit in a backlog
+
+**No fleet that was tried holds, not even 6M.** 0.5.0 was NOT run (its runs exited at once, for lack of time), so this neither shows nor excludes a regression from its earlier 1.9 s at 8M.
+
+**Method.** The same kind of machine and build. `bench-capacity.py backlog --seed 5 --vehicles N --warm-up-s 250 --healthy-s 30 --down-s 40 --back-s 60`, with the default `memory` of 6553MiB: 424 s of load, the route model not grown. Two clusters ran at a time, sharing caches and one disk, which may have slowed both:
+1. 12M (cores 0-15) beside 8M (16-31)
+2. 16M (0-19) beside 8M (20-31)
+3. 6M (0-5, 26-31) beside 8M with `--verify` (6-31). The generators shared six cores; the nodes shared none.
+
+The disk had 79 GiB free, and never under 42. Three at a time were not tried: an estimate, too high as it turned out, said that they would fill it.
+
+| | 6M | 8M, runs 1; 2; 3 | 12M | 16M |
+|---|---|---|---|---|
+| holds | no | no; no; no | no | no |
+| slices over 2 s | 1 | 1; 1; 1 | 12 | 17 |
+| slowest alert, ms | 2,163 | 3,646; 3,646 (sic); 3,149 | 15,001 | 13,986 |
+| slowest of the other slices, ms | 982 | 1,674; 1,558; 1,234 | 14,186 | 10,789 |
+| slowest before any fault, ms | 714 | 971; 1,382; 936 | 3,187 | 9,226 |
+| CPU, ns a point, healthy | 2,946 | 2,802; 3,269; 2,808 | (3,616) | (2,579) |
+| busiest node's cores, healthy / one down | 0.74 / 1.04 | 1.07 / 1.24; 1.11 / 1.28; 0.94 / 1.29 | 1.82 / 1.80 | 1.77 / 1.81 |
+| MiB, largest node, healthy | 3,255 | 4,908; 4,360; 4,293 | 6,238 | 6,202 |
+| MiB, peak | 3,602 | 4,908; 4,818; 4,744 | 6,594 | 6,202 |
+| bytes written a fix and copy | 41.1 | 38.9; 43.7; 43.3 | (39.9) | (32.0) |
+| points/s taken | 750,537 | 1,001,536; 1,000,504; 1,000,509 | 782,105 of 1.5M | 585,179 of 2M |
+| timely fixes late | 0 | 0; 0; 0 | 13,347,321 | 18,474,022 |
+| all late fixes | 593,353 | 789,593; 790,951; 790,583 | 15,137,335 | 31,134,455 |
+| fixes given up by the sender | 0 | 0; 0; 0 | 110,224,486 | 226,461,051 |
+| retries | 143,401 | 731,061; 531,963; 291,086 | 91,536,005 | 209,140,935 |
+| ack p50/p99/max, ms | 54/555/800 | 68/1,219/2,128; 67/1,398/2,140; 64/472/845 | 241/38,142/109,249 | 511/44,073/54,690 |
+| returning node ready, s (goal 15 at 8M) | 18.4 | 27.9; 25.9; 25.1 | 34.2 | 29.9 |
+| planted convoys | no fault | no fault | 11 missed | 16 missed, 7 reported twice, 4 near misses reported |
+
+- Do not quote the figures in brackets: the script divides by the points offered, and these clusters were saturated. "Timely" means sent over a second before the close.
+- At 6M and 8M, the only slice over 2 s is the one that closes 50 ms after the kill, in the middle of the backlog.
+- 12M and 16M miss before any fault, near the limits of both CPU and memory. **Beyond capacity, throughput falls** below that of 8M.
+- 16M's convoys reported twice and near misses may follow from the missing fixes. That run had no `verify`, so this is unchecked.
+- `verify` ran only at 8M, run 3, and passed in 299 s on 20 cores: 44 slices, 411,791,083 fixes, 911,782 events, none of routes or pace.
