@@ -37,4 +37,4 @@ pub use legacy::Format2Knowledge;
 pub use lesson::{Census, Lesson, merge_events};
 pub use look::LOST_MS_MAX;
 pub use model::Model;
-pub use trips::{Assessment, Fleet, ShardFleet, Trips};
+pub use trips::{Assessment, Fleet, OpenEpisodes, ShardFleet, Trips};

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use convoy_core::{Millis, Roster, Settings, Slice, SliceEvents};
+use convoy_core::{Event, Millis, Roster, Settings, Slice, SliceEvents, TripEvent};
 use convoy_history::{Kind, Span};
 use convoy_replica::{GroupId, Machine};
 use convoy_service::ServiceError;
@@ -42,6 +42,18 @@ impl Packed {
     pub fn unpack(&self) -> SliceEvents {
         let chunks: Vec<Bytes> = decode(&self.chunks);
         SliceEvents::merge(self.slice, chunks.iter().map(|chunk| decode(chunk)).collect())
+    }
+
+    /// They have a chunk to themselves, so no other is read past its first event.
+    pub fn trip_events(&self) -> impl Iterator<Item = TripEvent> + use<> {
+        let has_trips = |chunk: &Bytes| {
+            matches!(postcard::take_from_bytes::<(usize, _)>(chunk), Ok(((_, Event::Trip(_)), _)))
+        };
+        let chunks = decode::<Vec<Bytes>>(&self.chunks).into_iter().filter(has_trips);
+        chunks.flat_map(|chunk| decode::<Vec<Event>>(&chunk)).filter_map(|event| match event {
+            Event::Trip(event) => Some(event),
+            _ => None,
+        })
     }
 }
 
@@ -165,6 +177,10 @@ impl AlertLog {
         let expired = || format!("the oldest slice that is retained is {}", self.retained_from());
         let found = later.checked_sub(1).ok_or_else(|| ServiceError::NotFound(expired()))?;
         Ok(Shelf::Filed { after: self.filed[found], through })
+    }
+
+    pub fn open_volume(&self) -> &Volume {
+        &self.open
     }
 
     pub fn is_due_for_filing(&self) -> bool {

@@ -6,6 +6,7 @@
 //!
 //! If either check fails, the groups *restart*. Every log ends all the groups of its roster, and the shards
 //! forget theirs. One slice later, those that are still together start under new IDs.
+//! Route and pace [episodes](super::episodes) go on, as the feed has them.
 
 use std::sync::Arc;
 

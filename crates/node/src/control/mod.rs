@@ -4,6 +4,7 @@
 pub mod alerts;
 pub mod annex;
 pub mod continuity;
+pub mod episodes;
 pub mod inputs;
 pub mod ledgers;
 pub mod overtaken;
@@ -34,6 +35,7 @@ use tokio::sync::watch;
 use self::alerts::{AlertLog, Keeper, Shelf};
 use self::annex::AnnexCopy;
 use self::continuity::Continuity;
+use self::episodes::Episodes;
 use self::ledgers::{AppendEntries, Ledgers};
 use self::receipts::{Effect, OrderNumber, Receipts};
 use self::records::{ChangeRecords, Records};
@@ -170,9 +172,12 @@ pub struct State {
     /// The latest stamp given. It is stored after the receipts.
     #[serde(skip)]
     stamp_ms: Millis,
-    /// Stored last.
+    /// Stored after that.
     #[serde(skip)]
     pub continuity: Continuity,
+    /// Stored last.
+    #[serde(skip)]
+    pub episodes: Episodes,
 }
 
 pub struct ControlMachine {
@@ -308,6 +313,7 @@ impl ControlMachine {
     /// Moves the recent alerts, inputs and entries of ledgers to files.
     async fn checkpoint(&self) -> BoxFuture<'static, Checkpoint> {
         let file_away = |state: &mut State| {
+            state.episodes.follow(state.alerts.open_volume(), Slice::MAX);
             let (mut add_files, mut remove_files) = state
                 .alerts
                 .file_away(state.horizon(state.topology.retention_s).unwrap_or(Slice::MIN));
@@ -354,7 +360,8 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 }
 
 fn save(state: &State, head: Bytes) -> Vec<u8> {
-    encode(&(STATE_VERSION, state, head, &state.receipts, state.stamp_ms, state.continuity))
+    let State { receipts, stamp_ms, continuity, episodes, .. } = state;
+    encode(&(STATE_VERSION, state, head, receipts, stamp_ms, continuity, episodes))
 }
 
 /// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
@@ -362,9 +369,9 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     if let Some(loaded) = legacy::control_state(saved)? {
         return Ok(loaded);
     }
-    let (state, head, receipts, stamp_ms, continuity): (_, Bytes, _, _, _) =
+    let (state, head, receipts, stamp_ms, continuity, episodes): (_, Bytes, _, _, _, _) =
         decode_stored(STATE_VERSION, saved)?;
-    let state = State { receipts, stamp_ms, continuity, ..state };
+    let state = State { receipts, stamp_ms, continuity, episodes, ..state };
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }

@@ -132,10 +132,8 @@ pub async fn published(node: &RoutesNode, slice: Slice, map: ShardMap) -> Result
     let deal = move || {
         let mut dealt = vec![Vec::new(); map.shards()];
         let packed = volume.slices.iter().filter(|packed| packed.slice == slice);
-        for event in packed.flat_map(|packed| packed.unpack().events) {
-            if let Event::Trip(event) = event {
-                dealt[map.shard_of(event.vehicle.as_bytes())].push(event);
-            }
+        for event in packed.flat_map(|packed| packed.trip_events()) {
+            dealt[map.shard_of(event.vehicle.as_bytes())].push(event);
         }
         dealt.iter().map(|events| encode(events).into()).collect()
     };

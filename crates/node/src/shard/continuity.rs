@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use convoy_core::{SettingsChange, Slice};
+use convoy_routes::OpenEpisodes;
 use serde::{Deserialize, Serialize};
 
 use super::handover::Ownership;
@@ -17,10 +18,11 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// Reads the end of the payload of a shard's `Advance`.
-    pub(super) fn in_advance(payload: &[u8]) -> Self {
+    /// Reads the end of the payload of a shard's `Advance`. Episodes follow only terms that drop the groups.
+    pub(super) fn in_advance(payload: &[u8]) -> (Self, Option<OpenEpisodes>) {
         type Payload = (Vec<SettingsChange>, BTreeMap<Slice, u64>, Option<Ownership>, Terms);
-        postcard::from_bytes::<Payload>(payload).map(|it| it.3).unwrap_or_default()
+        let read = postcard::take_from_bytes::<Payload>(payload);
+        read.map(|(it, rest)| (it.3, postcard::from_bytes(rest).ok().flatten())).unwrap_or_default()
     }
 
     pub fn are_met(&self, latest_held: Slice) -> bool {

@@ -23,7 +23,7 @@ use convoy_detect::{Backlog, PackedFixes, Segments, Shard};
 use convoy_formats::archive::{decode_tracks, split};
 use convoy_history::Kind;
 use convoy_replica::{Applied, Checkpoint, Files, Machine};
-use convoy_routes::{Assessment, Trips};
+use convoy_routes::{Assessment, OpenEpisodes, Trips};
 use convoy_service::Charter;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
@@ -381,6 +381,7 @@ impl ShardMachine {
         keep_from_ms: Millis,
         ownership: Option<Ownership>,
         terms: Terms,
+        episodes: Option<OpenEpisodes>,
     ) -> Option<BoxFuture<'static, Checkpoint>> {
         let before = self.progress.borrow().next;
         if next <= before {
@@ -403,6 +404,9 @@ impl ShardMachine {
                 state.shard.forget_groups();
             }
             ownership.into_iter().for_each(|it| state.take_up(it, true));
+            if let Some(episodes) = episodes {
+                state.trips.change(move |trips| trips.take_over(&episodes));
+            }
             (settle, is_due.then(|| state.capture(number, keep_from_ms)))
         };
         let (settle, make) = self.change(usize::MAX, advance).await;
@@ -465,7 +469,7 @@ impl Machine for ShardMachine {
             }
             Command::Stage(_) => {}
             Command::Advance { next, keep_from_ms } => {
-                let terms = Terms::in_advance(&payload);
+                let (terms, episodes) = Terms::in_advance(&payload);
                 let held = |it: &State| it.shard.next() - Slice::from(it.staged.is_none());
                 if !terms.are_met(self.glance(held).await) {
                     return Applied { reply: encode(&false).into(), ..applied };
@@ -474,7 +478,8 @@ impl Machine for ShardMachine {
                 let ownership = Ownership::in_advance(&payload);
                 let key_of = move |slice| keys.get(&slice).copied();
                 self.change(0, move |state| state.shard.schedule(&changes, key_of)).await;
-                applied.checkpoint = self.advance(next, keep_from_ms, ownership, terms).await;
+                applied.checkpoint =
+                    self.advance(next, keep_from_ms, ownership, terms, episodes).await;
             }
             Command::Handover(step) => {
                 let take = move |state: &mut State| {

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Millis, RouteInput, Slice};
+use convoy_core::{Millis, RouteInput, ShardMap, Slice};
 use convoy_net::Address;
 use convoy_replica::ReplicaState;
+use convoy_routes::OpenEpisodes;
 use convoy_service::{Charter, SliceStatus};
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
@@ -154,6 +155,15 @@ impl Coordinator<'_> {
         self.control.propose(&Command::RestartGroups, &[]).await?;
         tracing::warn!(why, slice = self.continuity().restart_at, "all groups start anew");
         Ok(())
+    }
+
+    /// For each shard, the episodes that the feed has open before slice `next`.
+    async fn open_episodes(&self, next: Slice, map: ShardMap) -> Vec<OpenEpisodes> {
+        let (episodes, volume) = {
+            let state = self.control.machine.state.lock();
+            (state.episodes.clone(), state.alerts.open_volume().clone())
+        };
+        self.node.env.compute.run(move || episodes.deal(&volume, next, &map)).await
     }
 
     /// Fails if any log has refused to advance. It will not refuse again.
@@ -363,12 +373,16 @@ impl Coordinator<'_> {
 
         let changes = Vec::from_iter(charter.iter().flat_map(|charter| &charter.changes));
         let continuity = self.continuity();
+        let episodes = match continuity.is_restarting(next) {
+            true => self.open_episodes(next, maps.current.clone()).await,
+            false => Vec::new(),
+        };
         let advance = |shard: usize| {
             let has_ranges = !maps.current.ranges_of(shard).ranges().is_empty();
             let terms =
                 continuity.terms(next, has_ranges.then(|| continuity.detected.min(next - 1)));
-            let payload =
-                encode(&(&changes, change_keys, Some(Ownership::of(maps, shard, next)), terms));
+            let ownership = Some(Ownership::of(maps, shard, next));
+            let payload = encode(&(&changes, change_keys, ownership, terms, episodes.get(shard)));
             let call = Propose { shard, command: shard::Command::Advance { next, keep_from_ms } };
             let node = node.shared();
             async move {

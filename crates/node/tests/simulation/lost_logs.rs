@@ -49,11 +49,13 @@ async fn saved_by_shard(cluster: &Cluster) -> [usize; SHARDS] {
 }
 
 /// Requires that groups are found again, that each event follows from those before, that no vehicle is
-/// in two groups after the slice of the loss, and that all groups end once the traffic does.
+/// in two groups after the slice of the loss, and that all groups and episodes end once the traffic does.
 async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
     let node = cluster.node(0).unwrap();
     clients.stop().await;
-    sleep(seconds(40.0)).await;
+    // A trip ends after five minutes of silence.
+    sleep(seconds(90.0)).await;
+    let mut episodes = BTreeSet::new();
     let (last, listed) = node.groups(None).await.unwrap();
     let (mut roster, mut after, mut last_start) = (Roster::default(), None, 0);
     while after < Some(last) {
@@ -61,6 +63,13 @@ async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
         for slice in &page.slices {
             for event in &slice.events {
                 assert!(roster.follow(event), "{event:?} does not follow");
+                if let Event::Trip(trip) = event {
+                    let follows = match trip.type_name().ends_with("started") {
+                        true => episodes.insert(trip.id()),
+                        false => episodes.remove(&trip.id()),
+                    };
+                    assert!(follows, "{trip:?} does not follow");
+                }
                 let Event::Group(event) = event else { continue };
                 if !matches!(event.change, GroupChange::Ended(_)) {
                     assert_eq!(roster.groups[&event.id].vehicles.len(), event.size as usize);
@@ -75,6 +84,7 @@ async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
     }
     assert!(last_start > lost_at, "no group has been found since the loss");
     assert_eq!([&roster, &*listed], [&Roster::default(); 2]);
+    assert_eq!(episodes, BTreeSet::new());
 }
 
 #[test]

@@ -39,7 +39,7 @@ const DEPARTURE_M: f32 = 200.0;
 /// A travelling vehicle is still until it is this far from its anchor.
 const MOVE_M: f32 = 100.0;
 /// A stop this long is more than a traffic light.
-const PAUSE_S: u16 = 60;
+pub(crate) const PAUSE_S: u16 = 60;
 /// A stop this long ends a trip, or is a halt.
 const STOP_S: u16 = 240;
 /// Even a halt or a queue ends the trip after this long.

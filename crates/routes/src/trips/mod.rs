@@ -6,6 +6,7 @@
 //! the source does that. It writes down what changed, and every copy applies that without a model.
 
 mod assessment;
+mod episodes;
 mod handover;
 pub(crate) mod state;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::assessment::Assessment;
+pub use self::episodes::OpenEpisodes;
 use self::state::{State, note, read_number};
 use crate::format::{self, FormatError};
 use crate::knowledge::round_slices;

@@ -9,9 +9,8 @@ use convoy_core::{TripEvent, TripEventType};
 
 use super::{Assessment, Looked};
 use crate::knowledge::Knowledge;
-use crate::look::UNOBSERVED;
-use crate::trips::state::{State, flag, note};
-use crate::trips::{Episodes, Note, Trips, deal};
+use crate::trips::episodes::enact;
+use crate::trips::{Note, Trips, deal};
 
 type ByVehicle<'a> = BTreeMap<u64, Vec<&'a TripEvent>>;
 
@@ -22,41 +21,6 @@ fn by_vehicle<'a>(events: impl Iterator<Item = (u64, &'a TripEvent)>) -> ByVehic
     all.values_mut()
         .for_each(|its| its.sort_by_key(|it| it.event_type >= TripEventType::PaceStarted));
     all
-}
-
-/// Opens or closes an event's episode.
-fn enact(event: &TripEvent, state: &mut State, open: &mut Episodes) {
-    use TripEventType::{PaceStarted, RouteEnded, RouteStarted};
-    let starts = matches!(event.event_type, RouteStarted | PaceStarted);
-    let is_route = matches!(event.event_type, RouteStarted | RouteEnded);
-    open.vehicle = event.vehicle.clone();
-    open.since[usize::from(!is_route)] = starts.then_some(event.since);
-    if is_route {
-        state.note(note::UNOBSERVED, event.reason == UNOBSERVED);
-    }
-    if event.reason == UNOBSERVED {
-        return;
-    } else if starts && state.lost_since_ms().is_some() {
-        state.find_at(event.place);
-    } else if starts && !state.has(flag::TRAVELLING) {
-        (state.flags, state.streak) = (flag::TRAVELLING | flag::SCORED, 0);
-        state.set_out(event.origin.unwrap_or(state.anchor()));
-    }
-    if is_route {
-        if state.streak == 0 {
-            state.set_fork(state.anchor(), state.headings());
-        }
-        (state.streak, state.return_looks, state.uncharted_m) = (starts.into(), 0, 0);
-        state.set(flag::ROUTE_ALERT | flag::STRAYED, starts);
-    } else {
-        let alert = match &event.reason[..] {
-            "slow" => flag::SLOW_ALERT,
-            "fast" => flag::FAST_ALERT,
-            _ => flag::HALT_ALERT,
-        };
-        state.set(flag::PACE_ALERT, false);
-        state.set(alert, starts);
-    }
 }
 
 impl Trips {
