@@ -27,6 +27,6 @@ with no other work: the two commits in turn, four times each, with seeds 1 to 3 
 Alerts are no later. Recovery takes about 3 s longer, which may be F51's cost. Each commit ran its own fault runner, whose loads differ a little.
 
 **Cause.** Inferred, not traced: the three nodes' one core was shared with other programs. In both runs over 10 s, the late slice closed just after a node had come back, and the coordinator logged a stage that took too long.
-That is the [known fault](../../docs/guarantees.md#known-fault) of cores that are not the node's own. Only more speed would help, so we stopped.
+That is the [known fault](../../docs/guarantees.md#known-fault) of cores that are not the node's own. [Two causes](refusals-starve-on-a-slow-core.md#winning-the-alerts-back) were later found and removed.
 
 **Expected failure.** None, since it takes a busy machine and shows only now and then. `convoy-faults run swamped --timed` fails when it does.

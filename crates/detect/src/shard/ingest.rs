@@ -84,6 +84,18 @@ impl Shard {
         }
     }
 
+    /// Whether each row's vehicle has a slot.
+    pub fn holds_each(&self, batch: &FixBatch) -> Vec<bool> {
+        let (mut rows, mut run) = (batch.iter(), Vec::with_capacity(RUN));
+        let mut are_held = Vec::with_capacity(batch.len());
+        while take_run(&mut rows, &mut run) {
+            let guesses = self.fleet.guess(run.iter().map(|row| row.0));
+            let slots = run.iter().zip(guesses).map(|(row, it)| self.fleet.confirm(it, row.0));
+            are_held.extend(slots.map(|slot| slot.is_some()));
+        }
+        are_held
+    }
+
     pub(super) fn epoch(&self) -> Epoch {
         let open = self.sealed + 1;
         Epoch {

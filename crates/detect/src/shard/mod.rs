@@ -158,10 +158,6 @@ impl Shard {
         self.arrived.values().sum::<usize>() + self.pending.len()
     }
 
-    pub fn holds(&self, vehicle: &[u8]) -> bool {
-        self.fleet.find(vehicle).is_some()
-    }
-
     /// About how much memory the shard has allocated. It differs between replicas.
     pub fn memory_bytes(&self) -> usize {
         let banners = self.banners.len() * size_of::<(Slot, Banner)>() * 3 / 2;

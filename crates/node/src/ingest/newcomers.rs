@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Fix, FixBatch, Verdict};
+use convoy_core::{FixBatch, Verdict};
 use convoy_net::Address;
 use convoy_service::ServiceError;
 use futures::future::join_all;
@@ -160,13 +160,11 @@ async fn held_rows(copy: &ShardCopy, batch: &FixBatch) -> Vec<bool> {
     let (settings, open) =
         (copy.machine.charter.settings, copy.machine.progress.borrow().sealed + 1);
     let timely_ms = settings.start_of(open)..=settings.close_of(open) + settings.ahead_ms_max;
-    let holds = |state: &crate::shard::State| {
-        let goes_on = |(vehicle, fix): (_, Fix)| {
-            !timely_ms.contains(&fix.time_ms) || state.shard.holds(vehicle)
-        };
-        Vec::from_iter(batch.iter().map(goes_on))
-    };
-    copy.machine.peek(holds).await
+    // A leader stores a vehicle's first fix at once. To store its backlog too, for each batch, would
+    // slow the shard down just when it is full.
+    let are_held = copy.machine.glance(|state| state.shard.holds_each(batch)).await;
+    let rows = batch.iter().zip(are_held);
+    rows.map(|((_, fix), is_held)| is_held || !timely_ms.contains(&fix.time_ms)).collect()
 }
 
 /// The verdicts of the whole batch, in which the rows that were not taken are told to retry.
