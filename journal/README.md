@@ -90,6 +90,7 @@ found it, its cause, the fix and what that cost.
 | [write-path](write-path.md) | What a fix costs from the socket to the log. |
 | [reservation](reservation.md) | Reserving memory for each token before it is used. |
 | [fan-out](fan-out.md) | Hubs in large clusters, and shards without a leader. |
+| [changing-the-coordinator](changing-the-coordinator.md) | What a new coordinator costs a large cluster. |
 | [ingest-beat](ingest-beat.md) | Batching on one *beat* for the whole cluster. **Replaced** by admission. |
 | [overload](overload.md) | Keeping alerts on time in an overloaded cluster. Its *gate* is **replaced** by admission. |
 | [waiting-for-a-parser](waiting-for-a-parser.md) | Requests that got no answer, and shares for each token. Its queue is **replaced** by admission. |

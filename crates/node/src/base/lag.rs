@@ -23,6 +23,9 @@ const PROOF: Duration = Duration::from_millis(400);
 /// bursts come at other times. Its proof takes [`BUSY_PROOFS`] times as long.
 const BUSY_SHARE: f64 = 0.4;
 const BUSY_PROOFS: u32 = 8;
+/// A coordinator lags whenever all nodes turn to it, and so would its heir. It needs one more proof for
+/// each so many nodes, up to a busy node's.
+const CROWD_A_PROOF: u32 = 128;
 /// The share is a mean over about this long.
 const SHARE_MEMORY: Duration = Duration::from_secs(10);
 /// The work around a close keeps a sound node from its logs for less than this.
@@ -53,6 +56,8 @@ pub struct Sample {
     pub has_backlog: bool,
     /// The processor time that it has used since its start, for each core.
     pub cpu: Duration,
+    /// How many nodes it coordinates.
+    pub crowd: u32,
 }
 
 #[derive(Default)]
@@ -84,7 +89,10 @@ impl Lag {
         let used = sample.cpu.saturating_sub(std::mem::replace(&mut self.cpu, sample.cpu));
         self.share += (used.min(span).as_secs_f64() - self.share * span.as_secs_f64())
             / SHARE_MEMORY.as_secs_f64();
-        let proofs = if self.share > BUSY_SHARE { BUSY_PROOFS } else { 1 };
+        let proofs = match self.share > BUSY_SHARE {
+            true => BUSY_PROOFS,
+            false => BUSY_PROOFS.min(1 + sample.crowd / CROWD_A_PROOF),
+        };
         // With a single peer left, that one would get all the work.
         let lags = peers.len() > 1
             && exceeds_distance(self.latest, sample.round_trip)
@@ -182,6 +190,16 @@ mod tests {
         assert_eq!(slow_from_ms(&[1, 1], bursts(25, 2_000)), Some(30_300));
         assert_eq!(slow_from_ms(&[1, 1], bursts(65, 2_000)), None);
         assert_eq!(slow_from_ms(&[1, 1], bursts(65, 10_000)), Some(33_100));
+    }
+
+    #[test]
+    fn a_large_clusters_coordinator_is_slow_only_if_its_lag_outlasts_a_rush() {
+        let rush = |crowd, of_ms| {
+            move |at_ms| Sample { crowd, ..link(if at_ms < of_ms { 400 } else { 1 }) }
+        };
+        assert_eq!(slow_from_ms(&[1, 1], rush(100, 2_500)), Some(400));
+        assert_eq!(slow_from_ms(&[1, 1], rush(990, 2_500)), None);
+        assert_eq!(slow_from_ms(&[1, 1], rush(990, 10_000)), Some(3_200));
     }
 
     #[test]

@@ -23,6 +23,7 @@ use super::liveness::{PeerState, Signs};
 use crate::clock::{Bounds, Reading};
 use crate::health::Pressure;
 use crate::rpc::{Call, Result};
+use crate::topology::CONTROL;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long a peer's word counts, and a reading of its clock is carried forward.
@@ -60,7 +61,9 @@ impl BaseNode {
         let has_backlog = self.has_backlog() && self.has_caught_up();
         let (disk_delay, processor_delay) = (self.disk_delay(), self.env.compute.starved());
         let cpu = self.env.compute.cpu_a_thread();
-        let sample = Sample { round_trip, disk_delay, processor_delay, has_backlog, cpu };
+        let coordinates = self.replica(CONTROL).is_some_and(|it| it.state().leading);
+        let crowd = self.view().ok().filter(|_| coordinates).map_or(0, |view| view.size() as u32);
+        let sample = Sample { round_trip, disk_delay, processor_delay, has_backlog, cpu, crowd };
         let mut lag = self.peers.own_lag.lock();
         let was_slow = lag.is_slow();
         lag.note(sample, lags, Instant::now());

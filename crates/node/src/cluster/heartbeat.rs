@@ -8,21 +8,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Slice};
 use convoy_net::Address;
-use convoy_replica::{GroupId, NodeId};
+use convoy_replica::{GroupId, NodeId, REST_PERIOD};
 use convoy_service::{ClusterVersion, Health};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::ClusterNode;
 use super::founding::Hello;
+use super::patches::{NO_BASE, Patch};
 use crate::base::heartbeat_interval;
+use crate::base::peers::Pulse;
 use crate::base::version::{self, Versions};
 use crate::clock::{Reading, since_close};
 use crate::rpc::{Call, Result};
-use crate::topology::{CONTROL, Member, Role, Topology, View};
+use crate::topology::{CONTROL, Member, Role, View};
 
 /// It bounds how long status takes a resting node for up after its death.
 const INTERVAL_AT_REST: Duration = Duration::from_secs(1);
+/// A node calls all holders of the control log in one of this many periods of rest. That is well within
+/// the time after which [an idle connection](convoy_net::Timing::idle) is closed.
+const PERIODS_PER_VISIT: u64 = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -68,7 +74,7 @@ pub struct News {
     postmark: Postmark,
     /// Whether the heartbeat was recent enough to count.
     counted: bool,
-    topology: Option<Topology>,
+    topology: Option<Patch>,
     /// The cluster version that the node is to promise.
     promise: Option<ClusterVersion>,
     wall_ms: Option<Millis>,
@@ -82,7 +88,7 @@ pub struct News {
 /// The latest heartbeat of each node, and when it came.
 pub type Reports = BTreeMap<NodeId, (Instant, Arc<Heartbeat>)>;
 
-fn age_max(view: &View) -> Duration {
+pub(super) fn age_max(view: &View) -> Duration {
     Duration::from_secs(1) + 2 * heartbeat_interval(view)
 }
 
@@ -93,6 +99,8 @@ fn is_recent(view: &View, (at, beat): &(Instant, Arc<Heartbeat>)) -> bool {
 }
 
 impl Call for Heartbeat {
+    /// No more often than usual, or all nodes together would bury those who are electing a coordinator.
+    const CONTROL_PAUSE_A_NODE: Duration = Duration::from_millis(1);
     type Reply = News;
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<News> {
@@ -122,7 +130,7 @@ impl Call for Heartbeat {
         let news = News {
             postmark,
             counted,
-            topology: (self.topology_version < topology.version).then(|| topology.clone()),
+            topology: node.patches.lock().leading_to(topology, self.topology_version),
             promise: version::promise_due(topology, &self.versions, newest_of),
             wall_ms: node.agreed_wall_ms(&state.voters),
             published,
@@ -213,19 +221,28 @@ fn compose(node: &ClusterNode, view: &View, postmark: Option<Postmark>) -> Heart
 }
 
 pub async fn run(node: Arc<ClusterNode>) {
-    let (mut postmark, mut is_repeat) = (None, false);
+    let (mut postmark, mut is_repeat, mut wants_whole) = (None, false, false);
     for round in node.id as u32 as usize.. {
         let Ok(view) = node.view() else { return };
         if let Err(error) = version::check(&view, node.env.newest_version) {
             return node.fail(error);
         }
-        let (heartbeat, asked) = (compose(&node, &view, postmark), Instant::now());
-        match node.call_group(CONTROL, &heartbeat, Bytes::new(), Duration::from_secs(1)).await {
+        let (mut heartbeat, asked) = (compose(&node, &view, postmark), Instant::now());
+        if wants_whole {
+            heartbeat.topology_version = NO_BASE;
+        }
+        let patience = Duration::from_secs(1).max(3 * heartbeat_interval(&view));
+        match node.call_group(CONTROL, &heartbeat, Bytes::new(), patience).await {
             Ok(news) => {
-                if news.topology.as_ref().unwrap_or(&view.topology).charter.is_none() {
+                let topology = news.topology.as_ref().and_then(|it| it.apply(&view.topology));
+                let is_misfit = news.topology.is_some() && topology.is_none();
+                if !std::mem::replace(&mut wants_whole, is_misfit) && is_misfit {
+                    continue;
+                }
+                if !is_misfit && topology.as_ref().unwrap_or(&view.topology).charter.is_none() {
                     node.copies.lock().younger_from.get_or_insert(CONTROL + 1);
                 }
-                news.topology.inspect(|topology| node.learn(topology));
+                topology.inspect(|topology| node.learn(topology));
                 if let Some(reading) = news.wall_ms.and_then(|now| Reading::new(now, asked)) {
                     node.take_the_time(reading);
                 }
@@ -253,6 +270,20 @@ pub async fn run(node: Arc<ClusterNode>) {
             }
         }
         node.next_round(heartbeat_interval(&view), INTERVAL_AT_REST).await;
+    }
+}
+
+/// Keeps a connection open to each node that may coordinate next. A large cluster's handshakes would
+/// otherwise all come during the election, and make its voters seem dead.
+pub async fn stay_connected(node: Arc<ClusterNode>) {
+    for period in node.id % PERIODS_PER_VISIT.. {
+        node.next_tick(REST_PERIOD).await;
+        let Ok(view) = node.view() else { return };
+        if period.is_multiple_of(PERIODS_PER_VISIT) && !view.is_small() {
+            let holders = view.topology.holders(CONTROL);
+            let visits = holders.iter().map(|(_, at)| node.call_by(None, at, &Pulse, Bytes::new()));
+            timeout(REST_PERIOD, join_all(visits)).await.ok();
+        }
     }
 }
 

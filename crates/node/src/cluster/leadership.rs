@@ -77,6 +77,11 @@ fn better_leader(
         return None;
     }
     let fit = node.is_fit_to_lead();
+    // Every node must follow a coordinator, so in a large cluster any wanted holder will do.
+    let has_crowd = group == CONTROL && !node.view().ok()?.is_small();
+    if fit && has_crowd && placement.wanted.contains(&node.id) {
+        return None;
+    }
     // A peer that has just become slow still seems steady, since its word on that is slow too.
     let is_doubtful = |at: &str| if fit { !node.is_up(at) } else { node.is_down(at) };
     let is_able = |id: &NodeId| {

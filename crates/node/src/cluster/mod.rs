@@ -21,6 +21,7 @@ pub mod invitations;
 pub mod leadership;
 pub mod losses;
 pub mod lost_logs;
+mod patches;
 mod readiness;
 pub mod restore;
 pub mod route_memory;
@@ -73,6 +74,7 @@ pub struct ClusterNode {
     joining: tokio::sync::Mutex<()>,
     /// What the nodes last told this one, while it is the coordinator.
     reports: Mutex<heartbeat::Reports>,
+    patches: Mutex<patches::Patches>,
     sightings: Mutex<whereabouts::Sightings>,
     /// Tells of a new one.
     sighting: tokio::sync::Notify,
@@ -101,6 +103,7 @@ impl ClusterNode {
             inviter: Default::default(),
             joining: Default::default(),
             reports: Default::default(),
+            patches: Default::default(),
             sightings: Default::default(),
             sighting: Default::default(),
             backup: Default::default(),

@@ -24,6 +24,7 @@ mod returns;
 mod slowness;
 mod stale;
 mod stories;
+mod succession;
 mod timelines;
 mod trips;
 mod versions;

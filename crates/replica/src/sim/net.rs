@@ -41,7 +41,9 @@ struct State {
     bytes_per_s: f64,
     /// When each lane from one node to another will have sent what it holds.
     busy_until: BTreeMap<(Address, Address, Lane), Instant>,
-    bytes_sent: BTreeMap<Lane, u64>,
+    bytes_sent: BTreeMap<(Address, Lane), u64>,
+    /// When one node last called another.
+    called: BTreeMap<(Address, Address), Instant>,
     slowness: BTreeMap<Address, Slowness>,
     /// What takes the place of that, from one node to another.
     link_slowness: BTreeMap<(Address, Address), Slowness>,
@@ -87,7 +89,7 @@ impl State {
 
     /// When a message that sets out now arrives, and whether it is lost instead.
     fn launch(&mut self, from: &str, to: &str, lane: Lane, bytes: usize) -> (Instant, bool) {
-        *self.bytes_sent.entry(lane).or_default() += bytes as u64;
+        *self.bytes_sent.entry((from.to_owned(), lane)).or_default() += bytes as u64;
         let of_link = self.link_slowness.get(&(from.to_owned(), to.to_owned()));
         let (now, slowness) = (Instant::now(), of_link.or(self.slowness.get(from)).cloned());
         let bytes_per_s = slowness.as_ref().map_or(f64::INFINITY, |it| it.bytes_per_s);
@@ -135,6 +137,7 @@ impl SimNet {
             bytes_per_s: 125e6,
             busy_until: BTreeMap::new(),
             bytes_sent: BTreeMap::new(),
+            called: BTreeMap::new(),
             slowness: BTreeMap::new(),
             link_slowness: BTreeMap::new(),
             notes: BTreeMap::new(),
@@ -217,7 +220,18 @@ impl SimNet {
     }
 
     pub fn bytes_sent(&self, lane: Lane) -> u64 {
-        self.state.lock().bytes_sent.get(&lane).copied().unwrap_or(0)
+        self.state.lock().bytes_sent.iter().filter(|it| it.0.1 == lane).map(|it| it.1).sum()
+    }
+
+    pub fn bytes_sent_by(&self, node: &str) -> u64 {
+        self.state.lock().bytes_sent.iter().filter(|it| it.0.0 == node).map(|it| it.1).sum()
+    }
+
+    /// Whom a node has called since then. On a real network, each of them takes a connection.
+    pub fn called_by(&self, node: &str, since: Instant) -> Vec<Address> {
+        let state = self.state.lock();
+        let calls = state.called.iter().filter(|((from, _), at)| from == node && **at >= since);
+        calls.map(|((_, to), _)| to.clone()).collect()
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) {
@@ -297,6 +311,7 @@ impl SimNet {
     /// word of that can reach it.
     async fn exchange(self, call: Call, mut answer: oneshot::Sender<Bytes>) -> Option<()> {
         let Call { from, to, lane, head, body } = call;
+        self.state.lock().called.insert((from.clone(), to.clone()), Instant::now());
         let callee = self.state.lock().process(&to);
         let backlog = self.state.lock().backlog(&from);
         if !backlog.is_zero() && from != to {

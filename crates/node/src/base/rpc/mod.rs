@@ -39,8 +39,6 @@ const LANES: [Lane; 3] = [Lane::Quick, Lane::Slice, Lane::Bulk];
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
 /// How often a call that lasts looks whether its holder lags, and then tries the others.
 const LAG_POLL: Duration = Duration::from_millis(100);
-/// Every node may be calling the control log, so that pause is at least this much for each.
-const CONTROL_PAUSE_A_NODE: Duration = Duration::from_micros(250);
 /// How long a reader's or operator's request waits for a failover.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -94,6 +92,9 @@ pub trait Call: Served + Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane = Lane::Quick;
     /// Whether it is answered for a node of another cluster, or of none.
     const IS_FOR_STRANGERS: bool = false;
+    /// Every node may be calling the control log. So the pause before its holders are tried again is at
+    /// least this much for each.
+    const CONTROL_PAUSE_A_NODE: Duration = Duration::from_micros(250);
     type Reply: Serialize + DeserializeOwned + Send;
 
     /// What a reply is worth when an earlier sending got no answer, and so may yet be served.
@@ -355,7 +356,7 @@ impl BaseNode {
                     }
                 }
             }
-            sleep(pause.max(self.crowd_pause(group)?)).await;
+            sleep(pause.max(self.crowd_pause::<C>(group)?)).await;
         }
         Err(unavailable(format!("{}: {last}", self.view()?.topology.name(group))))
     }
@@ -368,10 +369,10 @@ impl BaseNode {
         };
     }
 
-    fn crowd_pause(&self, group: GroupId) -> Result<Duration> {
+    fn crowd_pause<C: Call>(&self, group: GroupId) -> Result<Duration> {
         let view = self.view()?;
         let callers = if group == CONTROL { view.size() } else { 0 };
-        Ok(CONTROL_PAUSE_A_NODE * callers as u32)
+        Ok(C::CONTROL_PAUSE_A_NODE * callers as u32)
     }
 
     /// [`Self::call_group`] with no payload and the usual patience.

@@ -1,0 +1,90 @@
+//! What a change of coordinator costs a large cluster (K26).
+
+use std::sync::Arc;
+
+use convoy_net::Timing;
+use convoy_service::{Order, Service};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::runner::run_all;
+use crate::seconds;
+
+const MACHINES: usize = 6;
+const NODES: usize = 72;
+
+async fn found(seed: u64) -> Arc<Cluster> {
+    let cluster = Cluster::found_crowded(seed, MACHINES, NODES / MACHINES).await;
+    sleep(seconds(15.0)).await;
+    cluster.heal().await;
+    cluster
+}
+
+/// Gives the next one.
+async fn kill_coordinator(cluster: &Cluster) -> usize {
+    cluster.crash(cluster.coordinator().unwrap());
+    cluster.until("another coordinates", |_| true).await;
+    cluster.coordinator().unwrap()
+}
+
+#[test]
+fn the_next_coordinator_stays_when_the_dead_ones_copy_is_replaced() {
+    run_all(0..2, async |seed| {
+        let cluster = found(seed).await;
+        let heir = kill_coordinator(&cluster).await;
+        for _ in 0..1_000 {
+            sleep(seconds(0.1)).await;
+            assert_eq!(cluster.coordinator(), Some(heir));
+        }
+        assert!(Cluster::is_redundant(&cluster.until("it answers", |_| true).await));
+    });
+}
+
+#[test]
+fn every_node_stays_connected_to_all_who_may_coordinate_next() {
+    run_all(0..1, async |seed| {
+        let (cluster, idle) = (found(seed).await, Timing::default().idle);
+        let holders = cluster.heal().await.replicas[0].wanted.clone();
+        for _ in 0..2 {
+            let since = Instant::now();
+            sleep(idle / 2).await;
+            for node in cluster.servers.iter().filter(|it| !holders.contains(&it.address)) {
+                let called = cluster.net.called_by(&node.address, since);
+                assert!(holders.iter().all(|it| called.contains(it)), "{called:?} of {holders:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_new_coordinator_does_not_call_every_node() {
+    run_all(0..2, async |seed| {
+        let cluster = found(seed).await;
+        let since = Instant::now();
+        // No heartbeat then reaches it before it first looks for silent nodes.
+        let holders = cluster.heal().await.replicas[0].wanted.clone();
+        for node in cluster.servers.iter().filter(|it| !holders.contains(&it.address)) {
+            let late = convoy_replica::sim::Slowness { backlog: seconds(0.25), ..<_>::default() };
+            cluster.net.set_slowness(&node.address, late);
+        }
+        let heir = kill_coordinator(&cluster).await;
+        sleep(seconds(0.3)).await;
+        let called = cluster.net.called_by(&cluster.servers[heir].address, since).len();
+        assert!(called < NODES * 2 / 3, "it called {called}");
+    });
+}
+
+#[test]
+fn a_change_of_the_topology_costs_the_coordinator_few_bytes_for_each_node() {
+    run_all(0..1, async |seed| {
+        let cluster = found(seed).await;
+        let (status, coordinator) = (cluster.heal().await, cluster.coordinator().unwrap());
+        let is_free = |at: &String| !status.replicas.iter().any(|set| set.wanted.contains(at));
+        let node = status.nodes.iter().map(|it| it.address.clone()).find(is_free).unwrap();
+        let before = cluster.net.bytes_sent_by(&status.coordinator);
+        cluster.node(coordinator).unwrap().order(Order::Undrain { node }).await.unwrap();
+        sleep(seconds(1.2)).await;
+        let bytes = (cluster.net.bytes_sent_by(&status.coordinator) - before) / NODES as u64;
+        assert!(bytes < 1_000, "{bytes} bytes for each node");
+    });
+}
