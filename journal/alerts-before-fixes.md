@@ -23,7 +23,14 @@ Each column is ONE run of one incremental build with switches. The CPU row shows
 | timely fixes late | 0 | 0 | 0 |
 | CPU while healthy, ns a point | 2,968 | 3,277 | 2,512 |
 
-**The goal of 2 s is still missed,** healthy slices show no gain, and acknowledgements in the backlog take two to four times as long. A larger fleet may thereby get late fixes: that was not measured.
+**The goal of 2 s is still missed,** healthy slices show no gain, and acknowledgements in the backlog take two to four times as long. A larger fleet may thereby get late fixes.
+
+**With detection's threads at the node's priority, as they now are, no gain is shown.** One pair ran that way at 6.5M, while compilers shared the cores. No timely fix was late.
+
+| ms | the kill's slice | the slice after | acknowledgement p99 and slowest |
+|---|---|---|---|
+| no hold | 3,836 | 5,796 | 4,481; 7,246 |
+| the hold | 3,945 | 3,888 | 8,626; 27,148 |
 
 **Storing before the close** is not merged. A seal makes every copy store its waiting fixes, while the alerts wait. That is our guess at why healthy slices are slower than in 0.5.0.
 Storing earlier took over 100 ms off two slices, but the third was twice as slow, and we do not know why.
