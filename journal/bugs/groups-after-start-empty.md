@@ -37,8 +37,19 @@ Both checks are exact, so a cluster that has lost nothing never restarts its gro
 
 **Tests,** in `node/tests/simulation/lost_logs.rs`: a wholly lost team, a stale last copy, a loss at each step of a handover, and a slice that is run again on fewer fixes. Each folds the whole feed, and requires that all groups end with the traffic.
 
+## Route and pace episodes
+
+Only a shard can end an episode, and no log kept a list of them.
+
+| option | fault |
+|---|---|
+| End all of them, as the groups are | A halted truck on a sound shard would lose its alert. Episodes from before an upgrade are on no list, and would never end. |
+| **The shards take the feed's open episodes over** | A lost shard's episodes that 0.5.0 started still get no end. |
+
+The control log folds the trip events whenever it files them (`control/episodes.rs`). An `Advance` that drops the groups carries the shard's share. The shard opens what it lacks and drops what the feed has ended, and later looks end the rest.
+The tests above now require that every episode's events follow, and that all end. That check has not been seen to fail without the fix.
+
 ## What remains
 
 - A lost partition takes its groups' starts with it. The stored feed is whole without them, but a reader that saw them live gets no end for them.
-- Route and pace episodes of a lost shard get no end. No log keeps a roster of them.
 - By reading: a control log that goes on from a copy which is slices older than the shards finds no shard ready.
