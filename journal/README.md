@@ -117,6 +117,7 @@ found it, its cause, the fix and what that cost.
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
 | [guarding-a-load](guarding-a-load.md) | Plans, alarms, tails and `nearby`. |
 | [tenants](tenants.md) | One door for tenants, tokens and sign-in. |
+| [testing-tenants-kafka-sign-in](testing-tenants-kafka-sign-in.md) | Those three jobs, done from the manual alone. |
 | [changes-in-the-log](changes-in-the-log.md) | Logging every change with what it replaced, two lost saves of tags, and nine faults in the console. |
 | [standing-groups](standing-groups.md) | Judging a standing group again when its members or its place change. |
 | [whole-lives](whole-lives.md) | Deciding an incident's state from its whole life, the same on every node. |
