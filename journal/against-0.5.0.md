@@ -92,3 +92,14 @@ The disk had 79 GiB free, and never under 42. Three at a time were not tried: an
 - 12M and 16M miss before any fault, near the limits of both CPU and memory. **Beyond capacity, throughput falls** below that of 8M.
 - 16M's convoys reported twice and near misses may follow from the missing fixes. That run had no `verify`, so this is unchecked.
 - `verify` ran only at 8M, run 3, and passed in 299 s on 20 cores: 44 slices, 411,791,083 fixes, 911,782 events, none of routes or pace.
+
+## One pair in a backlog, at `2fcd4450`
+
+**Method.** `bench-capacity.py backlog --seed 5 --vehicles 8000000 --warm-up-s 60 --healthy-s 20 --down-s 20 --back-s 20`. Each commit ran once, with two clusters.
+
+| clusters 1; 2 | 0.5.0 | `2fcd4450` |
+|---|---|---|
+| the kill's slice, ms | 3,699; 3,662 | 3,389 (stream); 3,092 (POST) |
+| CPU, ns a point | 3,591; 3,518 | 2,968; 3,027 |
+
+0.5.0 misses 2 s in that slice too, and by more, so this pair shows no regression.
