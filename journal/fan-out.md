@@ -90,9 +90,4 @@ The network is a tunnel that runs on the machines' own cores, so it is slower th
 The second run's kill cost only 2.88 s. Both other holders had coordinated before, and their machines accepted about 200 and 70 connections. That fits the rush as the cause, but no run has isolated it.
 We do not know how much the tunnel adds. In the second run, both series of handovers under load began within 2 s of one of our status calls. In the first, the series did not.
 
-**Next,** all untried:
-- Keep each node connected to every holder of the control log, so that a change of coordinator needs no handshakes.
-- Keep handshakes from delaying the control log's votes and heartbeats.
-- Do not judge a new coordinator's pace by the rush that its election causes.
-- Measure for at least 120 s after the coordinator's death. The script's default of 40 s ends before the copy is replaced, so the runs on one machine did not cover that.
-- Pause a machine, and cut off the coordinator's.
+[Changing the coordinator](changing-the-coordinator.md) has the further causes, the fix and its run.

@@ -1,6 +1,6 @@
 # K26: 990 nodes on thirty machines cannot carry the full load
 
-State: open
+State: partly fixed
 
 **Found by** the developers (models), while [measuring 0.4.0](../capacity-0.4.0.md#a-thousand-nodes-on-thirty-machines).
 
@@ -10,5 +10,8 @@ State: open
 
 **Fix.** [Idle nodes rest](../idle-nodes.md), and [the fan-out is bounded](../fan-out.md#1000-loaded-nodes). On one machine, 1,000 nodes now carry that load on 8 to 10 cores.
 
-**What remains.** In [two runs on thirty 2-core machines](../fan-out.md#thirty-small-machines), alerts came within 2 s, also when a machine's nodes were killed, and `verify` passed.
+**A second cause.** In [two runs on thirty 2-core machines](../fan-out.md#thirty-small-machines), alerts came within 2 s, also when a machine's nodes were killed, and `verify` passed.
 But changes of coordinator delayed alerts by up to 10.03 and 21.5 s, and 6 and 3,591 timely fixes ended as `late`.
+[Such a change now costs far less](../changing-the-coordinator.md). In one run on thirty machines, the slowest alert took 1.66 s, and no fix was late.
+
+**What remains.** No failure is known. That run has not been repeated, and no run of that size has paused the coordinator or cut it off.
