@@ -119,8 +119,7 @@ pub struct Env {
     /// Runs the few milliseconds of a slice that acknowledgements wait for, so that they never queue
     /// behind longer work.
     pub urgent: Compute,
-    /// Runs detection and checkpoints. It has the priority of the HTTP threads, which a flood keeps
-    /// busy even while ingest pauses.
+    /// Runs detection and checkpoints.
     pub compute: Compute,
     /// Runs readers' work, with what CPU is left.
     pub background: Compute,
@@ -146,7 +145,7 @@ impl Env {
             clock: Arc::new(SystemClock),
             gauges: Arc::new(move || read_gauges(&folder)),
             urgent: Compute::threads("urgent", cores.min(4), 0),
-            compute: Compute::threads("compute", cores, 0),
+            compute: Compute::threads("compute", cores, 5),
             background: Compute::threads("background", cores.min(4), 15),
             fresh_id: rand::random(),
             secret: rand::random(),
@@ -191,18 +190,4 @@ pub fn check_route_memory(settings: &Settings, memory_bytes_max: u64) -> anyhow:
         ROUTE_PARTS_MIN * route_mib
     );
     Ok(())
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use convoy_replica::sim::SimNet;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn detection_does_not_give_way_to_the_threads_that_refuse_a_flood() {
-        let niceness = || rustix::process::getpriority_process(None).unwrap();
-        let env = Env::real("", SimNet::new(0).attach("node"), 1);
-        assert_eq!(env.compute.run(niceness).await, niceness());
-    }
 }

@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use super::interval::URGENT;
 use super::late::{self, LateLane};
 use super::queue::{Outcome, Part};
-use super::right_of_way::{self, Line};
 use super::{IngestNode, forward};
 use crate::shard::owners::Guess;
 use crate::topology::View;
@@ -24,7 +23,6 @@ const FIXES_PER_S_MIN: usize = 400_000;
 pub struct Gateway {
     pub admission: Admission,
     pub(super) late: LateLane,
-    line: Line,
 }
 
 impl Gateway {
@@ -33,11 +31,7 @@ impl Gateway {
             fixes_per_s_min: FIXES_PER_S_MIN.div_ceil(view.size()),
             fixes_max: HELD_FIXES_A_CORE * node.config.cores,
         };
-        Self {
-            admission: Admission::new(bounds),
-            late: LateLane::new(node.config.cores),
-            line: Line::default(),
-        }
+        Self { admission: Admission::new(bounds), late: LateLane::new(node.config.cores) }
     }
 }
 
@@ -119,10 +113,7 @@ async fn append(
     fixes: &FixBatch,
 ) -> convoy_service::Result<Gathered> {
     let (came, left) = (Instant::now(), node.time_left(fixes));
-    if let Some(gateway) = node.gateway.get() {
-        gateway.line.wait(|| right_of_way::claim(node)).await;
-    }
-    ticket.take_turn(fixes.len(), left.saturating_sub(came.elapsed())).await?;
+    ticket.take_turn(fixes.len(), left).await?;
     let is_light = ticket.is_light();
     if let Some(cause) = node.memory_pressure().filter(|_| !is_light) {
         return Err(ServiceError::Overloaded(cause.to_string()));

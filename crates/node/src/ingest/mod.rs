@@ -8,7 +8,6 @@
 //! A gateway's batch `interval` grows with the cluster, under load, and near a [`close`]. No fix
 //! waits for a batch when its own close is near. The fleet has a limit (`newcomers`). A fix that is
 //! [`ahead`] of the clock is not sent on. One whose slice has closed takes another way ([`late`]).
-//! A large slice's alerts have the `right_of_way`.
 
 pub mod ahead;
 mod forward;
@@ -20,7 +19,6 @@ mod moved;
 pub mod newcomers;
 mod queue;
 mod reservation;
-mod right_of_way;
 mod search;
 
 use std::collections::BTreeMap;

@@ -43,8 +43,7 @@ pub struct Source<'a> {
 
 #[derive(Clone, Copy)]
 pub struct Bounds {
-    /// The pace that is assumed however little has been answered, as after a quiet time. Only slow
-    /// answers lower it.
+    /// The pace that is assumed however little has been answered, as after a quiet time.
     pub fixes_per_s_min: usize,
     /// The most fixes that are held, however much has been.
     pub fixes_max: usize,

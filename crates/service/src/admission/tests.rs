@@ -174,22 +174,6 @@ async fn the_window_narrows_and_widens_with_the_clusters_speed() {
     }
 }
 
-/// A gateway gives up on a call after 2 s, and its fixes are then saved in vain.
-#[tokio::test(start_paused = true)]
-async fn a_cluster_that_is_far_slower_than_assumed_still_answers_in_time() {
-    let model = Model::new(8_000);
-    let flood = [Sender { request_fixes: 50, ..sender("", 100_000) }];
-    model.offer_of(&flood, 10).await;
-    let slow = model.offer_of(&flood, 20).await;
-    assert!(slow.saved >= 155_000 && slow.flight_max < 2 * SECOND, "{slow:?}");
-
-    model.shard.lock().fixes_per_s = 200_000;
-    model.offer_of(&flood, 3).await;
-    sleep(60 * SECOND).await;
-    model.gateways[0].admit(Source::default(), 1).await.unwrap();
-    assert_eq!(model.gateways[0].0.lock().window.worth(SECOND), 4 * REQUEST_FIXES);
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_cold_start_a_failover_and_a_short_pause_cost_no_refusal() {
     let model = Model::new(2_000_000);

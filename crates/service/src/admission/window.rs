@@ -24,10 +24,6 @@ const HANG_UP_SPAN: Duration = Duration::from_secs(3);
 /// A pause that has lasted [`FLIGHT`] lets the least pace through, divided by this. So little takes
 /// next to nothing from detection, and a light load is never stalled for no gain.
 const TRICKLE_DIVISOR: f64 = 16.0;
-/// An answer that takes longer was nearly given up on, so the cluster is slower than was assumed.
-const FLIGHT_SLOW: Duration = Duration::from_millis(1_500);
-/// Slow answers lower the assumed pace by this factor at most.
-const SLOWDOWN_MAX: f64 = 8.0;
 /// A close that is further away makes no request more urgent than another.
 const HORIZON: Duration = Duration::from_secs(5);
 
@@ -42,8 +38,7 @@ enum Stage {
     Reading,
     /// It waits to be sent, and has this deadline.
     Ready(Instant),
-    /// It was sent at this time.
-    InFlight(Instant),
+    InFlight,
 }
 
 struct Request {
@@ -66,8 +61,6 @@ pub struct Window {
     /// Charged for each request in flight. The earliest deadline goes first.
     flight: FairQueue<(Instant, Id)>,
     answered_per_s: f64,
-    /// The pace that counts while less is answered.
-    assumed_per_s: f64,
     reckoned: Instant,
     short_until: Instant,
     paused_until: Instant,
@@ -86,7 +79,6 @@ impl Window {
             backlog: FairQueue::default(),
             flight: FairQueue::default(),
             answered_per_s: 0.0,
-            assumed_per_s: bounds.fixes_per_s_min as f64,
             reckoned: now,
             short_until: now,
             paused_until: now,
@@ -184,8 +176,7 @@ impl Window {
             }
             Stage::Reading => {}
             Stage::Ready(deadline) => self.flight.remove(flow, &(deadline, id)),
-            Stage::InFlight(sent) => {
-                self.revise_assumption(fixes, now - sent);
+            Stage::InFlight => {
                 self.fade(now);
                 self.answered_per_s += fixes as f64 / RATE_SPAN.as_secs_f64();
                 self.flight.charge(flow, fixes, 0);
@@ -210,7 +201,7 @@ impl Window {
                 TRICKLE_DIVISOR * request.fixes as f64 / self.bounds.fixes_per_s_min as f64;
             self.trickle_at =
                 (self.trickle_at + FLIGHT).max(now) - FLIGHT + Duration::from_secs_f64(share_s);
-            request.stage = Stage::InFlight(now);
+            request.stage = Stage::InFlight;
             self.flight.charge(request.flow, 0, request.fixes);
             return Some(id);
         }
@@ -227,19 +218,8 @@ impl Window {
 
     /// The fixes that the shards answer in so long.
     pub(super) fn worth(&self, span: Duration) -> usize {
-        let per_s = self.answered_per_s.max(self.assumed_per_s);
+        let per_s = self.answered_per_s.max(self.bounds.fixes_per_s_min as f64);
         self.bounds.fixes_max.min((per_s * span.as_secs_f64()) as usize)
-    }
-
-    /// A window full of slow answers halves the assumed pace, and one of prompt answers adds half.
-    fn revise_assumption(&mut self, fixes: usize, took: Duration) {
-        let step = fixes as f64 / FLIGHT.as_secs_f64() / 2.0;
-        let most = self.bounds.fixes_per_s_min as f64;
-        if took > FLIGHT_SLOW {
-            self.assumed_per_s = (self.assumed_per_s - step).max(most / SLOWDOWN_MAX);
-        } else if took < FLIGHT {
-            self.assumed_per_s = (self.assumed_per_s + step).min(most);
-        }
     }
 
     fn fade(&mut self, now: Instant) {
