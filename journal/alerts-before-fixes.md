@@ -1,5 +1,7 @@
 # A large slice's alerts go before new fixes
 
+**The hold was [taken back](experiments/hold-fixes-for-alerts.patch).** It had one good run and one with an acknowledgement after 27 s, and none was compared with the reference.
+
 **The problem.** When the coordinator dies in a carrier's backlog, the next slice took [3.1 to 3.6 s at 8M vehicles](against-0.5.0.md).
 
 **Where the time went.** We profiled 5M vehicles. The death was noticed within 30 ms, the hedge began within 40, and a new coordinator within 140.
@@ -11,7 +13,7 @@ It does so from 750,000 vehicles a core, so the full load's acknowledgements on 
 **Method.** `scripts/bench-capacity.py backlog --vehicles 5000000 --seed 5 --warm-up-s 40 --healthy-s 10 --down-s 10 --back-s 10`, on a busy 2.8 GHz Xeon.
 Each column is ONE run of one incremental build with switches. The CPU row shows the noise. The runs are too short for groups, and were not compared with the reference.
 
-| | before | the hold: **kept** | and [storing before the close](experiments/store-before-the-close.patch) |
+| | before | the hold | and [storing before the close](experiments/store-before-the-close.patch) |
 |---|---|---|---|
 | the kill's slice, ms | 3,839 | 2,212 | 2,103 |
 | its survey, scatter, cluster, report | 258, 408, 1,477, 1,384 | 204, 607, 550, 736 | 197, 613, 492, 726 |
@@ -25,7 +27,7 @@ Each column is ONE run of one incremental build with switches. The CPU row shows
 
 **The goal of 2 s is still missed,** healthy slices show no gain, and acknowledgements in the backlog take two to four times as long. A larger fleet may thereby get late fixes.
 
-**With detection's threads at the node's priority, as they now are, no gain is shown.** One pair ran that way at 6.5M, while compilers shared the cores. No timely fix was late.
+**With detection's threads at the node's priority, no gain is shown.** One pair ran that way at 6.5M, while compilers shared the cores. No timely fix was late.
 
 | ms | the kill's slice | the slice after | acknowledgement p99 and slowest |
 |---|---|---|---|

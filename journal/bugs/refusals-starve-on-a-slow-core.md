@@ -31,7 +31,10 @@ All are `burst`, with seed 1. The host's load varied, so the rows do not compare
 **What it costs.** In the next run of all scenarios, on `3d7b3afa`, every request of `burst` and `overload` was answered. But the slowest alert took 23 s in `burst`, and **27 s in `swamped`, where it had taken 9.2 s**.
 `overload` took 8.9 s. The one good run above had misled us: refusals now take CPU from detection. That breaks the promise of 10 s, and makes [F221](F221-swamped-slower-after-a-restart.md) worse.
 
-## Winning the alerts back
+## A failed try at winning the alerts back
+
+**Both changes below were [taken back](../experiments/equal-priority-and-slower-pace.patch).** Beside all other scenarios, on `9ffca4dc`, `burst` failed: it recovered in 39 s, and an alert took 23 s.
+`swamped`'s slowest took 14.5 s, and `overload`'s 4.5 s. We did not find out which change was to blame, if either.
 
 Times of each thread, from `schedstat`, showed two more causes.
 
