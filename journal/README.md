@@ -145,6 +145,7 @@ found it, its cause, the fix and what that cost.
 | [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
 | [promises-0.6.0](promises-0.6.0.md) | The promises of release 0.6.0, checked against a record while zones failed and shards moved. |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | Each test that changed since release 0.5.0, and whether it is as strict. |
+| [repro-0.6.0](repro-0.6.0.md) | Earlier testers' scripts, guarded loads and the manual, tested before release 0.6.0. |
 | [slowness-in-the-fault-runner](slowness-in-the-fault-runner.md) | Faults that slow a machine without stopping it. |
 | [traffic-generator](traffic-generator.md) | Computing positions instead of simulating them. |
 | [continent](continent.md) | Traffic for 24 million vehicles. |
