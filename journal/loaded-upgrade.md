@@ -1,6 +1,6 @@
 # Upgrading from 0.5.0 at the full load
 
-**It has not been measured.** `scripts/check-upgrade` upgrades a cluster of 2,000 vehicles, and does not time the stop.
+**No check of it has passed;** [a later run](bugs/open-at-0.6.0.md) failed. `scripts/check-upgrade` upgrades a cluster of 2,000 vehicles, and does not time the stop.
 
 One run with 2M vehicles never reached the upgrade. It seeded 22.5M past points beside the live load, on seven cores that a
 compiler shared. After seven minutes 0.5.0 had taken 81,000 trips and had not finished, so we stopped it. It had used 6.3 GB of disk,
