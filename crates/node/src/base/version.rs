@@ -12,9 +12,9 @@
 //! log entries that it cannot read. A node that has promised nothing, such as a new one, is turned
 //! away by the others. `journal/rolling-upgrades.md` has the options that lost.
 //!
-//! Versions 1 and 2 belong to an earlier peer protocol, so no node that speaks them can be among
+//! Versions 1 to 3 belong to earlier peer protocols, so no node that speaks them can be among
 //! the peers. A node promises this build's oldest version as it starts, and a cluster that was at
-//! one of those two rises without asking. It runs no slice until it has.
+//! one of those rises without asking. It runs no slice until it has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use anyhow::ensure;
 use convoy_core::Slice;
 use convoy_replica::{NodeId, Store};
 use convoy_service::{
-    CLUSTER_VERSIONS, ClusterVersion, FIRST_VERSION, SECOND_VERSION, VersionChange,
+    CLUSTER_VERSIONS, ClusterVersion, FIRST_VERSION, THIRD_VERSION, VersionChange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,7 @@ pub fn check(view: &View, newest: ClusterVersion) -> anyhow::Result<()> {
     let Some(version) = view.topology.version_in_force() else { return Ok(()) };
     ensure!(version <= newest, too_old(version));
     ensure!(
-        version >= OLDEST || version <= SECOND_VERSION,
+        version >= OLDEST || version <= THIRD_VERSION,
         "this node's cluster is at cluster version {version}, and this build of convoy {RELEASE} \
          speaks only from {OLDEST} on: upgrade one release at a time"
     );
@@ -174,7 +174,7 @@ mod tests {
 
     #[test]
     fn a_version_that_is_no_longer_spoken_rises_though_a_member_is_down() {
-        for old in [FIRST_VERSION, SECOND_VERSION] {
+        for old in FIRST_VERSION..=THIRD_VERSION {
             let mut topology = cluster(old);
             raise(&mut topology, &BTreeMap::from([(0, OLDEST), (1, OLDEST)]), 7);
             let charter = topology.charter.unwrap();
