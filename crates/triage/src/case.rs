@@ -63,7 +63,7 @@ pub struct Case {
     /// What is known so far.
     pub assessment: Assessment,
     pub has_ended: bool,
-    /// Whether it is made of spoofed positions. It is then ruled muted, and earns no points.
+    /// Whether its positions may be spoofed. That is only a mark, since true ones can look the same.
     pub is_suspect: bool,
     /// Whether its members' fixes have been asked for.
     is_seen: bool,
@@ -260,14 +260,12 @@ impl Case {
                 && was_refused
                 && round.intake == Intake::Refusing,
         };
-        if self.is_suspect {
-            self.assessment.reasons = vec![(Reason::Suspect, 0)];
-        } else if !self.alert.is_gap {
+        if !self.alert.is_gap {
             self.assessment.reasons = priority::reasons(signs, &*round.rules);
         }
+        self.assessment.reasons.extend(self.is_suspect.then_some((Reason::Suspect, 0)));
         let ruling = Ruling::new(&*round.rules, life, time_ms);
-        self.assessment.ruling =
-            Some(Ruling { closed: is_closed, muted: ruling.muted || self.is_suspect, ..ruling });
+        self.assessment.ruling = Some(Ruling { closed: is_closed, ..ruling });
     }
 
     fn is_news(&self) -> bool {

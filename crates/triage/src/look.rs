@@ -81,10 +81,25 @@ pub struct Look {
 impl Look {
     /// `None` if most members are not heard, or have parted.
     pub fn of(tracks: &Tracks, members: &[Vehicle], time_ms: Millis) -> Option<Self> {
+        Self::around(tracks, members, time_ms, |points| middle_of_most(points, members.len()))
+    }
+
+    /// `None` if most members are not heard. A crowd may be kilometres long, with few near its middle.
+    pub fn of_crowd(tracks: &Tracks, members: &[Vehicle], time_ms: Millis) -> Option<Self> {
+        let middle = |points: &[Point]| medoid(points).filter(|_| 2 * points.len() > members.len());
+        Self::around(tracks, members, time_ms, middle)
+    }
+
+    fn around(
+        tracks: &Tracks,
+        members: &[Vehicle],
+        time_ms: Millis,
+        middle: impl Fn(&[Point]) -> Option<Point>,
+    ) -> Option<Self> {
         let heard = members.iter().filter_map(|it| tracks.get(it));
         let heard = Vec::from_iter(heard.filter_map(|it| Some((it, nearest(it, time_ms)?))));
         let points = Vec::from_iter(heard.iter().map(|(track, at)| track[*at].point));
-        let place = middle_of_most(&points, members.len())?;
+        let place = middle(&points)?;
         let earlier = Vec::from_iter(heard.iter().map(|(track, _)| track[0].point));
         let from_ms = heard.iter().map(|(track, at)| stays_until(track[..=*at].iter().rev()));
         let until_ms = heard.iter().map(|(track, at)| stays_until(track[*at..].iter()));

@@ -440,7 +440,9 @@ impl State {
         let alerts = Vec::from_iter(alerts);
         round.cases = cases;
         let see = |(id, sample): (GroupId, Vec<Vehicle>)| {
-            let look = Look::of(&round.tracks, &sample, round.end_ms());
+            let is_crowd = round.roster.groups[&id].kind == convoy_core::Kind::Crowd;
+            let look_at = if is_crowd { Look::of_crowd } else { Look::of };
+            let look = look_at(&round.tracks, &sample, round.end_ms());
             self.see(round, &id, look.as_ref()).and(look).map(|look| (id, look))
         };
         let stands = Vec::from_iter(stands.into_iter().filter_map(see));

@@ -175,8 +175,7 @@ impl State {
         let mut queues = [Vec::new(), Vec::new()];
         for (id, stand) in self.stands.iter().filter(|(_, it)| it.due <= round.slice) {
             let Some(group) = round.roster.groups.get(id) else { continue };
-            let may_concern = group.kind == Kind::Crowd || is_small(&round.settings, group);
-            if may_concern && !self.head.suspects.contains(id) {
+            if group.kind == Kind::Crowd || is_small(&round.settings, group) {
                 let is_last = !(stand.is_in_suspense && round.has_watched(&group.vehicles));
                 queues[usize::from(stand.is_in_suspense)].push((is_last, stand.due, id, group));
             }

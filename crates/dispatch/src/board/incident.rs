@@ -243,10 +243,6 @@ impl Incident {
     pub fn is_muted_by(&self, rules: &Rules, time_ms: Millis) -> bool {
         (!self.owed && self.is_in_muted_zone(rules, time_ms))
             || self.has_muted_members(rules, time_ms)
-            || self
-                .assessment
-                .as_ref()
-                .is_some_and(|it| it.reasons == [(convoy_triage::Reason::Suspect, 0)])
     }
 
     /// Takes what a board has seen of it that the stored past lacks: its place, and its latest assessment.

@@ -82,14 +82,14 @@ fn what_a_mute_held_is_released_only_if_the_filter_still_selects_it() {
 }
 
 #[test]
-fn a_suspect_convoy_is_not_sent() {
-    for (suspect, sent) in [(false, 2), (true, 0)] {
+fn a_suspect_convoy_is_sent_like_any_other() {
+    for suspect in [false, true] {
         for born_as in [Convoy, Stationary] {
             let start = GroupChange::Started { vehicles: five("a"), from: Vec::new(), suspect };
             let mut story = vec![here(event("a", born_as, ROAD, start))];
             story.extend((born_as != Convoy).then(|| here(turns("a", born_as, Convoy, ROAD))));
             story.extend([(None, ROAD), here(ends("a", Convoy, ROAD))]);
-            assert_eq!(play(Filter::default(), Vec::new(), story).len(), sent, "{born_as:?}");
+            assert_eq!(play(Filter::default(), Vec::new(), story).len(), 2, "{born_as:?}");
         }
     }
 }
