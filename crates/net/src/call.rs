@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::sync::broadcast;
 
 /// Where a node listens for other nodes, as `host:port`.
 pub type Address = String;
@@ -50,6 +51,10 @@ pub trait Network: Send + Sync + 'static {
     /// How long a peer has left this node waiting for any sign of life. It is zero while nothing
     /// is asked of the peer, and [`Duration::MAX`] once calls to it fail.
     fn silence(&self, peer: &str) -> Duration;
+
+    /// Names each peer whose connection breaks from now on, as when its process ends. That is only a hint,
+    /// but it comes although nothing is asked of the peer.
+    fn hang_ups(&self) -> broadcast::Receiver<Address>;
 }
 
 /// The receiving side. Calls are handled concurrently.

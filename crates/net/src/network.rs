@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
+use tokio::sync::broadcast;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -25,6 +26,8 @@ pub const TICKS_PER_SILENCE: u32 = 12;
 const BACKLOG: u32 = 4_096;
 /// Past this many peers, those with no connection or probe are forgotten.
 const PEERS_KEPT: usize = 4_096;
+/// How many wait for a listener that is behind.
+const HANG_UPS_MAX: usize = 64;
 
 /// How long to wait. Give all the nodes of a cluster the same.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +78,7 @@ pub struct Shared {
     pub runtime: Handle,
     pub stopped: CancellationToken,
     pub started: Instant,
+    pub hang_ups: broadcast::Sender<Address>,
 }
 
 impl Shared {
@@ -121,7 +125,14 @@ impl TcpNetwork {
         let (runtime, stopped) = (Handle::current(), CancellationToken::new());
         Ok(Arc::new(Self {
             address: advertised.unwrap_or_else(|| bound.to_string()),
-            shared: Arc::new(Shared { keys, timing, runtime, stopped, started: Instant::now() }),
+            shared: Arc::new(Shared {
+                keys,
+                timing,
+                runtime,
+                stopped,
+                started: Instant::now(),
+                hang_ups: broadcast::Sender::new(HANG_UPS_MAX),
+            }),
             listener: Mutex::new(Some(listener)),
             handler: RwLock::default(),
             peers: Mutex::default(),
@@ -210,5 +221,9 @@ impl Network for TcpNetwork {
 
     fn silence(&self, peer: &str) -> Duration {
         self.peers.lock().get(peer).map_or(Duration::ZERO, |peer| peer.silence())
+    }
+
+    fn hang_ups(&self) -> broadcast::Receiver<Address> {
+        self.shared.hang_ups.subscribe()
     }
 }

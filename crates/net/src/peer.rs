@@ -152,7 +152,11 @@ impl Peer {
             self.open(dialled, link.meter.clone()).await
         };
         match connect.await {
-            Ok(stream) => End::Closed(format!("connection lost: {}", link.carry(stream).await)),
+            Ok(stream) => {
+                let cause = link.carry(stream).await;
+                self.shared.hang_ups.send(self.address.clone()).ok();
+                End::Closed(format!("connection lost: {cause}"))
+            }
             Err(error) => End::Down(error.to_string()),
         }
     }

@@ -38,6 +38,9 @@ impl Host {
         let (stop, store) = (store.failure.stop_token(), Arc::new(store));
         let engine = Arc::new(Engine::new(store.clone(), network, timing));
         tokio::spawn(stop.clone().run_until_cancelled_owned(engine.clone().run()));
+        let saver = store.clone();
+        let saving = async move { saver.keep_saving_incarnations().await };
+        tokio::spawn(stop.clone().run_until_cancelled_owned(saving));
         Arc::new(Self {
             stop,
             store,

@@ -11,6 +11,7 @@
 //! | `applier`, `files`, `manifest` | feeding the [`Machine`]; its checkpoints and archive files |
 //! | `wire`, `serve` | messages and calls between replicas |
 //! | `recovery` | keeping a disk that may have gone back in time from voting |
+//! | `incarnations` | keeping two processes on copies of one folder from both voting |
 //! | `survivors` | going on without voters that have stopped, or whose disks are lost |
 //! | `backup`, `format4` | copying a running node's data, and reading an earlier release's |
 //!
@@ -30,6 +31,7 @@ mod files;
 mod format4;
 mod group;
 mod host;
+mod incarnations;
 mod manifest;
 mod recovery;
 mod replica;

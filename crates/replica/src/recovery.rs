@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::entry::LogId;
+use crate::incarnations::Roll;
 use crate::store::Knowledge;
 use crate::wire::{Refusal, Request};
 use crate::{Members, NodeId, Replica};
@@ -140,8 +141,19 @@ impl Replica {
         Err(Refusal::Recovering)
     }
 
+    /// Recovers at the start, and whenever the replica has given way to a later incarnation.
+    pub(crate) async fn keep_recovered(&self, founded_now: bool, is_younger: bool) {
+        self.recover(founded_now, is_younger).await;
+        loop {
+            self.unrecovered.notified().await;
+            if self.group.lock().floor.is_none() {
+                self.recover(false, false).await;
+            }
+        }
+    }
+
     /// Recovers, and then keeps the floor within reach.
-    pub(crate) async fn recover(&self, founded_now: bool, is_younger: bool) {
+    async fn recover(&self, founded_now: bool, is_younger: bool) {
         let context = &self.context;
         if founded_now && is_younger {
             self.group.lock().recover(Floor::default(), Instant::now());
@@ -155,7 +167,13 @@ impl Replica {
         }
         let (mut complain_at, mut fence) = (Instant::now() + COMPLAIN_AFTER, None);
         let floor = loop {
-            match self.survey(&mut fence).await {
+            self.group.lock().outbid();
+            let found = self.survey(&mut fence).await;
+            if self.group.lock().is_superseded() {
+                sleep(context.timing.stagger).await;
+                continue;
+            }
+            match found {
                 Ok(floor) => break floor,
                 Err(it) if context.is_trusted() => break it.floor,
                 Err(Unfinished { awaited, .. })
@@ -185,8 +203,9 @@ impl Replica {
                     Err(it) if context.is_trusted() => floor.last = floor.last.min(it.floor.last),
                     Err(_) => (),
                 }
-                self.group.lock().floor = Some(floor);
             }
+            let Some(kept) = &mut self.group.lock().floor else { return };
+            *kept = floor;
         }
     }
 
@@ -213,10 +232,14 @@ impl Replica {
 
     async fn ask_everyone(&self, fence_term: Option<u64>) -> Result<Floor, Unfinished> {
         let caller = &self.context.caller;
+        let incarnations = &self.context.store.incarnations;
         fence_term.inspect(|term| self.fence(*term));
         let ask = |node, address: Address| async move {
-            let request = fence_term.map_or(Request::Survey, Request::FencedSurvey);
-            Some((node, caller.ask((node, &address), request).await.ok()?))
+            let request = Request::Survey { roll: incarnations.roll(caller.group), fence_term };
+            let (report, roll): (Report, Roll) =
+                caller.ask((node, &address), request).await.ok()?;
+            incarnations.learn(caller.group, roll);
+            Some((node, report))
         };
         let own = self.context.store.knowledge(caller.group);
         let mut witnesses = Members::new();

@@ -105,6 +105,10 @@ pub struct Replica {
     pub(crate) group: Mutex<Group>,
     /// Wakes the applier.
     pub(crate) committed: Notify,
+    /// Tells that the leader misses a voter.
+    pub(crate) missed: Notify,
+    /// Tells that the group has no floor.
+    pub(crate) unrecovered: Notify,
     pub(crate) installs: mpsc::Sender<Install>,
     /// The state as of the engine's last turn, without `applied`.
     states: watch::Sender<ReplicaState>,
@@ -134,12 +138,14 @@ impl Replica {
         let founded_now = founders.map(|founders| context.found(founders)).is_some();
         store.wal.synced().await?;
 
-        let group = Group::open(store.clone(), *group, store.new_life(), *timing, Instant::now());
+        let group = Group::open(store.clone(), *group, *timing, Instant::now());
         let (installs, to_install) = mpsc::channel(1);
         let replica = Arc::new(Self {
             context: context.clone(),
             group: Mutex::new(group),
             committed: Notify::new(),
+            missed: Notify::new(),
+            unrecovered: Notify::new(),
             installs,
             states: watch::Sender::default(),
             applied: AtomicU64::new(0),
@@ -173,7 +179,7 @@ impl Replica {
     async fn run(self: Arc<Self>, founded_now: bool, is_younger: bool) {
         let work = async {
             futures::join!(
-                self.recover(founded_now, is_younger),
+                self.keep_recovered(founded_now, is_younger),
                 self.look_after_the_absent(),
                 self.context.files.scrub()
             )
@@ -385,6 +391,12 @@ impl Replica {
     pub(crate) fn publish(&self, group: &mut Group, now: Instant) {
         if group.committed() > group.applied.index {
             self.committed.notify_one();
+        }
+        if group.missed_voter().is_some() {
+            self.missed.notify_waiters();
+        }
+        if group.floor.is_none() {
+            self.unrecovered.notify_one();
         }
         let has_caught_up = self.catching_up.lock().review(group, now);
         self.has_caught_up.store(has_caught_up, Ordering::Release);

@@ -88,10 +88,16 @@ impl Host {
                 answer(self.deliver(&from, messages, &lengths, body)?)
             }
             Request::Identify => answer((self.store.node_id(), &self.address)),
-            Request::Survey => answer(self.report(group, &from).await?),
-            Request::FencedSurvey(term) => {
-                self.replica(group).inspect(|replica| replica.fence(term));
-                answer(self.report(group, &from).await?)
+            Request::Survey { roll, fence_term } => {
+                // First, so that the report covers all that the caller's predecessor has done here.
+                self.store.incarnations.learn(group, roll);
+                if let Some((replica, term)) = self.replica(group).zip(fence_term) {
+                    replica.fence(term);
+                }
+                let (report, saved) =
+                    futures::join!(self.report(group, &from), self.store.save_incarnations());
+                saved.map_err(|_| Refusal::NotRunning)?;
+                answer((report?, self.store.incarnations.roll(group)))
             }
             Request::Chunk(blob, offset) => answer(self.chunk(group, blob, offset).await?),
             request => {
@@ -152,8 +158,7 @@ impl Replica {
                 answer(installed.await.map_err(|_| Refusal::NotRunning)?)
             }
             Request::Messages(..)
-            | Request::Survey
-            | Request::FencedSurvey(_)
+            | Request::Survey { .. }
             | Request::Chunk(..)
             | Request::Identify => {
                 unreachable!("the host answers these")

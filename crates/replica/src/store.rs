@@ -27,6 +27,7 @@ use crate::disk::offload;
 use crate::entry::{LogId, Membership};
 use crate::failure::Failure;
 use crate::files::{Losses, Room};
+use crate::incarnations::{self, Incarnations};
 use crate::manifest::Manifest;
 use crate::sealed::{self, damage, is_damage};
 use crate::turns::Turns;
@@ -67,6 +68,7 @@ pub struct Store {
     node: NodeId,
     fresh_id: NodeId,
     lives: AtomicU64,
+    pub(crate) incarnations: Incarnations,
     identity: Arc<Mutex<Identity>>,
     saving_identity: Arc<tokio::sync::Mutex<()>>,
     manifests: Mutex<Manifests>,
@@ -118,6 +120,7 @@ impl Store {
             node: identity.node,
             fresh_id,
             lives: AtomicU64::new(0),
+            incarnations: Incarnations::load(identity.notes.get(incarnations::NOTE))?,
             identity: Arc::new(Mutex::new(identity)),
             saving_identity: Arc::default(),
             manifests: Mutex::new(manifests),

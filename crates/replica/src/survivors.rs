@@ -1,6 +1,6 @@
 //! What the replicas that are left do about those that are not.
 //!
-//! A leader finds out whether a silent voter has stopped, so that the other two can pair up at once.
+//! A follower looks for the voter that its leader misses, which decides whether the two pair up.
 //! A replica without a leader finds out whose disks are *lost*: another node answers at the voter's
 //! address, and calls it its own. Silence never counts as a loss, since a silent majority may be at
 //! work.
@@ -16,9 +16,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_net::Address;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::entry::{LogId, Membership};
+use crate::group::Finding;
 use crate::recovery::{Floor, Report};
 use crate::wire::{CallError, Progress, Request};
 use crate::{Members, NodeId, REST_PERIOD, Replica};
@@ -29,9 +30,12 @@ impl Replica {
         // An order is for the outage in which it is given.
         let mut orders_spent = 0;
         loop {
-            let period =
-                if self.group.lock().is_still() { REST_PERIOD } else { context.timing.silence };
-            sleep_until(context.store.next_multiple(period)).await;
+            let (missed, rest_ends) =
+                (self.missed.notified(), context.store.next_multiple(REST_PERIOD));
+            let is_still = self.group.lock().is_still();
+            if !is_still || timeout_at(rest_ends, missed).await.is_ok() {
+                sleep_until(context.store.next_multiple(context.timing.silence)).await;
+            }
             let (orders, state) = (context.trust.load(Relaxed), self.state());
             if state.leader.is_some() {
                 orders_spent = orders;
@@ -48,11 +52,13 @@ impl Replica {
 
     async fn probe_missed_voter(&self) {
         let Some((node, address)) = self.group.lock().missed_voter() else { return };
-        match self.context.caller.ask::<Progress>((node, &address), Request::Progress).await {
-            Err(CallError::Silent(error)) if !error.is_refused => {}
-            Err(_) => self.group.lock().note_stopped(node),
-            Ok(_) => {}
-        }
+        let answer = self.context.caller.ask::<Progress>((node, &address), Request::Progress).await;
+        let finding = match answer {
+            Ok(_) => Finding::Answers,
+            Err(CallError::Silent(error)) if !error.is_refused => Finding::Silent,
+            Err(_) => Finding::Stopped,
+        };
+        self.group.lock().note_finding(node, finding);
     }
 
     /// Those of the nodes whose disks are lost, each with its successor.
@@ -94,7 +100,7 @@ impl Replica {
             return;
         }
         for (node, address) in &others {
-            match caller.ask((*lost.get(node).unwrap_or(node), address), Request::Survey).await {
+            match caller.report_of((*lost.get(node).unwrap_or(node), address)).await {
                 Ok(Report::Knows(known)) if known.last <= last => {}
                 _ => return,
             }

@@ -14,10 +14,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::group::Message;
+use crate::incarnations::Roll;
 use crate::manifest::Blob;
+use crate::recovery::Report;
 use crate::{CALL_TAG, GroupId, Members, NodeId};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// How much of a blob one call fetches.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -41,14 +43,13 @@ pub(crate) enum Request {
     Prepare,
     /// Fetch all that the manifest in the body lists, and adopt it.
     Install,
-    /// Answered with a [`crate::recovery::Report`], even for a group that is not running.
-    Survey,
+    /// Answered with a [`crate::recovery::Report`] and the two nodes' rolls joined, even for a group that
+    /// is not running. A running replica first leaves every term before `fence_term`.
+    Survey { roll: Roll, fence_term: Option<u64> },
     /// Answered with a blob's bytes from an offset, even for a group that is not running.
     Chunk(Blob, u64),
     /// Answered by whichever node gets it, with its ID and its address.
     Identify,
-    /// Like `Survey`, after a running replica has left every term before this one.
-    FencedSurvey(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,6 +158,12 @@ impl Caller {
         let address = self.locate(to, address);
         let answer = self.network.call(&address, lane, self.head(to, request), body).await?;
         Ok(decode::<Result<T, Refusal>>(&answer)??)
+    }
+
+    /// Surveys a node, outside a recovery.
+    pub async fn report_of(&self, node: (NodeId, &str)) -> Result<Report, CallError> {
+        let survey = Request::Survey { roll: Roll::new(), fence_term: None };
+        Ok(self.ask::<(Report, Roll)>(node, survey).await?.0)
     }
 
     /// A small call without a body.

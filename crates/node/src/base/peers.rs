@@ -279,6 +279,7 @@ impl Peers {
 
 /// Pulses every fellow holder, with one call to each in flight at most.
 pub async fn run(node: Arc<BaseNode>) {
+    node.spawn(super::rest::wake_at_hang_ups(node.clone()));
     let (mut calls, mut tick) = (FuturesUnordered::new(), pin!(node.next_tick(INTERVAL)));
     loop {
         tokio::select! {

@@ -2,8 +2,8 @@
 //! and the logs that it leads [rest](convoy_replica::Host::allow_rest) too.
 //!
 //! Whatever needs prompt duties *stirs* the node: fixes, a new topology, a change in a log's state, a
-//! problem of its own, or a doubt about a peer. The followers of a resting log would be late to miss
-//! their leader, so a caller that finds a peer silent has them [roused](Rouse).
+//! problem of its own, or a peer that is in doubt or hangs up. The followers of a resting log would be late
+//! to miss their leader, so a caller that finds a peer silent has them [roused](Rouse).
 //! `journal/idle-nodes.md` has the measurements.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +16,7 @@ use convoy_replica::{NodeId, REST_PERIOD};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::BaseNode;
@@ -87,6 +88,14 @@ impl BaseNode {
         }
     }
 
+    fn rouse_copies(&self, is_in_doubt: impl Fn(NodeId) -> bool) {
+        for (_, replica) in self.replicas() {
+            if replica.state().leader.is_some_and(&is_in_doubt) {
+                replica.rouse(self.config.silence / 2);
+            }
+        }
+    }
+
     /// Tells the nodes that share a log with a peer that it has not answered.
     pub(super) fn rouse_followers_of(&self, peer: &str) {
         {
@@ -109,6 +118,24 @@ impl BaseNode {
     }
 }
 
+/// Ends the rest when the process of a node that shares a log may have ended, so that the survivors
+/// pair up as soon as busy ones would.
+pub async fn wake_at_hang_ups(node: Arc<BaseNode>) {
+    let mut hang_ups = node.env.network.hang_ups();
+    loop {
+        match hang_ups.recv().await {
+            Ok(peer) if super::peers::fellows(&node).contains(&peer) => {
+                let gone = node.view().ok().and_then(|view| view.topology.node_at(&peer));
+                node.rouse_copies(|leader| Some(leader) == gone);
+            }
+            Ok(_) => continue,
+            Err(RecvError::Lagged(_)) => node.rouse_copies(|_| true),
+            Err(RecvError::Closed) => return,
+        }
+        node.stir();
+    }
+}
+
 /// Says that a node has been silent for a third of the usual silence. If it leads resting logs, it gets
 /// half a silence more to answer their followers.
 #[derive(Serialize, Deserialize)]
@@ -118,11 +145,7 @@ impl Call for Rouse {
     type Reply = ();
 
     async fn serve(self, node: &Arc<BaseNode>, _: Bytes) -> Result<()> {
-        for (_, replica) in node.replicas() {
-            if replica.state().leader == Some(self.0) {
-                replica.rouse(node.config.silence / 2);
-            }
-        }
+        node.rouse_copies(|leader| leader == self.0);
         Ok(())
     }
 }

@@ -415,3 +415,20 @@ fn a_restarted_node_and_a_running_one_do_without_a_dead_third() {
     });
     assert_eq!(outcomes, [true], "two of three machines take no position");
 }
+
+#[test]
+fn the_survivors_in_an_idle_cluster_pair_up_within_a_second() {
+    let outcomes = run_all(0..6, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let [dead, restarted, third] = [0, 1, 2].map(|it| (it + seed as usize) % 3);
+        // The deaths fall in every part of a period of rest.
+        sleep(seconds(30.0 + seed as f64 / 3.0)).await;
+        cluster.crash(dead);
+        sleep(seconds(1.0)).await;
+        cluster.crash(restarted);
+        cluster.start(restarted).await;
+        sleep(seconds(10.0)).await;
+        saves(&cluster, third).await
+    });
+    assert_eq!(outcomes, [true; 6]);
+}

@@ -107,7 +107,7 @@ impl Files {
         for (node, address) in self.holders().iter().filter(|(node, _)| *node != caller.node) {
             let progress = caller.ask::<Progress>((*node, address), Request::Progress).await;
             current.extend(progress.is_ok_and(|progress| progress.current).then_some(*node));
-            if let Ok(Report::HasAll(known)) = caller.ask((*node, address), Request::Survey).await {
+            if let Ok(Report::HasAll(known)) = caller.report_of((*node, address)).await {
                 membership = Some(known.membership);
             }
         }

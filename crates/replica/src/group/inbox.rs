@@ -9,7 +9,7 @@ use raft::eraftpb::{self, MessageType::*};
 use raft::{Progress, ProgressState};
 use tokio::time::Instant;
 
-use super::message::{Message, Sender};
+use super::message::{Message, ROLL_CALL, Sender};
 use super::rest::asks_for_heartbeat;
 use super::storage::raft_id;
 use super::{APPENDS_IN_FLIGHT_MAX, Group, Peer};
@@ -27,10 +27,11 @@ impl Group {
         &mut self,
         (from, address): &(NodeId, Address),
         is_shunned: bool,
-        message: Message,
+        mut message: Message,
         now: Instant,
     ) {
         let (from, sender, for_life) = (*from, message.sender, message.for_life);
+        let roll = std::mem::take(&mut message.roll);
         let (Some(floor), Some(mut message)) = (self.floor, message.into_raft(from, self.node))
         else {
             return;
@@ -40,7 +41,25 @@ impl Group {
         {
             return;
         }
-        self.meet(from, address);
+        self.store
+            .incarnations
+            .learn(self.id, roll.into_iter().chain([(from, sender.incarnation)]));
+        if self.is_superseded() {
+            return self.give_way(now);
+        }
+        let is_outdated = sender.incarnation < self.store.incarnations.latest(self.id, from);
+        if !is_outdated || !self.peers.contains_key(&from) {
+            self.meet(from, address);
+        }
+        self.peers.entry(from).and_modify(|peer| peer.roll_digest = sender.roll_digest);
+        if message.msg_type == ROLL_CALL {
+            return;
+        }
+        if is_outdated {
+            // Its successor may be long dead, if a disk has gone back in time.
+            let (msg_type, to) = (ROLL_CALL, message.from);
+            return self.raft.msgs.push(eraftpb::Message { msg_type, to, ..Default::default() });
+        }
         if !self.recount(from, &message, now) {
             return;
         }
@@ -52,7 +71,7 @@ impl Group {
             {
                 return;
             }
-            MsgHeartbeat if for_life != self.life => message.commit = 0,
+            MsgHeartbeat if for_life != self.incarnation.life => message.commit = 0,
             MsgAppendResponse | MsgHeartbeatResponse | MsgRequestVoteResponse
                 if term == self.raft.term =>
             {
@@ -132,15 +151,17 @@ impl Group {
         if self.peers.len() >= self.membership.nodes.len() + STRANGERS_MAX {
             self.peers.retain(|node, _| self.membership.nodes.contains_key(node));
         }
-        let (said, has_errand) = Default::default();
-        self.peers
-            .insert(node, Peer { address: address.clone(), said, answered: None, has_errand });
+        let (said, roll_digest, has_errand) = Default::default();
+        self.peers.insert(
+            node,
+            Peer { address: address.clone(), said, answered: None, roll_digest, has_errand },
+        );
     }
 
     fn note_answer(&mut self, from: NodeId, said: Sender, answer: &eraftpb::Message, now: Instant) {
         let (last, is_leader) = (self.last().index, self.is_leader());
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        let is_reborn = std::mem::replace(&mut peer.said, said).life != said.life;
+        let is_reborn = std::mem::replace(&mut peer.said, said).incarnation != said.incarnation;
         peer.answered = Some(now);
         let progress = self.raft.mut_prs().get_mut(raft_id(from));
         let Some(progress) = progress.filter(|_| is_leader) else { return };

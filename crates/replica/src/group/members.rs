@@ -80,7 +80,7 @@ impl Group {
     /// terms, so this goes on in one that they are unlikely to have reached.
     pub fn secede(&mut self, from: &Membership, voters: Members, now: Instant) {
         if self.membership == *from {
-            let term = self.raft.term + term_apart(&self.life);
+            let term = self.raft.term + term_apart(&self.incarnation.life);
             self.raft.become_follower(term, raft::INVALID_ID);
             self.stage(now);
             self.overrule(from, Membership::of(voters));

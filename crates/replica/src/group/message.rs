@@ -6,12 +6,17 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::Finding;
 use super::storage::{from_raft, raft_id, to_raft};
 use crate::entry::Entry;
+use crate::incarnations::{Incarnation, Roll};
 use crate::{GroupId, NodeId, REST_PERIOD, Timing};
 
+/// A message that only carries the roll. Raft itself sends none of this kind.
+pub(super) const ROLL_CALL: MessageType = MessageType::MsgUnreachable;
+
 /// The kinds that may come from a peer. A message carries its kind's place in this list.
-const KINDS: [MessageType; 9] = {
+const KINDS: [MessageType; 10] = {
     use MessageType::*;
     [
         MsgAppend,
@@ -23,6 +28,7 @@ const KINDS: [MessageType; 9] = {
         MsgRequestVote,
         MsgRequestVoteResponse,
         MsgTimeoutNow,
+        ROLL_CALL,
     ]
 };
 
@@ -30,7 +36,8 @@ const KINDS: [MessageType; 9] = {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Sender {
     /// Differs for each start of a replica, since any start may have lost the end of the log.
-    pub life: u64,
+    pub incarnation: Incarnation,
+    pub roll_digest: u64,
     /// From a leader: whether it has lately heard from a majority.
     pub in_touch: bool,
     /// From a leader: its commit index, once that is in its own term. Otherwise 0.
@@ -40,6 +47,8 @@ pub(crate) struct Sender {
     pub applied: u64,
     /// From a leader: the voter that it misses, and how long it is until the others pair up.
     pub awaited: Option<(NodeId, Duration)>,
+    /// From a follower: what it has found of that voter.
+    pub found: Option<(NodeId, Finding)>,
 }
 
 impl Sender {
@@ -55,6 +64,8 @@ pub(crate) struct Message {
     pub(super) sender: Sender,
     /// The recipient's life, as the sender last heard of it.
     pub(super) for_life: u64,
+    /// Empty if the recipient is known to have the same.
+    pub(super) roll: Roll,
     kind: u8,
     pub term: u64,
     log_term: u64,
@@ -72,7 +83,7 @@ impl Message {
     pub(super) fn new(
         group: GroupId,
         sender: Sender,
-        for_life: u64,
+        (for_life, roll): (u64, Roll),
         message: eraftpb::Message,
     ) -> Self {
         let kind = KINDS.iter().position(|kind| *kind == message.msg_type);
@@ -81,6 +92,7 @@ impl Message {
             group,
             sender,
             for_life,
+            roll,
             kind: kind.expect("nothing is forwarded to a leader") as u8,
             term: message.term,
             log_term: message.log_term,

@@ -32,10 +32,12 @@ pub(crate) use self::message::Message;
 use self::message::Sender;
 pub(crate) use self::outbox::Errand;
 use self::pair::Absence;
+pub(crate) use self::pair::Finding;
 use self::requests::Requests;
 pub use self::rest::REST_PERIOD;
 use self::storage::{Storage, from_raft, node_id, raft_id};
 use crate::entry::{LogId, Membership, Payload};
+use crate::incarnations::Incarnation;
 use crate::recovery::Floor;
 use crate::{GroupId, Members, NodeId, Store, Timing};
 
@@ -50,6 +52,8 @@ struct Peer {
     /// From its last answer to this replica.
     said: Sender,
     answered: Option<Instant>,
+    /// The digest of its roll of incarnations, from its last message.
+    roll_digest: u64,
     /// Whether an append is on its way to it beside the stream.
     has_errand: bool,
 }
@@ -66,7 +70,7 @@ struct Write {
 pub(crate) struct Group {
     id: GroupId,
     node: NodeId,
-    life: u64,
+    incarnation: Incarnation,
     timing: Timing,
     store: Arc<Store>,
     raft: Raft<Storage>,
@@ -89,6 +93,8 @@ pub(crate) struct Group {
     peers: BTreeMap<NodeId, Peer>,
     election: Election,
     is_resting: bool,
+    /// When it last ended a rest, as the leader.
+    woke_at: Option<Instant>,
     requests: Requests,
     /// The present leader's commit index, if it has one in its own term.
     cluster_committed: u64,
@@ -118,12 +124,12 @@ fn open_raft(store: &Arc<Store>, group: GroupId) -> Raft<Storage> {
 
 impl Group {
     /// All that the log holds of the group must be on disk.
-    pub fn open(store: Arc<Store>, id: GroupId, life: u64, timing: Timing, now: Instant) -> Self {
+    pub fn open(store: Arc<Store>, id: GroupId, timing: Timing, now: Instant) -> Self {
         let raft = open_raft(&store, id);
         let mut group = Self {
             id,
             node: store.node_id(),
-            life,
+            incarnation: store.incarnate(id),
             timing,
             store,
             floor: None,
@@ -139,6 +145,7 @@ impl Group {
             peers: BTreeMap::new(),
             election: Election::new(now),
             is_resting: false,
+            woke_at: None,
             requests: Requests::default(),
             cluster_committed: 0,
             staged_vote: (raft.term, raft.vote),
@@ -184,6 +191,29 @@ impl Group {
         }
         self.floor = Some(floor);
         self.stage(now);
+    }
+
+    /// Whether a later incarnation of this replica is known.
+    pub fn is_superseded(&self) -> bool {
+        self.store.incarnations.latest(self.id, self.node) > self.incarnation
+    }
+
+    /// Makes sure that this incarnation is the latest that is known. Only a recovery may do so.
+    pub fn outbid(&mut self) {
+        if self.is_superseded() {
+            self.incarnation = self.store.incarnate(self.id);
+        }
+    }
+
+    /// Takes no more part until it has recovered anew, and withholds all that it was about to say.
+    fn give_way(&mut self, now: Instant) {
+        tracing::warn!(group = self.id, "another process has run under this node's ID");
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.raft.msgs.clear();
+        self.writes.iter_mut().for_each(|write| write.held.clear());
+        self.requests.end_term();
+        self.election.desert(now);
+        self.floor = None;
     }
 
     fn step(&mut self, message: eraftpb::Message, now: Instant) {

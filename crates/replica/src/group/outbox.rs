@@ -76,13 +76,15 @@ impl Group {
 
     fn introduce(&self, now: Instant) -> Sender {
         Sender {
-            life: self.life,
+            incarnation: self.incarnation,
+            roll_digest: self.store.incarnations.digest(self.id),
             in_touch: self.is_leader() && self.is_in_touch(now),
             committed: self.cluster_committed(),
             current: self.current,
             is_resting: self.is_resting,
             applied: self.applied.index,
             awaited: self.awaited(now).filter(|_| self.is_leader()),
+            found: self.found(),
         }
     }
 
@@ -95,6 +97,9 @@ impl Group {
             return;
         };
         let address = peer.address.clone();
+        let roll =
+            (peer.roll_digest != sender.roll_digest).then(|| self.store.incarnations.roll(self.id));
+        let for_peer = (peer.said.incarnation.life, roll.unwrap_or_default());
         match message.msg_type {
             // What these say may rest on a life of the follower that has since been found over.
             MsgAppend | MsgHeartbeat | MsgSnapshot if is_outdated => return,
@@ -124,18 +129,14 @@ impl Group {
                 } else if is_heavy {
                     peer.has_errand = true;
                     let (first, count) = (message.index + 1, message.take_entries().len() as u64);
-                    let append = Message::new(self.id, sender, peer.said.life, message);
+                    let append = Message::new(self.id, sender, for_peer, message);
                     let errand = Errand::Append(append.into(), first..first + count);
                     return output.errands.push((node, address, errand));
                 }
             }
             _ => {}
         }
-        output.messages.push((
-            node,
-            address,
-            Message::new(self.id, sender, peer.said.life, message),
-        ));
+        output.messages.push((node, address, Message::new(self.id, sender, for_peer, message)));
     }
 
     /// Ends an errand. `next` is the index after its entries, if they were delivered.

@@ -11,11 +11,15 @@
 //! So whoever finds a recorded pair at the end of both members' logs knows that no other majority
 //! has decided anything since. The third keeps its vote and gets entries, and is missed by no
 //! majority. The price is that it cannot stand in for a member until the pair has been lifted.
+//!
+//! Hence there is a pair only while *both* members miss the third. A leader that has merely lost a link
+//! is the likeliest to fail next, and the other two must then go on without it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use convoy_net::Address;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Group;
@@ -32,15 +36,23 @@ const PAIR_AFTER: Duration = Duration::from_secs(10);
 pub(super) struct Absence {
     node: NodeId,
     pair_at: Instant,
-    /// Its replica has stopped. It will need both others to recover, so a pair costs nothing.
-    has_stopped: bool,
+    /// What this replica has found, as a follower.
+    finding: Option<Finding>,
+}
+
+/// What a call to a missed voter shows.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Finding {
+    Answers,
+    Silent,
+    /// Its replica does not run. It will need both others to recover, so a pair costs nothing.
+    Stopped,
 }
 
 impl Group {
-    /// The voter that a leader misses, while it is not known whether that one's replica still runs.
+    /// The voter that this follower's leader misses.
     pub fn missed_voter(&self) -> Option<(NodeId, Address)> {
-        let node =
-            self.absence.filter(|_| self.is_leader() && self.membership.pair.is_none())?.node;
+        let node = self.absence.filter(|_| !self.is_leader())?.node;
         Some((node, self.voters.get(&node)?.clone()))
     }
 
@@ -51,15 +63,36 @@ impl Group {
 
     /// Takes the leader's word on [`Self::awaited`].
     pub(super) fn note_awaited(&mut self, awaited: Option<(NodeId, Duration)>, now: Instant) {
+        let found = self.found();
         self.absence = awaited.filter(|(node, _)| *node != self.node).map(|(node, left)| Absence {
             node,
             pair_at: now + left.clamp(self.timing.silence.min(PAIR_AFTER), PAIR_AFTER),
-            has_stopped: false,
+            finding: found.filter(|it| it.0 == node).map(|it| it.1),
         });
     }
 
-    pub fn note_stopped(&mut self, node: NodeId) {
-        self.absence.iter_mut().for_each(|it| it.has_stopped |= it.node == node);
+    pub fn note_finding(&mut self, node: NodeId, finding: Finding) {
+        self.absence
+            .iter_mut()
+            .filter(|it| it.node == node)
+            .for_each(|it| it.finding = Some(finding));
+    }
+
+    pub(super) fn found(&self) -> Option<(NodeId, Finding)> {
+        self.absence.and_then(|it| Some((it.node, it.finding?)))
+    }
+
+    /// A follower that rests may be quiet for long, but not once its leader has woken.
+    fn misses(&self, node: NodeId, now: Instant) -> bool {
+        let is_overdue = |at| now > at + self.timing.silence && !self.has_answered_since(node, at);
+        !self.has_answered(node, now) || self.woke_at.is_some_and(is_overdue)
+    }
+
+    /// What the other follower says of the one that this leader misses.
+    fn second_opinion(&self, absent: NodeId) -> Option<Finding> {
+        let partner = self.voters.keys().find(|it| ![self.node, absent].contains(it))?;
+        let (node, finding) = self.peers.get(partner)?.said.found?;
+        (node == absent).then_some(finding)
     }
 
     /// Whether nothing can have been committed that this replica lacks, although it may not lead.
@@ -77,24 +110,30 @@ impl Group {
         }
         let absent = match &self.membership.configs[..] {
             [voters] if voters.len() == 3 => {
-                voters.iter().copied().find(|it| *it != self.node && !self.has_answered(*it, now))
+                voters.iter().copied().find(|it| *it != self.node && self.misses(*it, now))
             }
             _ => return self.absence = None,
         };
+        let finding = absent.and_then(|node| self.second_opinion(node));
+        let is_there = absent.is_none() || finding == Some(Finding::Answers);
         self.absence = absent.map(|node| {
-            let known = self.absence.filter(|it| it.node == node);
-            known.unwrap_or(Absence { node, pair_at: now + PAIR_AFTER, has_stopped: false })
+            let known = self.absence.filter(|it| it.node == node && !is_there);
+            Absence {
+                node,
+                pair_at: known.map_or(now + PAIR_AFTER, |it| it.pair_at),
+                finding: None,
+            }
         });
         if self.is_joint() || now < self.moving_until {
             return;
         }
-        let pair = match (self.membership.pair.clone(), self.absence) {
-            (None, Some(it)) if it.has_stopped || now > it.pair_at => {
+        let pair = match (self.membership.pair.clone(), self.absence.zip(finding)) {
+            (Some(pair), _) if is_there => pair.loosened(),
+            (None, Some((it, finding))) if finding == Finding::Stopped || now > it.pair_at => {
                 let nodes = &self.membership.configs[0] - &BTreeSet::from([it.node]);
                 Some(Pair { nodes, is_recorded: false })
             }
             (Some(pair), Some(_)) if !pair.is_recorded => Some(Pair { is_recorded: true, ..pair }),
-            (Some(pair), None) => pair.loosened(),
             _ => return,
         };
         let next = Membership { pair, ..self.membership.clone() };

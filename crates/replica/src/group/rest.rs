@@ -32,6 +32,9 @@ impl Group {
         }
         let rests = may_rest && self.is_level(now);
         let has_changed = std::mem::replace(&mut self.is_resting, rests) != rests;
+        if has_changed && !rests {
+            self.woke_at = Some(now);
+        }
         // An entry that ends the rest says so itself.
         if (rests && (has_changed || is_due)) || (has_changed && !may_rest) {
             self.send_heartbeats();

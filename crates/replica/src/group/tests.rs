@@ -15,12 +15,17 @@ fn obeys_handover(floor: LogId, leaders_last: LogId) -> bool {
         let entry = |index| Entry { id: LogId { term: 1, index }, payload: payload.clone() };
         store.wal.append(0, (1..=10).map(entry));
         let now = Instant::now();
-        let mut group = Group::open(store, 0, 1, Timing::default(), now);
+        let mut group = Group::open(store, 0, Timing::default(), now);
         group.recover(Floor { term: 2, last: floor }, now);
         let LogId { term: log_term, index } = leaders_last;
         let order =
             eraftpb::Message { term: 2, log_term, index, ..message::local(MsgTimeoutNow, None) };
-        group.receive(&(1, "1".into()), false, Message::new(0, Sender::default(), 1, order), now);
+        group.receive(
+            &(1, "1".into()),
+            false,
+            Message::new(0, Sender::default(), <_>::default(), order),
+            now,
+        );
         group.term() > 2
     })
 }
@@ -49,11 +54,11 @@ fn a_leader_that_alone_has_logged_its_removal_votes_for_its_heir() {
             });
             store.wal.append(0, entries);
             let now = Instant::now();
-            let mut group = Group::open(store, 0, 1, Timing::default(), now);
+            let mut group = Group::open(store, 0, Timing::default(), now);
             group.recover(Floor { term: 1, ..Floor::default() }, now);
             let request = message::local(MsgRequestVote, None);
             let request = eraftpb::Message { term: 2, log_term: 1, index: heirs_last, ..request };
-            let request = Message::new(0, Sender::default(), 1, request);
+            let request = Message::new(0, Sender::default(), <_>::default(), request);
             group.receive(&(1, "1".into()), false, request, now);
             node_id(group.raft.vote)
         })

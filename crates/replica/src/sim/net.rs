@@ -14,7 +14,7 @@ use convoy_net::{Address, Handler, Lane, NetError, Network};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -23,11 +23,13 @@ const SILENCE: Duration = Duration::from_millis(300);
 const RESEND: Duration = Duration::from_millis(200);
 /// How long a request whose call has failed may yet be delivered.
 const LINGER: Duration = Duration::from_secs(5);
+const HANG_UPS_MAX: usize = 16;
 
 #[derive(Default)]
 struct Process {
     handler: Option<Arc<dyn Handler>>,
     dead: CancellationToken,
+    hang_ups: Option<broadcast::Sender<Address>>,
 }
 
 struct State {
@@ -163,6 +165,11 @@ impl SimNet {
         let process = self.state.lock().processes.remove(address);
         if let Some(process) = process {
             process.dead.cancel();
+            let state = self.state.lock();
+            let reached = state.processes.iter().filter(|(to, _)| state.passes(address, to));
+            for listener in reached.filter_map(|(_, other)| other.hang_ups.as_ref()) {
+                listener.send(address.to_owned()).ok();
+            }
         }
     }
 
@@ -381,6 +388,14 @@ impl Network for Endpoint {
             self.net.post(&self.address, to, head, body);
         }
         is_open
+    }
+
+    fn hang_ups(&self) -> broadcast::Receiver<Address> {
+        let (mut state, new) = (self.net.state.lock(), broadcast::Sender::new(HANG_UPS_MAX));
+        match state.processes.get_mut(&self.address) {
+            Some(process) => process.hang_ups.get_or_insert(new).subscribe(),
+            None => new.subscribe(),
+        }
     }
 
     fn silence(&self, peer: &str) -> Duration {

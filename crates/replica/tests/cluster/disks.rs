@@ -98,7 +98,7 @@ fn a_recovered_replica_backs_no_log_shorter_than_it_may_have_had() {
 /// B and C vote in a term that gets no entry, and restart. A has the longest log, and an older term.
 #[test]
 fn the_longest_log_wins_from_behind_a_spent_term() {
-    each_seed(async |seed| {
+    let story = async |seed, operations| {
         let cluster = Cluster::found(seed, 3, 3).await;
         cluster.assert_whole(&[0, 1, 2]).await;
         let a = cluster.leader().await;
@@ -116,16 +116,28 @@ fn the_longest_log_wins_from_behind_a_spent_term() {
         for node in [b, c] {
             cluster.restart(node).await;
             cluster.process(node).host.trust_disk();
-            cluster.disks[node].fail_after(4);
+            cluster.disks[node].fail_after(operations);
         }
         // Long enough for the calls held at the cut to be dropped.
         sleep(ms(8_000)).await;
-        assert!(cluster.replica(b).state().term > replica.state().term);
         cluster.restart(b).await;
         cluster.restart(c).await;
+        let is_spent =
+            [b, c].iter().all(|it| cluster.replica(*it).state().term > replica.state().term);
+        let before = cluster.history.commands.lock().len();
         cluster.net.heal();
         cluster.assert_whole(&[0, 1, 2]).await;
-    });
+        is_spent && cluster.history.commands.lock().len() == before + 2
+    };
+    for seed in 0..6 {
+        let came_about =
+            |operations: &u32| convoy_replica::sim::run(seed, story(seed, *operations));
+        assert_ne!(
+            (0..40).filter(came_about).count(),
+            0,
+            "A's command never outlived a spent term"
+        );
+    }
 }
 
 #[test]

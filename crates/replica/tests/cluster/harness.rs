@@ -130,6 +130,12 @@ impl Cluster {
         self.siblings.iter().for_each(|sibling| sibling.processes.lock()[node] = None);
     }
 
+    /// Cuts one link, both ways.
+    pub fn sever(&self, one: usize, other: usize) {
+        self.net.cut(&address(one), &address(other));
+        self.net.cut(&address(other), &address(one));
+    }
+
     /// Has the address of a node that is down lead to another.
     pub fn misdirect(&self, from: usize, to: usize) {
         self.net.attach(&address(from));
