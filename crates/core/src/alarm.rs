@@ -103,6 +103,11 @@ impl Alarms {
         Self(self.0 | other.0)
     }
 
+    /// Each by itself.
+    pub fn each(self) -> impl Iterator<Item = Self> {
+        (0..Self::BITS).map(|bit| Self(1 << bit)).filter(move |it| self.contains(*it))
+    }
+
     pub fn names(self) -> impl Iterator<Item = &'static str> {
         (0..).zip(NAMES).filter(move |(bit, _)| self.0 >> bit & 1 == 1).map(|(_, name)| name)
     }

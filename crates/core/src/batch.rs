@@ -13,8 +13,8 @@ const FIXED_BYTES: usize = 15;
 /// Nearly every row fits. To copy so much and cut it back is cheaper than a copy of any length.
 const USUAL_ROW_BYTES: usize = 48;
 
-/// Fixes with their vehicles, every one of which has passed [`Fix::check`]. Only a sender's batch may
-/// also have [unplaced](Fix::unplaced) alarms.
+/// Fixes with their vehicles, every one of which has passed [`Fix::check`]. A sender's batch, and
+/// one of kept rows, may also have [unplaced](Fix::unplaced) alarms.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FixBatch {
     bytes: Vec<u8>,
@@ -87,13 +87,10 @@ impl FixBatch {
         Ok(())
     }
 
-    /// The same for a sender, which passes on [unplaced](Fix::unplaced) alarms too.
-    #[inline]
-    pub fn push_to_send(&mut self, vehicle: &[u8], fix: &Fix) -> Result<(), Invalid> {
-        if !fix.is_unplaced() {
-            return self.push(vehicle, fix);
-        }
-        check_vehicle(vehicle).map(|()| self.write_row(vehicle, fix))
+    /// The same, where it may be an [unplaced](Fix::unplaced) alarm.
+    #[inline(always)]
+    pub fn push_any(&mut self, vehicle: &[u8], fix: &Fix) -> Result<(), Invalid> {
+        check_vehicle(vehicle).and(fix.check_any()).map(|()| self.write_row(vehicle, fix))
     }
 
     #[inline(always)]
@@ -177,7 +174,9 @@ impl FixBatch {
         while !rest.is_empty() {
             let len = batch.len;
             let (vehicle, fix) = Self::read_row(&mut rest).ok_or(BatchError::Malformed(len))?;
-            check_vehicle(vehicle).and(fix.check()).map_err(|why| BatchError::Invalid(len, why))?;
+            check_vehicle(vehicle)
+                .and(fix.check_any())
+                .map_err(|why| BatchError::Invalid(len, why))?;
             batch.count(1, (fix.time_ms, fix.time_ms));
         }
         Ok(Self { bytes, ..batch })
@@ -226,10 +225,10 @@ fn extend_by_words(bytes: &mut Vec<u8>, source: &[u8]) {
 }
 
 impl ReceivedBatch {
-    /// Checks a fix and adds it.
+    /// Checks a fix, or an [unplaced](Fix::unplaced) alarm, and adds it.
     #[inline(always)]
     pub fn push(&mut self, vehicle: &[u8], fix: &Fix, received_ms: Millis) -> Result<(), Invalid> {
-        self.fixes.push(vehicle, fix)?;
+        self.fixes.push_any(vehicle, fix)?;
         self.received_ms.push(received_ms);
         Ok(())
     }

@@ -61,8 +61,8 @@ impl Fix {
         Self { time_ms, point, speed_cms: None, heading_cdeg: None, alarms: Alarms::NONE }
     }
 
-    /// Alarms without a position, as a sender passes them on. It is at (0, 0), so a node refuses it, and
-    /// stores the alarms with another fix. Its time is 0 if that is not known.
+    /// Alarms without a position, as a sender passes them on and a shard keeps them. It is at (0, 0),
+    /// which no position is. A sender's has the time 0 if its row had none.
     pub fn unplaced(time_ms: Option<Millis>, alarms: Alarms) -> Self {
         let time_ms = time_ms.filter(|it| (0..TIME_END_MS).contains(it)).unwrap_or(0);
         Self { alarms, ..Self::new(time_ms, Point::default()) }
@@ -72,10 +72,28 @@ impl Fix {
         self.point == Point::default() && !self.alarms.is_empty()
     }
 
+    /// Whether a tracker's clock can be right. One that was never set, or has rolled over, is decades behind.
+    pub fn is_credible(time_ms: Millis, latest_ms: Millis) -> bool {
+        (0..10 * 365 * 86_400_000).contains(&(latest_ms - time_ms))
+    }
+
+    /// Its time, or that of its arrival if it is an alarm from a tracker whose clock is wrong.
+    pub fn likely_ms(&self, received_ms: Millis) -> Millis {
+        let is_wrong = self.is_unplaced() && !Self::is_credible(self.time_ms, received_ms);
+        if is_wrong { received_ms } else { self.time_ms }
+    }
+
     /// Whether this fix tells nothing of its vehicle that a stored one has not told.
     pub fn repeats(&self, stored: &Self) -> bool {
         (self.time_ms, self.point) == (stored.time_ms, stored.point)
             && stored.alarms.contains(self.alarms)
+    }
+
+    /// [`Self::check`], which [unplaced](Self::unplaced) alarms pass too.
+    #[inline]
+    pub fn check_any(&self) -> Result<(), Invalid> {
+        let is_alarm = || self.is_unplaced() && (0..TIME_END_MS).contains(&self.time_ms);
+        self.check().or_else(|why| if is_alarm() { Ok(()) } else { Err(why) })
     }
 
     /// Checks everything that does not depend on the clock.

@@ -99,7 +99,9 @@ impl Search {
             circles.iter().any(|(middle, m2)| {
                 // Most are ruled out by their latitude, of which a unit is over a centimetre.
                 let north_m = f64::from(middle.lat_e7.abs_diff(fix.point.lat_e7)) * 0.01;
-                north_m * north_m <= *m2 && middle.distance_m2(fix.point) <= *m2
+                north_m * north_m <= *m2
+                    && middle.distance_m2(fix.point) <= *m2
+                    && !fix.is_unplaced()
             })
         }
     }

@@ -145,6 +145,7 @@ type Happening =
   | { type: "changed"; kind: Kind; was: Kind; size: number; joined: Names; left: Names }
   | { type: "split"; into: string }
   | { type: "absorbed"; group: string }
+  | { type: "alarm"; explanation: string }
   | { type: "ended"; reason: string; into: string | null };
 
 interface Detail {

@@ -111,8 +111,10 @@ export function title(incident) {
 export const look = ({ kind, alert }) => (alert && kind === "stationary" ? "stopped" : kind);
 
 /** @param {{zones: string[], lat: number, lon: number}} place */
-export const whereabouts = ({ zones, lat, lon }) =>
-  zones.length ? `In ${zones.join(", ")}` : `${lat.toFixed(4)}, ${lon.toFixed(4)}`;
+export const whereabouts = ({ zones, lat, lon }) => {
+  if (lat === 0 && lon === 0) return "Place unknown";
+  return zones.length ? `In ${zones.join(", ")}` : `${lat.toFixed(4)}, ${lon.toFixed(4)}`;
+};
 
 /** @type {Record<State, string>} */
 export const DEEDS = { new: "Reopened", acknowledged: "Acknowledged", resolved: "Resolved" };

@@ -12,7 +12,7 @@ use crate::row::Rows;
 use crate::text::json::Framing;
 use crate::text::{csv, decoded, json};
 use crate::write::{self, Columns, TextFormat};
-use crate::{Error, ReadOptions, Result, binary};
+use crate::{Error, ReadOptions, Result, Stranded, binary};
 
 /// A body with more bad rows than this is refused whole, which bounds the answer's size.
 pub const REFUSED_ROWS_MAX: usize = 100_000;
@@ -60,13 +60,13 @@ pub struct Parsed {
     pub refused: Vec<(usize, String)>,
     /// The vehicle of each of those rows, where it could be read.
     pub refused_vehicles: Vec<Option<Vehicle>>,
-    /// The alarms of those rows, each with its row, as [unplaced](Fix::unplaced) fixes.
-    pub refused_alarms: Vec<(usize, Fix)>,
+    /// The alarms of those rows, each with its row.
+    pub refused_alarms: Vec<(usize, Stranded)>,
 }
 
 impl Parsed {
     /// The alarms of the refused rows, each with its row and its vehicle.
-    pub fn unplaced(&self) -> impl Iterator<Item = (usize, Option<&Vehicle>, Fix)> {
+    pub fn unplaced(&self) -> impl Iterator<Item = (usize, Option<&Vehicle>, Stranded)> {
         self.refused_alarms.iter().map(|&(row, fix)| {
             let at = self.refused.binary_search_by_key(&row, |it| it.0).expect("it is refused");
             (row, self.refused_vehicles[at].as_ref(), fix)
@@ -77,7 +77,9 @@ impl Parsed {
     pub fn to_send(&self) -> impl Iterator<Item = (&[u8], Fix, u32)> {
         let fixes = self.fixes.iter().zip(&self.indexes).map(|((id, fix), &row)| (id, fix, row));
         let alarms = self.unplaced();
-        fixes.chain(alarms.filter_map(|(row, id, fix)| Some((id?.as_bytes(), fix, row as u32))))
+        fixes.chain(
+            alarms.filter_map(|(row, id, fix)| Some((id?.as_bytes(), fix.ok()?, row as u32))),
+        )
     }
 
     /// Of the fixes that give one vehicle several positions at one time, puts the smallest (lat, lon)

@@ -45,7 +45,7 @@ pub enum Report {
     /// Final: sending it again will not help.
     Refused { vehicle: Option<Vehicle>, reason: String },
     /// The same, of a request that has alarms.
-    Unplaced { vehicle: Option<Vehicle>, reason: String, fix: Fix },
+    Unplaced { vehicle: Option<Vehicle>, reason: String, fix: crate::Stranded },
 }
 
 impl FromIterator<Report> for Parsed {
@@ -149,7 +149,10 @@ fn osmand_json(query: &str, body: &[u8], now_ms: Millis, options: &ReadOptions) 
             Ok(location) => {
                 let coords = location.child("coords");
                 level.take_json(&location, &[(Field::Time, "timestamp")]);
-                level.take_json(&location.child("extras"), &[(Field::Alarm, "alarm")]);
+                level.take_json(
+                    &location.child("extras"),
+                    &[(Field::Alarm, "alarm"), (Field::Alarm, "alarms")],
+                );
                 level.take_json(&coords, &COORDINATES);
                 level.take_json(&coords, &[(Field::Heading, "heading")]);
                 level.take_others(&location, &["timestamp", "coords"]);
@@ -182,7 +185,11 @@ pub fn traccar(body: &[u8], options: &ReadOptions) -> Report {
             let rest =
                 [(Field::Time, "fixTime"), (Field::Heading, "course"), (Field::Valid, "valid")];
             request.take_json(&position, &rest);
-            let attributes = [(Field::Approximate, "approximate"), (Field::Alarm, "alarm")];
+            let attributes = [
+                (Field::Approximate, "approximate"),
+                (Field::Alarm, "alarm"),
+                (Field::Alarm, "alarms"),
+            ];
             request.take_json(&position.child("attributes"), &attributes);
         }
         Err(fault) => request.fault = Some(fault),
@@ -286,7 +293,7 @@ impl<'a> Request<'a> {
     }
 
     fn take_other(&mut self, key: Cow<'a, str>, value: Cow<'a, str>) {
-        if key == "alarm" {
+        if Field::Alarm.fit(&key, &ReadOptions::default()).is_some() {
             self.set(Field::Alarm, value);
         } else if !ASIDES.contains(&&*key) {
             self.others.push((key, value));
@@ -437,7 +444,7 @@ impl<'a> Request<'a> {
         if self.alarms.is_empty() {
             return Report::Refused { vehicle, reason };
         }
-        let fix = Fix::unplaced(fields.fix_time(options).ok(), self.alarms);
+        let fix = fields.strand(self.alarms, options);
         Report::Unplaced { vehicle, reason, fix }
     }
 }

@@ -83,6 +83,12 @@ impl Service for Node {
         ingested
     }
 
+    async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
+        let ingested = ingest::gateway::keep_alarms(&self.ingest, &alarms).await;
+        read::bell::ring(&self.reads, read::bell::alarmed(&alarms));
+        ingested
+    }
+
     fn shard_of(&self, vehicle: &[u8]) -> u32 {
         self.base.view().map_or(0, |view| view.topology.shard_maps.current.shard_of(vehicle) as u32)
     }

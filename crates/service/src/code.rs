@@ -30,7 +30,7 @@ pub enum Code {
     Invalid,
     /// A row's time is too far ahead of the clock.
     Ahead,
-    /// A row is invalid or ahead, and its vehicle has no position that its alarm could be stored with.
+    /// A row is invalid, and its alarm is not stored: it names no vehicle, its time needs an option, or it is too old.
     AlarmLost,
     /// A vehicle has another position at that time, or a request does not fit how things stand.
     Conflict,

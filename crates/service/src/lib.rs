@@ -310,6 +310,11 @@ pub trait Service: Send + Sync + 'static {
         Err(ServiceError::Rejected("this service cannot search by place".into()))
     }
 
+    /// Stores [unplaced](Fix::unplaced) alarms among the late fixes. It reads no history.
+    async fn keep_alarms(&self, alarms: FixBatch) -> Ingested {
+        Ingested::refused(alarms.len(), ServiceError::Deferred)
+    }
+
     /// On the coordinator, waits for vehicles that have just sent alarms. Some may be missed.
     async fn next_alarmed(&self) -> Vec<(Vehicle, convoy_core::Alarms)> {
         std::future::pending().await

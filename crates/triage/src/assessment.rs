@@ -102,9 +102,15 @@ impl Assessment {
     /// How a guarded vehicle has broken its rule, in words.
     pub fn breach(&self) -> Option<&str> {
         self.reasons.iter().find_map(|(reason, _)| match reason {
-            Reason::Breach(words) => Some(words.as_str()),
+            Reason::Breach(words) | Reason::Alarms(words, _) => Some(words.as_str()),
             _ => None,
         })
+    }
+
+    /// How many of a tracker's alarms it tells of. Whoever has seen fewer has yet to see the latest.
+    pub fn alarms(&self) -> u32 {
+        let count = |it: &(Reason, _)| if let Reason::Alarms(_, count) = it.0 { count } else { 0 };
+        self.reasons.iter().map(count).sum()
     }
 
     pub fn priority(&self) -> u32 {

@@ -41,6 +41,11 @@ impl Alert {
         Self { life, last, left: Vec::new(), is_gap: false, breach: None }
     }
 
+    /// How many of a tracker's alarms it tells of. One that release 0.6.0 raised counts as one.
+    pub fn alarms(&self) -> u32 {
+        self.last.as_ref().map_or(0, Assessment::alarms).max(1)
+    }
+
     /// Whether it has yet to be assessed as closed.
     pub fn is_open(&self) -> bool {
         self.last.as_ref().is_none_or(|it| !it.is_closed() || it.slice < self.life.raised.0)
@@ -65,6 +70,8 @@ pub struct Case {
     pub has_ended: bool,
     /// Whether its positions may be spoofed. That is only a mark, since true ones can look the same.
     pub is_suspect: bool,
+    /// See [`Assessment::alarms`].
+    pub alarms: u32,
     /// Whether its members' fixes have been asked for.
     is_seen: bool,
 }
@@ -89,7 +96,8 @@ impl Case {
             ruling: None,
             bygone: None,
         };
-        Self { alert, assessment, has_ended: false, is_suspect: false, is_seen: false }
+        let alarms = kept.map_or(0, Assessment::alarms);
+        Self { alert, assessment, has_ended: false, is_suspect: false, alarms, is_seen: false }
     }
 
     pub fn after(round: &Round, event: &Event, mut alert: Alert) -> Self {
@@ -255,7 +263,10 @@ impl Case {
             age_ms: (!is_closed).then_some(age_ms),
             together_ms: if is_group { age_ms + round.settings.duration_ms } else { 0 },
             others_near: *others_near,
-            breach: self.alert.breach.clone(),
+            breach: self.alert.breach.clone().map(|words| match self.alarms {
+                0 => Reason::Breach(words),
+                count => Reason::Alarms(words, count),
+            }),
             is_refused: life.kind == IncidentKind::Silent
                 && was_refused
                 && round.intake == Intake::Refusing,

@@ -152,6 +152,7 @@ impl Machine {
     pub fn load(saved: impl IntoIterator<Item = Changes>, roster: Roster) -> Self {
         let mut state = State::default();
         saved.into_iter().for_each(|changes| state.load(changes));
+        state.adopt_old_alarms();
         Self { state, roster }
     }
 
@@ -210,21 +211,23 @@ impl Machine {
         self.roster = roster;
     }
 
-    /// Whether one of these alarms could raise an alert, if it arrived before the next close.
-    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms) -> bool {
-        self.state.heeds(vehicle, alarms)
+    /// Whether one of these alarms is likely to raise an alert, if it is sent now.
+    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms, now_ms: Millis) -> bool {
+        self.state.heeds(vehicle, alarms, now_ms)
     }
 
     /// The alerts for some alarms that have arrived since the last close. The next slice raises
-    /// each of them under the same ID, whatever else arrives or changes.
+    /// each of them under the same ID, whatever else arrives or changes. `tracks` place those that
+    /// have no position.
     pub fn foresee(
         &self,
         settings: Settings,
         rules: Arc<dyn Rules>,
         alarms: &Tracks,
+        tracks: &Tracks,
     ) -> Vec<Assessment> {
         let mut round = Round::new(self.slice() + 1, settings, rules, Intake::Open);
-        alarms.iter().for_each(|(id, fixes)| self.state.foresee_alarm(&mut round, id, fixes));
+        self.state.raise_alarms(&mut round, alarms, tracks);
         let cases = std::mem::take(&mut round.cases).into_values();
         let entries = cases
             .filter_map(|it| it.conclude(&round, &BTreeMap::new(), &mut |_, _, _| Vec::new()).1);
@@ -246,6 +249,7 @@ impl Machine {
         if day_of(round.end_ms()) != day_of(settings.start_of(slice)) {
             state.places.forget(round.end_ms());
             state.calls.expire(round.end_ms());
+            state.forget_alarms(round.end_ms());
         }
         events.iter().for_each(|event| state.apply(&mut round, event));
         state.learn_places(&round);

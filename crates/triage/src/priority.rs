@@ -103,6 +103,8 @@ pub enum Reason {
     Refused,
     Suspect,
     Breach(String),
+    /// The breach of so many of a tracker's alarms.
+    Alarms(String, u32),
 }
 
 impl fmt::Display for Reason {
@@ -115,7 +117,7 @@ impl fmt::Display for Reason {
             Self::NewlyWatched => f.write_str("just raised"),
             Self::Refused => f.write_str("unheard: positions were refused"),
             Self::Suspect => f.write_str("suspect: positions have jumped, as spoofed ones do"),
-            Self::Breach(words) => f.write_str(words),
+            Self::Breach(words) | Self::Alarms(words, _) => f.write_str(words),
             Self::EmptyRoad => f.write_str("on an empty road"),
             Self::MixedOwners { owners } => write!(f, "mixed owners ({owners})"),
             Self::RiskZone(name) => write!(f, "in {name}, a zone of risk"),
@@ -137,7 +139,7 @@ pub struct Signs<'a> {
     pub others_near: Option<u32>,
     /// Whether it is a silence that refusals may explain.
     pub is_refused: bool,
-    pub breach: Option<String>,
+    pub breach: Option<Reason>,
 }
 
 /// The reasons that earn points, the weightiest first.
@@ -168,7 +170,7 @@ pub fn reasons(signs: Signs, rules: &dyn Rules) -> Vec<(Reason, u32)> {
     let mut reasons: Vec<_> =
         earning.filter_map(|(reason, points)| Some((reason?, points))).collect();
     // It is the alert's evidence, so it is listed even if it earns nothing.
-    reasons.extend(signs.breach.map(|words| (Reason::Breach(words), weights.breach)));
+    reasons.extend(signs.breach.map(|reason| (reason, weights.breach)));
     reasons.sort_by_key(|(_, points)| std::cmp::Reverse(*points));
     reasons.extend(signs.is_refused.then_some((Reason::Refused, 0)));
     reasons

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::case::Alert;
 use crate::guard::Guard;
+use crate::guard::alarms::AlarmLog;
 use crate::guard::calls::{Calls, Standing};
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
@@ -123,6 +124,7 @@ pub struct State {
     pub calls: Table<Square, Calls>,
     /// Those that may be calling, by the slice in which they are looked up again.
     pub standing: Table<Slice, Standing>,
+    pub alarm_logs: Table<Vehicle, AlarmLog>,
 }
 
 /// The whole state, or what has changed in it since it was last saved.
@@ -136,6 +138,8 @@ pub struct Changes {
     places: Rows<Square, Usage>,
     calls: Rows<Square, Calls>,
     standing: Rows<Slice, Standing>,
+    /// Release 0.6.0 saved none.
+    alarm_logs: Rows<Vehicle, AlarmLog>,
 }
 
 impl State {
@@ -149,11 +153,13 @@ impl State {
             places: self.places.save(is_whole),
             calls: self.calls.save(is_whole),
             standing: self.standing.save(is_whole),
+            alarm_logs: self.alarm_logs.save(is_whole),
         }
     }
 
     pub fn load(&mut self, changes: Changes) {
-        let Changes { head, alerts, stands, watches, guards, places, calls, standing } = changes;
+        let Changes { head, alerts, stands, watches, guards, places, calls, standing, alarm_logs } =
+            changes;
         self.head = head;
         self.alerts.load(alerts);
         self.stands.load(stands);
@@ -162,6 +168,7 @@ impl State {
         self.places.load(places);
         self.calls.load(calls);
         self.standing.load(standing);
+        self.alarm_logs.load(alarm_logs);
     }
 }
 

@@ -114,7 +114,7 @@ impl Tenant {
                     refused.push(((index as usize, error.message), None));
                     claimed
                         .refused_alarms
-                        .extend((!fix.alarms.is_empty()).then_some((index as usize, fix)));
+                        .extend((!fix.alarms.is_empty()).then_some((index as usize, Ok(fix))));
                 }
             }
         }

@@ -128,7 +128,7 @@ async fn save_as(
     };
     assert_eq!(ingested.verdicts.len(), parsed.fixes.len(), "each fix has one verdict");
     api.metrics.note_ack(started);
-    let rescue = Rescue::run(&*api.service, origin.source(), &parsed, &ingested.verdicts).await;
+    let rescue = Rescue::run(&*api.service, &parsed, &ingested.verdicts).await;
     gateway.lost_alarms.inc_by(rescue.lost() as u64);
     let is_saved = |verdict: &&Verdict| matches!(verdict, Verdict::Saved | Verdict::Repeat);
     let saved = ingested.verdicts.iter().filter(is_saved).count();

@@ -17,8 +17,6 @@ use crate::process::StopSignals;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// After a signal, how long the fixes that are under way may take.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
-/// How long an alarm without a position waits for the fixes before it to be settled.
-const HEAD_START_MAX: Duration = Duration::from_secs(5);
 /// Fixes that are due within this much real time share a request.
 const TICK_MS: Millis = 20;
 /// A longer silence in the file is shortened, so that one stray date does not stall the rest.
@@ -127,7 +125,7 @@ async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     loop {
         let chunk;
         (chunk, reader) = off_thread(move || (reader.next(), reader)).await;
-        let (unplaced, is_last) = (reader.take_unplaced(), chunk.is_none());
+        let (mut unplaced, is_last) = (reader.take_unplaced(), chunk.is_none());
         let (chunk, read) = match chunk.transpose() {
             Ok(chunk) => (chunk.unwrap_or_default(), Ok(())),
             Err(error) => (Default::default(), Err(error)),
@@ -141,6 +139,10 @@ async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
             census.add(std::slice::from_ref(&chunk));
             sender.send_winners_first(chunk.fixes).await?;
         }
+        // A log whose times cannot be read may be of any age.
+        if read.is_err() && (unplaced.len() as u64) < reader.tally().refused() {
+            unplaced.retain(|(_, fix)| fix.time_ms >= convoy_formats::UNDATED_UNTIL_MS);
+        }
         pass_on(sender, unplaced).await?;
         read?;
         if is_last {
@@ -151,12 +153,11 @@ async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     check_alarms(reader.tally().alarms_lost)
 }
 
-/// Sends the alarms of refused rows. They are stored with earlier fixes, so those get a start.
+/// Sends the alarms of refused rows.
 async fn pass_on(sender: &Sender, unplaced: Vec<(Vehicle, Fix)>) -> Result<(), ClientError> {
     if unplaced.is_empty() {
         return Ok(());
     }
-    timeout(HEAD_START_MAX, sender.finish()).await.ok();
     let mut rows = Rows::default();
     unplaced.iter().for_each(|(vehicle, fix)| rows.push(vehicle.as_bytes(), fix, 0));
     sender.send(rows).await
@@ -191,7 +192,7 @@ async fn at_its_pace(args: &Args, sender: &Sender, charter: &Charter) -> anyhow:
         for (vehicle, fix) in unplaced.drain(..due) {
             let time_ms = (fix.time_ms != 0).then_some(fix.time_ms + shift_ms);
             let shifted = Fix::unplaced(time_ms, fix.alarms);
-            fixes.push_to_send(vehicle.as_bytes(), &shifted).expect("its vehicle is checked");
+            fixes.push_any(vehicle.as_bytes(), &shifted).expect("its vehicle is checked");
         }
         sender.send_winners_first(std::mem::take(fixes)).await
     };

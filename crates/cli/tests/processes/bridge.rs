@@ -99,7 +99,10 @@ fn an_alarm_without_a_position_is_stored_or_recorded_as_lost() {
     let _bridge = start_bridge(&site, &nodes);
     publish(&site, &positions(0..1));
     await_saved(&site, &nodes, 1);
-    publish(&site, "{\"vehicle\":0,\"alarm\":\"sos\"}\n{\"vehicle\":1,\"alarm\":\"tow\"}\n");
+    publish(
+        &site,
+        "{\"vehicle\":0,\"alarm\":\"sos\"}\n{\"vehicle\":1,\"time\":1780315200,\"alarm\":\"tow\"}\n",
+    );
     let export = format!("export --late --url {}", urls(&nodes));
     eventually("the alarm is stored", || site.run(&export).contains(",sos"));
     let is_recorded = || site.read("refusals.jsonl").contains("the alarm tow is not stored");

@@ -118,10 +118,10 @@ fn an_alarm_outlives_its_refused_row_on_every_way_in() {
         site.refuse(&format!("send a.jsonl --url {url}"), words);
     };
     send(json!({"vehicle": "parked", "alarm": "sos"}), "the alarm sos is stored");
-    send(json!({"vehicle": "unknown", "alarm": "sos"}), "the alarm sos is not stored");
+    send(json!({"vehicle": "unknown", "alarm": "sos"}), "the alarm sos is stored");
     for (time_ms, alarm) in [(now_ms + DAY_MS, "door"), (now_ms - 1024 * 7 * DAY_MS, "shock")] {
         let row = json!({"vehicle": "parked", "time": time_ms, "lat": 1, "lon": 1, "alarm": alarm});
-        send(row, "is stored with the vehicle's last position");
+        send(row, "is stored without a position");
     }
     let export = site.run(&format!("export --url {url} --late --format jsonl"));
     let rows = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
@@ -129,5 +129,5 @@ fn an_alarm_outlives_its_refused_row_on_every_way_in() {
         rows.filter_map(|it| Some(format!("{} {}", it["alarm"].as_str()?, it["lat"].as_f64()?)));
     let mut rows = Vec::from_iter(rows);
     rows.sort();
-    assert_eq!(rows, ["door 52", "jamming 53", "shock 52", "sos 52", "tow 52"]);
+    assert_eq!(rows, ["door 0", "jamming 0", "shock 0", "sos 0", "sos 0", "tow 0"]);
 }

@@ -1,5 +1,6 @@
 //! The commands that run nodes, tested as real processes on loopback.
 
+mod alarms;
 mod backup;
 mod bridge;
 mod demo;

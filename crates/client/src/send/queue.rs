@@ -29,7 +29,7 @@ impl Rows {
 
     /// Adds a fix that came out of a [`FixBatch`], or an [unplaced](Fix::unplaced) alarm.
     pub fn push(&mut self, vehicle: &[u8], fix: &Fix, tag: u64) {
-        self.fixes.push_to_send(vehicle, fix).expect("it has been in a batch");
+        self.fixes.push_any(vehicle, fix).expect("it has been in a batch");
         self.tags.push(tag);
     }
 

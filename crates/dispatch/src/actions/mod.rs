@@ -60,6 +60,22 @@ pub struct Action {
     /// Present, and true, if it left the state as it was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub note_only: bool,
+    /// How many of a tracker's alarms the incident told of then. Release 0.6.0 recorded none.
+    #[serde(default, skip_serializing)]
+    pub alarms: u32,
+}
+
+impl Action {
+    /// Its stored form, which goes on with the fields that JSON leaves out.
+    pub fn stored(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        struct Rest {
+            #[serde(skip_serializing_if = "Clone::clone")]
+            note_only: bool,
+            alarms: u32,
+        }
+        (self, Rest { note_only: self.note_only, alarms: self.alarms })
+    }
 }
 
 /// Gives each of some incidents its actions.
@@ -69,7 +85,8 @@ pub async fn join(
 ) -> Result<Vec<Dossier>> {
     let settings = service.charter()?.settings;
     let hour_of = |slice| ledger::hour_of(&settings, slice);
-    let first = incidents.iter().map(|(id, _)| hour_of(id.born)).min();
+    // Release 0.6.0 entered an action on a foreseen alarm under the slice before its birth.
+    let first = incidents.iter().map(|(id, _)| hour_of(id.born - 1)).min();
     let last = incidents.iter().map(|(_, it)| it.ended.map_or(Hour::MAX, hour_of)).max();
     let Some(hours) = first.zip(last).map(|(first, last)| first..=last) else {
         return Ok(Vec::new());
@@ -147,6 +164,7 @@ impl Decision {
             slice: found.published,
             of_alert: found.summary.alert,
             note_only: self.state.is_none_or(|state| state == present),
+            alarms: found.alarms,
         })
     }
 
@@ -157,7 +175,11 @@ impl Decision {
         for found in found {
             let number = last + 1 + plan.actions.len() as u64;
             let Some(action) = self.on(found, number, at) else { continue };
-            plan.append.entries.push(ledger::entry(found.hour, action.incident.clone(), &action));
+            plan.append.entries.push(ledger::entry(
+                found.hour,
+                action.incident.clone(),
+                &action.stored(),
+            ));
             if found.summary.ended.is_none() {
                 plan.changes.extend(pins::renew(version, found.pinned, &action));
             }

@@ -28,7 +28,7 @@ fn key(number: u64) -> String {
 }
 
 fn pin(action: &Action) -> RecordChange {
-    store::put(key(action.number), &Action { note: String::new(), ..action.clone() })
+    store::put(key(action.number), &Action { note: String::new(), ..action.clone() }.stored())
 }
 
 /// The one of an incident's actions to pin: the last that set its state, or else the first.

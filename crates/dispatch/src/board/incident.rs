@@ -63,6 +63,10 @@ pub enum Happening {
     Absorbed {
         group: String,
     },
+    /// A tracker's alarm has raised it anew.
+    Alarm {
+        explanation: String,
+    },
     Ended {
         reason: String,
         into: Option<String>,
@@ -265,6 +269,25 @@ impl Incident {
         if self.ended.is_some() { assessed / 2 } else { assessed }
     }
 
+    /// How many of a tracker's alarms it tells of.
+    pub fn alarms(&self) -> u32 {
+        self.assessment.as_ref().map_or(0, |it| it.alarms())
+    }
+
+    /// Takes the latest alarms. What was foreseen of their slice gives way.
+    fn hear_alarms(&mut self, assessment: &Assessment) {
+        let Assessment { slice, raised, raised_at, place, .. } = *assessment;
+        self.raised.1 = raised_at.unwrap_or(place);
+        if slice == raised {
+            self.place = place;
+        }
+        if raised > assessment.incident.born && self.ended.is_none() {
+            self.timeline.pop_back_if(|it| it.0 == raised);
+            let explanation = assessment.breach().unwrap_or_default().into();
+            self.note(raised, Happening::Alarm { explanation });
+        }
+    }
+
     /// Triage may know of an alert that this board does not, or that it was raised earlier.
     pub fn assess(&mut self, settings: &Settings, rules: &Rules, assessment: Arc<Assessment>) {
         if self.assessment.as_ref().is_some_and(|known| known.slice > assessment.slice) {
@@ -286,6 +309,9 @@ impl Incident {
             // Only the ruling may tell that it was outside between two assessments.
             self.escaped |= assessment.ruling.as_ref().is_some_and(|it| it.out_of_zones)
                 && raised_at.is_some_and(|at| rules.mutes_places(at, place, time_ms));
+        }
+        if assessment.alarms() > 0 {
+            self.hear_alarms(&assessment);
         }
         if let Some(bygone) = &assessment.bygone {
             self.surfaced = self.surfaced.max(bygone.found);

@@ -177,8 +177,8 @@ impl Board {
 
     /// Takes alerts that a later slice will raise. Returns whether any was new.
     pub fn foresee(&mut self, mut urgent: Vec<Assessment>) -> bool {
-        urgent
-            .retain(|it| it.slice >= self.published && !self.incidents.contains_key(&it.incident));
+        let known = |it: &Assessment| self.incidents.get(&it.incident).map(Incident::alarms);
+        urgent.retain(|it| it.slice >= self.published && known(it) < Some(it.alarms()));
         let is_news = !urgent.is_empty();
         urgent.into_iter().for_each(|it| self.assess(it));
         is_news

@@ -210,6 +210,8 @@ pub struct Detail {
     /// The hour under which an action on it is entered.
     #[serde(skip)]
     pub hour: convoy_service::Hour,
+    #[serde(skip)]
+    pub alarms: u32,
     /// The number of the action on it that is pinned.
     #[serde(skip)]
     pub pinned: Option<u64>,
@@ -339,7 +341,8 @@ impl Board {
                 .as_ref()
                 .map(|trip| trip.explanation.clone())
                 .or_else(|| Some(incident.assessment.as_ref()?.breach()?.into())),
-            raised_at: (!incident.raised_unseen).then(|| incident.raised.1.into()),
+            raised_at: (!incident.raised_unseen && incident.raised.1 != Point::default())
+                .then(|| incident.raised.1.into()),
             decision: decision.cloned(),
             last_action: actions.last().cloned(),
         }
@@ -351,17 +354,19 @@ impl Board {
             at: stamp(self.settings.end_of(*slice)),
             what: what.clone(),
         };
+        let published = self.published.max(incident.raised.0).max(id.born);
         Detail {
             summary: self.summary(id, incident, actions),
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
             timeline: incident.timeline.iter().map(entry).collect(),
             abridged: incident.abridged,
             actions: actions[actions.len().saturating_sub(ACTIONS_MAX)..].to_vec(),
-            published: self.published.max(id.born),
+            published,
+            alarms: incident.alarms(),
             shown_until: stamp(self.settings.end_of(self.published)),
             hour: crate::ledger::hour_of(
                 &self.settings,
-                self.closed(incident).unwrap_or(self.published),
+                self.closed(incident).unwrap_or(published),
             ),
             pinned: pins::worthy(actions).map(|action| action.number),
             origin: incident.trip.as_ref().and_then(|trip| trip.origin),

@@ -106,6 +106,9 @@ fn happening_for(viewer: &Viewer, what: &Happening) -> Option<Happening> {
                 into.as_ref().and_then(|it| Some(viewer.alias(&it.parse().ok()?).to_string()));
             Happening::Ended { reason: reason.clone(), into }
         }
+        Happening::Alarm { ref explanation } => {
+            Happening::Alarm { explanation: explanation.clone() }
+        }
         Happening::Split { .. } | Happening::Absorbed { .. } => return None,
     })
 }
@@ -128,6 +131,7 @@ fn reason_for(reason: &Reason, id: &IncidentId, watched: Option<Such>) -> Option
             Some(Reason::Breach(words.into()))
         }
         Reason::Breach(_)
+        | Reason::Alarms(..)
         | Reason::Together { .. }
         | Reason::EmptyRoad
         | Reason::Refused

@@ -66,7 +66,8 @@ fn last_change<'a>(actions: impl Iterator<Item = &'a Action>) -> Option<&'a Acti
 
 /// The action that put an incident in its present state.
 pub fn decision<'a>(incident: &Incident, actions: &'a [Action]) -> Option<&'a Action> {
-    last_change(actions.iter().filter(|it| !incident.is_alert() || follows(it, incident.raised.0)))
+    let has_seen = |it: &Action| follows(it, incident.raised.0) && it.alarms >= incident.alarms();
+    last_change(actions.iter().filter(|it| !incident.is_alert() || has_seen(it)))
 }
 
 fn state_after(decision: Option<&Action>) -> State {

@@ -104,6 +104,7 @@ impl Replay {
             Happening::Split { into } => format!("some members split off as {into}"),
             Happening::Absorbed { group } => format!("joined by the group {group}"),
             Happening::Ended { reason, into: Some(heir) } => format!("{reason} into {heir}"),
+            Happening::Alarm { explanation } => explanation.clone(),
             Happening::Ended { reason, into: None } => reason.clone(),
         }
     }

@@ -42,6 +42,7 @@ pub struct Driver {
     met: Arc<Mutex<Vec<LedgerEntry>>>,
     /// No slice up to this one has any fix in its evidence.
     empty_through: Option<Slice>,
+    teller: urgent::Teller,
 }
 
 async fn roster(dispatch: &Dispatch, slice: Slice) -> Result<Roster> {
@@ -94,6 +95,7 @@ impl Driver {
             _recalling,
             met,
             empty_through,
+            teller: urgent::Teller::default(),
         };
         if saves.is_empty() {
             let (machine, changes) = begin(&driver.dispatch).await?;
@@ -127,7 +129,7 @@ impl Driver {
         let page = tokio::select! {
             biased;
             page = patiently(|| losses::feed(&dispatch, after, FEED_WAIT)) => page?,
-            never = urgent::tell(&dispatch, &machine) => match never {},
+            never = self.teller.run(&dispatch, &machine) => match never {},
         };
         if page.through <= after {
             return Ok(machine);

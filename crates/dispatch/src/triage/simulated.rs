@@ -231,3 +231,38 @@ fn an_alarm_is_on_the_board_before_the_close_and_in_the_feed_after_it_even_if_it
         assert_eq!(found, [false, true].map(|it| (it, shown[0].clone())));
     });
 }
+
+#[test]
+fn an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is() {
+    runner::run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        pass(&cluster, 90).await;
+        let node = cluster.node(cluster.coordinator().unwrap()).unwrap();
+        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+        let (desk, settings) = (Dispatch::new(node.clone()), cluster.charter().settings);
+        let closed = settings.closed_at(cluster.now_ms()) + 1;
+        pass(&cluster, (settings.close_of(closed) - cluster.now_ms()) / 1_000 + 2).await;
+
+        let (fix, mut batches) = (
+            Fix::new(cluster.now_ms() - 5_000, Point::from_degrees(1.0, 1.0)),
+            <[FixBatch; 2]>::default(),
+        );
+        batches[0].push(b"lone", &fix).unwrap();
+        batches[1].push_any(b"lone", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
+        node.ingest("", batches[0].clone()).await;
+        node.keep_alarms(batches[1].clone()).await;
+        let (mut triage, mut teller) =
+            (Local::new(&settings, closed - 2), super::urgent::Teller::default());
+        for places in [vec![], vec![fix.point]] {
+            triage.take(settings, desk.rules.current(&*node).await.unwrap(), &[]);
+            tokio::select! {
+                never = teller.run(&desk, triage.machine()) => match never {},
+                () = pass(&cluster, 2) => {}
+            }
+            assert_eq!(
+                Vec::from_iter(desk.triage.urgent.borrow().iter().map(|it| it.place)),
+                places
+            );
+        }
+    });
+}

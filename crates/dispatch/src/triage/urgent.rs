@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use convoy_core::evidence::Tracks;
+use convoy_core::{Alarms, Fix, Millis, Settings, Slice, Vehicle};
 use convoy_service::{Result, Service};
 use convoy_triage::{Assessment, Machine};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Dispatch, store};
 
@@ -18,38 +20,90 @@ pub const KEY: &str = "triage-urgent";
 /// More in one slice wait for its close.
 const ALERTS_MAX: usize = 200;
 const READS_GAP: Duration = Duration::from_millis(200);
+/// After this, an alarm is told without the place that the shards' memory has for it.
+const PLACE_WAIT: Duration = Duration::from_secs(1);
+/// A shard's stamp on an alarm may be so far ahead of this node's clock.
+const SKEW_MS: Millis = 1_000;
 
 pub async fn read(service: &dyn Service) -> Result<Vec<Assessment>> {
     Ok(store::get_or_default(service, KEY).await?.1)
 }
 
-/// Run while the machine waits for its next slice.
-pub async fn tell(dispatch: &Dispatch, machine: &Machine) -> Infallible {
-    let (service, slice, mut told) = (&*dispatch.service, machine.slice() + 1, BTreeMap::new());
-    loop {
-        let alarmed = service.next_alarmed().await.into_iter();
-        let news =
-            alarmed.filter(|(id, alarms)| !told.contains_key(id) && machine.heeds(id, *alarms));
-        let news = Vec::from_iter(news.map(|it| it.0).take(ALERTS_MAX - told.len()));
-        if news.is_empty() {
-            continue;
-        }
-        let foresee = async {
-            let (alarms, rules) =
-                tokio::try_join!(service.alarms(slice, news), dispatch.rules.current(service))?;
-            let found = machine.foresee(service.charter()?.at(slice).settings, rules, &alarms);
-            if found.is_empty() {
-                return Ok(());
+/// What has been rung and told. It outlasts a wait, since an alarm may come before the machine has
+/// taken the slice before its own.
+#[derive(Default)]
+pub struct Teller {
+    /// Each vehicle's alarms, and the last slice in which they can count.
+    rung: BTreeMap<Vehicle, (Alarms, Slice)>,
+    told: BTreeMap<Vehicle, Assessment>,
+}
+
+impl Teller {
+    /// Run while the machine waits for its next slice.
+    pub async fn run(&mut self, dispatch: &Dispatch, machine: &Machine) -> Infallible {
+        let (service, slice) = (&*dispatch.service, machine.slice() + 1);
+        let Ok(charter) = service.charter() else { return std::future::pending().await };
+        let settings = charter.at(slice).settings;
+        self.rung.retain(|_, it| it.1 >= slice);
+        self.told.retain(|_, it| it.slice == slice);
+        let mut due = Vec::from_iter(self.rung.iter().map(|(id, it)| (id.clone(), it.0)));
+        loop {
+            due.retain(|(id, alarms)| machine.heeds(id, *alarms, service.now_ms()));
+            let (mut asked, new): (Vec<_>, Vec<_>) =
+                due.into_iter().map(|it| it.0).partition(|it| self.told.contains_key(it));
+            asked.extend(new.into_iter().take(ALERTS_MAX - self.told.len()));
+            if !asked.is_empty() {
+                if let Err(error) = self.tell(dispatch, machine, settings, asked).await {
+                    tracing::debug!(%error, "an alarm waits for the close");
+                }
+                sleep(READS_GAP).await;
             }
-            told.extend(found.into_iter().map(|it| (it.incident.vehicle.clone(), it)));
-            let all = Vec::from_iter(told.values().cloned());
-            let change = store::put(KEY, &all);
-            dispatch.triage.urgent.send_replace(all);
-            service.change_records(vec![change]).await
-        };
-        if let Err(error) = foresee.await {
-            tracing::debug!(%error, "an alarm waits for the close");
+            due = service.next_alarmed().await;
+            let last = settings.closed_at(service.now_ms() + SKEW_MS) + 1;
+            for (vehicle, alarms) in &due {
+                let known = self.rung.entry(vehicle.clone()).or_default();
+                *known = (known.0.union(*alarms), last);
+            }
         }
-        sleep(READS_GAP).await;
     }
+
+    async fn tell(
+        &mut self,
+        dispatch: &Dispatch,
+        machine: &Machine,
+        settings: Settings,
+        vehicles: Vec<Vehicle>,
+    ) -> Result<()> {
+        let (service, slice) = (&*dispatch.service, machine.slice() + 1);
+        let (alarms, rules) =
+            tokio::try_join!(service.alarms(slice, vehicles), dispatch.rules.current(service))?;
+        let tracks = recent_tracks(service, &settings, slice, &alarms).await.unwrap_or_default();
+        let mut found = machine.foresee(settings, rules, &alarms, &tracks);
+        found.retain(|it| {
+            self.told.get(&it.incident.vehicle).is_none_or(|told| told.alarms() < it.alarms())
+        });
+        if found.is_empty() {
+            return Ok(());
+        }
+        self.told.extend(found.into_iter().map(|it| (it.incident.vehicle.clone(), it)));
+        let all = Vec::from_iter(self.told.values().cloned());
+        let change = store::put(KEY, &all);
+        dispatch.triage.urgent.send_replace(all);
+        service.change_records(vec![change]).await
+    }
+}
+
+/// What the shards have in memory of the vehicles whose alarms have no position.
+async fn recent_tracks(
+    service: &dyn Service,
+    settings: &Settings,
+    slice: Slice,
+    alarms: &Tracks,
+) -> Option<Tracks> {
+    let unplaced = alarms.iter().filter(|it| it.1.iter().any(Fix::is_unplaced));
+    let vehicles =
+        Some(Vec::from_iter(unplaced.map(|it| it.0.clone()))).filter(|it| !it.is_empty())?;
+    let from_ms = settings.end_of(slice) - settings.look_back_ms;
+    let read = service.tracks(vehicles, from_ms, settings.close_of(slice) + settings.ahead_ms_max);
+    Some(timeout(PLACE_WAIT, read).await.ok()?.ok()?.into_iter().collect())
 }

@@ -17,6 +17,8 @@ pub struct Told {
     pub members: Vec<Vehicle>,
     /// The slice in which it was told. Release 0.4.0 recorded none.
     pub since: Option<Slice>,
+    /// How many of a tracker's alarms it has been told of. Release 0.6.0 recorded none.
+    pub alarms: u32,
 }
 
 /// A raising event that has been withheld.

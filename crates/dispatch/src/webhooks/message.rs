@@ -104,7 +104,10 @@ impl Writer<'_> {
         let has_ended = assessment.silence.is_some_and(|it| it.ended.is_some());
         // A silence can end in the slice in which it starts.
         let mark = if has_ended && slice == incident.born { 'e' } else { 'a' };
-        let key = format!("{mark}{:016x}", xxh3_64(incident.to_string().as_bytes()));
+        let mut key = format!("{mark}{:016x}", xxh3_64(incident.to_string().as_bytes()));
+        if !has_ended && assessment.alarms() > 1 {
+            key += &format!("x{}", assessment.alarms());
+        }
         self.message(incident, (slice, key), data, Some(self.ranking(assessment, has_ended)))
     }
 
@@ -138,10 +141,10 @@ impl Writer<'_> {
     }
 
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence) -> Message {
-        let Assessment { incident, place, raised_at, .. } = assessment;
+        let Assessment { incident, place, raised, raised_at, .. } = assessment;
         let (slice, name, place) = match silence.ended {
             Some((ended, _)) => (ended, "silence.ended", place),
-            None => (incident.born, "silence.started", raised_at.as_ref().unwrap_or(place)),
+            None => (*raised, "silence.started", raised_at.as_ref().unwrap_or(place)),
         };
         let explanation = silence.ended.map_or("it went silent while it moved", |it| it.1.words());
         let mut data = json!({

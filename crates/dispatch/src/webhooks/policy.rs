@@ -191,7 +191,7 @@ impl Memory {
     fn tell(&mut self, judge: &Judge, id: &IncidentId, alarm: Alarm) {
         self.held.remove(id);
         if alarm != Alarm::Quiet {
-            let told = Told { alarm, members: Vec::new(), since: Some(judge.slice) };
+            let told = Told { alarm, members: Vec::new(), since: Some(judge.slice), alarms: 0 };
             self.told.insert(id.clone(), told);
         }
     }
@@ -323,6 +323,7 @@ impl Memory {
         let is_same = |it: &&mut Told| {
             !it.alarm.has_lapsed(&judge.settings, *raised)
                 && it.since.is_none_or(|since| *raised <= since)
+                && assessment.alarms() <= it.alarms
         };
         let told = self.told.get_mut(id).filter(is_same);
         if let Some(told) = told {
@@ -338,6 +339,7 @@ impl Memory {
             && !judge.falls_short(Some(assessment), members);
         if is_due {
             self.tell(judge, id, alarm);
+            self.told.entry(id.clone()).and_modify(|it| it.alarms = assessment.alarms());
         }
         is_due
     }
@@ -431,6 +433,9 @@ impl Memory {
         self.told.retain(|id, told| keeps(id, &mut told.alarm));
         self.held.retain(|id, held| held.event.slice <= judge.slice && keeps(id, &mut held.alarm));
         if !is_forward {
+            for (id, told) in &mut self.told {
+                told.alarms = told.alarms.min(judge.assessed.get(id).map_or(0, |it| it.alarms()));
+            }
             for told in self.told.iter_mut().filter(|it| it.0.group().is_some()).map(|it| it.1) {
                 told.since = told.since.min(Some(judge.slice));
             }

@@ -190,7 +190,7 @@ impl<'a> State<'a> {
         }
         for id in told {
             let alarm = if parked.contains(&id) { Alarm::Resting(0) } else { Alarm::Calling };
-            memory.told.insert(id, Told { alarm, members: Vec::new(), since: None });
+            memory.told.insert(id, Told { alarm, members: Vec::new(), since: None, alarms: 0 });
         }
         // Release 0.4.0 did not record when it told them, but that was no later than this.
         let remembered = saved.value.remembered().slice;

@@ -87,6 +87,8 @@ function tell(what) {
       return ["Some members split off as ", link(what.into)];
     case "absorbed":
       return ["Joined by the group ", link(what.group)];
+    case "alarm":
+      return [`Raised again: ${what.explanation}`];
     case "ended":
       if (what.reason === "silent") return ["Ended: its members went silent"];
       return what.into ? ["Ended: merged into ", link(what.into)] : [`Ended: ${what.reason}`];

@@ -267,7 +267,7 @@ impl<'a> BlockDecoder<'a> {
         let vehicles = [&self.shared, &self.lengths, &self.counts, &self.id_bytes];
         let streams = vehicles.into_iter().chain(&self.streams);
         let is_whole = streams.chain(self.alarms.iter().flatten()).all(Reader::is_spent);
-        (is_whole && tracks.rows.iter().all(|(fix, _)| fix.check().is_ok())).then_some(tracks)
+        (is_whole && tracks.rows.iter().all(|(fix, _)| fix.check_any().is_ok())).then_some(tracks)
     }
 
     /// Reads the first `N` quantities of so many rows.

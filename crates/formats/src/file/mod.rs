@@ -132,7 +132,7 @@ impl Reader {
                     Some(evidence) => format!("{unit} {place}: {evidence}"),
                 });
                 match (row.unplaced, row.vehicle.filter(|_| self.keeps_unplaced)) {
-                    (Some(fix), Some(vehicle)) => self.tally.unplaced.push((vehicle, fix)),
+                    (Some(Ok(fix)), Some(vehicle)) => self.tally.unplaced.push((vehicle, fix)),
                     (unplaced, _) => self.tally.alarms_lost += u64::from(unplaced.is_some()),
                 }
             }

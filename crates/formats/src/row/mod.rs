@@ -3,6 +3,7 @@
 pub(crate) mod decimal;
 mod key_use;
 mod names;
+mod stranded;
 pub(crate) mod time;
 
 use convoy_core::{Alarms, Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
@@ -10,6 +11,7 @@ pub(crate) use key_use::KeyUse;
 pub(crate) use names::{
     Chosen, Field, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required, simplify,
 };
+pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
@@ -220,12 +222,26 @@ fn boolean(text: &[u8]) -> Option<bool> {
         b"true" | b"t" | b"yes" | b"y" | b"a" => Some(true),
         b"false" | b"f" | b"no" | b"n" | b"v" => Some(false),
         // A table with gaps holds its flags as 1.0 and 0.0.
-        number => match decimal::parse(number, 6)? {
-            0 => Some(false),
-            1_000_000 => Some(true),
-            _ => None,
+        number => match decimal::parse(number, 6) {
+            Some(0) => Some(false),
+            Some(1_000_000) => Some(true),
+            Some(_) => None,
+            None => translated_boolean(text),
         },
     }
+}
+
+/// A spreadsheet saves its truth values in its user's language.
+#[cold]
+fn translated_boolean(text: &[u8]) -> Option<bool> {
+    const TRUE: &str = "WAHR VRAI VERDADERO VERDADEIRO VERO WAAR PRAWDA PRAVDA IGAZ SANT SAND SANN TOSI DOĞRU ИСТИНА";
+    const FALSE: &str =
+        "FALSCH FAUX FALSO ONWAAR FAŁSZ NEPRAVDA HAMIS FALSKT FALSK USANN EPÄTOSI YANLIŞ ЛОЖЬ";
+    let word = str::from_utf8(text).ok()?.to_uppercase();
+    [(TRUE, true), (FALSE, false)]
+        .into_iter()
+        .find(|it| it.0.split(' ').any(|it| it == word))
+        .map(|it| it.1)
 }
 
 /// Whether an ID is what a spreadsheet leaves of twelve digits or more, such as `3.56001E+14`.
@@ -256,7 +272,7 @@ pub(crate) struct Refused {
     /// Its vehicle, if that much could be read.
     pub vehicle: Option<Vehicle>,
     /// Its alarms, if it has any.
-    pub unplaced: Option<Fix>,
+    pub unplaced: Option<Stranded>,
 }
 
 /// What became of a run of rows.
@@ -280,32 +296,23 @@ impl Rows {
 
     #[inline]
     pub fn add_fix(&mut self, vehicle: &[u8], fix: &Fix, received_ms: Millis) {
-        let pushed: Result<(), Invalid> = self.batch.push(vehicle, fix, received_ms);
-        if let Err(why) = pushed {
-            self.refuse_with(vehicle, Cause::from(why).at(vehicle), fix.alarms, || {
-                Some(fix.time_ms)
-            });
-        }
+        let pushed: Result<(), Invalid> = self.batch.fixes.push(vehicle, fix);
+        let Err(why) = pushed else { return self.batch.received_ms.push(received_ms) };
+        let unplaced =
+            (!fix.alarms.is_empty()).then(|| Ok(Fix::unplaced(Some(fix.time_ms), fix.alarms)));
+        self.refuse_with(vehicle, Cause::from(why).at(vehicle), unplaced);
     }
 
     pub fn refuse(&mut self, fault: Fault) {
-        self.refuse_with(b"", fault, Alarms::NONE, || None);
+        self.refuse_with(b"", fault, None);
     }
 
     pub fn refuse_of(&mut self, fields: &Fields, options: &ReadOptions, fault: Fault) {
-        self.refuse_with(fields.vehicle(), fault, fields.alarms(), || {
-            fields.fix_time(options).ok()
-        });
+        let alarms = Some(fields.alarms()).filter(|it| !it.is_empty());
+        self.refuse_with(fields.vehicle(), fault, alarms.map(|it| fields.strand(it, options)));
     }
 
-    fn refuse_with(
-        &mut self,
-        vehicle: &[u8],
-        fault: Fault,
-        alarms: Alarms,
-        time_ms: impl FnOnce() -> Option<Millis>,
-    ) {
-        let unplaced = (!alarms.is_empty()).then(|| Fix::unplaced(time_ms(), alarms));
+    fn refuse_with(&mut self, vehicle: &[u8], fault: Fault, unplaced: Option<Stranded>) {
         let vehicle = check_vehicle(vehicle).ok().and_then(|()| Vehicle::from_utf8(vehicle).ok());
         let index = self.batch.fixes.len() + self.refused.len();
         self.refused.push(Refused { index, place: self.place, fault, vehicle, unplaced });

@@ -3,6 +3,9 @@
 use convoy_core::Alarms;
 use convoy_formats::ReadOptions;
 use convoy_formats::trackers::{self, Report};
+use parquet::data_type::{ByteArrayType, Int64Type};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 
 use crate::round_trip::written;
 use crate::support::{NOON_MS, read, traffic};
@@ -45,6 +48,11 @@ fn trackers_give_theirs_wherever_the_protocol_has_them() {
         Vec::from_iter(reports.iter().map(alarms))
     };
     assert_eq!(osmand("id=a&lat=1&lon=2&alarm=sos", "alarm=tow"), ["sos|tow"]);
+    assert_eq!(osmand("id=a&lat=1&lon=2&alarms=sos&Alarm=tow", ""), ["sos|tow"]);
+    assert_eq!(
+        osmand("", r#"{"device_id":"a","lat":1,"lon":2,"alarms":["sos","tow"]}"#),
+        ["sos|tow"]
+    );
     let at = r#""coords":{"latitude":1,"longitude":2}"#;
     let batch = format!(
         r#"{{"device_id":"a","location":[{{{at},"extras":{{"alarm":"sos"}}}},{{{at}}},{{{at},"alarm":"tow"}}]}}"#
@@ -53,4 +61,42 @@ fn trackers_give_theirs_wherever_the_protocol_has_them() {
     let forwarded = br#"{"device":{"uniqueId":"a"},"position":{"fixTime":"2026-06-01T12:00:00Z",
         "latitude":1,"longitude":2,"attributes":{"alarm":"sos"}}}"#;
     assert_eq!(alarms(&trackers::traccar(forwarded, &options)), "sos");
+}
+
+#[test]
+fn a_parquet_column_may_be_a_list_of_them() {
+    let columns =
+        ["vehicle", "time", "lat", "lon"].map(|it| format!("required int64 {it};")).concat();
+    let list = "optional group alarms (LIST) { repeated group list { optional binary element (STRING); } }";
+    let schema = parse_message_type(&format!("message fixes {{ {columns} {list} }}")).unwrap();
+    let mut file = Vec::new();
+    let mut writer =
+        SerializedFileWriter::new(&mut file, schema.into(), Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for value in [7, NOON_MS, 1, 2] {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int64Type>().write_batch(&[value; 4], None, None).unwrap();
+        column.close().unwrap();
+    }
+    // ["tow", null, "door"], null, [] and ["sos"].
+    let (mut column, names) =
+        (group.next_column().unwrap().unwrap(), ["tow", "door", "sos"].map(Into::into));
+    let (levels, repeats) = ([3, 2, 3, 0, 1, 3], [0, 1, 1, 0, 0, 0]);
+    column.typed::<ByteArrayType>().write_batch(&names, Some(&levels), Some(&repeats)).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    writer.close().unwrap();
+    let rows = read(file, &ReadOptions::default()).unwrap().0;
+    assert_eq!(
+        Vec::from_iter(rows.iter().map(|it| it.1.alarms.to_string())),
+        ["door|tow", "", "", "sos"]
+    );
+}
+
+#[test]
+fn a_spreadsheets_false_is_read_in_its_language() {
+    let flags = ["WAHR,FALSCH", "FALSCH,FALSCH", "PRAWDA,Fałsz", "VRAI,VRAI"];
+    let rows = flags.map(|it| format!("a,1780315200,1,2,{it}\n")).concat();
+    let csv = format!("vehicle,time,lat,lon,gps_valid,alarm\n{rows}");
+    assert_eq!(alarms(&csv, &ReadOptions::default()), ["", "", "other"]);
 }

@@ -28,7 +28,7 @@ fn queries_and_forms() {
     );
     assert_eq!(osmand("id=a&batt=7", ""), [Report::Heartbeat]);
     let Report::Unplaced { reason, fix, .. } = &osmand("id=a&alarm=sos", "")[0] else { panic!() };
-    assert_eq!((&**reason, &*fix.alarms.to_string()), ("lat is missing", "sos"));
+    assert_eq!((&**reason, &*fix.unwrap().alarms.to_string()), ("lat is missing", "sos"));
     assert!(
         matches!(&osmand("id=a&lat=52.5", "")[0], Report::Refused { vehicle: Some(id), .. } if id == "a")
     );

@@ -83,6 +83,17 @@ pub async fn save(node: &IngestNode, ticket: Ticket, fixes: FixBatch) -> Ingeste
     ingested
 }
 
+pub async fn keep_alarms(node: &IngestNode, alarms: &FixBatch) -> Ingested {
+    let kept = async {
+        let mut ingested =
+            Ingested { verdicts: vec![Verdict::Late; alarms.len()], retry_cause: None };
+        late::keep(node, gateway(node)?, alarms, &mut ingested).await;
+        Ok(ingested)
+    };
+    let kept = node.stop.run_until_cancelled(kept).await.unwrap_or_else(|| Err(leaving()));
+    kept.unwrap_or_else(|cause| Ingested::refused(alarms.len(), cause))
+}
+
 async fn deal(
     node: &IngestNode,
 

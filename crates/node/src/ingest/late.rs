@@ -216,9 +216,9 @@ async fn commit(
     };
     let (mut verdicts, mut kept) = (Vec::new(), FixBatch::default());
     for (vehicle, fix) in rows {
-        verdicts.push(screen.judge(vehicle, &fix));
+        verdicts.push(screen.judge(vehicle, &Fix { time_ms: fix.likely_ms(received_ms), ..fix }));
         if verdicts.last() == Some(&Verdict::Kept) {
-            kept.push(vehicle, &fix).expect("it was in a batch");
+            kept.push_any(vehicle, &fix).expect("it was in a batch");
         }
     }
     if kept.is_empty() {

@@ -62,6 +62,8 @@ struct Found {
 impl Found {
     fn add<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], Fix, Millis)>) {
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: self.erasures.clone() };
+        let rows =
+            rows.map(|(id, fix, at_ms)| (id, Fix { time_ms: fix.likely_ms(at_ms), ..fix }, at_ms));
         for (vehicle, fix, received_ms) in rows.filter(|row| self.window.contains(&row.1.time_ms)) {
             if let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle))
                 && received_ms >= filter.floor_ms(vehicle)
@@ -102,16 +104,24 @@ impl Found {
     }
 }
 
-/// Puts a track in order. Of fixes with one time the best stays, with the alarms of all.
+/// Puts a track in order. Of fixes with one time the best stays, with the alarms of all. An alarm
+/// without a position goes with the fix before it, or else with the first.
 fn one_at_a_time(mut found: Vec<(Origin, Fix)>) -> Vec<Fix> {
     found.sort_by_key(|(origin, fix)| (fix.time_ms, *origin));
-    let mut track = Vec::from_iter(found.into_iter().map(|(_, fix)| fix));
+    let (unplaced, mut track): (Vec<_>, Vec<_>) =
+        found.into_iter().map(|(_, fix)| fix).partition(Fix::is_unplaced);
     track.dedup_by(|later, first| {
         if later.time_ms == first.time_ms {
             first.alarms = first.alarms.union(later.alarms);
         }
         later.time_ms == first.time_ms
     });
+    for alarm in unplaced {
+        let before = track.partition_point(|it| it.time_ms <= alarm.time_ms).saturating_sub(1);
+        if let Some(fix) = track.get_mut(before) {
+            fix.alarms = fix.alarms.union(alarm.alarms);
+        }
+    }
     track
 }
 

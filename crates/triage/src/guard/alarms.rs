@@ -1,13 +1,22 @@
 //! A tracker's own alarms. They count in the slice that closes next after they arrive, whatever their time.
+//!
+//! An alarm is known by its vehicle, its name and the time that its tracker gave. A new one raises the
+//! vehicle's open alert anew, or else starts one.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use convoy_core::evidence::Tracks;
 use convoy_core::time::rfc3339;
-use convoy_core::{Alarms, Fix, Millis};
+use convoy_core::{Alarms, Fix, Millis, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use super::rule::Finding;
+use super::rule::Rule;
+use crate::case::Case;
+use crate::machine::Round;
+use crate::places::DAY_MS;
+use crate::state::State;
+use crate::{IncidentId, SilenceEnd, Subject};
 
 /// Those that tell of an attack. The rest, such as hard braking or an open door, are part of a day's work.
 static GRAVE: LazyLock<Alarms> = LazyLock::new(|| {
@@ -15,51 +24,182 @@ static GRAVE: LazyLock<Alarms> = LazyLock::new(|| {
         b"sos,general,other,accident,tow,powerCut,jamming,gpsAntennaCut,tampering,removing",
     )
 });
+/// Those that may be a button. The rest are states, which trackers repeat for as long as they last.
+static PRESSED: LazyLock<Alarms> = LazyLock::new(|| Alarms::parse(b"sos,general,other"));
+/// Reports of a state that are no further apart are one alarm.
+const LASTING_MS: Millis = 120_000;
 const QUIET_MS: Millis = 600_000;
+/// Longer than a cluster takes a row again.
+const MEMORY_MS: Millis = 8 * DAY_MS;
+/// For each name. Beyond it the two nearest become one, so a repeat is never taken for news.
+const SPANS_MAX: usize = 256;
+const SUBJECT: Subject = Subject::Guard(Rule::Alarm);
 
+/// A guard's part.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heard {
-    /// The latest time of a fix with each alarm. So a row that is sent again is no news.
+    /// Release 0.6.0 had these two in place of an [`AlarmLog`]. They are empty once it is loaded.
     latest_ms: BTreeMap<Alarms, Millis>,
-    /// Those that have an open alert, and when the last of them arrived.
     open: Option<(Alarms, Millis)>,
     /// Those that its plans named at the last close. They count until the next, whatever changes meanwhile.
-    planned: Alarms,
+    pub planned: Alarms,
 }
 
-impl Heard {
-    pub fn heeds(&self, alarms: Alarms) -> bool {
-        let (open, _) = self.open.unwrap_or_default();
-        GRAVE.union(self.planned).bits() & !open.bits() & alarms.bits() != 0
+/// A vehicle's recent alarms. It outlasts the guard, so a change of plans makes no repeat news.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AlarmLog {
+    /// For each name, the first and the last time of each alarm, in order.
+    spans_ms: BTreeMap<Alarms, Vec<[Millis; 2]>>,
+    /// Those that its latest alert tells of.
+    named: Alarms,
+    /// The close by which the last row arrived that was no repeat.
+    arrived_ms: Millis,
+}
+
+impl AlarmLog {
+    fn has_within(&self, reach_ms: Millis, (alarm, fix): &(Alarms, Fix)) -> bool {
+        let spans = self.spans_ms.get(alarm).map_or(&[][..], |it| it);
+        let next = spans.partition_point(|it| it[1] < fix.time_ms - reach_ms);
+        spans.get(next).is_some_and(|it| it[0] <= fix.time_ms + reach_ms)
     }
 
-    /// Takes the fixes with alarms that have arrived by `now_ms`. Only an alarm that has no open alert is `Broken`.
-    pub fn take(&mut self, fixes: &[Fix], also: Alarms, now_ms: Millis) -> Option<Finding> {
-        let (mut news, mut first) = (Alarms::NONE, None);
-        let also = also.union(std::mem::replace(&mut self.planned, also));
-        for fix in fixes {
-            for alarm in fix.alarms.names().map(|it| Alarms::parse(it.as_bytes())) {
-                if !GRAVE.union(also).contains(alarm)
-                    || self.latest_ms.get(&alarm) >= Some(&fix.time_ms)
-                {
-                    continue;
+    fn add(&mut self, (alarm, fix): (Alarms, Fix)) {
+        let (spans, now_ms) = (self.spans_ms.entry(alarm).or_default(), self.arrived_ms);
+        spans.retain(|it| now_ms - it[1] < MEMORY_MS || !Fix::is_credible(it[1], now_ms));
+        spans.insert(spans.partition_point(|it| it[0] < fix.time_ms), [fix.time_ms; 2]);
+        let reach_ms = if PRESSED.contains(alarm) { 0 } else { LASTING_MS };
+        while let Some((gap_ms, at)) = spans.windows(2).map(|it| it[1][0] - it[0][1]).zip(0..).min()
+            && (gap_ms <= reach_ms || spans.len() > SPANS_MAX)
+        {
+            spans[at][1] = spans[at][1].max(spans.remove(at + 1)[1]);
+        }
+    }
+}
+
+/// When and where an alarm was, as far as that is known, and how it is known.
+fn locate(round: &Round, sent: Fix, track: impl Iterator<Item = Fix>) -> (Fix, String) {
+    if !sent.is_unplaced() {
+        return (sent, format!("with its position of {}", rfc3339(sent.time_ms)));
+    }
+    let [from_ms, until_ms] = [round.slice - 1, round.slice].map(|it| round.settings.close_of(it));
+    let is_credible = Fix::is_credible(sent.time_ms, until_ms + round.settings.ahead_ms_max);
+    let (since_ms, by_ms) =
+        if is_credible { (sent.time_ms, sent.time_ms) } else { (from_ms, until_ms) };
+    match track.min_by_key(|it| (it.time_ms > by_ms, it.time_ms.abs_diff(by_ms))) {
+        Some(near) => (
+            Fix::new(since_ms, near.point),
+            format!("without a position; this place is that of {}", rfc3339(near.time_ms)),
+        ),
+        None => (Fix::new(since_ms, sent.point), "without a position; its place is unknown".into()),
+    }
+}
+
+impl State {
+    /// Whether one of these alarms is likely to be news, if it is sent now.
+    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms, now_ms: Millis) -> bool {
+        let Some(guard) = self.guards.get(vehicle) else { return false };
+        let (log, fix) = (self.alarm_logs.get(vehicle), Fix::unplaced(Some(now_ms), alarms));
+        alarms.each().filter(|it| GRAVE.union(guard.alarms.planned).contains(*it)).any(|alarm| {
+            PRESSED.contains(alarm)
+                || log.is_none_or(|it| !it.has_within(LASTING_MS, &(alarm, fix)))
+        })
+    }
+
+    /// Raises the alerts of the new ones among some alarms, and gives the logs that change. More rows
+    /// never make fewer alarms, so what is foreseen from some of a slice's rows holds.
+    pub fn raise_alarms(
+        &self,
+        round: &mut Round,
+        alarms: &Tracks,
+        tracks: &Tracks,
+    ) -> Vec<(Vehicle, AlarmLog)> {
+        let open = self.alerts.iter().filter(|it| it.0.subject == SUBJECT);
+        let open = BTreeMap::from_iter(open.map(|it| (&it.0.vehicle, it)));
+        let mut logs = Vec::new();
+        for (vehicle, fixes) in alarms {
+            // It may have been told before its guard ended.
+            let (guard, plans) = (self.guards.get(vehicle), round.patrol.vehicles.get(vehicle));
+            if guard.is_none() && plans.is_none() {
+                continue;
+            }
+            let planned = plans.into_iter().flatten().map(|it| it.alarms);
+            let heeded =
+                planned.chain(guard.map(|it| it.alarms.planned)).fold(*GRAVE, Alarms::union);
+            let mut log = self.alarm_logs.get(vehicle).cloned().unwrap_or_default();
+            let all = fixes.iter().flat_map(|fix| fix.alarms.each().map(|alarm| (alarm, *fix)));
+            let fresh = all.filter(|it| heeded.contains(it.0) && !log.has_within(0, it));
+            let mut fresh = Vec::from_iter(fresh);
+            if fresh.is_empty() {
+                continue;
+            }
+            let alert = open.get(vehicle).copied();
+            log.named = alert.map_or(Alarms::NONE, |_| log.named);
+            log.arrived_ms = round.settings.close_of(round.slice);
+
+            fresh.sort_by_key(|(alarm, fix)| (*alarm, fix.time_ms, fix.is_unplaced()));
+            let lasts = |it: &(Alarms, Fix)| {
+                !PRESSED.contains(it.0)
+                    && log.named.contains(it.0)
+                    && log.has_within(LASTING_MS + round.settings.slice_ms, it)
+            };
+            let mut news = Vec::from_iter(fresh.iter().copied().filter(|it| !lasts(it)));
+            news.dedup_by_key(|(alarm, fix)| {
+                (*alarm, PRESSED.contains(*alarm).then_some(fix.time_ms))
+            });
+            if let Some(&(_, sent)) = news.iter().max_by_key(|it| it.1.time_ms) {
+                let track = tracks.get(vehicle).into_iter().flatten().copied();
+                let last = guard.and_then(|it| it.last).map(|it| it.0);
+                let (fix, whence) = locate(round, sent, track.chain(last));
+                let new =
+                    IncidentId { born: round.slice, vehicle: vehicle.clone(), subject: SUBJECT };
+                let id = alert.map_or(new, |it| it.0.clone());
+                let mut case = Case::of_silence(round.slice, &id, fix);
+                case.alarms = alert.map_or(0, |it| it.1.alarms()) + news.len() as u32;
+                let list = |it: Alarms| Vec::from_iter(it.names()).join(", ");
+                let names = news.iter().fold(Alarms::NONE, |all, it| all.union(it.0));
+                let mut words = format!("its tracker has sent {}, {whence}", list(names));
+                log.named = log.named.union(names);
+                if case.alarms > 1 {
+                    words += &format!(" ({} alarms in all: {})", case.alarms, list(log.named));
                 }
-                self.latest_ms.insert(alarm, fix.time_ms);
-                let (open, _) = self.open.unwrap_or_default();
-                self.open = Some((open.union(alarm), now_ms));
-                if !open.contains(alarm) {
-                    (news, first) = (news.union(alarm), first.or(Some(*fix)));
-                }
+                case.alert.breach = Some(words);
+                round.cases.insert(id, case);
+            }
+            fresh.into_iter().for_each(|it| log.add(it));
+            logs.push((vehicle.clone(), log));
+        }
+        logs
+    }
+
+    /// Takes a slice's alarms, and ends the alerts that have been quiet.
+    pub fn hear_alarms(&mut self, round: &mut Round, alarms: &Tracks, tracks: &Tracks) {
+        for (vehicle, log) in self.raise_alarms(round, alarms, tracks) {
+            self.alarm_logs.put(vehicle, log);
+        }
+        let now_ms = round.settings.close_of(round.slice);
+        for id in self.alerts.keys().filter(|it| it.subject == SUBJECT) {
+            if self.alarm_logs.get(&id.vehicle).is_none_or(|it| now_ms - it.arrived_ms >= QUIET_MS)
+            {
+                let last = tracks.get(&id.vehicle).and_then(|it| it.last());
+                self.end_breach(round, id, SilenceEnd::Kept(Rule::Alarm), last);
             }
         }
-        if let Some(fix) = first {
-            let names = Vec::from_iter(news.names()).join(", ");
-            let words = format!(
-                "its tracker has sent {names}, with its position of {}",
-                rfc3339(fix.time_ms)
-            );
-            return Some(Finding::Broken(fix, words));
+    }
+
+    pub fn forget_alarms(&mut self, now_ms: Millis) {
+        self.alarm_logs.retain(|_, it| now_ms - it.arrived_ms < MEMORY_MS);
+    }
+
+    /// Makes logs of what release 0.6.0 saved. It took every time up to an alarm's latest for told.
+    pub fn adopt_old_alarms(&mut self) {
+        let old = self.guards.iter().filter(|it| !it.1.alarms.latest_ms.is_empty());
+        for vehicle in Vec::from_iter(old.map(|it| it.0.clone())) {
+            let Some(guard) = self.guards.edit(&vehicle) else { continue };
+            let latest_ms = std::mem::take(&mut guard.alarms.latest_ms);
+            let ended = (Alarms::NONE, latest_ms.values().copied().fold(0, Millis::max));
+            let (named, arrived_ms) = guard.alarms.open.take().unwrap_or(ended);
+            let spans = latest_ms.into_iter().map(|(it, ms)| (it, vec![[ms - MEMORY_MS, ms]]));
+            self.alarm_logs.put(vehicle, AlarmLog { spans_ms: spans.collect(), named, arrived_ms });
         }
-        self.open.take_if(|(_, last_ms)| now_ms - *last_ms >= QUIET_MS).map(|_| Finding::Kept)
     }
 }

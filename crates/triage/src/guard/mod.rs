@@ -4,7 +4,7 @@
 //! saved only when it changes, and it does not while the vehicle drives and reports as it should.
 //! Without a limit from a plan, a stop or a dark tracker is raised only in a lonely place.
 
-mod alarms;
+pub mod alarms;
 pub mod calls;
 pub mod plan;
 pub mod rule;
@@ -169,26 +169,25 @@ impl Guard {
 impl State {
     /// Takes the guarded vehicles' fixes and alarms.
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
+        self.hear_alarms(round, &evidence.alarms, &evidence.tracks);
         let vehicles = std::mem::take(&mut round.patrol.vehicles);
-        // Its alarm may have been told before its guard ended.
-        for (vehicle, fixes) in evidence.alarms.iter().filter(|it| !vehicles.contains_key(it.0)) {
-            self.foresee_alarm(round, vehicle, fixes);
-        }
         round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
         for id in self.alerts.keys().filter(|it| it.subject.is_of_triage()) {
             round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
-            if id.subject != Subject::Silent && !vehicles.contains_key(&id.vehicle) {
+            let is_raised =
+                round.cases.get(id).is_some_and(|it| it.assessment.raised == round.slice);
+            if id.subject != Subject::Silent && !is_raised && !vehicles.contains_key(&id.vehicle) {
                 self.end_breach(round, id, SilenceEnd::Unguarded, None);
             }
         }
         let (mut known, mut changed) = (walk(&self.guards), Vec::new());
-        let mut fixes = [&evidence.tracks, &evidence.alarms].map(walk);
+        let mut tracks = walk(&evidence.tracks);
         for (vehicle, plans) in vehicles {
             let new = || Guard { unheard_since: Some(round.slice), ..Guard::default() };
             let before = known(&vehicle);
             let mut guard = before.cloned().unwrap_or_else(new);
-            let fixes = fixes.each_mut().map(|it| it(&vehicle).map_or(&[][..], |it| it));
-            self.check(round, fixes, &evidence.unreached, (&vehicle, plans), &mut guard);
+            let seen = tracks(&vehicle).map_or(&[][..], |it| it);
+            self.check(round, seen, &evidence.unreached, (&vehicle, plans), &mut guard);
             if before != Some(&guard) {
                 changed.push((vehicle, guard));
             }
@@ -197,30 +196,15 @@ impl State {
         changed.into_iter().for_each(|(vehicle, guard)| self.guards.put(vehicle, guard));
     }
 
-    pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms) -> bool {
-        self.guards.get(vehicle).is_some_and(|it| it.alarms.heeds(alarms))
-    }
-
-    /// Raises what the last close's guard makes of some alarms, and remembers nothing.
-    pub fn foresee_alarm(&self, round: &mut Round, vehicle: &Vehicle, fixes: &[Fix]) {
-        let Some(mut heard) = self.guards.get(vehicle).map(|it| it.alarms.clone()) else { return };
-        if let Some(Broken(fix, words)) =
-            heard.take(fixes, Alarms::NONE, round.settings.close_of(round.slice))
-        {
-            raise(round, (vehicle.clone(), Rule::Alarm, fix, words));
-        }
-    }
-
     fn check(
         &self,
         round: &mut Round,
-        [seen, alarmed]: [&[Fix]; 2],
+        seen: &[Fix],
         unreached: &BTreeSet<Vehicle>,
         (vehicle, mut plans): (&Vehicle, Vec<Arc<Plan>>),
         guard: &mut Guard,
     ) {
-        let also = plans.iter().fold(Alarms::NONE, |all, it| all.union(it.alarms));
-        let alarm = guard.alarms.take(alarmed, also, round.settings.close_of(round.slice));
+        guard.alarms.planned = plans.iter().fold(Alarms::NONE, |all, it| all.union(it.alarms));
         plans.retain(|it| it.span_ms.start <= round.end_ms());
 
         let count = seen.partition_point(|it| it.time_ms < round.end_ms()) + 1;
@@ -240,7 +224,6 @@ impl State {
             .extend(guard.tail.glance(seen, round.end_ms()).map(|it| (vehicle.clone(), it)));
         let scene = Scene { round, plans: &plans, track: &track };
         let findings = [
-            (Rule::Alarm, (alarm, false)),
             (Rule::Corridor, (scene.corridor(), false)),
             (Rule::Entry, (scene.entry(), false)),
             (Rule::Exit, (guard.trace.exit(&scene), false)),
@@ -279,7 +262,6 @@ impl State {
         let (vehicle, rule, fix, _) = &breach;
         let is_open = |subject| round.patrol.open(vehicle, subject).next().is_some();
         let is_told = match rule {
-            Rule::Alarm => false,
             Rule::Dark if is_open(Subject::Silent) || self.awaits_silence(vehicle) => true,
             Rule::Stop if is_open(Subject::Guard(Rule::Frozen)) => true,
             _ => is_open(Subject::Guard(*rule)),

@@ -210,8 +210,8 @@ fn each_grave_alarm_is_raised_once_however_often_and_late_it_is_sent() {
     let sends =
         |name| move |s, fix| Some(if (200..400).contains(&s) { with(s, name) } else { fix });
     assert_eq!(drive(0, sends("hardBraking"), &[]), "");
-    assert_eq!(drive(0, sends("sos"), &[(1_500, with(200, "sos"))]), "alarm.");
-    assert_eq!(drive(0, sends("jamming"), &[(500, with(100, "sos"))]), "alarmalarm..");
+    assert_eq!(drive(0, sends("tow"), &[(1_500, with(200, "tow"))]), "alarm.");
+    assert_eq!(drive(0, sends("jamming"), &[(500, with(100, "sos"))]), "alarmalarm.");
 }
 
 #[test]

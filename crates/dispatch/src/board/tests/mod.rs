@@ -1,3 +1,4 @@
+mod alarms;
 pub mod memory;
 mod rebuilt;
 mod stories;

@@ -74,6 +74,8 @@ enum Cell {
     Float(f32),
     Double(f64),
     Bytes(ByteArray),
+    /// Of two elements or more.
+    List(Vec<Cell>),
 }
 
 pub(super) struct Cells {
@@ -83,9 +85,14 @@ pub(super) struct Cells {
 
 impl Column {
     /// `has_zone` says that the user has named the zone of times that name none.
-    pub fn new(group: &dyn RowGroupReader, at: usize, has_zone: bool) -> Result<Self> {
+    pub fn new(
+        group: &dyn RowGroupReader,
+        at: usize,
+        has_zone: bool,
+        may_be_list: bool,
+    ) -> Result<Self> {
         let column = group.metadata().column(at).column_descr();
-        if column.max_rep_level() > 0 {
+        if column.max_rep_level() > 0 && !may_be_list {
             return Err(ParquetError::General(format!("column {} holds lists", column.path())));
         }
         let reader = group.get_column_reader(at)?;
@@ -125,19 +132,24 @@ fn read<T: DataType>(
     (rows, present): (usize, i16),
     cell: impl Fn(T::T) -> Cell,
 ) -> Result<Vec<Cell>> {
-    let (mut levels, mut values) = (Vec::new(), Vec::new());
-    if reader.read_records(rows, Some(&mut levels), None, &mut values)?.0 != rows {
+    let (mut levels, mut repeats, mut values) = (Vec::new(), Vec::new(), Vec::new());
+    if reader.read_records(rows, Some(&mut levels), Some(&mut repeats), &mut values)?.0 != rows {
         return Err(ParquetError::General("a column is shorter than its row group".into()));
     }
     // A column that cannot hold nulls has no levels.
-    levels.resize(rows, present);
-    let mut values = values.into_iter();
-    Ok(levels
-        .iter()
-        .map(|&level| {
-            values.by_ref().take(usize::from(level == present)).next().map_or(Cell::Null, &cell)
-        })
-        .collect())
+    levels.resize(levels.len().max(rows), present);
+    repeats.resize(levels.len(), 0);
+    let (mut values, mut cells) = (values.into_iter(), Vec::with_capacity(rows));
+    for (level, repeat) in levels.into_iter().zip(repeats) {
+        let next =
+            values.by_ref().take(usize::from(level == present)).next().map_or(Cell::Null, &cell);
+        match cells.last_mut().filter(|_| repeat > 0) {
+            Some(Cell::List(list)) => list.push(next),
+            Some(first) => *first = Cell::List(vec![std::mem::replace(first, Cell::Null), next]),
+            None => cells.push(next),
+        }
+    }
+    Ok(cells)
 }
 
 impl Cells {
@@ -173,11 +185,19 @@ impl Cells {
 
     /// Appends a cell as a text file would have it.
     pub fn write(&self, at: usize, out: &mut Vec<u8>) {
+        self.write_cell(&self.cells[at], out);
+    }
+
+    fn write_cell(&self, cell: &Cell, out: &mut Vec<u8>) {
         let civil = |ticks: i64, tick_ns: i64| {
             let instant = Timestamp::from_nanosecond(i128::from(ticks) * i128::from(tick_ns));
             instant.map(|instant| TimeZone::UTC.to_datetime(instant))
         };
-        let written = match (&self.cells[at], self.meaning) {
+        let written = match (cell, self.meaning) {
+            (Cell::List(list), _) => list.iter().try_for_each(|it| {
+                self.write_cell(it, out);
+                out.write_all(b"|")
+            }),
             (Cell::Null, _) => Ok(()),
             (Cell::Float(value), _) => write!(out, "{value}"),
             (Cell::Double(value), _) => write!(out, "{value}"),

@@ -13,6 +13,7 @@ use convoy_core::{Fix, Millis, Point};
 use indicatif::ProgressBar;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::schema::types::ColumnDescriptor;
 use rayon::prelude::*;
 
 use self::column::{Cells, Column};
@@ -41,6 +42,15 @@ fn guarded<T>(work: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(damaged).map_err(Error::unreadable)
 }
 
+/// The path of a list's elements goes on past its name, as in `alarms.list.element`. Only alarms may be a list.
+fn name_of(column: &ColumnDescriptor, options: &ReadOptions) -> String {
+    let parts = column.path().parts();
+    let mut outer = (1..parts.len()).map(|count| parts[..count].join("."));
+    let list =
+        outer.find(|it| column.max_rep_level() > 0 && Field::Alarm.fit(it, options).is_some());
+    list.unwrap_or_else(|| column.path().string())
+}
+
 impl ParquetFile {
     pub fn new(file: File, options: &ReadOptions) -> Result<Self> {
         let progress = super::source::progress(file.metadata().ok().map(|about| about.len()));
@@ -51,8 +61,7 @@ impl ParquetFile {
             return Err(Error::Unreadable(cause.into()));
         }
         let schema = file.metadata().file_metadata().schema_descr();
-        let names: Vec<String> =
-            schema.columns().iter().map(|column| column.path().string()).collect();
+        let names = Vec::from_iter(schema.columns().iter().map(|it| name_of(it, options)));
         let mapping = Mapping::new(&names, options, true);
         mapping.check(&names, options).map_err(Error::Unreadable)?;
         let (options, chosen) = (options.clone(), mapping.chosen(&names));
@@ -76,7 +85,10 @@ impl ParquetFile {
             }
             let group = self.file.get_row_group(self.next_group)?;
             let has_zone = self.options.time_zone.is_some();
-            let open = |at: Option<_>| at.map(|at| Column::new(&*group, at, has_zone)).transpose();
+            let alarms = self.mapping.column(Field::Alarm);
+            let open = |at: Option<_>| {
+                at.map(|it| Column::new(&*group, it, has_zone, at == alarms)).transpose()
+            };
             let marks = self.mapping.marks.iter().map(|mark| Some(mark.column));
             let wanted =
                 Field::ALL.map(|field| self.mapping.column(field)).into_iter().chain(marks);

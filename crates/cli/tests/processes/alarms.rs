@@ -1,0 +1,101 @@
+//! A tracker's alarms, from its request to the export, the board and a webhook.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use convoy_client::{ConnectArgs, Method, RequestBuilder};
+use serde_json::{Value, json};
+
+use crate::support::{Site, eventually, status};
+
+#[tokio::main(flavor = "current_thread")]
+async fn call(url: &str, method: Method, path: &str, body: Value) -> Value {
+    let client = ConnectArgs::of_urls([url]).connect().unwrap();
+    let with_body = |it: RequestBuilder| if body.is_null() { it } else { it.json(&body) };
+    client.request(method, path, with_body).await.unwrap().json().await.unwrap_or_default()
+}
+
+/// A receiver's URL, and each message's ID and data.
+fn receiver() -> (String, mpsc::Receiver<(String, Value)>) {
+    let (listener, (taken, messages)) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for stream in listener.incoming() {
+            let mut stream = BufReader::new(stream.unwrap());
+            let lines = stream.by_ref().lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+            let header = |name| head.iter().find_map(|it| it.strip_prefix(name)).unwrap();
+            let mut body = vec![0; header("content-length: ").parse().unwrap()];
+            stream.read_exact(&mut body).unwrap();
+            stream.get_mut().write_all(b"HTTP/1.1 204 OK\r\nconnection: close\r\n\r\n").unwrap();
+            let data = serde_json::from_slice::<Value>(&body).unwrap()["data"].take();
+            taken.send((header("webhook-id: ").into(), data)).ok();
+        }
+    });
+    (url, messages)
+}
+
+/// Slices are long, so that most presses share one.
+#[test]
+fn each_press_reaches_the_webhook_and_undoes_a_resolve() {
+    let (site, (hook, messages)) = (Site::new(), receiver());
+    let url = &site.up("--nodes 1 --clock-speed 10 --slice-ms 60000")[0].url;
+    call(url, Method::PUT, "/v1/webhooks/pager", json!({"url": hook}));
+    call(url, Method::POST, "/v1/tags", json!([{"vehicle": "t", "watched": true}]));
+    let (now_ms, mut ids) = (status(&ConnectArgs::of_urls([url])).now_ms, Vec::new());
+    for press in 0..4 {
+        let path = format!("/v1/osmand?id=t&lat=0&lon=0&alarm=sos&timestamp={}", now_ms - press);
+        (0..2).for_each(|_| _ = call(url, Method::GET, &path, Value::Null));
+        let mut sent = std::iter::from_fn(|| messages.recv_timeout(Duration::from_secs(50)).ok());
+        let (id, data) = sent.find(|it| !ids.contains(&it.0)).expect("the webhook is told");
+        ids.push(id);
+        let words = data["explanation"].as_str().unwrap();
+        assert!(press == 0 || words.contains(&format!("({} alarms", press + 1)), "{words}");
+        let path = format!("/v1/incidents/{}", data["id"].as_str().unwrap());
+        let list = || call(url, Method::GET, "/v1/incidents", Value::Null).to_string();
+        eventually("it is in New", || list().contains(words));
+        call(
+            url,
+            Method::POST,
+            &format!("{path}/actions"),
+            json!({"state": "resolved", "by": "a"}),
+        );
+        assert_eq!(call(url, Method::GET, &path, Value::Null)["summary"]["state"], "resolved");
+    }
+    assert_eq!(site.run(&format!("export --url {url} --late")).matches(",sos").count(), 4);
+}
+
+#[test]
+fn a_row_with_a_wrong_clock_is_stored_once() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1")[0].url;
+    let send =
+        |query: &str| call(url, Method::GET, &format!("/v1/osmand?id=t&{query}"), Value::Null);
+    for lat in 50..53 {
+        send(&format!("lat={lat}&lon=13"));
+        for time in ["1980-01-06T00:00:19Z", "2099-01-01T00:00:00Z", "2026-13-45"] {
+            send(&format!("lat=1&lon=1&alarm=powerCut&timestamp={time}"));
+        }
+    }
+    let export = site.run(&format!("export --url {url} --late"));
+    assert_eq!(export.matches(",powerCut").count(), 3, "{export}");
+    assert!(export.contains("t,315964819.000,0.0000000,0.0000000,"), "{export}");
+}
+
+#[test]
+fn a_log_whose_times_cannot_be_read_stores_no_alarm() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1")[0].url;
+    call(url, Method::GET, "/v1/osmand?id=t&lat=52&lon=13", Value::Null);
+    for time in ["2026-06-01 10:00:00", "the 1st of June"] {
+        let csv = format!("vehicle,time,lat,lon,alarm\nt,{time},48,11,\nt,{time},48,11,sos\n");
+        std::fs::write(site.path("a.csv"), csv).unwrap();
+        site.refuse(&format!("send a.csv --url {url}"), "refused 2");
+    }
+    let row = json!({"vehicle": "t", "time": "2026-06-01 10:00:00", "lat": 48, "lon": 11, "alarm": "sos"});
+    assert_eq!(call(url, Method::POST, "/v1/positions", row)["refused"][0]["code"], "alarm_lost");
+    assert!(!site.run(&format!("export --url {url} --late")).contains("sos"));
+}

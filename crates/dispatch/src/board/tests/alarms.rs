@@ -1,0 +1,45 @@
+//! Alarms that a board is told of before their slice is published.
+
+use convoy_triage::{Reason, Silence};
+
+use super::*;
+
+fn told(raised: Slice, alarms: u32) -> Assessment {
+    Assessment {
+        incident: "alarm-359-t".parse().unwrap(),
+        raised,
+        silence: Some(Silence { last_fix_ms: 0, ended: None }),
+        reasons: vec![(Reason::Alarms("sos".into(), alarms), 40)],
+        ..assessment("a", raised, ROAD, ROAD)
+    }
+}
+
+#[test]
+fn an_action_on_an_alarm_is_entered_in_an_hour_of_its_life() {
+    let (mut board, first) = (Board::under(Vec::new()), told(359, 1));
+    assert_eq!([358, 359].map(|it| hour_of(&board.settings, it)), [0, 1]);
+    board.publish(358, Vec::new());
+    board.foresee(vec![first.clone()]);
+    assert_eq!(board.detail(&first.incident, board.get(&first.incident).unwrap(), &[]).hour, 1);
+}
+
+#[test]
+fn a_resolve_stands_until_there_is_another_alarm_in_its_slice_or_a_later_one() {
+    let mut board = Board::under(Vec::new());
+    for (slice, alarms) in [(359, 1), (359, 2), (365, 3)] {
+        board.publish(slice - 1, Vec::new());
+        board.foresee(vec![told(slice, alarms)]);
+        assert_eq!(board.waiting(), ["alarm-359-t"]);
+        let (number, incident, state) = (alarms.into(), "alarm-359-t".into(), State::Resolved);
+        let action =
+            Action { number, incident, state, slice, of_alert: true, alarms, ..Action::default() };
+        let entries =
+            vec![crate::store::from_bytes(&crate::store::to_bytes(&action.stored())).unwrap()];
+        let found = Found { through: number, entries, expired: 0, losses: Vec::new() };
+        board.learn(board.rules.clone(), found, board.now_ms());
+        assert!(board.waiting().is_empty());
+    }
+    board.publish(365, Vec::new());
+    board.expect(vec![told(365, 3)]);
+    assert!(board.waiting().is_empty());
+}

@@ -1,0 +1,109 @@
+//! A tracker's alarms: each new one is raised, and no repeat is.
+
+use std::sync::Arc;
+
+use convoy_core::{Alarms, Fix, Point, Settings};
+use convoy_triage::{Entry, Local, Machine, Rule};
+
+use crate::{START_MS, Watched};
+
+fn fix_at(s: i64) -> Fix {
+    Fix::new(START_MS + 1_000 * s, Point::from_degrees(50.0, 8.0).moved_m([20.0 * s as f64, 0.0]))
+}
+
+fn placed(s: i64, name: &str) -> Fix {
+    Fix { alarms: Alarms::parse(name.as_bytes()), ..fix_at(s) }
+}
+
+fn unplaced(s: i64, name: &str) -> Fix {
+    Fix { point: Point::default(), ..placed(s, name) }
+}
+
+/// A truck that has GPS for so many seconds, and its alarms by the second of their arrival.
+fn truck(gps_s: i64, alarms: impl IntoIterator<Item = (i64, Fix)>) -> Local {
+    let settings = Settings::default();
+    let mut local = Local::new(&settings, settings.closed_at(START_MS));
+    local.fixes.add(b"t", (0..gps_s).step_by(5).map(fix_at).map(|it| (it, it.time_ms)));
+    alarms.into_iter().for_each(|(s, fix)| local.fixes.add_kept(b"t", fix, START_MS + 1_000 * s));
+    local
+}
+
+/// The entries of `alarm` alerts, from the closes before a second.
+fn run(local: &mut Local, until_s: i64, is_watched: bool) -> Vec<Entry> {
+    let (settings, mut entries) = (Settings::default(), Vec::new());
+    let watched = is_watched.then(|| "t".into()).into_iter().collect();
+    let rules = Arc::new(Watched(watched, Default::default(), Default::default()));
+    while local.machine().slice() < settings.closed_at(START_MS + 1_000 * until_s) {
+        entries.extend(local.take(settings, rules.clone(), &[]));
+    }
+    entries.retain(|it| it.assessment.incident.subject.rule() == Some(Rule::Alarm));
+    entries
+}
+
+/// `A` starts an alert, `+` raises it anew, and `.` ends it.
+fn course(entries: &[Entry]) -> String {
+    let mark = |Entry { assessment: it, raised, .. }: &Entry| match raised {
+        Some(_) => Some(if it.raised == it.incident.born { 'A' } else { '+' }),
+        None => it.is_closed().then_some('.'),
+    };
+    entries.iter().filter_map(mark).collect()
+}
+
+fn heard(alarms: impl IntoIterator<Item = (i64, Fix)>) -> String {
+    course(&run(&mut truck(3_100, alarms), 3_000, true))
+}
+
+#[test]
+fn each_press_raises_the_open_alert_anew() {
+    assert_eq!(heard([100, 120, 460, 790].map(|s| (s, placed(s, "sos")))), "A+++.");
+}
+
+#[test]
+fn a_press_in_a_backlog_is_raised_after_a_later_one() {
+    assert_eq!(heard([(200, placed(200, "sos")), (1_000, placed(100, "sos"))]), "A.A.");
+}
+
+#[test]
+fn no_repeat_is_raised_however_many_came_between() {
+    let presses = |at_s| (0..600).map(move |s| (at_s, placed(s - 600, "sos")));
+    assert_eq!(heard([100, 200, 2_000].into_iter().flat_map(presses)), "A.");
+    let in_1980 = Fix { time_ms: 315_964_819_000, ..unplaced(0, "powerCut") };
+    assert_eq!(heard([100, 200, 2_000].map(|s| (s, in_1980))), "A.");
+    assert_eq!(heard([(100, unplaced(160, "sos")), (200, placed(160, "sos"))]), "A.");
+}
+
+#[test]
+fn a_state_is_one_alarm_while_every_report_has_it() {
+    for (every_s, late_s) in [(1, 1), (5, 45), (30, 1), (30, 45)] {
+        let seconds = (100..1_000).chain(1_300..1_400).step_by(every_s);
+        let rows = seconds.map(|s| (s + s * 7 % late_s, unplaced(s, "jamming")));
+        assert_eq!(heard(rows), "A+.", "every {every_s} s, up to {late_s} s late");
+    }
+}
+
+#[test]
+fn a_press_without_gps_is_raised_at_the_last_place_or_at_none() {
+    for (gps_s, place) in [(100, fix_at(95).point), (0, Point::default())] {
+        let presses = [110, 1_500].map(|s| (s, unplaced(s, "sos")));
+        let entries = run(&mut truck(gps_s, presses), 3_000, true);
+        assert_eq!(course(&entries), "A.A.");
+        assert!(entries.iter().all(|it| it.assessment.raised_at == Some(place)));
+    }
+}
+
+#[test]
+fn an_alert_ends_and_no_repeat_is_raised_though_its_truck_was_unguarded_at_one_close() {
+    let mut local = truck(3_100, [101, 1_500].map(|s| (s, placed(101, "sos"))));
+    let parts = [(100, true), (110, false), (690, true), (3_000, true)];
+    assert_eq!(parts.map(|(s, is)| course(&run(&mut local, s, is))), ["", "A", "", "."]);
+}
+
+#[test]
+fn what_release_0_6_0_has_told_stays_told() {
+    let sos = |at_s, s| (at_s, placed(s, "sos"));
+    let mut local = truck(3_100, [sos(300, 100), sos(400, 400)]);
+    // Its state at 200 s, after the SOS of 100 s. Stored values are read as if zeros followed.
+    let saved = [&include_bytes!("alarm-0.6.0.state")[..], &[0; 8]].concat();
+    *local.machine() = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+    assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
+}
