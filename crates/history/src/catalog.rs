@@ -6,7 +6,7 @@ use std::ops::Range;
 use convoy_core::{Millis, Vehicle};
 use serde::{Deserialize, Serialize};
 
-use crate::{Lineage, Record, Tombstones};
+use crate::{Fork, Lineage, Record, Tombstones};
 
 /// The first and the last instant of some data. For fixes, it goes by `received`.
 pub type Span = (Millis, Millis);
@@ -114,6 +114,9 @@ pub struct Catalog {
     pub erased: BTreeSet<Record>,
     #[serde(skip)]
     pub lineage: Lineage,
+    /// Oldest first. Restores by releases up to 0.6.0 have none.
+    #[serde(skip)]
+    pub forks: Vec<Fork>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +128,8 @@ pub enum Edit {
     /// Every erasure has been carried out.
     Erased,
     Lineage(Lineage),
+    /// Ends the replay of the journals in a restored log.
+    Restored(Lineage, Fork),
 }
 
 impl Catalog {
@@ -146,6 +151,10 @@ impl Catalog {
             }
             Edit::Erased => self.erasures.clear(),
             Edit::Lineage(lineage) => self.lineage = lineage,
+            Edit::Restored(lineage, fork) => {
+                self.lineage = lineage;
+                self.forks.push(fork);
+            }
         }
         Vec::new()
     }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use convoy_core::{Millis, VEHICLE_BYTES_MAX, Vehicle};
+use convoy_core::{Millis, Slice, VEHICLE_BYTES_MAX, Vehicle};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -143,7 +143,24 @@ impl Lineage {
     }
 }
 
+/// Where a restore left the timeline of its backup.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fork {
+    pub parent: Timeline,
+    pub restore: Timeline,
+    /// The last version of the catalog that the two share.
+    pub version: u64,
+    /// The last slice that they share. Backups of releases up to 0.6.0 do not tell it.
+    pub slice: Option<Slice>,
+}
+
 impl Catalog {
+    /// Whether another timeline's object is of a segment that this catalog has listed too.
+    pub fn has_shared(&self, uploader: Timeline, file_name: &str) -> bool {
+        let fork = self.forks.iter().find(|fork| fork.parent == uploader);
+        fork.zip(Self::born(file_name)).is_some_and(|(fork, born)| born <= fork.version)
+    }
+
     /// The lineage that this catalog has in a new restore, before any journal has been found.
     pub fn lineage_as(&self, restore: Timeline, founded_as: Timeline) -> Lineage {
         let Lineage {
@@ -219,6 +236,11 @@ pub enum Fate {
 }
 
 impl Statement {
+    /// It leaves out the erasures that are under way, which name their vehicles.
+    pub fn new(keep_from_ms: Millis, catalog: Catalog, lineage: Lineage) -> Self {
+        Self { keep_from_ms, catalog: Catalog { erasures: Vec::new(), ..catalog }, lineage }
+    }
+
     /// What `author` did with one of the `heir`'s segments, whose own retention has come to `keep_from_ms`.
     pub fn fate(
         &self,

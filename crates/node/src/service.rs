@@ -21,6 +21,7 @@ use crate::control::inputs::{AddInputs, ReadInputs};
 use crate::control::ledgers::{AppendEntries, ReadLedger};
 use crate::control::records::{ChangeRecords, ReadRecords};
 use crate::control::stamps::AskStamp;
+use crate::history::takeover::{Waivers, take_over};
 use crate::read::paths::ReadPaths;
 use crate::topology::{CONTROL, Standing};
 use crate::{Node, ingest, read};
@@ -249,8 +250,8 @@ impl Service for Node {
             }
             Order::Init => Ok(init::order(&self.cluster).await?),
             Order::StartEmpty { logs } => Ok(lost_logs::start_empty(&self.cluster, &logs).await?),
-            Order::TakeOver { without_lease } => {
-                Ok(crate::history::takeover::take_over(&self.histories, without_lease).await?)
+            Order::TakeOver { without_lease, accept_loss } => {
+                Ok(take_over(&self.histories, Waivers { without_lease, accept_loss }).await?)
             }
             Order::Backup { name } => Ok(backup::take(&self.cluster, name).await?),
             order => Ok(steward::give_order(&self.cluster, order, key).await?),

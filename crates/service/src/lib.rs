@@ -153,6 +153,9 @@ pub enum Order {
         /// Go ahead although the store cannot show whether it does.
         #[serde(default)]
         without_lease: bool,
+        /// Go ahead although that deletes objects with history that this cluster may lack.
+        #[serde(default)]
+        accept_loss: bool,
     },
     /// Change detection settings, from a slice on: by default the third after the latest close. It
     /// replaces any changes that were to come from then on.

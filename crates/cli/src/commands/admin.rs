@@ -90,11 +90,14 @@ enum Action {
     /// Make a restored cluster take its original's place. Until then it is a drill
     ///
     /// With an object store, it watches for 30 s that the original has stopped. It then deletes those
-    /// of the original's objects that it does not need, which spoils any later backup of the original.
+    /// of the original's objects that it does not need.
     TakeOver {
         /// Go ahead although the original has left no lease in the store, as releases up to 0.5.0 do not
         #[arg(long)]
         without_lease: bool,
+        /// Accept that history which only the other cluster has uploaded is deleted, and its later backups spoiled
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Have every running node save its data, all as of one slice, in backups/NAME in its folder
     Backup {
@@ -213,9 +216,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 Order::Erase { vehicle },
             )
         }
-        Action::TakeOver { without_lease } => (
+        Action::TakeOver { without_lease, accept_loss } => (
             "this cluster has taken its original's place".into(),
-            Order::TakeOver { without_lease },
+            Order::TakeOver { without_lease, accept_loss },
         ),
         Action::Backup { name } => {
             (format!("each node has saved backups/{name} in its folder"), Order::Backup { name })

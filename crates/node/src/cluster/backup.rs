@@ -24,6 +24,7 @@ use super::ClusterNode;
 use super::restore::{self, Backup};
 use crate::codec::encode;
 use crate::control::{Command, annex};
+use crate::history::lineage::SLICE_NOTE;
 use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::{CONTROL, Placement};
 
@@ -64,7 +65,8 @@ pub async fn take(node: &ClusterNode, name: String) -> Result<()> {
 async fn cut_all(node: &ClusterNode, name: &str) -> Result<Option<(u64, Vec<Address>)>> {
     let Some(lull) = node.ask(CONTROL, &FindLull).await? else { return Ok(None) };
     let id = xxh3_64(&encode(&(node.token(), lull.settled)));
-    let cut = TakeCut(Backup { id, name: name.into(), holders: lull.holders.clone() });
+    let cut =
+        TakeCut(Backup { id, name: name.into(), holders: lull.holders.clone() }, lull.settled);
     try_join_all(lull.nodes.iter().map(|address| node.call(address, &cut, Bytes::new()))).await?;
     let after = node.ask(CONTROL, &FindLull).await?;
     Ok(after.filter(|after| *after == lull).map(|lull| (id, lull.nodes)))
@@ -128,13 +130,13 @@ impl Call for FindLull {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct TakeCut(Backup);
+pub struct TakeCut(Backup, Slice);
 
 impl Call for TakeCut {
     type Reply = ();
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
-        let Self(backup) = self;
+        let Self(backup, settled) = self;
         check_name(&backup.name)?;
         // A copy that is still catching up may lack what this node once acknowledged.
         let address = &node.config.address;
@@ -152,6 +154,7 @@ impl Call for TakeCut {
             .for_each(|path| cut.include(path));
         let id = backup.id;
         restore::mark(&mut cut, backup, &*node.view()?);
+        cut.set_note(SLICE_NOTE, encode(&settled));
         *node.backup.lock() = Some((id, cut));
         let holder = node.clone();
         node.spawn(async move {

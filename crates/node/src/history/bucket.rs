@@ -43,7 +43,7 @@ pub(super) async fn ask<T>(
 }
 
 /// Reads only that part of its folder's listing where the object would be.
-async fn is_listed(objects: &dyn ObjectStore, path: &Path) -> Result<bool> {
+pub(super) async fn is_listed(objects: &dyn ObjectStore, path: &Path) -> Result<bool> {
     let key = path.as_ref();
     let folder = Path::from(key.rsplit_once('/').map_or("", |(folder, _)| folder));
     let just_before = Path::from(&key[..key.len() - 1]);

@@ -277,7 +277,11 @@ impl Compactor<'_> {
         let segments = match edit {
             Edit::Adopt(segments) => segments.clone(),
             Edit::Replace(_, Some(segment)) => vec![segment.clone()],
-            Edit::Replace(_, None) | Edit::Erase(_) | Edit::Erased | Edit::Lineage(_) => {
+            Edit::Replace(_, None)
+            | Edit::Erase(_)
+            | Edit::Erased
+            | Edit::Lineage(_)
+            | Edit::Restored(..) => {
                 return Ok(());
             }
         };

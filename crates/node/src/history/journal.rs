@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::HistoryNode;
-use super::bucket::{ask, require};
+use super::bucket::{ask, is_listed, require};
 use super::read::{HEAD_START, holders};
 use super::remote::INTERVAL;
 use super::{History, Job};
@@ -137,7 +137,7 @@ impl Call for ReadJournal {
 
 /// A log's journals in the object store.
 pub(super) struct Stored<'a> {
-    objects: &'a dyn ObjectStore,
+    pub(super) objects: &'a dyn ObjectStore,
     folder: Path,
     pub(super) own: Timeline,
 }
@@ -162,6 +162,10 @@ impl<'a> Stored<'a> {
         require(self.objects.put(&self.path(timeline, entry), Bytes::new().into())).await.map(drop)
     }
 
+    pub(super) async fn is_fenced(&self) -> Result<bool> {
+        is_listed(self.objects, &self.path(self.own, JournalEntry::Fenced)).await
+    }
+
     pub(super) async fn lift_fence(&self) -> Result<()> {
         let path = self.path(self.own, JournalEntry::Fenced);
         ask(self.objects, &path, self.objects.delete(&path)).await.map(drop)
@@ -175,11 +179,21 @@ impl<'a> Stored<'a> {
         Ok(())
     }
 
-    pub(super) async fn state(&self, statement: &Statement) -> Result<()> {
+    pub(super) async fn state(&self, author: Timeline, statement: &Statement) -> Result<()> {
         let content = encode(&(STATEMENT_VERSION, statement));
         let bytes = [&xxh3_64(&content).to_le_bytes()[..], &content].concat();
-        let path = self.path(self.own, JournalEntry::Statement);
+        let path = self.path(author, JournalEntry::Statement);
         require(self.objects.put(&path, bytes.into())).await.map(drop)
+    }
+
+    /// Release 0.6.0 left the IDs of erased vehicles in its statements.
+    pub(super) async fn strike_names(&self, author: Timeline) -> Result<()> {
+        match self.statement_of(author).await? {
+            Some(Statement { keep_from_ms, catalog, lineage }) if !catalog.erasures.is_empty() => {
+                self.state(author, &Statement::new(keep_from_ms, catalog, lineage)).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A damaged statement explains nothing.

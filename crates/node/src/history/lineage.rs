@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_history::{
-    Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Statement, Timeline, has_all_since,
+    Catalog, Edit, Fate, Fork, Journal, JournalEntry, Kind, Lineage, Statement, Timeline,
+    has_all_since,
 };
 use convoy_replica::{GroupId, Replica};
 use futures::future::join_all;
@@ -22,11 +23,14 @@ use super::machine::commit;
 use super::read::{HEAD_START, holders};
 use super::remote::{INTERVAL, SWEEP_EVERY, has};
 use super::{History, Job};
+use crate::codec::decode;
 use crate::rpc::{Fault, Result, unavailable};
 use crate::topology::{CONTROL, Role, Topology};
 
 /// How often a drill reads the store's journals. Other timelines seldom find news there.
 const FOLLOW_EVERY: Duration = Duration::from_secs(30);
+/// The note in which a backup tells its last slice.
+pub const SLICE_NOTE: &str = "backup-slice-1";
 pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
 
@@ -148,12 +152,21 @@ impl Heir<'_> {
         let (node, group) = (self.node, self.history.group);
         self.replica.read_barrier().await?;
         let (own, founded_as) = (node.view()?.cluster, founded_as(node)?);
-        let mut lineage = self.history.catalog().lineage_as(own, founded_as);
+        let catalog = self.history.catalog();
+        let mut lineage = catalog.lineage_as(own, founded_as);
+        // An earlier try may have replayed erasures, and nothing else.
+        let replayed = catalog.erasures.iter().filter(|it| it.named().is_none()).count();
+        let fork = Fork {
+            parent: catalog.lineage.restored_as.unwrap_or(founded_as),
+            restore: own,
+            version: catalog.version - replayed as u64,
+            slice: node.host.store().note(SLICE_NOTE).map(|note| decode(&note)),
+        };
         if self.history.require_replayed(node).is_ok() {
             return Ok(());
         } else if !self.history.is_shard(node)? {
             lineage.unheard.clear();
-            return self.edit(|_| Some(Edit::Lineage(lineage.clone()))).await;
+            return self.edit(|_| Some(Edit::Restored(lineage.clone(), fork))).await;
         } else if is_unused(&node.view()?.topology, group) {
             let lineage = Lineage {
                 restored_as: Some(own),
@@ -188,7 +201,7 @@ impl Heir<'_> {
         if !lineage.unheard.is_empty() {
             tracing::warn!(group, "no journal was found, so erasures since the backup are undone");
         }
-        self.edit(|_| Some(Edit::Lineage(lineage.clone()))).await
+        self.edit(|_| Some(Edit::Restored(lineage.clone(), fork))).await
     }
 
     /// Does what the other timelines have written down. Says if that is all done.
@@ -202,8 +215,8 @@ impl Heir<'_> {
             (lineage != catalog.lineage).then_some(Edit::Lineage(lineage))
         })
         .await?;
-        let mut is_settled = true;
-        for author in authors.into_iter().filter(|_| lineage.taken.is_none()) {
+        let (mut is_settled, is_owner) = (true, lineage.has_taken().next().is_some());
+        for author in authors.into_iter().filter(|_| !is_owner) {
             if journal.contains(&(author, JournalEntry::Statement))
                 && let Some(statement) = stored.statement_of(author).await?
             {

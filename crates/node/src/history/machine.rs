@@ -24,7 +24,7 @@ use crate::rpc::Result;
 
 const EDIT_TAG: u8 = 126;
 const CATALOG_TAG: u8 = 0;
-const CATALOG_VERSION: u8 = 2;
+const CATALOG_VERSION: u8 = 3;
 
 pub struct WithHistory {
     history: Arc<History>,
@@ -40,8 +40,8 @@ fn load_catalog(stored: &[u8]) -> io::Result<Catalog> {
     if let Some(catalog) = crate::legacy::catalog(stored) {
         return Ok(catalog);
     }
-    let (catalog, (tombstones, erased, lineage)) = decode_stored(CATALOG_VERSION, stored)?;
-    Ok(Catalog { tombstones, erased, lineage, ..catalog })
+    let (catalog, (tombstones, erased, lineage, forks)) = decode_stored(CATALOG_VERSION, stored)?;
+    Ok(Catalog { tombstones, erased, lineage, forks, ..catalog })
 }
 
 impl WithHistory {
@@ -63,7 +63,7 @@ impl WithHistory {
             }
             let (before, is_replaced) =
                 (state.catalog.bytes(false), matches!(edit, Edit::Replace(_, Some(_))));
-            let is_order = matches!(edit, Edit::Erase(_) | Edit::Lineage(_));
+            let is_order = matches!(edit, Edit::Erase(_) | Edit::Lineage(_) | Edit::Restored(..));
             if let Edit::Erased = edit {
                 // The leader has waited for its own, but a copy that restarted counts from later.
                 let mut retired = std::mem::take(&mut state.retired);
@@ -95,7 +95,7 @@ impl WithHistory {
         let (catalog, adopted) = (state.catalog.clone(), state.adopted[1].clone());
         let compute = self.compute.clone();
         let extend = move |mut checkpoint: Checkpoint| {
-            let rest = (&catalog.tombstones, &catalog.erased, &catalog.lineage);
+            let rest = (&catalog.tombstones, &catalog.erased, &catalog.lineage, &catalog.forks);
             let catalog = Bytes::from(encode(&(CATALOG_VERSION, &catalog, rest)));
             checkpoint.state.splice(..0, encode(&(CATALOG_TAG, catalog)));
             checkpoint.handed_over.extend(adopted.keys().cloned());

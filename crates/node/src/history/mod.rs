@@ -13,7 +13,7 @@ pub mod compaction;
 pub mod folder;
 pub mod journal;
 pub mod lease;
-mod lineage;
+pub mod lineage;
 pub mod logs;
 mod loss;
 pub mod machine;
@@ -59,6 +59,7 @@ crate::rpc::calls! {
     199 => journal::ReadJournal,
     200 => takeover::FindRivals,
     201 => takeover::TakeOver,
+    202 => takeover::FindLastCopies,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.

@@ -14,18 +14,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_history::{Catalog, Segment};
+use convoy_history::{Catalog, Segment, Timeline};
 use convoy_replica::{GroupId, Replica};
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{MultipartUpload, ObjectStore};
+use object_store::{MultipartUpload, ObjectMeta, ObjectStore};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::HistoryNode;
 use super::bucket::{Uplink, ask, require};
 use super::folder::pieces;
-use super::takeover::announce_deletion;
+use super::journal::Stored;
+use super::takeover::{announce_deletion, delete};
 use super::{GRACE, History, Job, pace};
 use crate::RemoteStore;
 use crate::rpc::{Result, unavailable};
@@ -128,6 +129,65 @@ async fn miss_store(node: &HistoryNode, history: &History) {
     }
 }
 
+/// A log's objects, held against its catalog.
+pub(super) struct Survey<'a> {
+    /// Those that it will never list, of this timeline and of the taken ones, with their uploaders.
+    pub(super) strays: Vec<(Timeline, ObjectMeta)>,
+    /// Those that it lists, and the store lacks.
+    pub(super) missing: Vec<&'a Segment>,
+}
+
+pub(super) fn file_name(object: &ObjectMeta) -> &str {
+    object.location.filename().unwrap_or_default()
+}
+
+/// No object with one of the `kept` names is a stray.
+pub(super) async fn survey<'a>(
+    node: &HistoryNode,
+    (store, group): (&RemoteStore, GroupId),
+    (catalog, kept): (&'a Catalog, &BTreeSet<String>),
+    taken: &BTreeSet<Timeline>,
+) -> Result<Survey<'a>> {
+    let (own, mut sizes, mut strays) = (node.view()?.cluster, BTreeMap::new(), Vec::new());
+    let uploaders = catalog.segments.iter().filter_map(|segment| segment.remote).chain([own]);
+    for cluster in &BTreeSet::from_iter(uploaders) | taken {
+        let listing = store.objects.list(Some(&folder(cluster, group)));
+        for object in require(listing.try_collect::<Vec<_>>()).await? {
+            let name = file_name(&object);
+            // No catalog of this timeline will list more of another's than it does.
+            let has_passed = match cluster == own {
+                true => catalog.has_passed(name),
+                false => taken.contains(&cluster) && Catalog::born(name).is_some(),
+            };
+            sizes.insert((cluster, name.to_owned()), object.size);
+            if has_passed && !kept.contains(name) {
+                strays.push((cluster, object));
+            }
+        }
+    }
+    let is_missing = |it: &&Segment| {
+        it.remote.is_some_and(|cluster| sizes.get(&(cluster, it.file_name())) != Some(&it.length))
+    };
+    Ok(Survey { strays, missing: catalog.segments.iter().filter(is_missing).collect() })
+}
+
+/// A timeline's objects of the logs from `first` on.
+pub(super) async fn of_logs_from(
+    store: &RemoteStore,
+    timeline: Timeline,
+    first: GroupId,
+) -> Result<Vec<ObjectMeta>> {
+    let (root, mut objects) = (Path::from(format!("{timeline:016x}")), Vec::new());
+    let mut listing = store.objects.list(Some(&root));
+    while let Some(object) = require(listing.try_next()).await? {
+        let log = object.location.parts().nth(1).and_then(|it| it.as_ref().parse().ok());
+        if log >= Some(first) && Catalog::born(file_name(&object)).is_some() {
+            objects.push(object);
+        }
+    }
+    Ok(objects)
+}
+
 /// Deletes the objects that no catalog will list again, by the same rule as files on disk, and
 /// misses those that it lists.
 async fn sweep(
@@ -140,40 +200,29 @@ async fn sweep(
         let state = history.state.lock();
         (state.catalog.clone(), state.names_in_use(), state.is_sweepable())
     };
-    let (own, mut sizes, mut strays) = (node.view()?.cluster, BTreeMap::new(), Vec::new());
     let taken = BTreeSet::from_iter(catalog.lineage.has_taken());
-    let uploaders = catalog.segments.iter().filter_map(|segment| segment.remote).chain([own]);
-    for cluster in &BTreeSet::from_iter(uploaders) | &taken {
-        let listing = store.objects.list(Some(&folder(cluster, history.group)));
-        for object in require(listing.try_collect::<Vec<_>>()).await? {
-            let name = object.location.filename().unwrap_or_default();
-            // No catalog of this timeline will list more of another's than it does.
-            let has_passed = match cluster == own {
-                true => catalog.has_passed(name),
-                false => taken.contains(&cluster) && Catalog::born(name).is_some(),
-            };
-            sizes.insert((cluster, name.to_owned()), object.size);
-            if has_passed && !kept.contains(name) {
-                if Instant::now() < heard_at || history.state.lock().is_held(name) {
-                    is_final = false;
-                } else {
-                    strays.push(object.location);
-                }
-            }
-        }
-    }
+    let Survey { mut strays, missing } =
+        survey(node, (store, history.group), (&catalog, &kept), &taken).await?;
+    strays.retain(|(_, object)| {
+        let is_free =
+            Instant::now() >= heard_at && !history.state.lock().is_held(file_name(object));
+        is_final &= is_free;
+        is_free
+    });
+    let stored = Stored::of(node, history.group)?.expect("the node has a store");
     if !strays.is_empty() {
         announce_deletion(node, history, &catalog).await?;
     }
-    for path in &strays {
-        ask(&*store.objects, path, store.objects.delete(path)).await?;
+    let leases = catalog.lineage.taken.clone().unwrap_or_default();
+    for (_, object) in &strays {
+        delete(node, &stored, &leases, &object.location).await?;
     }
-    for segment in &catalog.segments {
-        let Some(cluster) = segment.remote else { continue };
-        if sizes.get(&(cluster, segment.file_name())) != Some(&segment.length) {
-            history.suspect(segment.file_name());
+    if !catalog.erased.is_empty() {
+        for author in taken.into_iter().chain([stored.own]) {
+            stored.strike_names(author).await?;
         }
     }
+    missing.into_iter().for_each(|segment| history.suspect(segment.file_name()));
     history.state.lock().swept = is_final.then_some(catalog.version);
     Ok(())
 }

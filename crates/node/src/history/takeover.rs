@@ -3,33 +3,53 @@
 //! A running cluster keeps changing its lease in the store. So the order watches the lease stand
 //! still, and the new owner looks again before each deletion. It also leaves a fence, at which an
 //! original that is started later stops deleting.
+//!
+//! The new owner deletes every object that it does not list. If one may hold history that it lacks,
+//! the order is refused unless the operator accepts the loss.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Statement, Timeline};
+use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline};
 use convoy_replica::GroupId;
 use convoy_service::ServiceError;
 use futures::future::try_join_all;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::History;
 use super::HistoryNode;
+use super::bucket::ask;
 use super::journal::{RENEWAL_PAUSE, Stored, read_lease};
 use super::lineage::{FENCED, Heir, authors};
+use super::remote::{Survey, file_name, of_logs_from, survey};
+use crate::RemoteStore;
 use crate::rpc::{Call, Fault, Result, unavailable};
+use crate::topology::CONTROL;
 
 /// How long a lease must stand still. Up to three nodes would each have renewed it three times.
 const STILL_FOR: Duration = RENEWAL_PAUSE.saturating_mul(3);
 /// For each log's few requests to the store.
 const PATIENCE: Duration = Duration::from_secs(25);
 
-/// `without_lease` is the operator's word that a timeline which has left no lease is gone.
-pub async fn take_over(node: &HistoryNode, without_lease: bool) -> Result<()> {
-    let rejected = |why: String| Err(ServiceError::Rejected(why).into());
+/// What the operator vouches for.
+#[derive(Clone, Copy)]
+pub struct Waivers {
+    /// A timeline that has left no lease is gone.
+    pub without_lease: bool,
+    /// History that only the other timelines have may be deleted.
+    pub accept_loss: bool,
+}
+
+fn rejected(why: String) -> Result<()> {
+    Err(ServiceError::Rejected(why).into())
+}
+
+pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
+    let Waivers { without_lease, accept_loss } = waivers;
     let groups = 0..node.view()?.topology.groups.len() as GroupId;
     let find =
         async |group| node.call_group(group, &FindRivals(group), Bytes::new(), PATIENCE).await;
@@ -48,10 +68,40 @@ pub async fn take_over(node: &HistoryNode, without_lease: bool) -> Result<()> {
     if let Some(rival) = find_running(node, &leases).await? {
         return rejected(format!("the cluster {rival:016x} is still running; stop it first"));
     }
+    // No catalog here covers the logs that a rival has added since the backup.
+    let mut orphans = Vec::new();
+    for rival in leases.keys() {
+        orphans.extend(of_logs_from(store(node)?, *rival, groups.end).await?);
+    }
+    let assess = async |group| {
+        let call = FindLastCopies(group, leases.keys().copied().collect());
+        node.call_group(group, &call, Bytes::new(), PATIENCE).await
+    };
+    let mut last_copies = try_join_all(groups.clone().map(assess)).await?.concat();
+    last_copies.extend(orphans.iter().map(|it| (it.location.to_string(), it.size)));
+    if let Some((example, _)) = last_copies.first().filter(|_| !accept_loss) {
+        let megabytes = last_copies.iter().map(|it| it.1).sum::<u64>() as f64 / 1e6;
+        return rejected(format!(
+            "this would delete {} objects ({megabytes:.1} MB), such as {example}, that may be the \
+             last copies of history which this cluster lacks. To keep that, run the cluster that \
+             uploaded them, or restore its latest backup. Otherwise add --accept-loss",
+            last_copies.len()
+        ));
+    }
     let take = async |group| {
         node.call_group(group, &TakeOver(group, leases.clone()), Bytes::new(), PATIENCE).await
     };
-    try_join_all(groups.map(take)).await.map(drop)
+    try_join_all(groups.map(take)).await?;
+    let Some(stored) = Stored::of(node, CONTROL)? else { return Ok(()) };
+    for orphan in &orphans {
+        delete(node, &stored, &leases, &orphan.location).await?;
+    }
+    Ok(())
+}
+
+fn store(node: &HistoryNode) -> Result<&RemoteStore> {
+    let missing = || unavailable(format!("{} has no history_store set", node.config.address));
+    node.env.remote.as_ref().ok_or_else(missing)
 }
 
 async fn read_leases(
@@ -60,9 +110,7 @@ async fn read_leases(
 ) -> Result<Leases> {
     let mut leases = Leases::new();
     for timeline in Vec::from_iter(timelines) {
-        let missing = || unavailable(format!("{} has no history_store set", node.config.address));
-        let store = node.env.remote.as_ref().ok_or_else(missing)?;
-        leases.insert(timeline, read_lease(&*store.objects, timeline).await?);
+        leases.insert(timeline, read_lease(&*store(node)?.objects, timeline).await?);
     }
     Ok(leases)
 }
@@ -89,6 +137,46 @@ impl Call for FindRivals {
     }
 }
 
+/// Asks a log's leader which objects it would delete as the owner of these timelines' own, without being
+/// sure that it has what they hold. The reply has their keys and sizes.
+#[derive(Serialize, Deserialize)]
+pub struct FindLastCopies(GroupId, BTreeSet<Timeline>);
+
+impl Call for FindLastCopies {
+    type Reply = Vec<(String, u64)>;
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Self::Reply> {
+        let Self(group, rivals) = self;
+        let replica = &*node.replica(group).ok_or(Fault::Elsewhere(None))?;
+        let history = &*node.of(group)?;
+        replica.read_barrier().await?;
+        if rivals.is_empty() {
+            return Ok(Vec::new());
+        }
+        let store = store(node)?;
+        let stored = Stored::of(node, group)?.expect("the node has a store");
+        // What it does not list by the takeover is deleted, rewritten objects too.
+        if !(Heir { node, history, replica }).learn(&stored, &stored.list().await?).await? {
+            rejected(
+                "retention is still catching up with the original's; try again shortly".into(),
+            )?;
+        }
+        let (catalog, has_lost) = {
+            let state = history.state.lock();
+            (state.catalog.clone(), !state.lost.is_empty())
+        };
+        let kept = catalog.segments.iter().map(Segment::file_name).collect();
+        let Survey { mut strays, missing } =
+            survey(node, (store, group), (&catalog, &kept), &rivals).await?;
+        // A segment that it has struck off may have gone into one that it has lost since.
+        let is_whole = missing.is_empty() && !has_lost;
+        strays.retain(|(uploader, it)| {
+            rivals.contains(uploader) && !(is_whole && catalog.has_shared(*uploader, file_name(it)))
+        });
+        Ok(strays.into_iter().map(|(_, it)| (it.location.to_string(), it.size)).collect())
+    }
+}
+
 /// Tells a log's leader that these leases have stood still.
 #[derive(Serialize, Deserialize)]
 pub struct TakeOver(GroupId, Leases);
@@ -102,11 +190,6 @@ impl Call for TakeOver {
         let heir = Heir { node, history: &*node.of(group)?, replica };
         replica.read_barrier().await?;
         if let Some(stored) = Stored::of(node, group)?.filter(|_| !leases.is_empty()) {
-            // What it does not list by then is deleted, rewritten objects too.
-            if !heir.learn(&stored, &stored.list().await?).await? {
-                let why = "retention is still catching up with the original's; try again shortly";
-                return Err(ServiceError::Rejected(why.into()).into());
-            }
             for rival in leases.keys() {
                 stored.add(*rival, JournalEntry::Fenced).await?;
             }
@@ -125,6 +208,31 @@ impl Call for TakeOver {
     }
 }
 
+/// Fails if another timeline has taken over, or if one of those with these `leases` has run again.
+async fn require_ownership(node: &HistoryNode, stored: &Stored<'_>, leases: &Leases) -> Result<()> {
+    if stored.is_fenced().await? {
+        return Err(unavailable(FENCED));
+    }
+    match find_running(node, leases).await? {
+        Some(rival) => Err(unavailable(format!(
+            "the cluster {rival:016x} has run since this one took over its objects, so none is \
+             deleted. Stop it, and give `convoy admin take-over` again"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Deletes an object, if this timeline still is the only owner.
+pub(super) async fn delete(
+    node: &HistoryNode,
+    stored: &Stored<'_>,
+    leases: &Leases,
+    path: &Path,
+) -> Result<()> {
+    require_ownership(node, stored, leases).await?;
+    ask(stored.objects, path, stored.objects.delete(path)).await.map(drop)
+}
+
 /// Must come before a leader deletes objects that its `catalog` no longer lists.
 pub(super) async fn announce_deletion(
     node: &HistoryNode,
@@ -132,22 +240,11 @@ pub(super) async fn announce_deletion(
     catalog: &Catalog,
 ) -> Result<()> {
     let stored = Stored::of(node, history.group)?.expect("the objects are in a store");
-    let journal = stored.list().await?;
-    if journal.contains(&(stored.own, JournalEntry::Fenced)) {
-        return Err(unavailable(FENCED));
-    }
-    if let Some(leases) = &catalog.lineage.taken
-        && let Some(rival) = find_running(node, leases).await?
-    {
-        return Err(unavailable(format!(
-            "the cluster {rival:016x} has run since this one took over its objects, so none is \
-             deleted. Stop it, and give `convoy admin take-over` again"
-        )));
-    }
+    require_ownership(node, &stored, &catalog.lineage.taken.clone().unwrap_or_default()).await?;
     if !catalog.erased.is_empty() {
-        stored.mirror(catalog, &journal).await?;
+        stored.mirror(catalog, &stored.list().await?).await?;
     }
     let keep_from_ms = history.log.keep_from_ms(&node.known_charter()?.settings).await;
-    let lineage = catalog.lineage.clone();
-    stored.state(&Statement { keep_from_ms, catalog: catalog.clone(), lineage }).await
+    let statement = Statement::new(keep_from_ms, catalog.clone(), catalog.lineage.clone());
+    stored.state(stored.own, &statement).await
 }

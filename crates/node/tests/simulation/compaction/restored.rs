@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_history::{Erasure, Statement};
 use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
 use convoy_service::{ClusterStatus, Order, Service};
@@ -19,7 +20,8 @@ use crate::losses::{back_up, restart_from};
 use crate::runner::run_all;
 use crate::seconds;
 
-const TAKE_OVER: Order = Order::TakeOver { without_lease: false };
+const TAKE_OVER: Order = Order::TakeOver { without_lease: false, accept_loss: false };
+const TAKE_OVER_AT_A_LOSS: Order = Order::TakeOver { without_lease: false, accept_loss: true };
 
 /// A cluster that has been backed up. The vehicle `brief` is in only one of its shard's files.
 struct Story {
@@ -82,6 +84,12 @@ impl Story {
         cluster
     }
 
+    /// The keys of a timeline's objects.
+    async fn keys_of(&self, timeline: &str) -> Vec<String> {
+        let all = self.store.list(Some(&timeline.into()));
+        all.map_ok(|it| it.location.to_string()).try_collect().await.unwrap()
+    }
+
     /// The original's objects of the shard of `brief`.
     async fn inherited(&self) -> Vec<ObjectMeta> {
         let group = convoy_detect::shard_of(b"brief", SHARDS) + 1;
@@ -110,6 +118,17 @@ async fn erased(cluster: &Cluster) -> ClusterStatus {
 async fn until_it_says(cluster: &Cluster, words: &str) -> ClusterStatus {
     let says = |status: &ClusterStatus| status.problems.iter().any(|it| it.contains(words));
     cluster.within(seconds(200.0), words, says).await
+}
+
+/// Saves fixes in every shard, and waits until they are in the store.
+async fn upload_more(cluster: &Cluster) {
+    let (mut fixes, place) = (FixBatch::default(), Point::from_degrees(50.0, 8.0));
+    for vehicle in 0..60 {
+        let id = format!("later-{vehicle}");
+        fixes.push(id.as_bytes(), &Fix::new(cluster.node(0).unwrap().now_ms(), place)).unwrap();
+    }
+    assert_eq!(cluster.node(0).unwrap().ingest("", fixes).await.verdicts, [Verdict::Saved; 60]);
+    sleep(seconds(150.0)).await;
 }
 
 /// The first export that succeeds.
@@ -244,7 +263,7 @@ fn a_backup_can_be_restored_again_after_its_first_restore_has_taken_over_and_era
         (0..3).for_each(|server| story.original.crash(server));
         let first = story.restore_elsewhere(2, true).await;
         first_export(&first).await;
-        order(&first, TAKE_OVER).await.unwrap();
+        order(&first, TAKE_OVER_AT_A_LOSS).await.unwrap();
         if !repeats_it {
             erase(&first).await;
         }
@@ -253,7 +272,7 @@ fn a_backup_can_be_restored_again_after_its_first_restore_has_taken_over_and_era
 
         let second = story.restore_elsewhere(3, true).await;
         assert_eq!(first_export(&second).await, story.others());
-        order(&second, TAKE_OVER).await.unwrap();
+        order(&second, TAKE_OVER_AT_A_LOSS).await.unwrap();
         sleep(seconds(60.0)).await;
         assert_eq!(export(&second).await.unwrap(), story.others());
     });
@@ -315,7 +334,7 @@ fn an_original_that_starts_again_after_a_takeover_is_named_and_neither_side_dele
         assert!(before.iter().all(|object| after.contains(object)));
 
         (0..3).for_each(|server| story.original.crash(server));
-        order(&heir, TAKE_OVER).await.unwrap();
+        order(&heir, TAKE_OVER_AT_A_LOSS).await.unwrap();
         erased(&heir).await;
         assert_eq!(files_with(b"brief", &heir, &story.store).await, [""; 0]);
         assert_eq!(export(&heir).await.unwrap(), story.others());
@@ -332,6 +351,119 @@ fn a_takeover_needs_the_originals_lease_or_the_operators_word() {
         let lease = format!("journal/leases/{}", cluster.charter().cluster);
         story.store.delete(&lease.into()).await.unwrap();
         assert!(order(cluster, TAKE_OVER).await.unwrap_err().contains("--without-lease"));
-        order(cluster, Order::TakeOver { without_lease: true }).await.unwrap();
+        order(cluster, Order::TakeOver { without_lease: true, accept_loss: false }).await.unwrap();
+    });
+}
+
+#[test]
+fn no_takeover_deletes_what_only_the_other_cluster_has_unless_the_loss_is_accepted() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let refuses = async |taker: &Cluster, other: &str| {
+            let before = story.keys_of(other).await;
+            assert!(order(taker, TAKE_OVER).await.unwrap_err().contains("--accept-loss"));
+            sleep(seconds(40.0)).await;
+            assert_eq!(story.keys_of(other).await, before);
+            order(taker, TAKE_OVER_AT_A_LOSS).await.unwrap();
+            sleep(seconds(10.0)).await;
+            assert!(story.keys_of(other).await.len() < before.len());
+        };
+        let (original, founder) = (&story.original, story.original.charter().cluster.clone());
+        upload_more(original).await;
+        (0..3).for_each(|server| original.crash(server));
+        let heir = story.restore_elsewhere(2, true).await;
+        heir.heal().await;
+        refuses(&heir, &founder).await;
+
+        upload_more(&heir).await;
+        let timeline = heir.node(0).unwrap().timeline().unwrap();
+        (0..3).for_each(|server| heir.crash(server));
+        for server in 0..3 {
+            original.start(server).await;
+        }
+        until_it_says(original, "has taken over").await;
+        refuses(original, &timeline).await;
+    });
+}
+
+#[test]
+fn a_takeover_deletes_the_objects_of_shards_that_were_split_off_after_the_backup() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let (original, founder) = (&story.original, story.original.charter().cluster.clone());
+        order(original, Order::Shards { count: Some(SHARDS + 2) }).await.unwrap();
+        let is_split = |status: &ClusterStatus| status.active_shards == SHARDS + 2;
+        let logs = original.within(seconds(200.0), "it has split", is_split).await.replicas.len();
+        upload_more(original).await;
+        (0..3).for_each(|server| original.crash(server));
+        let newest = format!("{founder}/{}", logs - 1);
+        assert!(!story.keys_of(&newest).await.is_empty());
+        let heir = story.restore_elsewhere(2, true).await;
+        heir.heal().await;
+        order(&heir, TAKE_OVER_AT_A_LOSS).await.unwrap();
+        assert_eq!(story.keys_of(&newest).await, [""; 0]);
+        assert_eq!(export(&heir).await.unwrap(), story.all);
+    });
+}
+
+#[test]
+fn a_deletion_that_is_under_way_stops_when_the_original_returns() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let founder = story.original.charter().cluster.clone();
+        for _ in 0..3 {
+            upload_more(&story.original).await;
+        }
+        (0..3).for_each(|server| story.original.crash(server));
+        let (before, heir) = (story.inherited().await, story.restore_elsewhere(2, true).await);
+        heir.heal().await;
+        story.store.config_mut(|config| config.wait_delete_per_call = seconds(20.0));
+        order(&heir, TAKE_OVER_AT_A_LOSS).await.unwrap();
+        sleep(seconds(10.0)).await;
+        story.store.put(&format!("journal/leases/{founder}").into(), "new".into()).await.unwrap();
+        sleep(seconds(100.0)).await;
+        assert_eq!(story.inherited().await.len(), before.len() - 1);
+    });
+}
+
+#[test]
+fn the_journal_in_the_store_names_no_erased_vehicle() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        erase(&story.original).await;
+        let keys = story.keys_of("journal").await;
+        let read =
+            async |key: &str| story.store.get(&key.into()).await.unwrap().bytes().await.unwrap();
+        for key in &keys {
+            assert!(!read(key).await.windows(5).any(|it| it == b"brief"), "{key}");
+        }
+
+        // Release 0.6.0 wrote the statement with the erasure in it.
+        let key = keys.iter().find(|key| key.ends_with(".statement")).unwrap();
+        let clean = read(key).await;
+        let (version, mut old): (u8, Statement) = postcard::from_bytes(&clean[8..]).unwrap();
+        old.catalog.erasures.push(Erasure { vehicle: "brief".into(), before_ms: 1 });
+        let old = postcard::to_allocvec(&(version, old)).unwrap();
+        let old = [&xxhash_rust::xxh3::xxh3_64(&old).to_le_bytes()[..], &old].concat();
+        story.store.put(&key.as_str().into(), old.into()).await.unwrap();
+        sleep(seconds(610.0)).await;
+        assert_eq!(read(key).await, clean);
+    });
+}
+
+#[test]
+fn a_dead_store_keeps_no_restore_a_drill() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let cluster = &story.original;
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        story.restore_in_place().await;
+        first_export(cluster).await;
+        for without_lease in [false, true] {
+            order(cluster, Order::TakeOver { without_lease, accept_loss: false })
+                .await
+                .unwrap_err();
+            assert_eq!(cluster.node(1).unwrap().descent().await.unwrap().is_drill, !without_lease);
+        }
     });
 }
