@@ -10,9 +10,9 @@ use convoy_core::{
 };
 use convoy_history::Kind;
 use convoy_service::{
-    Append, Area, Charter, ClusterStatus, FeedPage, Health, Ingested, LedgerPage, LedgerQuery,
-    Order, Phrase, Record, RecordChange, Report, Result, RouteInputsPage, Service, Sighting,
-    Source, Ticket,
+    Append, Area, Charter, ClusterStatus, Descent, FeedPage, Health, Ingested, LedgerPage,
+    LedgerQuery, Order, Phrase, Record, RecordChange, Report, Result, RouteInputsPage, Service,
+    Sighting, Source, Ticket,
 };
 use futures::stream::BoxStream;
 
@@ -223,6 +223,10 @@ impl Service for Node {
 
     fn timeline(&self) -> Result<String> {
         Ok(format!("{:016x}", self.base.view()?.cluster))
+    }
+
+    async fn descent(&self) -> Result<Descent> {
+        Ok(crate::history::lineage::descent(&self.histories).await?)
     }
 
     async fn status(&self) -> Result<ClusterStatus> {

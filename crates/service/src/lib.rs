@@ -5,6 +5,7 @@
 mod admission;
 mod charter;
 mod code;
+mod descent;
 mod drawer;
 mod ingest;
 mod ledger;
@@ -32,6 +33,7 @@ pub use charter::{
     THIRD_VERSION, VersionChange,
 };
 pub use code::Code;
+pub use descent::Descent;
 pub use drawer::Drawer;
 pub use ingest::{IngestAnswer, Refusal, RefusalStatus};
 pub use ledger::{Append, HOUR_MS, Hour, Ledger, LedgerEntry, LedgerPage, LedgerQuery};
@@ -148,7 +150,7 @@ pub enum Order {
     RetainAlerts { seconds: u64 },
     /// Delete the fixes that have been saved of a vehicle.
     Erase { vehicle: String },
-    /// Make a restored cluster the owner of its original's objects, unless that still runs.
+    /// Have a restored cluster deliver webhooks and own its original's objects, unless that still runs.
     TakeOver {
         /// Go ahead although the store cannot show whether it does.
         #[serde(default)]
@@ -183,6 +185,11 @@ pub trait Service: Send + Sync + 'static {
     /// Names the cluster's history. It is the charter's ID at first, and each restore makes a new one.
     fn timeline(&self) -> Result<String> {
         Ok(self.charter()?.cluster.clone())
+    }
+
+    /// The restores that have led to this cluster. It sees a takeover that was answered before the call.
+    async fn descent(&self) -> Result<Descent> {
+        Ok(Descent::of_founder(self.charter()?.cluster.clone()))
     }
 
     /// This node's best guess at the cluster's time, for readers. What is stored takes a stamp.

@@ -34,9 +34,14 @@ pub enum Report {
 impl ClusterStatus {
     /// Fills in the `warnings`, and puts them last among the `problems`.
     pub fn add_warnings(&mut self, triage_stopped: Option<&str>) {
+        let is_drill = self.replicas.first().is_some_and(|control| control.history.is_drill);
         let behind = self.webhooks.iter().filter(|it| it.lag_slices > WEBHOOK_LAG_SLICES_MAX);
         let webhooks = behind.map(|WebhookStatus { name, lag_slices, is_failing, .. }| {
-            let cause = if *is_failing { "cannot deliver" } else { "is still delivering" };
+            let cause = match (is_drill, is_failing) {
+                (true, _) => "waits for `convoy admin take-over`",
+                (false, true) => "cannot deliver",
+                (false, false) => "is still delivering",
+            };
             format!("the webhook {name:?} is {lag_slices} slices behind, and {cause}")
         });
         let certificates = self.nodes.iter().filter_map(|node| {

@@ -239,7 +239,10 @@ fn history(status: &ClusterStatus) -> Vec<String> {
     }
     lines.push(line);
     if histories().any(|history| history.is_drill) {
-        lines.push("restored   as a drill, until `convoy admin take-over`".into());
+        lines.push(
+            "restored   as a drill, which posts to no webhook, until `convoy admin take-over`"
+                .into(),
+        );
     }
     let erasures = sum(|it| it.erasures_pending);
     if erasures > 0 {

@@ -3,7 +3,9 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::Stdio;
+use std::sync::{Arc, Mutex};
 
+use axum::http::{HeaderMap, Uri};
 use convoy_client::ConnectArgs;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -75,4 +77,76 @@ fn a_zone_is_never_deleted_from_under_a_new_webhook() {
         assert!(matches!(outcome, (204, 404) | (409, 200)), "{outcome:?}");
         call(Method::DELETE, &hook, &Value::Null);
     }
+}
+
+/// The convoy belongs to a tenant, and ends after the backup, in the original and in its restore.
+#[test]
+fn a_restore_posts_nothing_until_it_takes_over_and_then_has_its_own_ids_for_later_slices() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    let node = site.up("--nodes 1 --clock-speed 20 --duration-ms 30000").remove(0);
+    let (connect, url) = (ConnectArgs::of_urls([&node.url]), &node.url);
+    let posted = Arc::new(Mutex::new(Vec::<[String; 3]>::new()));
+    let seen = posted.clone();
+    let take = async move |uri: Uri, head: HeaderMap, axum::Json(body): axum::Json<Value>| {
+        let (kind, id) = (body["type"].as_str().unwrap(), head["webhook-id"].to_str().unwrap());
+        seen.lock().unwrap().push([uri.path(), kind, id].map(String::from));
+    };
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let receiver = listener.local_addr().unwrap();
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(take)).into_future());
+    let hooks = ["/v1/webhooks/pager", "/v1/tenant-webhooks/acme"];
+    let ids_of = |kind: &str| {
+        let posted = posted.lock().unwrap();
+        let of = |hook| posted.iter().find(|it| it[..2] == [hook, kind]).map(|it| it[2].clone());
+        Option::<Vec<String>>::from_iter(hooks.map(of))
+    };
+    site.run(&format!("status --url {url} --wait 120"));
+    for hook in hooks {
+        let endpoint = json!({ "url": format!("http://{receiver}{hook}") });
+        assert_eq!(call(Method::PUT, &format!("{url}{hook}"), &endpoint).0, 200);
+    }
+    let (began_ms, first) = (status(&connect).now_ms, status(&connect).published);
+    let drive = || {
+        let now_ms = status(&connect).now_ms;
+        let fix = |at: i64| {
+            let time_ms = now_ms + at / 5 * 8_000;
+            let lon = 13.4 + (time_ms - began_ms) as f64 * 2e-7;
+            json!({ "vehicle": format!("acme::{}", at % 5), "time": time_ms, "lat": 52.5, "lon": lon })
+        };
+        call(Method::POST, &format!("{url}/v1/positions"), &(0..20).map(fix).collect());
+    };
+    eventually("the convoy is posted", || {
+        drive();
+        ids_of("group.started").is_some()
+    });
+    site.run(&format!("admin --url {url} backup then"));
+    eventually("its end is posted", || ids_of("group.ended").is_some());
+    let [starts, ends] = ["group.started", "group.ended"].map(|kind| ids_of(kind).unwrap());
+
+    site.run("up --stop --data cluster");
+    let originals = Vec::from_iter(posted.lock().unwrap().drain(..).map(|[.., id]| id));
+    std::fs::remove_dir_all(node.folder.join("data")).unwrap();
+    std::fs::rename(node.folder.join("backups/then/data"), node.folder.join("data")).unwrap();
+    site.up("");
+    site.run(&format!("status --url {url} --wait 120"));
+    let goal = status(&connect).published + 7;
+    eventually("the drill publishes", || status(&connect).published >= goal);
+    call(Method::POST, &format!("{url}{}/test", hooks[0]), &Value::Null);
+    assert_eq!(*posted.lock().unwrap(), [[""; 3]; 0]);
+    let says_why = |it: &String| it.ends_with("waits for `convoy admin take-over`");
+    eventually("status says why", || status(&connect).warnings.iter().any(says_why));
+
+    site.run(&format!("admin --url {url} take-over"));
+    let replay = json!({ "after": first.to_string() });
+    assert_eq!(call(Method::PATCH, &format!("{url}{}", hooks[0]), &replay).0, 200);
+    let has_start = || posted.lock().unwrap().iter().any(|it| it[2] == starts[0]);
+    eventually("an event from before the backup has its old ID", has_start);
+    eventually("another convoy is posted", || {
+        drive();
+        posted.lock().unwrap().retain(|it| !originals.contains(&it[2]));
+        ids_of("group.started").is_some()
+    });
+    let founder = &status(&connect).charter.cluster;
+    assert!(ends.iter().all(|id| id.starts_with(founder)));
+    assert!(ids_of("group.started").unwrap().iter().all(|id| !id.starts_with(founder)));
 }

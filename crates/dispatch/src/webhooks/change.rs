@@ -310,6 +310,10 @@ pub async fn test(
     let service = &*dispatch.service;
     let endpoint = store::get::<Endpoint>(service, &format!("{PREFIX}{name}")).await?;
     let sender = endpoint.ok_or_else(unknown)?.value.sender().map_err(ApiError::bad_request)?;
+    if service.descent().await?.is_drill {
+        let problem = "this cluster is a drill, and sends nothing until `convoy admin take-over`";
+        return Ok(Json(WebhookTrial { problem: Some(problem.into()) }));
+    }
     let id = format!("{}_test_{:016x}", service.charter()?.cluster, rand::random::<u64>());
     let timestamp = convoy_core::time::rfc3339(service.now_ms());
     let body =

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use convoy_service::Result;
 use convoy_service::wire::Cursor;
+use convoy_service::{Descent, Result};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tokio::sync::watch;
@@ -23,6 +23,7 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(300);
 
 pub struct Delivery {
     pub sender: Sender,
+    pub descent: Descent,
     /// The size of the window.
     pub parallel: usize,
 }
@@ -69,7 +70,8 @@ impl Delivery {
 
     /// Tries until the receiver takes the message.
     async fn post(&self, message: Message, failures: &watch::Sender<String>) -> Receipt {
-        let Message { id, body, receipt, .. } = message;
+        let Message { id: (slice, key), body, receipt, .. } = message;
+        let id = format!("{}_{slice}_{key}", self.descent.timeline_of(slice));
         let mut gap = RETRY_GAP_FIRST;
         while let Err(failure) = self.sender.post(&id, &body).await {
             failures.send_replace(failure.cause);

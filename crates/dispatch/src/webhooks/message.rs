@@ -18,8 +18,8 @@ use convoy_triage::{Assessment, Bygone, Silence};
 use convoy_triage::{IncidentId, is_end};
 
 pub struct Message {
-    /// Its `webhook-id`.
-    pub id: String,
+    /// Its `webhook-id` is made of the timeline of this slice, the slice, and this key.
+    pub id: (Slice, String),
     pub incident: IncidentId,
     pub body: Vec<u8>,
     pub receipt: Receipt,
@@ -77,7 +77,7 @@ impl Writer<'_> {
         if let Some(ranking) = ranking {
             body["assessment"] = json!(ranking);
         }
-        let id = format!("{}_{slice}_{key}", self.charter.cluster);
+        let id = (slice, key);
         Message { id, incident, body: body.to_string().into_bytes(), receipt: Receipt::default() }
     }
 
@@ -197,7 +197,7 @@ mod tests {
         }
     }
 
-    fn write(message: impl Fn(&Writer) -> Message) -> (String, Value) {
+    fn write(message: impl Fn(&Writer) -> Message) -> ((Slice, String), Value) {
         let charter = Charter {
             cluster: "c".into(),
             settings: Settings::default(),

@@ -3,6 +3,8 @@
 //! There is no queue: each endpoint is a cursor into the alert feed, so one that is down costs no
 //! space and loses nothing. The coordinator runs a task for each, and saves its progress in the
 //! records; the next coordinator carries on from there, and may repeat a few messages.
+//!
+//! A drill posts nothing, since it has its original's endpoints and none of its traffic.
 
 mod assessed;
 pub mod change;
@@ -23,7 +25,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_service::Report;
+use convoy_service::{Descent, Report, Service};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -35,6 +37,17 @@ const ENDPOINTS_GAP: Duration = Duration::from_secs(1);
 
 pub async fn run_endpoints(dispatch: &Arc<Dispatch>) {
     tokio::join!(run_own(dispatch), tenants::runner::run(dispatch));
+}
+
+/// Waits for as long as the cluster is a drill. No message's ID can be made without the result.
+async fn until_live(service: &dyn Service) -> Descent {
+    loop {
+        match service.descent().await {
+            Ok(descent) if !descent.is_drill => return descent,
+            Ok(_) => sleep(ENDPOINTS_GAP).await,
+            Err(_) => sleep(RETRY_GAP).await,
+        }
+    }
 }
 
 /// Keeps one task running for the current version of each endpoint, and reports how they are doing.

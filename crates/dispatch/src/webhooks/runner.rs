@@ -76,6 +76,7 @@ impl<'a> Runner<'a> {
     ) -> Result<Self> {
         let service = &*dispatch.service;
         let delivery = Delivery {
+            descent: super::until_live(service).await,
             sender: endpoint.sender().map_err(ServiceError::Rejected)?,
             parallel: endpoints::parallel(service, name).await?.into(),
         };

@@ -5,6 +5,7 @@
 //! wrote a statement of it, so a wrong or half-copied bucket deletes nothing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,9 @@ use convoy_history::{
     has_all_since,
 };
 use convoy_replica::{GroupId, Replica};
+use convoy_service::Descent;
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::HistoryNode;
@@ -24,7 +27,7 @@ use super::read::{HEAD_START, holders};
 use super::remote::{INTERVAL, SWEEP_EVERY, has};
 use super::{History, Job};
 use crate::codec::decode;
-use crate::rpc::{Fault, Result, unavailable};
+use crate::rpc::{Call, Fault, Result, unavailable};
 use crate::topology::{CONTROL, Role, Topology};
 
 /// How often a drill reads the store's journals. Other timelines seldom find news there.
@@ -43,6 +46,34 @@ impl History {
             return Ok(());
         }
         Err(Fault::Elsewhere(None))
+    }
+}
+
+/// Only a restored cluster asks its control log.
+pub async fn descent(node: &HistoryNode) -> Result<Descent> {
+    if node.view()?.cluster == founded_as(node)? {
+        return Ok(Descent::of_founder(node.known_charter()?.cluster.clone()));
+    }
+    node.ask(CONTROL, &AskDescent).await
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AskDescent;
+
+impl Call for AskDescent {
+    type Reply = Descent;
+
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Descent> {
+        let history = node.of(CONTROL)?;
+        node.replica(CONTROL).ok_or(Fault::Elsewhere(None))?.read_barrier().await?;
+        history.require_replayed(node)?;
+        let catalog = history.catalog();
+        let restores = catalog.forks.iter().map(|it| (format!("{:016x}", it.restore), it.slice));
+        Ok(Descent {
+            founder: node.known_charter()?.cluster.clone(),
+            restores: restores.collect(),
+            is_drill: catalog.lineage.is_drill(),
+        })
     }
 }
 

@@ -60,6 +60,7 @@ crate::rpc::calls! {
     200 => takeover::FindRivals,
     201 => takeover::TakeOver,
     202 => takeover::FindLastCopies,
+    203 => lineage::AskDescent,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.

@@ -24,7 +24,7 @@ use super::History;
 use super::HistoryNode;
 use super::bucket::ask;
 use super::journal::{RENEWAL_PAUSE, Stored, read_lease};
-use super::lineage::{FENCED, Heir, authors};
+use super::lineage::{FENCED, Heir, authors, descent};
 use super::remote::{Survey, file_name, of_logs_from, survey};
 use crate::RemoteStore;
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -53,8 +53,21 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
     let groups = 0..node.view()?.topology.groups.len() as GroupId;
     let find =
         async |group| node.call_group(group, &FindRivals(group), Bytes::new(), PATIENCE).await;
-    let rivals = BTreeSet::from_iter(try_join_all(groups.clone().map(find)).await?.concat());
-    let leases = read_leases(node, rivals.iter().copied()).await?;
+    let leases = async {
+        let rivals = try_join_all(groups.clone().map(find)).await?.concat();
+        read_leases(node, BTreeSet::from_iter(rivals).into_iter()).await
+    };
+    let leases = match leases.await {
+        // A store that was lost with the original must not keep alerts from the webhooks.
+        Err(fault) if without_lease && descent(node).await?.is_drill => {
+            node.ask(CONTROL, &TakeOver(CONTROL, Leases::new())).await?;
+            return rejected(format!(
+                "this cluster delivers webhooks from here on, but could not take over the objects, \
+                 so give the order again later: {fault}"
+            ));
+        }
+        leases => leases?,
+    };
     if let Some((rival, _)) = leases.iter().find(|(_, lease)| lease.is_none() && !without_lease) {
         return rejected(format!(
             "the store cannot show whether the cluster {rival:016x} still runs. Check \

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use convoy_api::{Tenant, TenantFeed};
 use convoy_service::wire::Cursor;
-use convoy_service::{Result, Service, ServiceError};
+use convoy_service::{Descent, Result, Service, ServiceError};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -27,6 +27,7 @@ const CROWDED_TIME_MAX: Duration = Duration::from_secs(2);
 
 struct Shared {
     service: Arc<dyn Service>,
+    descent: Descent,
     feed: TenantFeed,
     connections: [Semaphore; 3],
 }
@@ -39,6 +40,7 @@ struct Running {
 
 pub async fn run(dispatch: &Arc<Dispatch>) {
     let shared = Arc::new(Shared {
+        descent: super::super::until_live(&*dispatch.service).await,
         service: dispatch.service.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
         connections: CONNECTIONS_MAX.map(Semaphore::new),
@@ -197,10 +199,10 @@ impl Follower {
         let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &self.shared);
         let _turn = queue.acquire().await;
         let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
-        let cluster = &shared.service.charter().map_err(failure)?.cluster;
         while let [(cursor, event), rest @ ..] = events {
             let data: Value = serde_json::from_slice(event.as_ref()).map_err(failure)?;
-            let id = format!("{cluster}_{}_{}_{}", self.tenant, cursor.slice, data["index"]);
+            let timeline = shared.descent.timeline_of(cursor.slice);
+            let id = format!("{timeline}_{}_{}_{}", self.tenant, cursor.slice, data["index"]);
             let body =
                 json!({ "type": data["type"], "timestamp": data["slice_end"], "data": data });
             let body = body.to_string();
