@@ -262,7 +262,7 @@ pub fn explain(verdict: Verdict, fix: &Fix, now_ms: Millis) -> String {
             .into(),
         Verdict::Late => format!("its slice has closed: the fix is {seconds} s old"),
         Verdict::Kept => format!("its slice has closed: the fix is {seconds} s old, and is kept"),
-        Verdict::Erased => "its slice has closed, and its vehicle has been erased since".into(),
+        Verdict::Erased => "its vehicle has been erased since".into(),
         Verdict::Deferred => "its slice has closed, and there is no room to keep it yet".into(),
         _ => "not known to be saved: send it again".into(),
     }

@@ -40,10 +40,10 @@ impl Tombstones {
         *latest_ms = before_ms.max(*latest_ms);
     }
 
-    /// The vehicle's fixes that were received before this have been erased.
-    pub fn erased_before_ms(&self, vehicle: &[u8]) -> Option<Millis> {
-        let replayed = self.replayed.iter().filter(|it| it.is_of(vehicle)).map(|it| it.before_ms);
-        replayed.chain(self.before_ms.get(&xxh3_64(vehicle)).copied()).max()
+    /// Whether an erasure of the vehicle has a bound after this instant.
+    pub fn covers(&self, vehicle: &[u8], at_ms: Millis) -> bool {
+        self.before_ms.get(&xxh3_64(vehicle)).is_some_and(|before_ms| at_ms < *before_ms)
+            || self.replayed.iter().any(|it| at_ms < it.before_ms && it.is_of(vehicle))
     }
 }
 
@@ -208,12 +208,12 @@ mod tests {
         let mut tombstones = Tombstones::default();
         let mut erase = |id: &str, before_ms| {
             tombstones.add(&Erasure { vehicle: id.into(), before_ms });
-            tombstones.erased_before_ms(b"a")
+            [8, 9].map(|at_ms| tombstones.covers(b"a", at_ms))
         };
         assert_eq!(
             [erase("a", 9), erase("a", 5), erase("b", LATE_AGE_MS_MAX + 60_000)],
-            [Some(9); 3]
+            [[true, false]; 3]
         );
-        assert_eq!(erase("b", 3 * LATE_AGE_MS_MAX), None);
+        assert_eq!(erase("b", 3 * LATE_AGE_MS_MAX), [false; 2]);
     }
 }

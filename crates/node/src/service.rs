@@ -79,7 +79,9 @@ impl Service for Node {
 
     async fn save(&self, ticket: Ticket, fixes: FixBatch) -> Ingested {
         let alarmed = read::bell::alarmed(&fixes);
-        let ingested = ingest::gateway::save(&self.ingest, ticket, fixes).await;
+        let mut ingested = ingest::gateway::save(&self.ingest, ticket, &fixes).await;
+        read::erased::spare_stored(&self.reads, &fixes, &mut ingested).await;
+        self.base.meters.count(&ingested.verdicts);
         read::bell::ring(&self.reads, alarmed);
         ingested
     }

@@ -24,7 +24,7 @@ pub enum Code {
     Closed,
     /// A row's slice has closed, and the row is too old to be kept.
     TooOld,
-    /// A row's slice has closed, and its vehicle has been erased since the row's time.
+    /// A row's vehicle has been erased since the row's time.
     Erased,
     /// A row or a request cannot be read, or has a value that is not allowed.
     Invalid,

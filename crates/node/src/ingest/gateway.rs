@@ -69,18 +69,16 @@ pub async fn admit(
     }
 }
 
-pub async fn save(node: &IngestNode, ticket: Ticket, fixes: FixBatch) -> Ingested {
+pub async fn save(node: &IngestNode, ticket: Ticket, fixes: &FixBatch) -> Ingested {
     let count = fixes.len();
     let dealt = async {
         let gateway = gateway(node)?;
-        let mut ingested = gateway.admission.attend(deal(node, ticket, &fixes)).await?;
-        late::keep(node, gateway, &fixes, &mut ingested).await;
+        let mut ingested = gateway.admission.attend(deal(node, ticket, fixes)).await?;
+        late::keep(node, gateway, fixes, &mut ingested).await;
         Ok(ingested)
     };
     let dealt = node.stop.run_until_cancelled(dealt).await.unwrap_or_else(|| Err(leaving()));
-    let ingested = dealt.unwrap_or_else(|cause| Ingested::refused(count, cause));
-    node.meters.count(&ingested.verdicts);
-    ingested
+    dealt.unwrap_or_else(|cause| Ingested::refused(count, cause))
 }
 
 pub async fn keep_alarms(node: &IngestNode, alarms: &FixBatch) -> Ingested {

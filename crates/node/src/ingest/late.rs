@@ -181,11 +181,11 @@ struct Screen<'a> {
 impl Screen<'_> {
     fn judge(&self, vehicle: &[u8], fix: &Fix) -> Verdict {
         // A fix may have been received that long before its time.
-        let covers = |before_ms: Millis| fix.time_ms - self.ahead_ms_max < before_ms;
-        if self.tombstones.erased_before_ms(vehicle).is_some_and(covers) {
+        let earliest_ms = fix.time_ms - self.ahead_ms_max;
+        if self.tombstones.covers(vehicle, earliest_ms) {
             Verdict::Erased
         } else if fix.time_ms < self.oldest_ms
-            || self.tombstones.unnamed_before_ms.is_some_and(covers)
+            || self.tombstones.unnamed_before_ms > Some(earliest_ms)
         {
             Verdict::Late
         } else {

@@ -170,6 +170,7 @@ async fn commit(node: &IngestNode, batch: &Batch) -> Outcome {
     batch.write_to(&mut bytes);
     let mut verdicts = copy.propose_fixes(received_ms, &bytes).await?;
     excuse_ahead(batch, &mut verdicts, latest_ms + copy.machine.charter.settings.ahead_ms_max);
+    super::erased::disown(node, &copy, batch, &mut verdicts)?;
     Ok(Verdicts(verdicts))
 }
 

@@ -10,6 +10,7 @@
 //! [`ahead`] of the clock is not sent on. One whose slice has closed takes another way ([`late`]).
 
 pub mod ahead;
+mod erased;
 mod forward;
 pub mod gateway;
 mod interval;

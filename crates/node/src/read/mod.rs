@@ -2,6 +2,7 @@
 //! that puts it from any node. Long work runs on the background threads, so it never delays a close.
 
 pub mod bell;
+pub mod erased;
 pub mod evidence;
 pub mod export;
 pub mod feed;

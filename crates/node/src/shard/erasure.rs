@@ -19,7 +19,7 @@ use super::handover::fresh_maps;
 use crate::health::ReadStatus;
 use crate::history::journal;
 use crate::history::machine::commit;
-use crate::rpc::{Call, PATIENCE, Result};
+use crate::rpc::{Call, PATIENCE, Result, unavailable};
 use crate::shard::State;
 use crate::topology::CONTROL;
 
@@ -41,7 +41,7 @@ pub async fn erase(node: &ShardNode, vehicle: Vehicle) -> Result<()> {
 async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle) -> Result<()> {
     let find = async |shard| node.ask(node.log_of(shard)?, &FindBound { shard }).await;
     let bounds = try_join_all(shards.iter().copied().map(find)).await?;
-    let Some(before_ms) = bounds.into_iter().flatten().max() else { return Ok(()) };
+    let before_ms = bounds.into_iter().max().expect("a vehicle has a shard");
     let erase = async |shard| {
         let (group, erasure) =
             (node.log_of(shard)?, Erasure { vehicle: vehicle.clone(), before_ms });
@@ -60,7 +60,7 @@ async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle)
     try_join_all(shards.iter().copied().map(erase)).await.map(drop)
 }
 
-/// Asks a shard's leader for the time before which all its fixes were received, if it has had any.
+/// Asks a shard's leader for an instant after the present, and after every `received` time so far.
 /// It is later than that of the last erasure, so that status tells the two apart.
 #[derive(Serialize, Deserialize)]
 pub struct FindBound {
@@ -68,32 +68,23 @@ pub struct FindBound {
 }
 
 impl Call for FindBound {
-    type Reply = Option<Millis>;
+    type Reply = Millis;
 
-    async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<Self::Reply> {
-        let Some(last_ms) = last_received_ms(node, self.shard).await? else { return Ok(None) };
-        let erased_before_ms =
-            node.histories.of(node.log_of(self.shard)?)?.catalog().erased_before_ms;
-        Ok(Some(last_ms.max(erased_before_ms.unwrap_or(last_ms)) + 1))
+    async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<Millis> {
+        let copy = node.copy(self.shard)?;
+        let history = node.histories.of(node.log_of(self.shard)?)?;
+        copy.replica.read_barrier().await?;
+        history.require_replayed(&node.histories)?;
+        let wall_ms = node.agreed_wall_ms(&copy.replica.state().voters);
+        let wall_ms =
+            wall_ms.ok_or_else(|| unavailable("no majority of a shard's clocks agree"))?;
+        let stamp_ms = copy.machine.note_stamp(copy.machine.charter.clock_ms(wall_ms));
+        // Checkpoints of releases up to 0.4.0 have no stamp.
+        let look = |state: &State| (state.archive.span(), history.catalog());
+        let (recent_ms, catalog) = copy.machine.peek(look).await;
+        let spans_ms = catalog.segments.iter().map(|segment| segment.span_ms).chain(recent_ms);
+        Ok(spans_ms.map(|(_, last_ms)| last_ms).fold(stamp_ms, Millis::max) + 1)
     }
-}
-
-/// Only the shard's leader can tell.
-async fn last_received_ms(node: &ShardNode, shard: usize) -> Result<Option<Millis>> {
-    let copy = node.copy(shard)?;
-    let history = node.histories.of(node.log_of(shard)?)?;
-    copy.replica.read_barrier().await?;
-    history.require_replayed(&node.histories)?;
-    let look =
-        |state: &State| (state.archive.span(), state.archive.expired_ms(), history.catalog());
-    let (recent_ms, expired_ms, catalog) = copy.machine.peek(look).await;
-    // Backups may have fixes that have expired here, or that came after this cluster's own backup.
-    let settings = &copy.machine.charter.settings;
-    let expired_ms =
-        Some(expired_ms).filter(|&it| it > settings.start_of(copy.machine.charter.first_slice));
-    let restored_ms = catalog.lineage.restored_as.map(|_| copy.machine.note_stamp(Millis::MIN));
-    let spans_ms = catalog.segments.iter().map(|segment| segment.span_ms).chain(recent_ms);
-    Ok(spans_ms.map(|(_, last_ms)| last_ms).chain(expired_ms).chain(restored_ms).max())
 }
 
 /// Asks a shard's leader to log an erasure.

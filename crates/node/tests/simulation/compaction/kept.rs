@@ -147,6 +147,38 @@ fn an_erasure_takes_late_fixes_too_and_no_repeat_undoes_it() {
     });
 }
 
+#[test]
+fn after_an_erasure_a_timely_fix_is_called_saved_only_if_it_is_stored() {
+    run_all(0..2, async |seed| {
+        use Verdict::{Conflict, Erased, Repeat, Saved};
+        let cluster = Cluster::found(seed, 3).await;
+        let [past, new, ahead] = [-1_000, 20_000, 25_000].map(|it| fix_at(cluster.now_ms() + it));
+        let moved = |fix| Fix { point: Point::from_degrees(51.0, 8.0), ..fix };
+        assert_eq!(offer(&cluster, &[past, ahead]).await, [Saved; 2]);
+        cluster.node(1).unwrap().order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+        let old = [past, moved(past), ahead, moved(ahead)];
+        assert_eq!(offer(&cluster, &old).await, [Erased; 4]);
+        assert_eq!(offer(&cluster, &[new, new, moved(new)]).await, [Saved, Repeat, Conflict]);
+        let stored = Vec::from_iter(export(&cluster).await.unwrap().iter().map(|row| row.1));
+        assert_eq!(stored, [new.time_ms]);
+    });
+}
+
+#[test]
+fn an_erasure_goes_by_the_time_of_its_order_on_a_quiet_or_empty_shard() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let from_ms = cluster.now_ms();
+        if seed == 0 {
+            assert_eq!(offer(&cluster, &[fix_at(from_ms)]).await, [Verdict::Saved]);
+        }
+        sleep(seconds(60.0)).await;
+        cluster.node(1).unwrap().order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+        assert_eq!(offer(&cluster, &backlog(from_ms, 0..240)).await, [Verdict::Erased; 240]);
+        assert_eq!(track(&cluster, from_ms).await, []);
+    });
+}
+
 /// Some repeats are kept between the order's two steps, and some are screened before the second and
 /// committed after it.
 #[test]
