@@ -48,7 +48,7 @@ Retention moves by whole files of alerts, so it goes up to 21 slices further tha
 
 ## What is left
 
-- A takeover deletes what the original uploaded after the backup. Those objects may hold erased fixes, and nothing can read them but a later backup.
+- A takeover deletes what the original uploaded after the backup, if the operator [accepts that](bugs/N35-take-over-deletes-the-last-copy.md). Those objects may hold erased fixes, and nothing can read them but a later backup.
 - An erasure that was still `erasing` when all machines were lost may not be in the bucket.
 - The record takes about 25 bytes in the catalog, and an empty file on each node, for each erasure, for ever.
 - While a replayed erasure is pending, each track that is read costs one SHA-256 for it.
