@@ -23,6 +23,8 @@ const FLAGS: &str = "--advertise 127.0.0.1:11999 --machine fixture --cores 1 --s
                      --clock-speed 30 --log warn";
 /// So many slices after the founding, every group and episode has ended.
 const QUIET_AFTER_SLICES: i64 = 150;
+/// A new cluster has its release's version by then, and no folder was stopped so early.
+const FOUNDING_SLICES: i64 = 30;
 
 fn releases() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")
@@ -43,6 +45,29 @@ impl<'a> Lone<'a> {
         let mut command = site.command(&format!("node {} {FLAGS}", site.node_flags(0)));
         let url = format!("http://127.0.0.1:{}", site.port);
         Self { site, process: Running(command.spawn().unwrap()), url }
+    }
+
+    /// Only a node with keys knows tokens. Its admin's token is returned too.
+    fn start_with_keys(site: &'a Site) -> (Self, String) {
+        site.run("keys --out keys");
+        let words = format!("node {} {FLAGS} --keys keys/hosts/localhost", site.node_flags(0));
+        let url = format!("https://127.0.0.1:{}", site.port);
+        let node = Self { site, process: Running(site.command(&words).spawn().unwrap()), url };
+        let admin = fs::read_to_string(site.path("keys/tokens/admin")).unwrap();
+        let words = format!("token --ca keys/ca.pem --token {admin} --url {} list", node.url);
+        eventually("the node answers", || site.command(&words).output().unwrap().status.success());
+        (node, admin)
+    }
+
+    fn stop(mut self) {
+        signal(self.process.0.id(), Signal::TERM);
+        assert!(self.process.0.wait().unwrap().success());
+    }
+
+    fn run_as(&self, token: &str, words: &str) -> String {
+        let (command, rest) = words.split_once(' ').unwrap();
+        self.site
+            .run(&format!("{command} --url {} --ca keys/ca.pem --token {token} {rest}", self.url))
     }
 
     fn run(&self, words: &str) -> String {
@@ -100,6 +125,17 @@ impl<'a> Lone<'a> {
             ("records.jsonl", records.concat()),
         ])
     }
+
+    /// The same for what releases store from 0.6.0 on.
+    fn newer_contents(&self) -> BTreeMap<&'static str, String> {
+        let export = self.run("export --late --vehicle acme::truck");
+        BTreeMap::from([
+            ("late.csv", export),
+            ("plans.json", self.ask(Method::GET, "/v1/plans", None)),
+            ("tags.csv", self.ask(Method::GET, "/v1/tags", None)),
+            ("shards", format!("{}\n", status(&ConnectArgs::of_urls([&self.url])).active_shards)),
+        ])
+    }
 }
 
 #[test]
@@ -110,6 +146,11 @@ fn the_folder_of_every_release_opens_whole() {
         let site = Site::new();
         copy(&release.join("node"), &site.path("node0"));
         let node = Lone::start(&site);
+        // What triage says after the stop follows the rules of the release that opens the folder.
+        if let Ok(said) = fs::read_to_string(release.join("triage-before-the-stop.jsonl")) {
+            status(&ConnectArgs::of_urls([&node.url]));
+            assert_eq!(node.run("alerts --triage").get(..said.len()), Some(&*said));
+        }
         // Later releases note when they last ran, and doubt so long a stop.
         if !release.ends_with("0.2.0") && !release.ends_with("0.3.0") {
             let mut trust = site.command(&format!("admin trust-clock --url {}", node.url));
@@ -131,7 +172,25 @@ fn the_folder_of_every_release_opens_whole() {
                 path.display()
             );
         }
-        node.check_routes();
+        let charter = status(&ConnectArgs::of_urls([&node.url])).charter;
+        if charter.versions.last().unwrap().from_slice > charter.first_slice + FOUNDING_SLICES {
+            node.check_routes();
+        } else {
+            assert!(release.ends_with(env!("CARGO_PKG_VERSION")), "the version did not rise");
+        }
+        if let Ok(token) = fs::read_to_string(release.join("tenant-token")) {
+            for (name, found) in node.newer_contents() {
+                assert_eq!(found, fs::read_to_string(release.join(name)).unwrap(), "{name}");
+            }
+            eventually("triage goes on from its state", || {
+                let taken: Value = node.ask(Method::GET, "/v1/triage", None).parse().unwrap();
+                taken["last_slice"].as_i64() > Some(charter.first_slice + QUIET_AFTER_SLICES)
+            });
+            node.stop();
+            let export = Lone::start_with_keys(&site).0.run_as(&token, "export --late");
+            let rows = Vec::from_iter(export.lines().skip(1));
+            assert!(matches!(rows[..], [row] if row.starts_with("truck,")), "{export}");
+        }
     }
 }
 
@@ -162,7 +221,15 @@ fn write_this_release() {
     fs::write(site.path("history.csv"), history()).unwrap();
     fs::write(site.path("live.csv"), traffic()).unwrap();
 
-    let mut node = Lone::start(&site);
+    let (node, admin) = Lone::start_with_keys(&site);
+    let token = node.run_as(&admin, "token add office ingest,dispatch --tenant acme");
+    let late_s = jiff::Timestamp::now().as_second() - 2_000;
+    let late = format!("vehicle,time,lat,lon,alarm\ntruck,{late_s},5,5,sos\n");
+    fs::write(site.path("late.csv"), late).unwrap();
+    node.run_as(&token, "send late.csv");
+    node.stop();
+
+    let node = Lone::start(&site);
     let connect = ConnectArgs::of_urls([&node.url]);
     status(&connect);
     node.run("seed history.csv");
@@ -170,15 +237,27 @@ fn write_this_release() {
     let zone = json!({"type": "Polygon", "coordinates": [ring]});
     node.ask(Method::PUT, "/v1/zones/depot", Some(zone));
     eventually("the model is seeded", || status(&connect).routes.places > 0);
-    node.run("send live.csv --now");
+    let plan = json!({"vehicles": ["halt", "a0"], "stop_s_max": 120, "dark_s_max": 120});
+    node.ask(Method::PUT, "/v1/plans/run", Some(plan));
+    let tags = json!([{"vehicle": "a1", "owner": "north", "cargo": "copper", "watched": true}]);
+    node.ask(Method::POST, "/v1/tags", Some(tags));
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.run("send live.csv --now"));
+        eventually("an alert is open", || !node.run("alerts").is_empty());
+        node.run("admin shards 3");
+    });
+    eventually("a shard splits", || {
+        let status = status(&connect);
+        status.active_shards == 3 && status.shards_goal.is_none()
+    });
     let alerts = node.run("alerts");
     let first: Value = alerts.lines().next().unwrap().parse().unwrap();
     let path = format!("/v1/incidents/{}/actions", first["id"].as_str().unwrap());
     let action = json!({"state": "acknowledged", "by": "dispatcher", "note": "calling the driver"});
     node.ask(Method::POST, &path, Some(action));
-    let before = node.contents();
-    signal(node.process.0.id(), Signal::TERM);
-    assert!(node.process.0.wait().unwrap().success());
+    let (before, said) = (node.contents(), node.run("alerts --triage"));
+    assert!(said.contains("guard.started"), "{said}");
+    node.stop();
     copy(&site.path("node0"), &site.path("stopped"));
 
     let node = Lone::start(&site);
@@ -187,7 +266,16 @@ fn write_this_release() {
     assert!(before.iter().all(|(name, text)| after[name].starts_with(text)));
     let later = &after["alerts.jsonl"][before["alerts.jsonl"].len()..];
     assert!(later.contains("group.ended") && later.contains("pace.ended"), "{later}");
+    let newer = node.newer_contents();
+    assert!(newer["late.csv"].ends_with(",sos\n"));
     fs::create_dir_all(&release).unwrap();
+    fs::write(release.join("triage-before-the-stop.jsonl"), said).unwrap();
+    fs::write(release.join("tenant-token"), token).unwrap();
+    // It holds no data, and a node makes it again.
+    fs::remove_file(site.path("stopped/ballast")).unwrap();
     copy(&site.path("stopped"), &release.join("node"));
-    after.iter().for_each(|(name, text)| fs::write(release.join(name), text).unwrap());
+    after
+        .iter()
+        .chain(&newer)
+        .for_each(|(name, text)| fs::write(release.join(name), text).unwrap());
 }
