@@ -42,3 +42,24 @@ fn a_later_start_keeps_the_given_ids() {
     let flags = ["--first-slice", "178030099", "--start-groups", groups.to_str().unwrap()];
     assert_eq!(reference(&story, &flags), expected);
 }
+
+#[test]
+fn a_late_row_at_the_end_changes_nothing_on_any_count_of_threads() {
+    let mut csv = String::from("vehicle,time,lat,lon,received\n");
+    for (convoy, member) in (0..24).flat_map(|convoy| (0..5).map(move |member| (convoy, member))) {
+        for at_s in (10 * convoy..=420).step_by(5) {
+            let lon = 1.0 + f64::from(20 * at_s - 14 * member) / 111e3;
+            let time = 1_780_000_000 + at_s;
+            csv += &format!("c{convoy}-{member},{time},1.{convoy:02},{lon:.6},{time}\n");
+        }
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, &csv).unwrap();
+    let expected = reference(file.path(), &["--warnings", "--threads", "1"]);
+    assert_eq!(expected.len(), 2 * 24);
+    fs::write(&file, csv + "van,1780000418,5,5,1780000488\n").unwrap();
+    for threads in 1..=16 {
+        let found = reference(file.path(), &["--warnings", "--threads", &threads.to_string()]);
+        assert!(found == expected, "{threads} threads");
+    }
+}

@@ -168,7 +168,7 @@ impl Reference {
         each: &mut impl FnMut(Report<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let warm_up = warm_up_from(&self.settings.longest(&self.changes), self.first);
-        if through + 1 < self.next {
+        if through + 1 < self.next && self.waiting.is_empty() {
             // However long the run before the warm-up is, its fixes are not kept.
             self.fleet.forget_before(&self.settings, through + 1);
         }
