@@ -33,7 +33,7 @@ pub fn is_neighbour(a: &Segment, b: &Segment, radius_m: f64) -> bool {
 
 /// The old form of the segment that a view has given.
 pub fn segment(settings: &Settings, slice: Slice, view: &[Fix], new: &Segment) -> Segment {
-    let fixes = &track::clean(settings, view);
+    let fixes = &track::Cleaning::LoneFixes.apply(settings, view);
     let [start, end] = [settings.start_of(slice), settings.end_of(slice)].map(|instant_ms| {
         let steps =
             slack_m(&Cleaned { settings, fixes }, instant_ms) * (SLACK_FULL / settings.radius_m);

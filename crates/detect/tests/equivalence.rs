@@ -469,6 +469,15 @@ fn a_damaged_snapshot_never_panics() {
     }
 }
 
+#[test]
+fn a_snapshot_keeps_the_rule_of_cleaning() {
+    for cleaning in [track::Cleaning::LoneFixes, track::Cleaning::Excursions] {
+        let mut shard = Shard::new(Settings::default(), 0, 1, 0);
+        shard.set_cleaning(cleaning);
+        assert_eq!(Shard::load(&shard.capture().save()).unwrap().cleaning(), cleaning);
+    }
+}
+
 /// A slice that was begun before an upgrade. The numbers are what release 0.5.0 gives.
 #[test]
 fn the_old_rule_gives_the_slack_and_the_clusters_of_its_release() {
@@ -477,6 +486,7 @@ fn the_old_rule_gives_the_slack_and_the_clusters_of_its_release() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let settings = Settings { group_size: 5, ..settings(rng) };
         let mut run = Run::new(settings, 1);
+        run.local.shards_mut().for_each(|it| it.set_cleaning(track::Cleaning::LoneFixes));
         for (&epoch, rows) in &traffic(&settings, rng, 150) {
             run.catch_up(epoch - 1, true);
             run.ingest(epoch, rows);

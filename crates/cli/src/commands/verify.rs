@@ -17,7 +17,7 @@ use convoy_core::time::rfc3339;
 use convoy_core::{Millis, ReceivedBatch, Roster, Settings, Slice, SliceEvents, Verdict};
 use convoy_formats::Epochs;
 use convoy_reference::{Reference, Report};
-use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, THIRD_VERSION};
+use convoy_service::{CLUSTER_VERSIONS, ClusterStatus, FOURTH_VERSION};
 use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
@@ -114,7 +114,7 @@ fn window(args: &Args, status: &ClusterStatus, resume: Option<Slice>) -> Result<
     let earliest = (status.retained_from..)
         .find(|&slice| is_whole(Reference::warm_up_from_ms(&longest, slice)))
         .map_or(oldest, |slice| slice.max(oldest));
-    let upgrade = status.charter.versions.iter().find(|it| it.version >= THIRD_VERSION);
+    let upgrade = status.charter.versions.iter().find(|it| it.version >= FOURTH_VERSION);
     let (earliest, cause) = match upgrade.map(|it| it.from_slice).filter(|&from| from > oldest) {
         Some(from) if Reference::first_after(&longest, from) > earliest => {
             let earliest = Reference::first_after(&longest, from);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use super::fixes::Rule;
 use crate::chain::Linger;
+use crate::track::Cleaning;
 
 /// What a shard must remember of its earlier settings.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -29,6 +30,16 @@ impl Shard {
     pub fn schedule(&mut self, changes: &[SettingsChange], key_of: impl Fn(Slice) -> Option<u64>) {
         let coming = changes.iter().filter(|it| it.from_slice > self.next);
         self.coming = coming.map(|it| (*it, key_of(it.from_slice))).collect();
+    }
+
+    /// How the views are cleaned at the close of slice [`Self::next`].
+    pub fn cleaning(&self) -> Cleaning {
+        self.rule.cleaning
+    }
+
+    /// Every copy must be told at the same entry, before any work on that slice.
+    pub fn set_cleaning(&mut self, cleaning: Cleaning) {
+        self.rule.cleaning = cleaning;
     }
 
     /// The settings, and since when they hold.
@@ -62,15 +73,16 @@ impl Shard {
         let radius_m_was = self.rule.strictest.radius_m;
         let radius_m_min = radius_m_was.min(settings.radius_m);
         self.legacy = Some(Legacy { from_slice: slice, unused: [0; 2], radius_m_min });
-        self.rule = rule(settings, self.legacy);
+        self.rule = rule(settings, self.legacy, self.cleaning());
         if radius_m_min < radius_m_was {
             self.fleet.test_smoothness(&self.rule);
         }
     }
 }
 
-pub fn rule(settings: Settings, legacy: Option<Legacy>) -> Rule {
+pub fn rule(settings: Settings, legacy: Option<Legacy>, cleaning: Cleaning) -> Rule {
     let mut rule = Rule::new(settings);
+    rule.cleaning = cleaning;
     rule.strictest.radius_m = legacy.map_or(settings.radius_m, |legacy| legacy.radius_m_min);
     rule
 }

@@ -26,13 +26,15 @@ pub struct Rule {
     pub settings: Settings,
     /// What tracks are tested for smoothness by. Its radius may be smaller.
     pub strictest: Settings,
+    pub cleaning: track::Cleaning,
     lead_bits: u32,
 }
 
 impl Rule {
     pub fn new(settings: Settings) -> Self {
         let open_ms = settings.slice_ms + settings.lateness_ms + settings.ahead_ms_max;
-        Self { settings, strictest: settings, lead_bits: (open_ms / settings.slice_ms).ilog2() + 1 }
+        let lead_bits = (open_ms / settings.slice_ms).ilog2() + 1;
+        Self { settings, strictest: settings, cleaning: Default::default(), lead_bits }
     }
 
     /// The time that one vehicle's fixes can span: 3 days by default, and never below 34 minutes.
@@ -390,7 +392,11 @@ impl<'a> Fixes<'a> {
 
     #[cold]
     fn segment_by_cleaning(&self, window: &Window) -> Option<Segment> {
-        track::segment_at(&self.rule.settings, &window.instants, &self.view(window))
+        track::segment_at(&self.rule.settings, &window.instants, &self.cleaned_view(window))
+    }
+
+    pub fn cleaned_view(&self, window: &Window) -> Vec<Fix> {
+        self.rule.cleaning.apply(&self.rule.settings, &self.view(window))
     }
 
     pub fn view(&self, window: &Window) -> Vec<Fix> {

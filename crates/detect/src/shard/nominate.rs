@@ -15,7 +15,7 @@ use crate::chain::{
     Candidate, Labels, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope, Wanted, is_under_way,
     quiet_moving_max, reducer_of,
 };
-use crate::track::{self, Trace};
+use crate::track::Trace;
 use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
@@ -189,8 +189,8 @@ impl Shard {
     fn trace(&self, slot: Slot) -> Option<Vec<u8>> {
         let mut window = self.window();
         window.view_from_ms = self.views_from_ms(self.next);
-        let view = self.fleet.fixes(slot, &self.rule).view(&window);
-        let trace = Trace::new(self.settings(), self.next, &track::clean(self.settings(), &view))?;
+        let view = self.fleet.fixes(slot, &self.rule).cleaned_view(&window);
+        let trace = Trace::new(self.settings(), self.next, &view)?;
         Some(postcard::to_stdvec(&trace).expect("a trace is plain data"))
     }
 

@@ -4,7 +4,7 @@ use super::Shard;
 use super::fleet::Slot;
 use super::nominate::Reserve;
 use crate::chain::{Nominations, Prospect};
-use crate::track::{self, Outlook};
+use crate::track::Outlook;
 
 /// How many vehicles' fixes are fetched together.
 const RUN: usize = 32;
@@ -19,8 +19,8 @@ impl Shard {
             for runner in run {
                 let slot = runner.slot as Slot;
                 let fixes = self.fleet.fixes(slot, &self.rule);
-                let clean = || track::clean(settings, &fixes.view(&window));
-                let view = fixes.smooth_view(&window).unwrap_or_else(clean);
+                let view =
+                    fixes.smooth_view(&window).unwrap_or_else(|| fixes.cleaned_view(&window));
                 out.add_prospect(&Prospect {
                     digest: runner.digest,
                     whole_digest: runner.whole_digest,

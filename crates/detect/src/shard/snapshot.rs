@@ -14,8 +14,11 @@ use super::history::{History, Judgements, SavedFirsts, SavedHistory};
 use super::{SHARDS_MAX, Shard};
 use crate::Deferred;
 use crate::chain::{Banner, Linger};
+use crate::track::Cleaning;
 
-const SNAPSHOT_VERSION: u8 = 5;
+const SNAPSHOT_VERSION: u8 = 6;
+/// The same parts, of a shard whose next slice is cleaned by [`Cleaning::LoneFixes`], as are all before.
+const SNAPSHOT_VERSION_LONE_FIXES: u8 = 5;
 /// Releases up to 0.5.0 wrote no jumps and no [`Holding`].
 const SNAPSHOT_VERSION_NO_JUMPS: u8 = 4;
 /// Releases up to 0.3.0 wrote no [`Addendum`].
@@ -84,7 +87,10 @@ impl Shard {
         let given_back = self.fleet.slots_ever() - self.fleet.records.len();
         vehicles.resize(vehicles.len() + given_back, 0);
         let head = Head {
-            version: SNAPSHOT_VERSION,
+            version: match self.cleaning() {
+                Cleaning::LoneFixes => SNAPSHOT_VERSION_LONE_FIXES,
+                Cleaning::Excursions => SNAPSHOT_VERSION,
+            },
             settings: *self.settings(),
             shard: self.shard,
             shards: self.shards,
@@ -115,7 +121,9 @@ impl Shard {
     /// [`Self::reload_from_ms`] and [`Self::reload`].
     pub fn load(bytes: &[u8]) -> Result<Self, LoadError> {
         let saved = match bytes.first() {
-            Some(&SNAPSHOT_VERSION) | None => postcard::from_bytes(bytes),
+            Some(&(SNAPSHOT_VERSION | SNAPSHOT_VERSION_LONE_FIXES)) | None => {
+                postcard::from_bytes(bytes)
+            }
             Some(&SNAPSHOT_VERSION_NO_JUMPS) => {
                 postcard::from_bytes(bytes).map(|(bare, more)| (bare, more, Jumped::new(), None))
             }
@@ -133,6 +141,8 @@ impl Shard {
         ((saved, finals, tail), (firsts, addendum), jumped, holding): Snapshot,
     ) -> Option<Self> {
         let Head { settings, shard, shards, sealed, next, .. } = saved;
+        let is_old = saved.version < SNAPSHOT_VERSION;
+        let cleaning = if is_old { Cleaning::LoneFixes } else { Cleaning::Excursions };
         settings.check().ok()?;
         let slices = -TIME_END_MS..TIME_END_MS / settings.slice_ms;
         let in_range = shard < shards
@@ -163,7 +173,7 @@ impl Shard {
             forming,
             jumped,
             legacy,
-            rule: rule(settings, legacy),
+            rule: rule(settings, legacy, cleaning),
             holding: holding.unwrap_or_else(|| Holding::new(shard as usize, shards as usize)),
             ..Self::new(settings, shard as usize, shards as usize, next)
         })

@@ -4,6 +4,7 @@
 //! test, that the reference shares. [`segment`] is the whole rule. A shard skips [`clean`] for the
 //! tracks that it knows to be smooth, and then runs the same arithmetic on its packed fixes.
 
+mod cleaning;
 mod outlook;
 mod picks;
 mod position;
@@ -12,6 +13,7 @@ mod trace;
 use convoy_core::geo::METRES_PER_E7;
 use convoy_core::{Fix, Millis, Segment, Settings, Slice};
 
+pub use cleaning::{Cleaning, clean};
 pub use outlook::Outlook;
 pub(crate) use picks::{PICKS, Picks, base, pick_by};
 use picks::{RECKON_BASE_MS, pick};
@@ -101,40 +103,22 @@ pub fn segment(
     judgement: Judgement,
     view: &[Fix],
 ) -> Option<Segment> {
-    segment_at(settings, &Instants::new(settings, slice, judgement), view)
+    segment_at(settings, &Instants::new(settings, slice, judgement), &clean(settings, view))
 }
 
+/// The same, from a view that has been cleaned.
 pub(crate) fn segment_at(
     settings: &Settings,
     instants: &Instants,
-    view: &[Fix],
+    fixes: &[Fix],
 ) -> Option<Segment> {
-    let fixes = clean(settings, view);
-    let track = Cleaned { settings, fixes: &fixes };
+    let track = Cleaned { settings, fixes };
     let segment = segment_on(settings, &track, instants)?;
     // A view's first fix may be a spike, so a jump counts only from the end of a leg.
     let is_jump =
         |to: usize| track.has_leg(to - 2) && !is_possible(settings, &fixes[to - 1], &fixes[to]);
     let jumps = (2..track.passed(instants.end_ms())).any(is_jump).into();
     Some(Segment { jumps, ..segment })
-}
-
-/// Drops the spikes, and then the glitches, from fixes in time order.
-pub fn clean(settings: &Settings, view: &[Fix]) -> Vec<Fix> {
-    let impossible_in = |at: usize| at > 0 && !is_possible(settings, &view[at - 1], &view[at]);
-    let is_spike = |at: usize| impossible_in(at) && (at + 1 == view.len() || impossible_in(at + 1));
-    let mut fixes = Vec::with_capacity(view.len());
-    fixes.extend((0..view.len()).filter(|&at| !is_spike(at)).map(|at| view[at]));
-
-    let mut excesses_m = vec![0.0; fixes.len() + 2];
-    for (excess, three) in excesses_m.iter_mut().skip(2).zip(fixes.windows(3)) {
-        if is_leg(settings, &three[0], &three[1]) && is_leg(settings, &three[1], &three[2]) {
-            *excess = excess_m(settings, &three[0], &three[1], &three[2]);
-        }
-    }
-    let mut around = excesses_m.windows(3);
-    fixes.retain(|_| around.next().is_some_and(|e| e[1] <= 0.0 || e[1] <= e[0] || e[1] <= e[2]));
-    fixes
 }
 
 /// Whether a vehicle can have gone from `a` to the later fix `b`.
@@ -155,7 +139,13 @@ pub fn is_leg(settings: &Settings, a: &Fix, b: &Fix) -> bool {
 pub(crate) fn excess_m(settings: &Settings, a: &Fix, b: &Fix, c: &Fix) -> f64 {
     let spans_s2 = seconds(b.time_ms - a.time_ms) * seconds(c.time_ms - b.time_ms);
     let allowed_m = settings.radius_m + GLITCH_ALLOWANCE_MPS2 * spans_s2;
-    b.point.distance_m(Line::new(spot(a, b.time_ms), spot(c, b.time_ms), 0.0).point()) - allowed_m
+    off_line_m(a, b, c) - allowed_m
+}
+
+/// How far `b` is from where steady travel through `a` and the later `c` puts it.
+#[inline]
+fn off_line_m(a: &Fix, b: &Fix, c: &Fix) -> f64 {
+    b.point.distance_m(Line::new(spot(a, b.time_ms), spot(c, b.time_ms), 0.0).point())
 }
 
 /// Whether `b` and `c` surely make a leg, and `b` surely has no excess. It may miss some that do.

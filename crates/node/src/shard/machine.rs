@@ -19,6 +19,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use convoy_core::time::rfc3339;
 use convoy_core::{HashRange, Millis, Slice};
+use convoy_detect::track::Cleaning;
 use convoy_detect::{Backlog, PackedFixes, Segments, Shard};
 use convoy_formats::archive::{decode_tracks, split};
 use convoy_history::Kind;
@@ -377,7 +378,7 @@ impl ShardMachine {
 
     async fn advance(
         &self,
-        next: Slice,
+        (next, cleaning): (Slice, Cleaning),
         keep_from_ms: Millis,
         ownership: Option<Ownership>,
         terms: Terms,
@@ -400,6 +401,7 @@ impl ShardMachine {
         let advance = move |state: &mut State| {
             let is_due = is_due || state.archive.late().wants_room();
             let settle = state.advance(next);
+            state.shard.set_cleaning(cleaning);
             if terms.drops_groups {
                 state.shard.forget_groups();
             }
@@ -468,7 +470,12 @@ impl Machine for ShardMachine {
                 self.state.write().await.staged.get_or_insert(payload);
             }
             Command::Stage(_) => {}
-            Command::Advance { next, keep_from_ms } => {
+            Command::OldAdvance { next, keep_from_ms }
+            | Command::Advance { next, keep_from_ms, .. } => {
+                let cleaning = match command {
+                    Command::Advance { cleaning, .. } => cleaning,
+                    _ => Cleaning::LoneFixes,
+                };
                 let (terms, episodes) = Terms::in_advance(&payload);
                 let held = |it: &State| it.shard.next() - Slice::from(it.staged.is_none());
                 if !terms.are_met(self.glance(held).await) {
@@ -479,7 +486,7 @@ impl Machine for ShardMachine {
                 let key_of = move |slice| keys.get(&slice).copied();
                 self.change(0, move |state| state.shard.schedule(&changes, key_of)).await;
                 applied.checkpoint =
-                    self.advance(next, keep_from_ms, ownership, terms, episodes).await;
+                    self.advance((next, cleaning), keep_from_ms, ownership, terms, episodes).await;
             }
             Command::Handover(step) => {
                 let take = move |state: &mut State| {

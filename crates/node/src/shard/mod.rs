@@ -21,6 +21,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use convoy_core::{FixBatch, Millis, Point, Slice, Vehicle, Verdict};
 use convoy_detect::PackedFixes;
+use convoy_detect::track::Cleaning;
 use convoy_replica::Replica;
 use convoy_routes::Trips;
 use parking_lot::Mutex;
@@ -93,9 +94,8 @@ pub enum Command {
     Seal(Slice),
     /// The payload is the slice's outcome.
     Stage(Slice),
-    /// The slices before `next` are settled, and fixes received before `keep_from_ms` may go. The reply is
-    /// empty, unless the shard has not met the [`continuity::Terms`].
-    Advance {
+    /// What releases up to 0.6.0 logged for an `Advance` with [`Cleaning::LoneFixes`].
+    OldAdvance {
         next: Slice,
         keep_from_ms: Millis,
     },
@@ -106,6 +106,13 @@ pub enum Command {
     /// The payload is a batch of late fixes. The reply says whether they are kept.
     Late(LateHeader),
     Handover(handover::Step),
+    /// The slices before `next` are settled, and fixes received before `keep_from_ms` may go. The reply is
+    /// empty, unless the shard has not met the [`continuity::Terms`].
+    Advance {
+        next: Slice,
+        keep_from_ms: Millis,
+        cleaning: Cleaning,
+    },
 }
 
 pub struct ShardCopy {

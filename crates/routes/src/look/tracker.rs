@@ -79,7 +79,7 @@ impl Scene<'_> {
         if smooth_len == Some(view.len()) {
             return if keeps_returning(&view) { Vec::new() } else { view };
         }
-        let fixes = track::clean(self.settings, &view);
+        let fixes = self.fleet.cleaning().apply(self.settings, &view);
         let jumps =
             fixes.windows(2).any(|two| !track::is_possible(self.settings, &two[0], &two[1]));
         if jumps || keeps_returning(&view) { Vec::new() } else { fixes }

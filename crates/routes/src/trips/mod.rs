@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
 use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle, hash_prefix};
+use convoy_detect::track::Cleaning;
 use convoy_detect::{Segments, Shard};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -45,6 +46,9 @@ pub trait Fleet {
     fn smooth_view(&self, _at: usize) -> Option<Vec<Fix>> {
         None
     }
+    fn cleaning(&self) -> Cleaning {
+        Cleaning::default()
+    }
     /// A hint that these vehicles' views are about to be read.
     fn expect_views(&self, _ats: impl Iterator<Item = usize> + Clone)
     where
@@ -75,6 +79,10 @@ impl Fleet for ShardFleet<'_> {
 
     fn smooth_view(&self, at: usize) -> Option<Vec<Fix>> {
         self.0.smooth_view_of(self.1.keys()[at])
+    }
+
+    fn cleaning(&self) -> Cleaning {
+        self.0.cleaning()
     }
 
     fn expect_views(&self, ats: impl Iterator<Item = usize> + Clone) {
