@@ -118,6 +118,16 @@ impl Client {
         self.change(|state| (state.is_served, state.buffered_bytes) = (has_come, 0));
     }
 
+    /// A stream's ping or pong of this length has been taken. Amid a message, that is no progress.
+    pub fn note_keepalive(&self, bytes: usize) {
+        self.change(|state| {
+            state.buffered_bytes = state.buffered_bytes.saturating_sub(bytes);
+            if state.buffered_bytes == 0 {
+                state.note_progress();
+            }
+        });
+    }
+
     /// Whether the client has sent positions, and their answer has not all been written.
     pub fn is_owed_statuses(&self) -> bool {
         let state = self.state.lock();

@@ -9,12 +9,14 @@
 
 mod client;
 mod crowd;
+mod fragments;
 mod places;
 mod requests;
 mod socket;
 
 pub(crate) use client::Client;
 pub(crate) use crowd::{Crowd, Member};
+pub(crate) use fragments::{FRAGMENT_BYTES, Fragments};
 pub use places::{Places, Share};
 pub(crate) use requests::Requests;
 pub(crate) use socket::{CONNECTION_BYTES, MeteredSocket};

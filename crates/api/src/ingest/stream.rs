@@ -26,13 +26,15 @@ use super::positions::choice;
 use super::upload::{Origin, Received, Upload};
 use super::{PushBack, save_as};
 use crate::access::Revocation;
-use crate::budget::Client;
+use crate::budget::{Client, FRAGMENT_BYTES, Fragments};
 use crate::serve::{Socket, Takeover};
 use crate::{Api, ApiError, ApiState, Params, Stopping};
 
 const FRAME_BYTES_MAX: usize = 4 << 20;
 /// With so many answers to come, a stream is not read.
 const FRAMES_MAX: usize = 4_096;
+/// The header of a client's ping or pong.
+const CONTROL_HEADER_BYTES: usize = 6;
 const RETRY_AFTER_MS: u32 = 1_000;
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
@@ -93,9 +95,10 @@ async fn serve(
     socket: Socket,
     ended: impl Future,
 ) {
-    let config = (WebSocketConfig::default().read_buffer_size(16 << 10).write_buffer_size(0))
-        .max_frame_size(Some(FRAME_BYTES_MAX))
+    let config = (WebSocketConfig::default().read_buffer_size(FRAGMENT_BYTES).write_buffer_size(0))
         .max_message_size(Some(FRAME_BYTES_MAX));
+    let (reader, writer) = tokio::io::split(socket);
+    let socket = tokio::io::join(Fragments::new(reader, FRAME_BYTES_MAX), writer);
     let (mut outlet, inlet) =
         WebSocketStream::from_raw_socket(socket, Role::Server, Some(config)).await.split();
     let ((admitted, mut frames), client) =
@@ -125,8 +128,10 @@ async fn serve(
                 }
                 Some(answer) = saving.join_next() => answer.expect("saving does not panic"),
                 Some(frame) = frames.recv(), if !is_ending && told.is_some() && saving.len() < FRAMES_MAX => {
-                    saving.spawn(answer(api.clone(), count, format, frame));
-                    count += 1;
+                    if let Some(frame) = frame {
+                        saving.spawn(answer(api.clone(), count, format, frame));
+                        count += 1;
+                    }
                     text(&Notice::Received(count)).into()
                 }
             };
@@ -145,20 +150,26 @@ async fn serve(
     }
 }
 
-/// It ends when the sender has gone, and so does the saving of its frames.
+/// It ends when the sender has gone, and so does the saving of its frames. A ping is passed on as `None`,
+/// so that a sender who takes no pongs is not read either.
 async fn read<E: ToString>(
     api: &Api,
     source: Arc<Origin>,
     mut inlet: impl Stream<Item = Result<Message, E>> + Unpin,
-    admitted: mpsc::Sender<Result<Received, ApiError>>,
+    admitted: mpsc::Sender<Option<Result<Received, ApiError>>>,
     client: &Client,
 ) -> Result<Infallible, String> {
     loop {
         let place = admitted.reserve().await.map_err(|error| error.to_string())?;
         let message = inlet.next().await.ok_or("closed")?.map_err(|error| error.to_string())?;
-        client.note_request(true);
         if message.is_binary() || message.is_text() {
-            place.send(Received::admit(api, source.clone(), message.into_data()).await);
+            client.note_request(true);
+            place.send(Some(Received::admit(api, source.clone(), message.into_data()).await));
+        } else {
+            client.note_keepalive(CONTROL_HEADER_BYTES + message.len());
+            if message.is_ping() {
+                place.send(None);
+            }
         }
     }
 }

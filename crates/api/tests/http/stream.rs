@@ -1,17 +1,19 @@
 use convoy_api::tokens::{List, Scope, generate};
-use convoy_api::{Access, ApiConfig};
+use convoy_api::{Access, ApiConfig, Limits};
 use convoy_client::{ConnectArgs, Rows, SendOptions, Sender};
 use convoy_core::{Fix, Point};
 use convoy_formats::body::BodyFormat;
 use convoy_service::ServiceError;
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::{WebSocketStream, client_async};
 
 use crate::fake::{NOW_MS, Node};
+use crate::ingest::limited;
 
 struct Stream(WebSocketStream<TcpStream>);
 
@@ -111,4 +113,47 @@ async fn the_sender_delivers_in_every_format_over_a_stream_and_by_post() {
         let metrics = node.get("/metrics").send().await.unwrap().text().await.unwrap();
         assert_eq!(metrics.contains(r#""/v1/positions""#), post);
     }
+}
+
+/// A client's frame that announces a length, with a mask that changes nothing.
+fn frame(first_byte: u8, length: usize, payload: &[u8]) -> Vec<u8> {
+    [&[first_byte, 0xFF][..], &(length as u64).to_be_bytes(), &[0; 4], payload].concat()
+}
+
+#[tokio::test]
+async fn pongs_between_fragments_do_not_hide_them_from_the_budget() {
+    for (fragments, is_taken) in [(10, true), (400, false)] {
+        let node = limited(Limits { connections_max: 32, ..Limits::default() }).await;
+        let mut stream = Stream::open(&node, "").await;
+        let fragment = |first_byte| {
+            [frame(first_byte, 8_000, &[b' '; 8_000]), vec![0x8A, 0x80, 0, 0, 0, 0]].concat()
+        };
+        let message = [fragment(0x02), fragment(0).repeat(fragments), fragment(0x80)].concat();
+        stream.0.get_mut().write_all(&message).await.ok();
+        let mut count = stream.next("received").await;
+        while count == Some(json!(0)) {
+            count = stream.next("received").await;
+        }
+        assert_eq!(count.is_some(), is_taken, "{fragments} fragments, with 1 MiB for connections");
+    }
+}
+
+/// Text is checked fragment by fragment. So a stream that ends at once has not set aside the whole frame.
+#[tokio::test]
+async fn a_large_frame_is_taken_in_as_it_comes() {
+    let node = Node::open().await;
+    let mut stream = Stream::open(&node, "").await;
+    stream.0.get_mut().write_all(&frame(0x81, 4_000_000, &[0xFF; 20_000])).await.unwrap();
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(60), stream.next("answer"));
+    assert_eq!(ended.await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_ping_is_answered_and_is_no_frame_of_positions() {
+    let node = Node::open().await;
+    let mut stream = Stream::open(&node, "").await;
+    stream.0.send(Message::Ping("x".into())).await.unwrap();
+    while stream.0.next().await.unwrap().unwrap() != Message::Pong("x".into()) {}
+    stream.send(&["a"]).await;
+    assert_eq!(stream.next("answer").await.unwrap()["frame"], 0);
 }
