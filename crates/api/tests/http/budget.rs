@@ -54,18 +54,16 @@ async fn closed(mut socket: TcpStream) {
 
 #[tokio::test]
 async fn a_reader_that_does_not_read_gives_way_to_one_that_does() {
+    // Every answer overdraws this budget, so the one who reads must never be kept waiting for so long.
+    let patience = Duration::from_secs(3);
     for path in ["/v1/groups", "/v1/alerts"] {
-        let limits = Limits {
-            alert_bytes_max: 1000,
-            other_bytes_max: 1000,
-            patience: PATIENCE,
-            ..Limits::default()
-        };
+        let limits =
+            Limits { alert_bytes_max: 1000, other_bytes_max: 1000, patience, ..Limits::default() };
         let node = limited(limits).await;
         node.publish_much();
         let stuck = node.ask(path).await;
         stuck.readable().await.unwrap();
-        sleep(2 * PATIENCE).await;
+        sleep(2 * patience).await;
         assert!(json(node.get(path), 200).await.to_string().len() > 2_000_000);
         let (mut stuck, mut received) = (stuck, Vec::new());
         stuck.read_to_end(&mut received).await.ok();
