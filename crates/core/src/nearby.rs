@@ -19,8 +19,21 @@ const STEP_MS: Millis = 1_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Centre {
     Place(Point),
-    /// With its track, in order.
+    /// With its track, in order and [thinned](thin).
     Vehicle(Vehicle, Vec<Fix>),
+}
+
+/// Drops the fixes of a centre's track that lie within one step of the search, which leaves at most two
+/// a second. Every longer leg stays as it is.
+pub fn thin(track: &[Fix]) -> Vec<Fix> {
+    let mut kept = Vec::<Fix>::new();
+    for (at, fix) in track.iter().enumerate() {
+        let around = kept.last().zip(track.get(at + 1));
+        if around.is_none_or(|(last, next)| next.time_ms - last.time_ms > STEP_MS) {
+            kept.push(*fix);
+        }
+    }
+    kept
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +104,10 @@ impl Search {
         Self { question, times_ms, circles }
     }
 
+    pub fn is_centre(&self, id: &[u8]) -> bool {
+        matches!(&self.question.centre, Centre::Vehicle(itself, _) if itself.as_bytes() == id)
+    }
+
     /// Whether a fix may be part of a contact.
     #[inline]
     pub fn keeps(&self, fix: &Fix) -> bool {
@@ -145,9 +162,7 @@ impl Search {
 
     /// The contacts among the fixes that it keeps. Of a vehicle's fixes with one time, the first counts.
     pub fn contacts(&self, mut kept: Tracks) -> Contacts {
-        if let Centre::Vehicle(itself, _) = &self.question.centre {
-            kept.remove(itself);
-        }
+        kept.retain(|id, _| !self.is_centre(id.as_bytes()));
         let contact = |(vehicle, mut track): (Vehicle, Vec<Fix>)| {
             track.sort_by_key(|it| it.time_ms);
             track.dedup_by_key(|it| it.time_ms);
@@ -193,6 +208,21 @@ mod tests {
         found
             .map(|(id, it)| (id.into(), it.together_ms / 1_000, it.nearest_m.round() as u32))
             .collect()
+    }
+
+    #[test]
+    fn a_fast_tracker_is_thinned_to_the_same_contacts_and_the_same_gaps() {
+        let fix =
+            |ms| Fix::new(ms, Point::from_degrees(50.0, 8.0).moved_m([ms as f64 / 50.0, 0.0]));
+        let times_ms = (0..=200_300).step_by(100).chain((280_700..=600_000).step_by(100));
+        let fast = Vec::from_iter(times_ms.map(fix));
+        let thinned = thin(&fast);
+        assert_eq!(thinned.len(), 523);
+        assert!(thinned.windows(2).any(|it| it == [fix(200_300), fix(280_700)]));
+        let around = |track| search(Centre::Vehicle("truck".into(), track));
+        assert_eq!(around(thinned), around(fast));
+        let slow = track(1, |s| [20.0 * s, 0.0]);
+        assert_eq!(thin(&slow), slow);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Time, scope};
-use convoy_core::nearby::{Centre, Contact, Nearby};
+use convoy_core::nearby::{Centre, Contact, Nearby, thin};
 use convoy_core::time::rfc3339;
 use convoy_core::{Fix, Millis, Point, Vehicle};
 use convoy_service::{Service, ServiceError};
@@ -89,10 +89,10 @@ async fn centre(
         }
         (Some(id), None, None) => {
             let (vehicle, mut track) = (super::checked(id)?, Vec::<Fix>::new());
-            for from_ms in times_ms.clone().step_by(6 * HOUR_MS as usize) {
-                let until_ms = times_ms.end.min(from_ms + 6 * HOUR_MS);
+            for from_ms in times_ms.clone().step_by(HOUR_MS as usize) {
+                let until_ms = times_ms.end.min(from_ms + HOUR_MS);
                 let found = service.whole_tracks(vec![vehicle.clone()], from_ms, until_ms).await?;
-                track.extend(found.into_iter().flat_map(|it| it.1));
+                track.extend(found.into_iter().flat_map(|it| thin(&it.1)));
             }
             if track.is_empty() {
                 return Err(

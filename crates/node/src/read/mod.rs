@@ -60,6 +60,7 @@ pub struct ReadNode {
     tail: feed::Tail,
     bell: bell::Bell,
     rosters: groups::RosterCache,
+    search_room: nearby::Room,
 }
 
 crate::base::part!(ReadNode);
@@ -86,6 +87,7 @@ impl ReadNode {
             tail: Default::default(),
             bell: Default::default(),
             rosters: Default::default(),
+            search_room: nearby::Room::within(base.config.memory_bytes_max),
         })
     }
 }

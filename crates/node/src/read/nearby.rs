@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::evidence::Tracks;
-use convoy_core::nearby::{Contacts, Nearby, Search};
-use convoy_core::{Millis, Vehicle};
+use convoy_core::nearby::{Centre, Contacts, Nearby, Search};
+use convoy_core::{Fix, Millis, Vehicle};
 use convoy_formats::archive::{decode_block, split};
 use convoy_history::{Filter, Kind, LATE_AGE_MS_MAX, Segment, encode_late};
 use convoy_service::ServiceError;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ReadNode;
@@ -27,12 +28,32 @@ use crate::rpc::{Call, Result, unavailable};
 use crate::shard::State;
 
 const PATIENCE: Duration = Duration::from_secs(900);
-/// The most fixes that one search holds in all shards, at 32 bytes each, unless they are very many.
+/// The most fixes that one search keeps in all shards, unless they are very many.
 const KEPT_MAX: usize = 16_000_000;
 const KEPT_A_SHARD: [usize; 2] = [100_000, 2_000_000];
+/// Each call has a copy of the centre's track. Those that are under way have at most so many fixes in all.
+const SENT_FIXES_MAX: usize = 400_000;
 /// A background thread is taken for so many blocks or vehicles at a time, so that triage gets its turn.
 const STEP_BLOCKS: usize = 16;
 const STEP_VEHICLES: usize = 16;
+
+/// For the fixes that all searches keep on this node. A shard's scan waits until its most would fit.
+pub struct Room {
+    free: Semaphore,
+    fixes: u32,
+}
+
+impl Room {
+    /// An eighth of the memory. A list that grows by doubling takes up to twice its length.
+    pub fn within(memory_bytes: u64) -> Self {
+        let fixes = (memory_bytes / 8 / (2 * size_of::<Fix>() as u64)).clamp(1, u32::MAX.into());
+        Self { free: Semaphore::new(fixes as usize), fixes: fixes as u32 }
+    }
+
+    async fn take(&self, fixes: usize) -> SemaphorePermit<'_> {
+        self.free.acquire_many(self.fixes.min(fixes as u32)).await.expect("it is never closed")
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct SearchNearby {
@@ -46,8 +67,8 @@ pub struct SearchNearby {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Found {
     contacts: Contacts,
-    /// The vehicles that have been roughly near, with a contact or not.
-    near: Vec<Vehicle>,
+    /// The vehicles that have been roughly near, with a contact or not, and by how many fixes.
+    near: Vec<(Vehicle, usize)>,
     /// The timely and the late fixes that were asked for.
     fixes: [Tracks; 2],
 }
@@ -74,6 +95,9 @@ fn sift(search: &Search, filter: &Filter, blocks: &[Bytes]) -> Result<Tracks> {
     let mut kept = Tracks::new();
     for block in blocks {
         for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {
+            if search.is_centre(id) {
+                continue;
+            }
             let near = rows.iter().filter(|it| search.keeps(&it.0) && it.1 >= filter.floor_ms(id));
             let mut near = near.map(|it| it.0).peekable();
             if near.peek().is_some() {
@@ -153,6 +177,7 @@ impl Call for SearchNearby {
             (node.shards.copy(self.shard)?, node.histories.of(node.log_of(self.shard)?)?);
         history.require_replayed(&node.histories)?;
         copy.replica.read_barrier().await?;
+        let _room = node.search_room.take(self.kept_max).await;
         let timely_ms = settings.lateness_ms + settings.slice_ms;
         for (kind, delay_ms) in [(Kind::Fixes, timely_ms), (Kind::Late, LATE_AGE_MS_MAX)] {
             let window =
@@ -198,35 +223,74 @@ impl Call for SearchNearby {
             return Ok(Found { fixes, ..Found::default() });
         }
         let kept = node.env.background.run(|| joined(fixes)).await;
-        let near = kept.keys().cloned().collect();
+        let near = kept.iter().map(|(id, fixes)| (id.clone(), fixes.len())).collect();
         Ok(Found { contacts: contacts(node, &search, kept).await, near, ..Found::default() })
     }
+}
+
+/// For each shard, the vehicles whose fixes it is asked for.
+type Round = BTreeMap<usize, BTreeSet<Vehicle>>;
+
+/// Deals out vehicles, each with its shards and its count of fixes, into rounds of about `fixes_max`.
+fn rounds(vehicles: BTreeMap<Vehicle, (Vec<usize>, usize)>, fixes_max: usize) -> Vec<Round> {
+    let (mut rounds, mut earlier) = (BTreeMap::<_, Round>::new(), 0);
+    for (vehicle, (shards, fixes)) in vehicles {
+        let round = rounds.entry(earlier / fixes_max).or_default();
+        for shard in shards {
+            round.entry(shard).or_default().insert(vehicle.clone());
+        }
+        earlier += fixes;
+    }
+    rounds.into_values().collect()
 }
 
 pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Contacts> {
     node.known_charter()?;
     let shards = node.view()?.topology.shard_maps.extent();
     let kept_max = (KEPT_MAX / shards).clamp(KEPT_A_SHARD[0], KEPT_A_SHARD[1]);
+    let at_once = match &question.centre {
+        Centre::Place(_) => shards,
+        Centre::Vehicle(_, track) => (SENT_FIXES_MAX / track.len().max(1)).max(1),
+    };
     let ask = async |shard, only| {
         let call = SearchNearby { shard, question: question.clone(), kept_max, only };
-        node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await
+        let found = node.call_group(node.log_of(shard)?, &call, Bytes::new(), PATIENCE).await?;
+        Result::Ok((shard, found))
     };
-    let (mut all, mut homes) = (Contacts::new(), BTreeMap::<_, Vec<_>>::new());
-    for (shard, found) in (0..).zip(try_join_all((0..shards).map(|it| ask(it, None))).await?) {
+    let (mut all, mut homes) = (Contacts::new(), BTreeMap::<_, (Vec<_>, usize)>::new());
+    let mut answers = stream::iter(0..shards).map(|it| ask(it, None)).buffered(at_once);
+    while let Some((shard, found)) = answers.try_next().await? {
         all.extend(found.contacts);
-        found.near.into_iter().for_each(|it| homes.entry(it).or_default().push(shard));
-    }
-    let mut divided = BTreeMap::<_, BTreeSet<_>>::new();
-    for (vehicle, shards) in homes.into_iter().filter(|it| it.1.len() > 1) {
-        all.remove(&vehicle);
-        for shard in shards {
-            divided.entry(shard).or_default().insert(vehicle.clone());
+        for (vehicle, count) in found.near {
+            let (shards, fixes) = homes.entry(vehicle).or_default();
+            shards.push(shard);
+            *fixes += count;
         }
     }
-    let parts = try_join_all(divided.into_iter().map(|(shard, only)| ask(shard, Some(only))));
-    let (timely, late): (Vec<_>, Vec<_>) =
-        parts.await?.into_iter().map(|it| it.fixes.into()).unzip();
-    let kept = node.env.background.run(|| joined(timely.into_iter().chain(late))).await;
-    all.extend(contacts(node, &Arc::new(Search::new(question)), kept).await);
+    homes.retain(|_, (shards, _)| shards.len() > 1);
+    all.retain(|vehicle, _| !homes.contains_key(vehicle));
+    let search = Arc::new(Search::new(question.clone()));
+    // On their way here, fixes are copied several times.
+    for round in rounds(homes, kept_max / 4) {
+        let parts = stream::iter(round).map(|(shard, only)| ask(shard, Some(only)));
+        let parts: Vec<_> = parts.buffered(at_once).try_collect().await?;
+        let (timely, late): (Vec<_>, Vec<_>) =
+            parts.into_iter().map(|it| it.1.fixes.into()).unzip();
+        let kept = node.env.background.run(|| joined(timely.into_iter().chain(late))).await;
+        all.extend(contacts(node, &search, kept).await);
+    }
     Ok(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vehicles_shards_are_asked_in_one_round_of_bounded_size() {
+        let vehicles = [("a", [0, 1], 60), ("b", [1, 2], 60), ("c", [0, 2], 500), ("d", [0, 1], 2)];
+        let vehicles = vehicles.map(|(id, shards, fixes)| (id.into(), (shards.into(), fixes)));
+        let shown = format!("{:?}", rounds(vehicles.into(), 100)).replace(['"', ' '], "");
+        assert_eq!(shown, "[{0:{a},1:{a,b},2:{b}},{0:{c},2:{c}},{0:{d},1:{d}}]");
+    }
 }

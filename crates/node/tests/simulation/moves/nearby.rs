@@ -2,6 +2,7 @@
 
 use convoy_core::nearby::{Centre, Nearby};
 use convoy_core::{Fix, FixBatch, Point, Verdict};
+use convoy_net::Lane;
 use convoy_service::{ClusterStatus, Order, Service};
 use tokio::time::sleep;
 
@@ -39,5 +40,29 @@ fn a_contact_is_whole_across_a_move_and_between_late_and_timely_fixes() {
         let found = node.nearby(question).await.unwrap();
         assert_eq!(found.len(), 18);
         assert!(found.values().all(|it| (it.together_ms - owed_ms).abs() <= 3_000), "{found:?}");
+    });
+}
+
+#[test]
+fn a_long_track_is_on_its_way_to_few_shards_at_a_time() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, now_ms) = (&cluster.nodes()[0], cluster.now_ms());
+        let times_ms = now_ms - 86_400_000..now_ms;
+        let track =
+            times_ms.clone().step_by(600).map(|ms| Fix::new(ms, Point::from_degrees(1.0, 1.0)));
+        let centre = Centre::Vehicle("truck".into(), track.collect());
+        let sent = || cluster.net.bytes_sent(Lane::Bulk);
+        let before = sent();
+        let (found, at_first) = tokio::join!(
+            node.nearby(Nearby { centre, radius_m: 50.0, times_ms, gap_ms_max: 65_000 }),
+            async {
+                sleep(seconds(0.002)).await;
+                sent() - before
+            }
+        );
+        assert!(found.unwrap().is_empty());
+        let in_all = sent() - before;
+        assert!(in_all > 4_000_000 && 3 * at_first < 2 * in_all, "{at_first} of {in_all} bytes");
     });
 }
