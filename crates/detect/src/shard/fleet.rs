@@ -43,6 +43,13 @@ pub struct Fleet {
     swept: usize,
     /// The most slots that it had before it last shrank.
     slots_before: usize,
+    /// The sum of [`long_id_bytes`].
+    pub long_id_bytes: usize,
+}
+
+/// What each copy of an ID takes on the heap.
+fn long_id_bytes(vehicle: &Vehicle) -> usize {
+    if vehicle.is_heap_allocated() { vehicle.len() } else { 0 }
 }
 
 impl Fleet {
@@ -56,6 +63,7 @@ impl Fleet {
             free: free.map(|(slot, _)| Reverse(slot)).collect(),
             ..Self::default()
         };
+        fleet.long_id_bytes = fleet.records.iter().map(|it| long_id_bytes(&it.vehicle)).sum();
         fleet.reindex();
         fleet
     }
@@ -123,6 +131,7 @@ impl Fleet {
         });
         self.records[slot as usize].vehicle =
             Vehicle::from_utf8(vehicle).expect("a checked ID is text");
+        self.long_id_bytes += long_id_bytes(&self.records[slot as usize].vehicle);
         self.index.insert(self.hash(vehicle), slot);
         slot
     }
@@ -327,6 +336,7 @@ impl Fleet {
                 if !record.shelf.reaches(floor_ms) && !record.vehicle.is_empty() && !is_needed(slot)
                 {
                     page.leave(&record.shelf);
+                    self.long_id_bytes -= long_id_bytes(&record.vehicle);
                     *record = Record::default();
                     self.free.push(Reverse(slot));
                 }

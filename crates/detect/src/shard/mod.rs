@@ -153,6 +153,11 @@ impl Shard {
         self.fleet.len()
     }
 
+    /// The total length of those of its vehicles' IDs that are too long to lie inline.
+    pub fn long_id_bytes(&self) -> usize {
+        self.fleet.long_id_bytes
+    }
+
     /// About how many fixes it holds. Those that came between two closes count until the last expires.
     pub fn fixes(&self) -> usize {
         self.arrived.values().sum::<usize>() + self.pending.len()

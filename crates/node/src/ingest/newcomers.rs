@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{FixBatch, Verdict};
 use convoy_net::Address;
+use convoy_replica::Members;
 use convoy_service::ServiceError;
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
@@ -21,7 +22,7 @@ use tokio::time::timeout;
 
 use super::IngestNode;
 use super::queue::{Part, Run};
-use super::reservation::{BYTES_A_VEHICLE, FIXES_A_VEHICLE, Fill, Ledger};
+use super::reservation::{BYTES_A_VEHICLE, FIXES_A_VEHICLE, Fill, Ledger, room_beside_ids};
 use crate::base::peers::fellows;
 use crate::health::Pressure;
 use crate::rpc::{Call, Result};
@@ -83,26 +84,31 @@ impl IngestNode {
         self.config.vehicles_max.div_ceil(self.active_copies().div_ceil(copies.max(1)).max(1))
     }
 
+    fn least_room(&self, voters: &Members) -> usize {
+        let known = |at| self.rooms.of_fellows.lock().get(at).copied();
+        voters.values().filter_map(known).fold(self.room_a_shard(), usize::min)
+    }
+
     fn fill(&self, copy: &ShardCopy) -> Fill {
         let (held, voters) = (*copy.machine.progress.borrow(), copy.replica.state().voters);
-        let known = |at| self.rooms.of_fellows.lock().get(at).copied();
-        let room = voters.values().filter_map(known).fold(self.room_a_shard(), usize::min);
+        let room = room_beside_ids(self.least_room(&voters), held.long_id_bytes);
         let vehicles_max = room.min(self.detects_a_shard(voters.len()));
         Fill { vehicles: held.vehicles, fixes: held.fixes, room, vehicles_max }
     }
 
     /// The share of one shard in the memory of whichever of its copies' nodes has least.
     pub(super) fn least_memory_a_shard(&self, copy: &ShardCopy) -> u64 {
-        self.fill(copy).room.saturating_mul(BYTES_A_VEHICLE) as u64
+        self.least_room(&copy.replica.state().voters).saturating_mul(BYTES_A_VEHICLE) as u64
     }
 
     /// What this node lacks for more vehicles in a shard.
     pub(crate) fn fleet_problem(&self, copy: &ShardCopy) -> Option<&'static str> {
-        let vehicles = copy.machine.progress.borrow().vehicles;
-        if vehicles >= self.detects_a_shard(copy.replica.state().voters.len()) {
+        let held = *copy.machine.progress.borrow();
+        if held.vehicles >= self.detects_a_shard(copy.replica.state().voters.len()) {
             return Some("it has as many vehicles as its cores can detect in time");
         }
-        (vehicles >= self.room_a_shard()).then_some("it has as many vehicles as its memory holds")
+        (held.vehicles >= room_beside_ids(self.room_a_shard(), held.long_id_bytes))
+            .then_some("it has as many vehicles as its memory holds")
     }
 
     pub(super) fn overfills(&self, copy: &ShardCopy, holder: &Address) -> bool {

@@ -23,6 +23,14 @@ const FIX_BYTES: usize = 15;
 pub const FIXES_A_VEHICLE: usize = 20;
 pub const BYTES_A_VEHICLE: usize = VEHICLE_BYTES + FIXES_A_VEHICLE * FIX_BYTES;
 
+/// How often a node holds a long ID at the peak of a slice, if its vehicle is in a group.
+const ID_COPIES: usize = 8;
+
+/// For how many vehicles there is room beside the long IDs of those that are held.
+pub fn room_beside_ids(room: usize, long_id_bytes: usize) -> usize {
+    room.saturating_sub(ID_COPIES * long_id_bytes / BYTES_A_VEHICLE)
+}
+
 /// A token's pace is a mean over about this long.
 const PACE_SPAN_MS: f64 = 3_000.0;
 /// Its new vehicles are summed over about this long.

@@ -78,6 +78,7 @@ pub struct Progress {
     pub is_handing_over: bool,
     pub has_ranges: bool,
     pub vehicles: usize,
+    pub long_id_bytes: usize,
     pub fixes: usize,
 }
 
@@ -140,6 +141,7 @@ impl State {
             is_handing_over: shard.map_version().is_none(),
             has_ranges: !shard.ranges().ranges().is_empty(),
             vehicles: shard.vehicles(),
+            long_id_bytes: shard.long_id_bytes(),
             fixes: shard.fixes(),
         }
     }
@@ -149,7 +151,8 @@ impl State {
         let progress = self.progress();
         published.send_if_modified(|known| {
             let before = std::mem::replace(known, progress);
-            Progress { vehicles: progress.vehicles, fixes: progress.fixes, ..before } != progress
+            let Progress { vehicles, long_id_bytes, fixes, .. } = progress;
+            Progress { vehicles, long_id_bytes, fixes, ..before } != progress
         });
     }
 

@@ -172,3 +172,29 @@ fn a_flood_is_refused_before_memory_is_full_and_costs_another_token_nothing() {
         assert!((70_000..95_000).contains(&saved), "{saved} of the flood's fixes were taken");
     });
 }
+
+#[test]
+fn long_ids_count_against_the_room_for_vehicles_until_they_are_gone() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_with_a_small_node(seed, 7_200_000).await;
+        for (id_bytes, room) in [(128, 7_200_000 / (600 + 8 * 128)), (24, 12_000)] {
+            sleep(seconds(60.0)).await;
+            let mut saved = 0;
+            for row in 0..75 {
+                let mut batch = FixBatch::default();
+                for column in 0..200 {
+                    let point = Point { lat_e7: 100_000 * (1 + row), lon_e7: 100_000 * column };
+                    let id = format!("{:id_bytes$}", format!("{row}-{column}")).replace(' ', "x");
+                    batch.push(id.as_bytes(), &Fix::new(cluster.now_ms(), point)).unwrap();
+                }
+                let verdicts = cluster.node(0).unwrap().ingest("", batch).await.verdicts;
+                saved += verdicts.iter().filter(|it| **it == Verdict::Saved).count();
+                sleep(seconds(0.02)).await;
+            }
+            assert!(
+                (room - 50..room + 400).contains(&saved),
+                "{saved} with IDs of {id_bytes} bytes"
+            );
+        }
+    });
+}
