@@ -1,11 +1,11 @@
 //! Failure domains: which nodes may fail together, and so should not share a log.
 //!
 //! A machine holds at most one copy of a log, and a zone at most a minority if the zones allow that.
-//! A node without a zone is bound by the first rule alone, so that labelling a cluster node by node
+//! The second rule leaves out nodes without a zone, so that labelling a cluster node by node
 //! moves only the copies that must move.
 //!
-//! Without zones, neighbours in the order of names, such as `rack-a-01` and `rack-a-02`, are taken
-//! to fail together. So a log's machines lie far apart in that order.
+//! Until all nodes have zones, neighbours in the order of names, such as `rack-a-01` and `rack-a-02`, are taken
+//! to fail together. So a log's machines lie far apart in that order, unless they are known to span two zones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,7 +56,8 @@ impl Domains {
         let possible = [topology.copies, USUAL_COPIES].into_iter().find(|it| *it <= machines);
         let present = topology.groups[CONTROL as usize].wanted.len().min(topology.copies);
         let copies = possible.unwrap_or(1).max(present);
-        let goes_by_names = zones.len() < 2 && machines >= SPREAD_MACHINES_MIN && copies > 1;
+        let lacks_zones = zones.len() < 2 || active.iter().any(|id| sites[id].zone.is_none());
+        let goes_by_names = lacks_zones && machines >= SPREAD_MACHINES_MIN && copies > 1;
         let span_min = if goes_by_names { machines / 2 } else { 0 };
         let mut domains = Self { sites, copies, zone_copies_max: (copies / 2).max(1), span_min };
         while domains.zone_copies_max < copies && !domains.has_room(&active, 1) {
@@ -85,7 +86,12 @@ impl Domains {
         }
         let machines = copies.iter().map(|id| self.sites[id].machine);
         let span = machines.clone().max().unwrap_or(0) - machines.min().unwrap_or(0);
-        Risk { is_close: copies.len() >= self.copies && span < self.span_min, ..risk }
+        let mut zones = copies.iter().filter_map(|id| self.sites[id].zone);
+        let mut spans_zones = || zones.next().is_some_and(|first| zones.any(|it| it != first));
+        Risk {
+            is_close: copies.len() >= self.copies && span < self.span_min && !spans_zones(),
+            ..risk
+        }
     }
 
     pub fn risk_with(&self, copies: &[NodeId], id: NodeId) -> Risk {

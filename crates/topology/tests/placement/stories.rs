@@ -186,6 +186,17 @@ fn labels_can_be_added_node_by_node() {
 }
 
 #[test]
+fn two_labels_leave_the_other_machines_spread_by_their_names() {
+    for founders in [3, 18] {
+        let labelled = |node| member(node, node, [0, 6].contains(&node).then_some(node / 6));
+        let mut model = Model::found(founders, 36, labelled);
+        (founders..18).for_each(|node| model.start(node, labelled(node)));
+        model.rest();
+        assert!(most_in_a_rack(&model, 6) < 3, "{founders} founders");
+    }
+}
+
+#[test]
 fn five_copies_come_and_go_a_log_at_a_time() {
     let mut model = Model::found(9, 11, zoned);
     model.topology.copies = 5;
