@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use convoy_net::Address;
 use convoy_replica::GroupId;
 use convoy_service::ServiceError;
 use futures::future::{join_all, try_join_all};
@@ -20,6 +21,8 @@ use crate::topology::{CONTROL, Topology};
 /// Outlasts a failover, and the restart of a node.
 const LEADER_TIME_MAX: Duration = Duration::from_secs(10);
 const PASSING_ON_MAX: Duration = Duration::from_secs(30);
+/// How long an order waits for the first node that obeys it. That is within a client's patience.
+const OBEYING_TIME_MAX: Duration = Duration::from_secs(10);
 
 fn rejected(why: String) -> Fault {
     ServiceError::Rejected(why).into()
@@ -83,47 +86,60 @@ pub async fn require_leaders(node: &ClusterNode, groups: Vec<GroupId>) -> Result
 }
 
 /// Has a node trust its disk, if one of its logs is waiting, and it has run since the order was given.
+/// The reply says whether it has.
 #[derive(Serialize, Deserialize)]
 pub struct TrustDisk {
     given_ago: Duration,
 }
 
 impl Call for TrustDisk {
-    type Reply = ();
+    type Reply = bool;
 
-    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<()> {
+    async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<bool> {
         let waits = |log| node.replica(log).is_none_or(|copy| copy.state().leader.is_none());
         let is_meant = node.started.elapsed() >= self.given_ago;
-        if is_meant && node.view()?.topology.held_by(node.id).any(|(log, _)| waits(log)) {
+        let obeys = is_meant && node.view()?.topology.held_by(node.id).any(|(log, _)| waits(log));
+        if obeys {
             tracing::warn!("trusting this disk on the operator's order");
             node.host.trust_disk();
         }
-        Ok(())
+        Ok(obeys)
     }
 }
 
 /// Passes that order to every member. It needs no coordinator. Machines that have just started are busy, and
 /// often taken for dead, so one that gives no answer is tried for a while longer.
+/// It fails if nobody obeys, and is then passed on no further.
 pub async fn trust_disks(node: &ClusterNode) -> Result<()> {
     let mut topology = node.view()?.topology.clone();
     super::whereabouts::record(node, &mut topology);
-    let given = Instant::now();
-    let first_tries = topology.by_address().into_keys().cloned().map(|at| async move {
-        if !pass_on(node, &at, given).await {
-            let sender = node.shared();
-            node.spawn(async move {
-                while given.elapsed() < PASSING_ON_MAX && !pass_on(&sender, &at, given).await {
-                    sleep(sender.config.silence / 3).await;
-                }
-            });
+    let (given, mut silent) =
+        (Instant::now(), topology.by_address().into_keys().cloned().collect());
+    while !pass_on(node, &mut silent, given).await {
+        if silent.is_empty() || given.elapsed() >= OBEYING_TIME_MAX {
+            let why = "no disk was trusted: on the nodes that answered, every log has a leader";
+            let unheard = silent.iter().map(|at| format!("; {at} did not answer"));
+            return Err(rejected(format!("{why}{}", String::from_iter(unheard.take(10)))));
+        }
+        sleep(node.config.silence / 3).await;
+    }
+    let sender = node.shared();
+    node.spawn(async move {
+        while given.elapsed() < PASSING_ON_MAX && !silent.is_empty() {
+            sleep(sender.config.silence / 3).await;
+            pass_on(&sender, &mut silent, given).await;
         }
     });
-    join_all(Vec::from_iter(first_tries)).await;
     Ok(())
 }
 
-async fn pass_on(node: &ClusterNode, to: &str, given: Instant) -> bool {
-    node.call(to, &TrustDisk { given_ago: given.elapsed() }, Bytes::new()).await.is_ok()
+/// Strikes those that answer from the list, and says whether any has obeyed.
+async fn pass_on(node: &ClusterNode, silent: &mut Vec<Address>, given: Instant) -> bool {
+    let order = TrustDisk { given_ago: given.elapsed() };
+    let answers = join_all(silent.iter().map(|at| node.call(at, &order, Bytes::new()))).await;
+    let mut lacks = answers.iter().map(Result::is_err);
+    silent.retain(|_| lacks.next() == Some(true));
+    answers.iter().any(|it| matches!(it, Ok(true)))
 }
 
 /// Asks a holder whether its copy of a log has no entry, and may have it begin that log.

@@ -260,3 +260,16 @@ fn a_slice_that_is_run_again_on_fewer_fixes_leaves_no_group_open() {
         check_feed(&cluster, clients, lost_at).await;
     });
 }
+
+#[test]
+fn an_order_to_trust_all_disks_fails_if_nobody_obeys_it() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(5.0)).await;
+        let refusal = async || cluster.node(0).unwrap().order(Order::TrustDisks).await.unwrap_err();
+        assert!(refusal().await.to_string().ends_with("every log has a leader"));
+        cluster.crash(2);
+        sleep(seconds(5.0)).await;
+        assert!(refusal().await.to_string().ends_with("did not answer"));
+    });
+}
