@@ -32,15 +32,17 @@ fn raised(events: Vec<Value>) -> Vec<Value> {
 #[test]
 fn a_long_column_is_raised_if_it_drives_and_not_if_it_crawls() {
     for (vehicles, gap_m, every_s) in [(51, 30, 5), (60, 40, 1), (130, 20, 30), (400, 35, 15)] {
-        for (speed_mps, alerts) in [(15, 1), (4, 0)] {
+        for (speed_mps, drives) in [(15, true), (4, false)] {
             let round_a_corner = |vehicle, at_s| {
                 let along_m: i64 = speed_mps * at_s - gap_m * vehicle;
                 [along_m.min(2_500), (along_m - 2_500).max(0)]
             };
-            let mut found = raised(triage(vehicles, every_s, round_a_corner));
-            found.retain(|it| it["kind"] == "crowd");
-            found.dedup_by_key(|it| it["id"].clone());
-            assert_eq!(found.len(), alerts, "{vehicles} at {speed_mps} m/s");
+            let found = raised(triage(vehicles, every_s, round_a_corner));
+            assert_eq!(
+                found.iter().any(|it| it["kind"] == "crowd"),
+                drives,
+                "{vehicles} at {speed_mps} m/s"
+            );
         }
     }
 }

@@ -184,15 +184,15 @@ mod tests {
 
     #[test]
     fn the_version_rises_only_on_every_member_s_promise() {
-        let mut topology = cluster(3);
+        let mut topology = cluster(4);
         let mut versions_after = |promised: &[ClusterVersion]| {
             raise(&mut topology, &(0..).zip(promised.iter().copied()).collect(), 7);
             let charter = topology.charter.clone().unwrap();
             (charter.version_at(6), charter.version_at(7), charter.versions.len())
         };
-        assert_eq!(versions_after(&[4, 4, 3]), (3, 3, 1), "one went back just in time");
-        assert_eq!(versions_after(&[4, 4]), (3, 3, 1), "one is down");
-        assert_eq!(versions_after(&[4, 4, 4]), (3, 4, 2));
-        assert_eq!(versions_after(&[4, 4, 4]), (3, 4, 2));
+        assert_eq!(versions_after(&[5, 5, 4]), (4, 4, 1), "one went back just in time");
+        assert_eq!(versions_after(&[5, 5]), (4, 4, 1), "one is down");
+        assert_eq!(versions_after(&[5, 5, 5]), (4, 5, 2));
+        assert_eq!(versions_after(&[5, 5, 5]), (4, 5, 2));
     }
 }
