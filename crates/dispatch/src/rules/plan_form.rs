@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::plans::Assignment;
 use super::shape::{POINTS_MAX, read_points};
+use super::tenant_plans::Author;
 use crate::input::NOTE_BYTES_MAX;
 use crate::tags::Tag;
 
@@ -133,13 +134,13 @@ impl TryFrom<PlanForm> for Assignment {
             alarms,
             is_team: tag.is_none(),
         };
-        Ok(Self { vehicles, tag, note, plan })
+        Ok(Self { vehicles, tag, note, plan, author: Author::Service })
     }
 }
 
 impl From<&Assignment> for PlanForm {
     fn from(stored: &Assignment) -> Self {
-        let Assignment { vehicles, tag, note, plan } = stored.clone();
+        let Assignment { vehicles, tag, note, plan, .. } = stored.clone();
         let line = |it: &Corridor| Vec::from_iter(it.line().map(|it| [it.lon(), it.lat()]));
         let to_s = |ms: Millis| (ms / 1_000) as u32;
         Self {

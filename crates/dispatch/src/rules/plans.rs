@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan_form::PlanForm;
-use super::tenant_plans::{check_quota, stored_name};
+use super::tenant_plans::{Author, check_save, stored_name};
 use super::{Rules, zones};
 use crate::input::{Named, check_name, stamp};
 use crate::tags::{Tag, Tags};
@@ -36,6 +36,7 @@ pub struct Assignment {
     pub tag: Option<Tag>,
     pub note: String,
     pub plan: Plan,
+    pub author: Author,
 }
 
 impl Assignment {
@@ -201,7 +202,7 @@ pub async fn put(
     let logged = Change::new(caller.name, now_ms, "plan.saved", &name);
     let logged = logged.with(PlanForm::from(&new).in_words());
     let plan = |rules: &Rules| {
-        caller.tenant.iter().try_for_each(|it| check_quota(rules, it, &name, &new))?;
+        caller.tenant.iter().try_for_each(|it| check_save(rules, it, &name, &new))?;
         saving(rules, &name, &new, now_ms)
     };
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
@@ -222,7 +223,8 @@ pub async fn delete(
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
     let name = stored_name(caller.tenant.as_ref(), name)?;
-    let plan = |rules: &Rules| match rules.plans.by_name.contains_key(&name) {
+    let may_delete = |plan: &Assignment| caller.tenant.iter().all(|it| plan.belongs_to(it));
+    let plan = |rules: &Rules| match rules.plans.by_name.get(&name).is_some_and(may_delete) {
         true => Ok(vec![store::remove(key(&name))]),
         false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),
     };
