@@ -92,6 +92,34 @@ fn a_cluster_with_keys_takes_only_its_own_clients_and_peers() {
 }
 
 #[test]
+fn a_key_folder_that_is_replaced_as_a_whole_is_read_each_time() {
+    let site = Site::new();
+    site.run("keys");
+    let install = |old: &str| {
+        fs::create_dir(site.path("new")).unwrap();
+        for file in fs::read_dir(site.path("keys/hosts/localhost")).unwrap().flatten() {
+            fs::copy(file.path(), site.path("new").join(file.file_name())).unwrap();
+        }
+        fs::rename(site.path("installed"), site.path(old)).ok();
+        fs::rename(site.path("new"), site.path("installed")).unwrap();
+    };
+    install("none");
+    let nodes = site.up("--nodes 1 --keys installed");
+    for name in ["read", "dispatch"] {
+        let token = site.read(&format!("keys/tokens/{name}"));
+        let ask = format!("status --url {} --ca keys/ca.pem --token {token}", nodes[0].url);
+        let is_refused = || {
+            String::from_utf8_lossy(&site.command(&ask).output().unwrap().stderr)
+                .contains("unknown")
+        };
+        assert!(!is_refused());
+        site.run(&format!("keys --revoke {name}"));
+        install(name);
+        eventually("a refusal", is_refused);
+    }
+}
+
+#[test]
 fn a_certificate_near_its_end_is_a_problem_until_it_is_renewed() {
     let site = Site::new();
     site.run("keys localhost a.example,192.0.2.1,2001:db8::1 --days 5");

@@ -1,9 +1,10 @@
-//! Reads the certificates and tokens again: on SIGHUP, and on Linux whenever their folders change.
+//! Reads the certificates and tokens again: on SIGHUP, and whenever their files change.
 //!
 //! Files that cannot be used change nothing. Open connections stay, and a new authority needs a restart.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use convoy_api::{Access, tokens};
@@ -16,7 +17,9 @@ use tokio::sync::Notify;
 
 use super::{Security, security};
 use crate::config::NodeOptions;
-use crate::key_folder::{TOKENS_FILE, read_tokens};
+use crate::key_folder::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TOKENS_FILE, read_tokens};
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
 
 pub struct Renewal {
     options: NodeOptions,
@@ -31,10 +34,7 @@ impl Renewal {
     /// SIGHUP is caught without keys too, or reloading such a node would end it.
     pub fn of(options: &NodeOptions, security: &mut Security) -> Result<Self> {
         let changes = Arc::new(Notify::new());
-        #[cfg(target_os = "linux")]
-        if let Err(error) = watch(options, changes.clone()) {
-            tracing::warn!(%error, "cannot watch the keys, so only SIGHUP reads them again");
-        }
+        watch(options, changes.clone())?;
         let https = security.https.as_mut().map(Arc::make_mut);
         Ok(Self {
             options: options.clone(),
@@ -91,25 +91,24 @@ fn reread_tokens(folder: &Path, list: &tokens::List) {
     }
 }
 
-/// It watches folders, since files are replaced by renaming, and Kubernetes renames a link beside them.
-#[cfg(target_os = "linux")]
+/// It compares what the paths lead to. The system's notices follow a folder, and so miss that another
+/// has taken its place, or that a link on the way has changed.
 fn watch(options: &NodeOptions, changes: Arc<Notify>) -> std::io::Result<()> {
-    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-
-    /// A certificate and its key are written one after the other.
-    const SETTLING_TIME: std::time::Duration = std::time::Duration::from_secs(1);
-
     let Some(keys) = options.common.keys.as_deref() else { return Ok(()) };
-    let events = inotify::init(CreateFlags::CLOEXEC)?;
-    let files = [&options.own.https_certificate, &options.own.https_key];
-    for folder in files.into_iter().flatten().filter_map(|file| file.parent()).chain([keys]) {
-        let kinds = WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_TO | WatchFlags::CREATE;
-        inotify::add_watch(&events, Path::new(".").join(folder), kinds)?;
-    }
+    let own = [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TOKENS_FILE].map(|it| keys.join(it));
+    let public = options.own.https_certificate.iter().chain(&options.own.https_key);
+    let files: Vec<PathBuf> = public.cloned().chain(own).collect();
+    let look = move || Vec::from_iter(files.iter().map(|it| std::fs::read(it).ok()));
+    let (mut seen, mut was_changing) = (look(), false);
     let tell = move || {
-        while rustix::io::retry_on_intr(|| rustix::io::read(&events, &mut [0; 4096])).is_ok() {
-            std::thread::sleep(SETTLING_TIME);
-            changes.notify_one();
+        loop {
+            std::thread::sleep(LOOK_GAP);
+            let is_changing = std::mem::replace(&mut seen, look()) != seen;
+            // A certificate and its key are written one after the other.
+            if was_changing && !is_changing {
+                changes.notify_one();
+            }
+            was_changing = is_changing;
         }
     };
     std::thread::Builder::new().name("keys".into()).spawn(tell).map(drop)
