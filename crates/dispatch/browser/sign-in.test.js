@@ -98,6 +98,18 @@ test("the API takes only the provider's own tokens for convoy, while they last",
   }
 });
 
+test("a token holds only from its nbf on, give or take the provider's clock", async () => {
+  const now = Math.floor(Date.now() / 1000);
+  const answers = [now - 5, now + 5, now + 86_400, "tomorrow"].map(async (nbf) =>
+    (await ask(jwt({ nbf }), "/v1/status")).status(),
+  );
+  assert.deepEqual(await Promise.all(answers), [200, 200, 401, 401]);
+});
+
+test("a tenant claim that is null gives nothing", async () => {
+  assert.equal((await ask(jwt({ firm: null }), "/v1/whoami")).status(), 403);
+});
+
 test("somebody without a role is told so", async () => {
   await signIn("eve");
   await page.getByText("eve@firm.example has no role").waitFor();

@@ -30,6 +30,8 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(4);
 const KEYS_FRESH_FOR: Duration = Duration::from_secs(600);
 /// Anybody can show a token with an unknown key, so that must not flood the provider.
 const FETCH_GAP_MIN: Duration = Duration::from_secs(5);
+/// How far the provider's clock may be ahead, since it dates `nbf` to the moment of issue.
+const CLOCK_SLACK_S: i64 = 60;
 
 type Client = CoreClient<
     EndpointSet,
@@ -166,7 +168,7 @@ impl Provider {
         self.claims(token, &attempt.nonce).await
     }
 
-    /// A token's claims, once its signature, issuer, audience and expiry have been checked.
+    /// A token's claims, once its signature, issuer, audience, start and expiry have been checked.
     pub async fn claims(
         &self,
         token: &CoreIdToken,
@@ -192,6 +194,11 @@ impl Provider {
         let payload =
             token.to_string().split('.').nth(1).map(|it| BASE64_URL_SAFE_NO_PAD.decode(it));
         let claims = payload.and_then(|it| serde_json::from_slice(&it.ok()?).ok());
-        claims.ok_or_else(|| unknown("the token cannot be read"))
+        let claims: Value = claims.ok_or_else(|| unknown("the token cannot be read"))?;
+        let latest_s = (jiff::Timestamp::now().as_second() + CLOCK_SLACK_S) as f64;
+        if claims.get("nbf").is_some_and(|it| it.as_f64().is_none_or(|start| start > latest_s)) {
+            return Err(unknown("the token is refused: its nbf is not a time that has come"));
+        }
+        Ok(claims)
     }
 }

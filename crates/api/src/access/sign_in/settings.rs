@@ -40,8 +40,14 @@ pub(crate) struct Settings {
     session_s: Option<u32>,
 }
 
-fn claim<'a>(claims: &'a Value, name: &str) -> &'a Value {
-    claims.get(name).unwrap_or_else(|| name.split('.').fold(claims, |outer, key| &outer[key]))
+/// `None` only if the token plainly lacks it. One that cannot be read is null: it lies within something
+/// that is no object, or the provider has left it to be fetched from elsewhere.
+fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
+    let Some(fields) = claims.as_object() else { return Some(&Value::Null) };
+    let field = |key| fields.get(key).or(claims["_claim_names"].get(key).and(Some(&Value::Null)));
+    // A key may have dots of its own, as a URL has.
+    let nested = |(dot, _)| claim(field(&name[..dot])?, &name[dot + 1..]);
+    field(name).or_else(|| name.match_indices('.').find_map(nested))
 }
 
 impl Settings {
@@ -58,13 +64,15 @@ impl Settings {
     /// What somebody with these verified claims may do. A claim that is missing or odd never widens that.
     pub fn grant(&self, claims: &Value) -> Result<NewToken, String> {
         let named = claim(claims, self.name_claim.as_deref().unwrap_or("email"));
-        let name = named.as_str().or(claims["sub"].as_str()).unwrap_or_default().to_owned();
-        let tenant = self.tenant_claim.as_ref().map_or(&Value::Null, |it| claim(claims, it));
+        let name =
+            named.and_then(Value::as_str).or(claims["sub"].as_str()).unwrap_or_default().to_owned();
+        let tenant = self.tenant_claim.as_ref().and_then(|it| claim(claims, it));
+        let tenant = tenant.map(Tenant::deserialize).transpose();
         let tenant =
-            Option::<Tenant>::deserialize(tenant).map_err(|why| format!("{name}: {why}"))?;
+            tenant.map_err(|why| format!("{name}'s tenant claim cannot be read: {why}"))?;
         let known = if tenant.is_some() { &self.tenant_roles } else { &self.roles };
         let roles_claim = self.roles_claim.as_deref().unwrap_or("groups");
-        let roles = claim(claims, roles_claim);
+        let roles = claim(claims, roles_claim).unwrap_or(&Value::Null);
         let roles = roles.as_array().map_or(std::slice::from_ref(roles), Vec::as_slice);
         let held = Vec::from_iter(roles.iter().filter_map(|role| known.get(role.as_str()?)));
         let scopes = Vec::from_iter(Scope::ALL.into_iter().filter(|it| held.contains(&it)));
@@ -82,6 +90,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_tenant_claim_that_cannot_be_read_is_refused() {
+        let tenant = |name: &str, mut claims: Value| {
+            let roles = json!({"staff": "read"});
+            let settings = Settings::deserialize(json!({
+                "issuer": "", "client_id": "", "tenant_claim": name, "roles": roles, "tenant_roles": roles,
+            }));
+            claims["groups"] = "staff".into();
+            settings.unwrap().grant(&claims).ok().map(|it| json!(it.tenant))
+        };
+        for org in [json!(null), json!({"id": null}), json!([{"id": "a"}]), json!("a")] {
+            assert_eq!(tenant("org.id", json!({"org": org})), None, "{org}");
+        }
+        assert_eq!(tenant("org.id", json!({"_claim_names": {"org": "source"}})), None);
+        assert_eq!(tenant("org.id", json!({"org": {}})), Some(Value::Null));
+        let spaced = json!({"https://a.example/org": {"id": "a"}});
+        assert_eq!(tenant("https://a.example/org.id", spaced), Some("a".into()));
+    }
+
+    #[test]
     fn a_tenants_person_never_gets_the_whole_fleet() {
         let settings = Settings::deserialize(json!({
             "issuer": "", "client_id": "", "roles_claim": "realm.roles", "roles": {"room": "admin"},
@@ -89,7 +116,8 @@ mod tests {
         }));
         let settings = settings.unwrap();
         let grant = |roles: Value, firm: Value| {
-            let claims = json!({"sub": "7", "realm": {"roles": roles}, "firm": firm});
+            let mut claims = json!({"sub": "7", "realm": {"roles": roles}, "firm": firm});
+            claims.as_object_mut().unwrap().retain(|_, it| !it.is_null());
             settings.grant(&claims).ok().map(|it| json!([it.name, it.scopes, it.tenant]))
         };
         assert_eq!(grant(json!("room"), Value::Null), Some(json!(["7", ["admin"], null])));
