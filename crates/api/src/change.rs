@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use crate::access::quota::ASKING;
+
 /// Positions must be readable while the control log is down, so a reader does not wait long for that.
 const LOG_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -64,11 +66,13 @@ impl Change {
         Self { detail: detail.into(), ..self }
     }
 
+    /// Within a tenant's request, the entry counts towards that tenant's share of the log.
     pub fn append(&self) -> Append {
         let mut value = vec![Self::FORMAT];
         serde_json::to_writer(&mut value, self).expect("a vector has room");
         let hour = Some(self.at_ms / HOUR_MS);
-        let entry = LedgerEntry { hour, key: String::new(), value: value.into() };
+        let key = ASKING.try_with(|it| format!("{}{it}", LedgerEntry::BY_TENANT));
+        let entry = LedgerEntry { hour, key: key.unwrap_or_default(), value: value.into() };
         Append { ledger: Ledger::Actions, if_last: None, entries: vec![entry] }
     }
 

@@ -63,6 +63,11 @@ impl Charter {
         self.clock_origin_ms + (real_ms - self.clock_origin_ms) * i64::from(self.clock_speed)
     }
 
+    /// The inverse of [`Self::clock_ms`].
+    pub fn real_ms(&self, clock_ms: Millis) -> Millis {
+        self.clock_origin_ms + (clock_ms - self.clock_origin_ms) / i64::from(self.clock_speed)
+    }
+
     /// The cluster version in force, which says what may be sent, logged and stored.
     pub fn version(&self) -> ClusterVersion {
         self.version_at(Slice::MAX)

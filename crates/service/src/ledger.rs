@@ -31,6 +31,13 @@ pub struct LedgerEntry {
     pub value: Bytes,
 }
 
+impl LedgerEntry {
+    /// The key of an action that takes rights away. There is always room for it.
+    pub const REVOCATION: &str = "revocation";
+    /// With its name after it, the key of a tenant's action. Tenants have a room of their own.
+    pub const BY_TENANT: &str = "tenant/";
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub ledger: Ledger,

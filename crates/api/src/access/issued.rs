@@ -9,8 +9,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::Path;
 use axum::http::StatusCode;
-use convoy_service::{Record, RecordChange, Service, ServiceError};
-use jiff::Timestamp;
+use convoy_service::{LedgerEntry, Record, RecordChange, Service, ServiceError};
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::{RwLock, watch};
@@ -192,8 +192,12 @@ pub(super) async fn commit(
     mut changes: Vec<RecordChange>,
     logged: Change,
 ) -> Result<(), ApiError> {
+    let mut append = logged.append();
+    if changes.iter().all(|it| it.value.is_none()) {
+        append.entries[0].key = LedgerEntry::REVOCATION.into();
+    }
     changes.push(RecordChange { key: HEAD_KEY.into(), if_version: None, value: Some("1".into()) });
-    api.service.append(changes, logged.append()).await?;
+    api.service.append(changes, append).await?;
     api.issued.read_since(Instant::now()).await;
     Ok(())
 }
@@ -249,12 +253,19 @@ pub(super) async fn make(
         return Err(ApiError::bad_request("a tenant's token may have ingest, read and dispatch"));
     }
     let (token, entry) = tokens::generate_marked(MARK, &name, &scopes);
-    let expires = expires_in_s.map(|it| Timestamp::now() + Duration::from_secs(it.into()));
+    let service = &*api.service;
+    let (now_ms, published) = tokio::try_join!(service.stamp_ms(), service.published())?;
+    let charter = service.charter()?;
+    let real = |ms| Timestamp::UNIX_EPOCH + SignedDuration::from_millis(charter.real_ms(ms));
+    let expires = expires_in_s.map(|it| real(now_ms) + Duration::from_secs(it.into()));
     let entry = Entry { tenant, expires, ..entry };
     let made = Token::from(entry.clone());
-    let logged = Change::new(by, api.service.stamp_ms().await?, what, &name);
+    let logged = Change::new(by, now_ms, what, &name);
     let others = api.service.records(PREFIX, Some(&key(&entry.sha256)), SWEPT).await?;
-    let expired = others.iter().filter_map(self::entry).filter(Entry::has_expired);
+    // No one clock can close a slice early.
+    let closed = real(charter.settings.close_of(published));
+    let is_over = |it: &Entry| it.has_expired() && it.expires <= Some(closed);
+    let expired = others.iter().filter_map(self::entry).filter(is_over);
     let changes = expired.map(|it| record(&it, false)).chain([record(&entry, true)]).collect();
     api.service.append(changes, logged.with(serde_json::json!(made).to_string()).append()).await?;
     // So that this node knows it, should the records then fail.

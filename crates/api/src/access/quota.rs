@@ -18,6 +18,11 @@ use crate::{ApiError, Places, Share};
 /// A node takes only one larger file at a time.
 const BODY_BYTES_MAX: usize = 2 << 20;
 
+tokio::task_local! {
+    /// The tenant whose request is being answered.
+    pub(crate) static ASKING: Tenant;
+}
+
 /// Requests that compete with each other: what they are called, and how many one tenant and all may have.
 fn quota(method: &Method, route: &str) -> (&'static str, usize, usize) {
     match route {
@@ -63,12 +68,12 @@ impl Quotas {
         }
         let accept = request.headers().get(header::ACCEPT).and_then(|it| it.to_str().ok());
         let streams = route == "/v1/alerts" && accept.is_some_and(|it| it.contains(EVENT_STREAM));
-        let places = match self.take(tenant, request.method(), route) {
+        let places = match self.take(tenant.clone(), request.method(), route) {
             Err(refusal) if streams => return events::answer(request.headers(), Err(refusal)),
             taken => taken?,
         };
-        let response =
-            next.run(request.map(|it| Body::new(Limited::new(it, BODY_BYTES_MAX)))).await;
+        let request = request.map(|it| Body::new(Limited::new(it, BODY_BYTES_MAX)));
+        let response = ASKING.scope(tenant, next.run(request)).await;
         if response.body().size_hint().exact().is_some() {
             return Ok(response);
         }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Command;
 use super::ControlNode;
-use super::records::{CHANGE_BYTES_MAX, ChangeRecords, Records};
+use super::records::{CHANGE_BYTES_MAX, ChangeRecords, OWN_BYTES_MAX, Records, STORE_BYTES_MAX};
 use crate::codec::{decode_stored, encode};
 use crate::history::read::read_file;
 use crate::rpc::{Call, Result, unavailable};
@@ -25,10 +25,18 @@ use crate::topology::CONTROL;
 
 /// The first byte of a file.
 const FILE_VERSION: u8 = 1;
-/// Entries pile up only while no slice is published.
+/// The room for the service's actions between two filings.
 const OPEN_BYTES_MAX: usize = 64 << 20;
 /// The second half of that is kept for people's decisions, which are no larger than this.
 const DECISION_BYTES_MAX: usize = 16 << 10;
+/// Tenants' actions have this much besides. Each tenant may fill one part of what is free, so that
+/// some is always left for the next.
+const TENANTS_BYTES_MAX: usize = 32 << 20;
+const TENANTS_PARTS: usize = 8;
+/// The room of each of triage's ledgers. Alerts wait for their entries, so those of inputs have room
+/// for all the rules after `INPUTS_BYTES_MAX` has stopped further ones.
+const TRIAGE_BYTES_MAX: usize = 512 << 20;
+const INPUTS_BYTES_MAX: usize = 128 << 20;
 /// A page ends after so many files, or with the one that takes it past so many bytes.
 const PAGE_FILES: usize = 64;
 const PAGE_BYTES: usize = 4 << 20;
@@ -50,6 +58,9 @@ struct Book {
     open: Vec<Run>,
     open_bytes: usize,
     last: u64,
+    /// Each tenant's part of `open_bytes`. A checkpoint has no open entries of theirs.
+    #[serde(skip)]
+    tenants_bytes: BTreeMap<String, usize>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -70,10 +81,22 @@ fn bytes_of(entries: &[LedgerEntry]) -> usize {
     entries.iter().map(|entry| entry.key.len() + entry.value.len()).sum()
 }
 
+fn waits_for_filing() -> ServiceError {
+    ServiceError::Overloaded("the log waits for a slice to be filed".into())
+}
+
+/// The key that names a tenant as the author of an append.
+fn tenant_of(entries: &[LedgerEntry]) -> Option<&String> {
+    entries.first().map(|it| &it.key).filter(|it| it.starts_with(LedgerEntry::BY_TENANT))
+}
+
 impl Book {
     fn push(&mut self, entries: Vec<LedgerEntry>) {
         self.last += entries.len() as u64;
         self.open_bytes += bytes_of(&entries);
+        if let Some(tenant) = tenant_of(&entries) {
+            *self.tenants_bytes.entry(tenant.clone()).or_default() += bytes_of(&entries);
+        }
         self.open.extend((!entries.is_empty()).then(|| Arc::new(entries)));
     }
 
@@ -94,22 +117,58 @@ impl Book {
 }
 
 impl Ledgers {
-    /// Puts off a large append of actions that would take the room of acknowledgements and mutes.
-    fn admit(&self, append: &Append) -> convoy_service::Result<()> {
-        let open_bytes = self.0.get(&append.ledger).map_or(0, |book| book.open_bytes);
-        let is_bulk =
-            append.ledger == Ledger::Actions && bytes_of(&append.entries) > DECISION_BYTES_MAX;
-        if is_bulk && open_bytes > OPEN_BYTES_MAX / 2 {
-            return Err(ServiceError::Overloaded("the log waits for a slice to be filed".into()));
-        }
-        Ok(())
+    /// Puts off an append that would take the room of others. The leader asks before it logs one.
+    fn admit(&self, AppendEntries(changes, append): &AppendEntries) -> convoy_service::Result<()> {
+        let Some(book) = self.0.get(&append.ledger) else { return Ok(()) };
+        let tenants_bytes: usize = book.tenants_bytes.values().sum();
+        let inputs_bytes = self.0.get(&Ledger::Inputs).map_or(0, |it| it.open_bytes);
+        let has_room = if append.ledger != Ledger::Actions {
+            book.open_bytes <= TRIAGE_BYTES_MAX
+        } else if append.entries.iter().all(|it| it.key == LedgerEntry::REVOCATION) {
+            true
+        } else if changes.bytes() > DECISION_BYTES_MAX && inputs_bytes > INPUTS_BYTES_MAX {
+            false
+        } else if let Some(tenant) = tenant_of(&append.entries) {
+            let share = TENANTS_BYTES_MAX.saturating_sub(tenants_bytes) / TENANTS_PARTS;
+            if book.tenants_bytes.get(tenant).unwrap_or(&0) >= &share {
+                let why = "this tenant has made too many changes in the last minutes";
+                return Err(ServiceError::Overloaded(why.into()));
+            }
+            true
+        } else {
+            let is_bulk = bytes_of(&append.entries) > DECISION_BYTES_MAX;
+            book.open_bytes - tenants_bytes <= OPEN_BYTES_MAX / if is_bulk { 2 } else { 1 }
+        };
+        has_room.then_some(()).ok_or_else(waits_for_filing)
     }
 
     /// Makes the changes and appends the entries, or neither.
+    pub fn change(
+        &mut self,
+        records: &mut Records,
+        changes: ChangeRecords,
+        append: Option<Append>,
+    ) -> convoy_service::Result<()> {
+        let Some(append) = append else { return records.change_within(changes, OWN_BYTES_MAX) };
+        let bytes_max =
+            if append.ledger == Ledger::Actions { STORE_BYTES_MAX } else { OWN_BYTES_MAX };
+        self.append_within(records, AppendEntries(changes, append), [usize::MAX, bytes_max])
+    }
+
+    /// The same, within the limits of the entries that releases up to 0.6.0 have logged.
     pub fn append(
         &mut self,
         records: &mut Records,
+        entries: AppendEntries,
+    ) -> convoy_service::Result<()> {
+        self.append_within(records, entries, [OPEN_BYTES_MAX, STORE_BYTES_MAX])
+    }
+
+    fn append_within(
+        &mut self,
+        records: &mut Records,
         AppendEntries(changes, append): AppendEntries,
+        [open_bytes_max, records_bytes_max]: [usize; 2],
     ) -> convoy_service::Result<()> {
         let book = self.0.entry(append.ledger).or_default();
         if records.has_made(&changes) {
@@ -118,10 +177,10 @@ impl Ledgers {
         if append.if_last.is_some_and(|last| last != book.last) {
             return Err(ServiceError::Rejected("the log has grown meanwhile".into()));
         }
-        if book.open_bytes > OPEN_BYTES_MAX {
-            return Err(ServiceError::Overloaded("the log waits for a slice to be filed".into()));
+        if book.open_bytes > open_bytes_max {
+            return Err(waits_for_filing());
         }
-        records.change(changes)?;
+        records.change_within(changes, records_bytes_max)?;
         book.push(append.entries);
         Ok(())
     }
@@ -177,6 +236,7 @@ impl Ledgers {
                 book.hours.extend(hours.into_iter().map(|hour| (book.last, hour)));
                 book.files.push_back((book.last, published));
                 book.open_bytes = 0;
+                book.tenants_bytes.clear();
                 added.push((
                     file_name(ledger, (book.last, published)),
                     encode(&(FILE_VERSION, entries)),
@@ -208,8 +268,8 @@ impl Call for AppendEntries {
         if !control.machine.state.lock().records.is_new(&self.0)? {
             return Ok(());
         }
-        control.machine.state.lock().ledgers.admit(&self.1)?;
-        control.propose(&Command::Append(self), &[]).await
+        control.machine.state.lock().ledgers.admit(&self)?;
+        control.propose(&Command::Change(self.0, Some(self.1)), &[]).await
     }
 }
 
@@ -318,12 +378,60 @@ mod tests {
         for token in 2..100 {
             let mut flood = request(token, None);
             flood.1.entries = entries(1, 10_000);
-            if ledgers.admit(&flood.1).is_ok() {
+            if ledgers.admit(&flood).is_ok() {
                 _ = ledgers.append(&mut records, flood);
             }
         }
-        assert_eq!(ledgers.admit(&request(1, None).1), Ok(()));
+        assert_eq!(ledgers.admit(&request(1, None)), Ok(()));
         assert_eq!(ledgers.append(&mut records, request(1, None)), Ok(()));
+    }
+
+    /// A leader and its log.
+    #[derive(Default)]
+    struct Log(Ledgers, Records, u64);
+
+    impl Log {
+        /// Whether it takes an entry and a record, each of a key and so many bytes.
+        fn takes(&mut self, ledger: Ledger, entry: (&str, usize), record: (&str, usize)) -> bool {
+            static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
+            let [value, stored] = [entry.1, record.1].map(|it| Bytes::from_static(&ZEROS[..it]));
+            let entries = vec![LedgerEntry { hour: Some(1), key: entry.0.into(), value }];
+            let change =
+                RecordChange { key: record.0.into(), if_version: None, value: Some(stored) };
+            self.2 += 1;
+            let changes = ChangeRecords::numbered(self.2, vec![change]);
+            let call = AppendEntries(changes, Append { ledger, if_last: None, entries });
+            self.0.admit(&call).is_ok() && self.0.change(&mut self.1, call.0, Some(call.1)).is_ok()
+        }
+
+        /// How many actions of 10 KB it takes.
+        fn flood(&mut self, key: &str) -> usize {
+            (0..10_000).take_while(|_| self.takes(Ledger::Actions, (key, 10_000), ("", 0))).count()
+        }
+    }
+
+    #[test]
+    fn busy_tenants_leave_room_for_others_and_nothing_keeps_out_a_revocation() {
+        let mut log = Log::default();
+        for tenant in 0..20 {
+            assert!((30..500).contains(&log.flood(&format!("tenant/{tenant}"))));
+        }
+        assert_eq!(log.flood(""), Log::default().flood(""));
+        assert!(log.takes(Ledger::Actions, (LedgerEntry::REVOCATION, 100), ("", 0)));
+        log.0.file_away(1, 0);
+        assert!(log.flood("tenant/0") > 300);
+    }
+
+    #[test]
+    fn settings_are_refused_before_they_take_the_room_of_triage() {
+        let mut log = Log::default();
+        let mut fill = |it: &u32| log.takes(Ledger::Actions, ("", 1), (&it.to_string(), 1 << 20));
+        assert_eq!((0..200).take_while(&mut fill).count(), 127);
+        for part in 0..200 {
+            assert!(log.takes(Ledger::Inputs, ("", 1 << 20), (&format!("part/{part}"), 100_000)));
+        }
+        assert!(!log.takes(Ledger::Actions, ("", 1), ("0", 1 << 20)));
+        assert!(log.takes(Ledger::Actions, ("", 1), ("0", 0)));
     }
 
     #[test]

@@ -155,6 +155,8 @@ pub enum Command {
     PublishEmpty(Slice),
     /// Restarts the groups in the first slice that no log can have begun.
     RestartGroups,
+    /// Takes the place of `Records` and `Append`, which only earlier releases have logged.
+    Change(ChangeRecords, Option<convoy_service::Append>),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -417,6 +419,10 @@ impl Machine for ControlMachine {
                 Command::Tally(tally) => state.tally(tally),
                 Command::Stamp(time_ms) => state.stamp_ms = state.stamp_ms.max(time_ms),
                 Command::Append(entries) => reply = state.append(entries),
+                Command::Change(changes, append) => {
+                    let State { ledgers, records, .. } = &mut *state;
+                    reply = ledgers.change(records, changes, append);
+                }
                 Command::RouteInputs => reply = state.school.inputs.push(&payload, room),
             }
             due && state.alerts.is_due_for_filing()

@@ -14,7 +14,10 @@ use super::ControlNode;
 use crate::base::Token;
 use crate::rpc::{Call, Result};
 
-const STORE_BYTES_MAX: usize = 128 << 20;
+/// People's changes stop here.
+pub const STORE_BYTES_MAX: usize = 128 << 20;
+/// The cluster's own go on, so that no setting leaves triage or a webhook without room for its state.
+pub const OWN_BYTES_MAX: usize = 224 << 20;
 pub const CHANGE_BYTES_MAX: usize = 4 << 20;
 const PAGE_RECORDS_MAX: usize = 10_000;
 /// How many changes are remembered, so that a repeat after a failover is not made twice.
@@ -69,7 +72,17 @@ impl Records {
         )
     }
 
+    /// By the rule of the entries that releases up to 0.6.0 have logged. Those never pass the limit.
     pub fn change(&mut self, request: ChangeRecords) -> convoy_service::Result<()> {
+        self.change_within(request, STORE_BYTES_MAX)
+    }
+
+    /// A change that frees as much as it adds is made even beyond the limit.
+    pub fn change_within(
+        &mut self,
+        request: ChangeRecords,
+        bytes_max: usize,
+    ) -> convoy_service::Result<()> {
         if self.has_made(&request) {
             return Ok(());
         }
@@ -86,8 +99,8 @@ impl Records {
             }
             bytes_freed += known.map_or(0, |(_, value)| change.key.len() + value.len());
         }
-        if self.bytes + bytes_added(&changes) > STORE_BYTES_MAX + bytes_freed {
-            let limit = STORE_BYTES_MAX >> 20;
+        if self.bytes + bytes_added(&changes) > bytes_max.max(self.bytes) + bytes_freed {
+            let limit = bytes_max >> 20;
             return Err(ServiceError::Rejected(format!(
                 "the records fill their {limit} MiB; delete some"
             )));
@@ -146,6 +159,10 @@ impl ChangeRecords {
         Ok(Self { token: node.token(), changes })
     }
 
+    pub fn bytes(&self) -> usize {
+        bytes_added(&self.changes)
+    }
+
     #[cfg(test)]
     pub fn numbered(request: u64, changes: Vec<RecordChange>) -> Self {
         Self { token: (1, 1, request), changes }
@@ -158,7 +175,7 @@ impl Call for ChangeRecords {
     async fn serve(self, node: &Arc<ControlNode>, _: Bytes) -> Result<()> {
         let control = node.leading()?;
         let is_new = control.machine.state.lock().records.is_new(&self)?;
-        if is_new { control.propose(&Command::Records(self), &[]).await } else { Ok(()) }
+        if is_new { control.propose(&Command::Change(self, None), &[]).await } else { Ok(()) }
     }
 }
 
