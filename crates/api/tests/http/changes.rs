@@ -1,8 +1,10 @@
 //! No save is lost in silence, and the log says who changed what, and from what.
 
 use convoy_api::{Access, ApiConfig};
+use convoy_service::Ledger;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 
 use crate::fake::Node;
 use crate::{json, status, until};
@@ -59,6 +61,68 @@ async fn a_slow_save_of_tags_does_not_undo_the_one_after_it() {
     node.fake.script.lock().is_holding_answer = false;
     assert_eq!(slow.await.unwrap(), 200);
     assert!(tags(&node).await.contains("load-7,second"));
+}
+
+/// Tags so many vehicles with cargoes that hardly compress.
+fn import(node: &Node, count: usize, edition: u8) -> RequestBuilder {
+    let cargo = |it| hex::encode(Sha256::digest(format!("{edition} {it}")));
+    let rows = String::from_iter((0..count).map(|it| format!("v{it},{}\n", cargo(it))));
+    node.post("/v1/tags", "text/csv", format!("vehicle,cargo\n{rows}"))
+}
+
+#[tokio::test]
+async fn a_small_edit_of_many_tags_stores_little() {
+    let node = Node::open().await;
+    json(import(&node, 100_000, 0), 200).await;
+    node.step_to(1).await;
+    let inputs = || -> usize {
+        node.fake.script.lock().ledgers[&Ledger::Inputs].iter().map(|it| it.value.len()).sum()
+    };
+    for (edition, fails_over) in [(1, false), (2, true)] {
+        if fails_over {
+            // Triage falls behind, so the tags are pinned too.
+            node.depose().await;
+            node.close(Vec::new()).await;
+        }
+        let entered = inputs();
+        let before = node.fake.script.lock().records.clone();
+        json(import(&node, 100, edition), 200).await;
+        let mut written = node.fake.script.lock().records.clone();
+        written.retain(|key, new| before.get(key).is_none_or(|old| old.version != new.version));
+        let written: usize = written.values().map(|it| it.value.len()).sum();
+        node.elect();
+        node.step(Vec::new()).await;
+        let entered = inputs() - entered;
+        assert!(written < 50_000 && entered < 50_000, "{edition}: {written}, {entered}");
+    }
+}
+
+#[tokio::test]
+async fn an_import_is_saved_though_an_edit_comes_after_each_of_its_parts() {
+    let node = Node::open().await;
+    node.depose().await;
+    let config = ApiConfig::new("node-1".into(), Access::Loopback);
+    let other = Node::over(node.fake.clone(), config, None).await;
+    node.fake.script.lock().holds_next_answer = true;
+    let (saving, mut edits) = (tokio::spawn(status(import(&node, 250_000, 0))), 0);
+    loop {
+        until(|| node.fake.script.lock().is_holding_answer || saving.is_finished()).await;
+        if saving.is_finished() {
+            break;
+        }
+        let row = json!([{ "vehicle": format!("v{edits}"), "owner": "between" }]);
+        json(post(&other, "/v1/tags", row), 200).await;
+        edits += 1;
+        let mut script = node.fake.script.lock();
+        (script.holds_next_answer, script.is_holding_answer) = (true, false);
+    }
+    node.fake.script.lock().holds_next_answer = false;
+    assert_eq!(saving.await.unwrap(), 200);
+    for node in [&node, &other] {
+        let tags = tags(node).await;
+        assert_eq!([tags.lines().count(), tags.matches("between").count()], [250_001, edits]);
+        assert!(!tags.contains(",,false"), "each has its cargo");
+    }
 }
 
 #[tokio::test]

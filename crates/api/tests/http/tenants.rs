@@ -261,6 +261,79 @@ async fn a_tenant_at_its_quotas_leaves_room_for_another() {
 }
 
 #[tokio::test]
+async fn a_plan_of_the_services_is_not_a_tenants_whatever_its_name() {
+    let (node, [.., admin]) = with_tokens().await;
+    let bee = tenant(&node, &admin, "bee").await;
+    let plan = |method, token, name: &str| {
+        let request = node.request(method, &format!("/v1/plans/{name}")).bearer_auth(token);
+        status(request.json(&json!({"vehicles": [name]})))
+    };
+    let list = |token| json(node.get("/v1/plans").bearer_auth(token), 200);
+    assert_eq!(plan(Method::PUT, &admin, "bee::truck").await, 204);
+    let before = list(&admin).await;
+    assert_eq!(list(&bee).await, json!({"plans": {}}));
+    assert_eq!(plan(Method::DELETE, &bee, "truck").await, 404);
+    assert_eq!(plan(Method::PUT, &bee, "truck").await, 409);
+    for method in [Method::PUT, Method::PUT, Method::DELETE] {
+        assert_eq!(plan(method, &bee, "van").await, 204);
+    }
+    assert_eq!(list(&admin).await, before);
+}
+
+#[tokio::test]
+async fn a_tenant_changes_only_the_tags_that_the_service_has_not_set() {
+    let (node, [.., admin]) = with_tokens().await;
+    let (bee, other) = (tenant(&node, &admin, "bee").await, other_node(&node.fake).await);
+    let [copper, none] = ["copper", ""].map(Value::from);
+    for (field, on, off) in [
+        ("watched", &json!(true), &json!(false)),
+        ("cargo", &copper, &none),
+        ("owner", &copper, &none),
+    ] {
+        let set = |node: &Node, token, vehicle, value| {
+            let request = node.request(Method::POST, "/v1/tags").bearer_auth(token);
+            status(request.json(&json!([{"vehicle": vehicle, field: value}])))
+        };
+        let by_tenant = |value| set(&other, &bee, "truck", value);
+        let by_service = |value| set(&node, &admin, "bee::truck", value);
+        assert_eq!([by_tenant(on).await, by_tenant(off).await], [200, 200]);
+        assert_eq!([by_service(on).await, by_tenant(on).await], [200, 200]);
+        assert_eq!(by_tenant(off).await, 409, "{field}");
+        assert!(text(node.get("/v1/tags").bearer_auth(&admin)).await.contains("bee::truck"));
+        assert_eq!([by_service(off).await, by_tenant(on).await, by_tenant(off).await], [200; 3]);
+    }
+}
+
+#[tokio::test]
+async fn the_log_is_told_which_entries_are_a_tenants_and_which_are_revocations() {
+    let (node, [.., admin]) = with_tokens().await;
+    let tags = node.post("/v1/tags", "text/csv", "vehicle,cargo\ntruck,honey\n");
+    json(tags.bearer_auth(tenant(&node, &admin, "bee").await), 200).await;
+    status(node.request(Method::DELETE, "/v1/tokens/bee").bearer_auth(&admin)).await;
+    let entries = node.fake.script.lock().ledgers[&convoy_service::Ledger::Actions].clone();
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| &it.key)), ["", "tenant/bee", "revocation"]);
+}
+
+#[tokio::test]
+async fn a_node_with_a_fast_clock_neither_deletes_tokens_nor_makes_them_last_longer() {
+    let (node, [.., admin]) = with_tokens().await;
+    // Each new token looks at those whose hashes follow its own, and these come last.
+    let keys = [("fe", NOW_MS - 3_600_000), ("ff", NOW_MS + 3_600_000)].map(|(end, expires_ms)| {
+        let (sha256, expires) = ("ff".repeat(31) + end, convoy_core::time::rfc3339(expires_ms));
+        let entry = json!({"name": "a", "scopes": ["read"], "sha256": sha256, "expires": expires});
+        let (key, value) = (format!("token/{sha256}"), entry.to_string().into());
+        let record = convoy_service::Record { key: key.clone(), version: 1, value };
+        node.fake.script.lock().records.insert(key.clone(), record);
+        key
+    });
+    let new = json!({"name": "b", "scopes": ["read"], "expires_in_s": 60});
+    let made = json(node.request(Method::POST, "/v1/tokens").bearer_auth(admin).json(&new), 200);
+    let made = made.await;
+    assert_eq!(keys.map(|it| node.fake.script.lock().records.contains_key(&it)), [false, true]);
+    assert_eq!(made["expires"], "2026-06-01T08:01:00Z");
+}
+
+#[tokio::test]
 async fn an_id_that_leaves_no_room_for_its_tenant_costs_only_its_row() {
     let (node, [.., admin]) = with_tokens().await;
     let rows = ["x".repeat(124), "y".repeat(123)]
@@ -275,6 +348,7 @@ async fn a_token_holds_on_every_node_until_it_is_revoked_or_expires_and_then_its
     let (node, [.., admin]) = with_tokens().await;
     let (other, mut streams) = (other_node(&node.fake).await, Vec::new());
     for (name, life) in [("ana", None), ("ben", Some(4))] {
+        node.fake.script.lock().stamp_lead_ms = jiff::Timestamp::now().as_millisecond() - NOW_MS;
         let token =
             issue(&node, &admin, json!({"name": name, "scopes": ["read"], "expires_in_s": life}))
                 .await;

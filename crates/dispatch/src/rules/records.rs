@@ -53,19 +53,18 @@ impl Rules {
         )
     }
 
-    /// What leads from other rules to these, tags included.
+    /// What leads from other rules to these, but for the tags.
     pub fn changes_since(&self, old: &Self) -> Vec<Edit> {
         let removed = old.records.keys().filter(|key| !self.records.contains_key(*key));
         let put = self.records.iter().filter(|(key, value)| old.records.get(*key) != Some(value));
         let put = put.map(|(key, value)| (key.clone(), Some(value.clone())));
-        let tags = self.tags.changes_since(&old.tags).map(|it| (it.key, it.value));
-        removed.map(|key| (key.clone(), None)).chain(put).chain(tags).collect()
+        removed.map(|key| (key.clone(), None)).chain(put).collect()
     }
 
-    /// These rules after some edits, of which the last for a key counts.
+    /// These rules after some edits, which are made in order.
     pub fn changed(&self, edits: impl IntoIterator<Item = Edit>) -> Self {
         let (mut tags, mut records) = (self.tags.clone(), self.records.clone());
-        for (key, value) in BTreeMap::from_iter(edits) {
+        for (key, value) in edits {
             match (key.strip_prefix(tags::PREFIX), value) {
                 (Some(bucket), value) => {
                     Arc::make_mut(&mut tags).put_back(bucket, value.as_deref())

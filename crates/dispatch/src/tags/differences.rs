@@ -13,25 +13,19 @@ fn in_words((vehicle, old, new): &Difference) -> String {
     let mut told = Vec::from_iter(words.map(|(tag, old, new)| format!("{tag} {old:?} to {new:?}")));
     if old.watched != new.watched {
         told.push(format!("watched {} to {}", old.watched, new.watched));
+    } else if told.is_empty() {
+        told.push("the tenant's watch is taken over".into());
     }
     format!("{vehicle}: {}", told.join(", "))
 }
 
 /// Adds to an entry each tag that differs in some buckets. Where there are too many to name, the
 /// vehicles that were watched come first, and then those that had any tag.
-pub(super) fn tell(
-    entry: Change,
-    old: &Tags,
-    new: &Tags,
-    buckets: impl Iterator<Item = usize>,
-) -> Change {
+pub(super) fn tell(entry: Change, old: &Tags, new: &Tags, buckets: &[usize]) -> Change {
+    let pairs = Vec::from_iter(buckets.iter().map(|it| (old.bucket(*it), new.bucket(*it))));
     let mut found: Vec<Difference> = Vec::new();
-    for number in buckets {
-        let before = old.buckets.get(number).into_iter().flat_map(|(_, bucket)| bucket.rows());
-        let changed = before.map(|(vehicle, was)| (vehicle, was, new.of(vehicle)));
-        found.extend(changed.filter(|(_, was, is)| was != is));
-        let added = new.buckets[number].1.rows().filter(|it| old.of(it.0) == Tagged::default());
-        found.extend(added.map(|(vehicle, is)| (vehicle, Tagged::default(), is)));
+    for (old, new) in &pairs {
+        found.extend(old.differing(new).into_iter().map(|it| (it, old.get(it), new.get(it))));
     }
     found.sort_by_key(|(_, was, _)| (!was.watched, *was == Tagged::default()));
     let subject = if let [(vehicle, ..)] = found[..] { vehicle.to_string() } else { String::new() };

@@ -3,7 +3,6 @@
 //! Each commit of tags records who has gained or lost one that a webhook's filter or a mute names.
 //! The record goes once every endpoint has passed it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use convoy_core::{Millis, Vehicle};
@@ -36,23 +35,22 @@ fn digest(vehicle: &str) -> [u8; 8] {
 }
 
 /// The changes of one commit.
-pub struct Changes(Former);
+pub struct Changes(Vec<(Tag, Vec<Had>)>);
 
 impl Changes {
-    pub fn new(tags: &[Tag], until_ms: Millis) -> Self {
-        Self(Former { until_ms, changed: tags.iter().map(|it| (it.clone(), Vec::new())).collect() })
+    pub fn new(tags: &[Tag]) -> Self {
+        Self(tags.iter().map(|it| (it.clone(), Vec::new())).collect())
     }
 
     /// Takes those of one bucket. Returns how many bytes they need.
     pub(super) fn add(&mut self, old: &Tags, new: &Tags, bucket: usize) -> usize {
-        if self.0.changed.is_empty() {
+        if self.0.is_empty() {
             return 0;
         }
-        let both = [old, new].into_iter().filter_map(|it| it.buckets.get(bucket));
-        let mut count = 0;
-        for vehicle in BTreeSet::from_iter(both.flat_map(|(_, it)| &it.vehicles)) {
-            let (was, is) = (old.of(vehicle), new.of(vehicle));
-            for (tag, all) in self.0.changed.iter_mut().filter(|_| was != is) {
+        let (old, new, mut count) = (old.bucket(bucket), new.bucket(bucket), 0);
+        for vehicle in old.differing(&new) {
+            let (was, is) = (old.get(vehicle), new.get(vehicle));
+            for (tag, all) in &mut self.0 {
                 if was.has(tag) != is.has(tag) {
                     all.push((digest(vehicle), was.has(tag)));
                     count += 1;
@@ -63,10 +61,11 @@ impl Changes {
     }
 
     /// `version` is that of the tags before.
-    pub fn record(mut self, version: u64) -> Option<RecordChange> {
-        self.0.changed.retain(|(_, all)| !all.is_empty());
-        self.0.changed.iter_mut().for_each(|(_, all)| all.sort_unstable());
-        (!self.0.changed.is_empty()).then(|| store::put(format!("{PREFIX}{version:020}"), &self.0))
+    pub fn record(&self, version: u64, until_ms: Millis) -> Option<RecordChange> {
+        let mut changed = Vec::from_iter(self.0.iter().filter(|it| !it.1.is_empty()).cloned());
+        changed.iter_mut().for_each(|(_, all)| all.sort_unstable());
+        let key = format!("{PREFIX}{version:020}");
+        (!changed.is_empty()).then(|| store::put(key, &Former { until_ms, changed }))
     }
 }
 

@@ -1,22 +1,28 @@
 //! What the customer knows of each vehicle: its owner, its cargo, and whether it is watched.
 //!
 //! Vehicles are dealt by hash to [`BUCKETS`] records, each a compressed table. So two million take
-//! a few megabytes of the control log, and a change to one rewrites a few kilobytes. A head record
-//! counts each bucket's changes, so a node fetches only those that it lacks.
+//! a few megabytes of the control log, and a bucket's latest changes are a small record beside it. A head
+//! record counts each bucket's changes, so a node fetches only those that it lacks.
 
 mod differences;
 pub mod endpoints;
 pub mod former;
+mod patch;
 mod rows;
+mod save;
+mod setters;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use convoy_api::{Lane, Tenant};
 use convoy_core::Vehicle;
-use convoy_service::{Phrase, RecordChange, Result, Service, ServiceError};
-use futures::{StreamExt, TryStreamExt, stream};
+use convoy_service::{Phrase, Result, Service};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
@@ -91,6 +97,8 @@ pub struct Tagged<'a> {
     pub owner: &'a str,
     pub cargo: &'a str,
     pub watched: bool,
+    #[serde(skip)]
+    pub setters: setters::Setters,
 }
 
 impl Tagged<'_> {
@@ -104,29 +112,31 @@ impl Tagged<'_> {
 }
 
 /// A table by columns, in the order of the vehicles.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Bucket {
     vehicles: Vec<Vehicle>,
     /// Places in `words`.
     owners: Vec<u32>,
     cargoes: Vec<u32>,
-    watched: Vec<bool>,
+    /// Whether each is watched, and who has set its tags.
+    flags: Vec<u8>,
     words: Vec<Vehicle>,
     /// The size of its record.
     #[serde(skip)]
     packed_bytes: usize,
+    /// How often it had changed when that record was written.
+    #[serde(skip)]
+    base: u64,
+    /// The vehicles that have changed since, in order.
+    #[serde(skip)]
+    recent: Vec<Vehicle>,
 }
 
 impl Bucket {
-    fn of<'a>(rows: impl Iterator<Item = (&'a Vehicle, Tagged<'a>)>) -> Self {
-        let bucket = Self::unpacked(rows);
-        Self { packed_bytes: bucket.pack().len(), ..bucket }
-    }
-
-    fn unpacked<'a>(rows: impl Iterator<Item = (&'a Vehicle, Tagged<'a>)>) -> Self {
+    fn from_rows<'a>(rows: impl Iterator<Item = (&'a Vehicle, Tagged<'a>)>) -> Self {
         let (mut bucket, mut places) = (Self::default(), std::collections::HashMap::new());
-        for (vehicle, Tagged { owner, cargo, watched }) in rows {
-            let [owner, cargo] = [owner, cargo].map(|word| {
+        for (vehicle, tagged) in rows {
+            let [owner, cargo] = [tagged.owner, tagged.cargo].map(|word| {
                 *places.entry(word).or_insert_with(|| {
                     bucket.words.push(word.into());
                     bucket.words.len() as u32 - 1
@@ -135,7 +145,7 @@ impl Bucket {
             bucket.vehicles.push(vehicle.clone());
             bucket.owners.push(owner);
             bucket.cargoes.push(cargo);
-            bucket.watched.push(watched);
+            bucket.flags.push(tagged.flags());
         }
         bucket
     }
@@ -144,14 +154,19 @@ impl Bucket {
     fn bytes(&self) -> usize {
         let text =
             |it: &Vehicle| size_of::<Vehicle>() + if it.is_heap_allocated() { it.len() } else { 0 };
-        let columns = self.vehicles.len() * (2 * size_of::<u32>() + size_of::<bool>());
+        let columns = self.vehicles.len() * (2 * size_of::<u32>() + size_of::<u8>());
         columns + self.vehicles.iter().chain(&self.words).map(text).sum::<usize>()
     }
 
     fn row(&self, index: usize) -> Tagged<'_> {
         let [owner, cargo] =
             [&self.owners, &self.cargoes].map(|column| self.words[column[index] as usize].as_str());
-        Tagged { owner, cargo, watched: self.watched[index] }
+        Tagged::new(owner, cargo, self.flags[index])
+    }
+
+    fn get(&self, vehicle: &str) -> Tagged<'_> {
+        let index = self.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle));
+        index.map(|it| self.row(it)).unwrap_or_default()
     }
 
     fn rows(&self) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {
@@ -159,15 +174,15 @@ impl Bucket {
     }
 
     fn watched(&self) -> impl Iterator<Item = &Vehicle> {
-        self.vehicles.iter().zip(&self.watched).filter(|it| *it.1).map(|it| it.0)
+        self.vehicles
+            .iter()
+            .zip(&self.flags)
+            .filter(|it| it.1 & setters::WATCHED != 0)
+            .map(|it| it.0)
     }
 
-    fn pack(&self) -> Vec<u8> {
-        zstd::encode_all(&store::to_bytes(self)[..], 0).expect("a vector has room")
-    }
-
-    fn record(&self, number: usize) -> RecordChange {
-        store::put(key(number), &bytes::Bytes::from(self.pack()))
+    fn pack(&self) -> Bytes {
+        zstd::encode_all(&store::to_bytes(self)[..], 0).expect("a vector has room").into()
     }
 
     fn unpack(packed: &[u8]) -> Option<Self> {
@@ -194,19 +209,22 @@ pub struct Tags {
 
 impl Tags {
     pub fn of(&self, vehicle: &str) -> Tagged<'_> {
-        let row = self.buckets.get(bucket_of(vehicle) % self.buckets.len().max(1)).and_then(
-            |(_, bucket)| {
-                let index = bucket.vehicles.binary_search_by(|it| it.as_str().cmp(vehicle));
-                Some(bucket.row(index.ok()?))
-            },
-        );
-        row.unwrap_or_default()
+        let bucket = self.buckets.get(bucket_of(vehicle) % self.buckets.len().max(1));
+        bucket.map(|(_, bucket)| bucket.get(vehicle)).unwrap_or_default()
+    }
+
+    fn bucket(&self, number: usize) -> Arc<Bucket> {
+        self.buckets.get(number).map(|it| it.1.clone()).unwrap_or_default()
+    }
+
+    fn changes_of(&self, bucket: usize) -> u64 {
+        self.buckets.get(bucket).map_or(0, |it| it.0)
     }
 
     /// Those of some of a tenant's vehicles, under the IDs that it knows. They are only for looking up.
     pub fn of_tenants(&self, tenant: &Tenant, own: BTreeSet<&Vehicle>) -> Self {
         let rows = own.into_iter().filter_map(|it| Some((it, self.of(&tenant.stored(it).ok()?))));
-        Self { version: self.version, buckets: vec![(0, Arc::new(Bucket::unpacked(rows)))] }
+        Self { version: self.version, buckets: vec![(0, Arc::new(Bucket::from_rows(rows)))] }
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {
@@ -217,22 +235,15 @@ impl Tags {
         self.buckets.iter().flat_map(|(_, bucket)| bucket.watched())
     }
 
-    /// Takes an earlier value of the record of a bucket, by the name that follows [`PREFIX`].
-    pub fn put_back(&mut self, bucket: &str, record: Option<&[u8]>) {
-        let packed = record.and_then(store::from_bytes::<bytes::Bytes>);
-        self.buckets.resize(BUCKETS, Default::default());
-        if let Some(slot) = bucket.parse().ok().and_then(|it: usize| self.buckets.get_mut(it)) {
-            slot.1 = Arc::new(packed.and_then(|it| Bucket::unpack(&it)).unwrap_or_default());
-        }
-    }
-
-    /// The records of the buckets that differ from those of other tags.
-    pub fn changes_since(&self, old: &Self) -> impl Iterator<Item = RecordChange> {
-        (0..BUCKETS).filter_map(move |number| {
-            let [old, new] =
-                [old, self].map(|it| it.buckets.get(number).cloned().unwrap_or_default().1);
-            (!Arc::ptr_eq(&old, &new) && old != new).then(|| new.record(number))
-        })
+    /// How many vehicles have any tag, and how many are watched.
+    fn counts(&self, tenant: Option<&Tenant>) -> (usize, usize) {
+        let Some(tenant) = tenant else { return (self.count(), self.watched().count()) };
+        let (prefix, is_own) = (tenant.prefix(), |it: &Vehicle| tenant.own(it).is_some());
+        let own = self.buckets.iter().map(|(_, bucket)| {
+            let first = bucket.vehicles.partition_point(|it| it.as_str() <= prefix.as_str());
+            bucket.vehicles[first..].partition_point(is_own)
+        });
+        (own.sum(), self.watched().filter(|it| is_own(it)).count())
     }
 
     fn count(&self) -> usize {
@@ -270,12 +281,10 @@ impl Tags {
         let mut buckets = self.buckets.clone();
         buckets.resize(BUCKETS, Default::default());
         let stale = Vec::from_iter((0..BUCKETS).filter(|&it| buckets[it].0 != changes[it]));
-        let fetch = |number| async move {
-            let (_, packed) = store::get_or_default::<bytes::Bytes>(service, &key(number)).await?;
-            let bucket = lane.run(move || Bucket::unpack(&packed)).await;
-            let unreadable =
-                || ServiceError::Unavailable("this version cannot read the tags".into());
-            Result::Ok((number, bucket.ok_or_else(unreadable)?))
+        let fetch = |number: usize| {
+            let known = (self.changes_of(number), self.bucket(number));
+            Bucket::fetch(service, lane, (number, changes[number]), known)
+                .map_ok(move |it| (number, it))
         };
         let mut fetched = stream::iter(stale).map(fetch).buffer_unordered(FETCHES_AT_ONCE);
         while let Some((number, bucket)) = fetched.try_next().await? {
@@ -298,9 +307,9 @@ impl Tags {
 
     /// The changes that give these to a cluster which has no tags.
     #[cfg(test)]
-    pub fn records(&self) -> Vec<RecordChange> {
+    pub fn records(&self) -> Vec<convoy_service::RecordChange> {
         let counts = Vec::from_iter(self.buckets.iter().map(|(count, _)| *count));
-        let buckets = self.buckets.iter().enumerate().map(|(number, it)| it.1.record(number));
+        let buckets = self.buckets.iter().enumerate().flat_map(|(number, it)| it.1.records(number));
         buckets.chain([store::put(HEAD_KEY, &counts)]).collect()
     }
 }

@@ -1,10 +1,10 @@
 //! Changes to tags, as CSV or JSON, and what they do to the table.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use convoy_api::Tenant;
 use convoy_core::{Vehicle, check_vehicle};
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -13,6 +13,9 @@ use super::{BUCKETS, Bucket, Tagged, Tags, VEHICLES_MAX, WATCHED_MAX, bucket_of}
 use crate::incidents::export::{inert, restored};
 
 pub const WORD_BYTES_MAX: usize = 100;
+/// A bucket is written whole once more of its rows have changed than this, or than one in so many.
+const RECENT_ROWS_MAX: usize = 64;
+const RECENT_ONE_IN: usize = 16;
 const COLUMNS: [&str; 4] = ["vehicle", "owner", "cargo", "watched"];
 
 /// A field that is left out stays as it is. An empty word removes that tag.
@@ -21,20 +24,24 @@ const COLUMNS: [&str; 4] = ["vehicle", "owner", "cargo", "watched"];
 #[schema(as = TagRow)]
 pub struct Row {
     #[schema(value_type = String)]
-    vehicle: Vehicle,
+    pub(super) vehicle: Vehicle,
     #[schema(value_type = Option<String>)]
-    owner: Option<Vehicle>,
+    pub(super) owner: Option<Vehicle>,
     #[schema(value_type = Option<String>)]
-    cargo: Option<Vehicle>,
-    watched: Option<bool>,
+    pub(super) cargo: Option<Vehicle>,
+    pub(super) watched: Option<bool>,
 }
 
-/// The rows of each bucket, in the order given.
-pub struct Edits(Vec<Vec<Row>>);
+pub struct Edits {
+    /// The rows of each bucket, in the order given.
+    rows: Vec<Vec<Row>>,
+    /// Who makes them, unless it is the service.
+    pub tenant: Option<Tenant>,
+}
 
 impl Edits {
     fn new() -> Self {
-        Self((0..BUCKETS).map(|_| Vec::new()).collect())
+        Self { rows: (0..BUCKETS).map(|_| Vec::new()).collect(), tenant: None }
     }
 
     fn push(&mut self, row: Row) -> Result<(), String> {
@@ -44,7 +51,7 @@ impl Edits {
         if !row.owner.iter().chain(&row.cargo).all(is_fit) {
             return Err(format!("an owner or cargo is up to {WORD_BYTES_MAX} bytes on one line"));
         }
-        let bucket = &mut self.0[bucket_of(&row.vehicle)];
+        let bucket = &mut self.rows[bucket_of(&row.vehicle)];
         if bucket.len() > 2 * VEHICLES_MAX / BUCKETS {
             return Err(format!("a cluster holds tags for {VEHICLES_MAX} vehicles"));
         }
@@ -53,9 +60,9 @@ impl Edits {
     }
 
     /// The same rows, of a tenant's own vehicles.
-    pub fn of_tenant(self, tenant: &convoy_api::Tenant) -> Result<Self, String> {
-        let mut edits = Self::new();
-        for row in self.0.into_iter().flatten() {
+    pub fn of_tenant(self, tenant: &Tenant) -> Result<Self, String> {
+        let mut edits = Self { tenant: Some(tenant.clone()), ..Self::new() };
+        for row in self.rows.into_iter().flatten() {
             let vehicle = tenant.stored(&row.vehicle).map_err(|why| why.to_string())?;
             edits.push(Row { vehicle, ..row })?;
         }
@@ -63,7 +70,13 @@ impl Edits {
     }
 
     pub fn count(&self) -> usize {
-        self.0.iter().map(Vec::len).sum()
+        self.rows.iter().map(Vec::len).sum()
+    }
+
+    pub fn only_removes(&self) -> bool {
+        self.rows.iter().flatten().all(|row| {
+            row.watched != Some(true) && row.owner.iter().chain(&row.cargo).all(|it| it.is_empty())
+        })
     }
 }
 
@@ -161,20 +174,33 @@ fn from_cell(cell: &str) -> Vehicle {
 
 impl Tags {
     /// These tags with the edits of some buckets made.
-    pub(super) fn edited(&self, edits: &Edits, buckets: Range<usize>) -> Result<Self, String> {
+    pub(super) fn edited(
+        &self,
+        edits: &Edits,
+        buckets: impl Iterator<Item = usize>,
+    ) -> Result<Self, String> {
         let mut tags = self.clone();
         tags.buckets.resize(BUCKETS, Default::default());
-        for number in buckets.filter(|&number| !edits.0[number].is_empty()) {
+        for number in buckets.filter(|&number| !edits.rows[number].is_empty()) {
             let (changes, old) = tags.buckets[number].clone();
             let mut rows: BTreeMap<_, _> = old.rows().collect();
-            for row in &edits.0[number] {
-                let tagged = rows.entry(&row.vehicle).or_default();
-                tagged.owner = row.owner.as_deref().unwrap_or(tagged.owner);
-                tagged.cargo = row.cargo.as_deref().unwrap_or(tagged.cargo);
-                tagged.watched = row.watched.unwrap_or(tagged.watched);
+            for row in &edits.rows[number] {
+                rows.entry(&row.vehicle).or_default().edit(row, edits.tenant.as_ref())?;
             }
-            let kept = rows.into_iter().filter(|(_, tagged)| *tagged != Tagged::default());
-            tags.buckets[number] = (changes + 1, Arc::new(Bucket::of(kept)));
+            let mut new =
+                Bucket::from_rows(rows.into_iter().filter(|it| it.1 != Tagged::default()));
+            let changed = new.differing(&old);
+            if changed.is_empty() {
+                continue;
+            }
+            let recent = BTreeSet::from_iter(changed.into_iter().chain(&old.recent));
+            (new.base, new.packed_bytes, new.recent) =
+                if recent.len() > RECENT_ROWS_MAX.min(old.vehicles.len() / RECENT_ONE_IN) {
+                    (changes + 1, new.pack().len(), Vec::new())
+                } else {
+                    (old.base, old.packed_bytes, recent.into_iter().cloned().collect())
+                };
+            tags.buckets[number] = (changes + 1, Arc::new(new));
         }
         if tags.count() > VEHICLES_MAX || tags.watched().count() > WATCHED_MAX {
             return Err(format!(
@@ -195,7 +221,7 @@ mod tests {
         let tags = Tags::from_csv(first);
         let edits = read_csv(b"vehicle,cargo\n007,steel\n").unwrap();
         let tags = tags.edited(&edits, 0..BUCKETS).unwrap();
-        assert_eq!(tags.of("007"), Tagged { owner: "Müller, Inc", cargo: "steel", watched: true });
+        assert_eq!(tags.of("007"), Tagged::new("Müller, Inc", "steel", 1));
         assert!(tags.of("007").has(&String::from("owner:MÜLLER, inc").try_into().unwrap()));
         let edits = read_json(br#"[{"vehicle":"b","owner":""}]"#).unwrap();
         assert_eq!(tags.edited(&edits, 0..BUCKETS).unwrap().count(), 1);

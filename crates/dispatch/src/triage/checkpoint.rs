@@ -13,7 +13,7 @@ use convoy_service::{Append, Ledger, LedgerEntry, RecordChange, Result, Service,
 use convoy_triage::{Changes, Machine};
 use serde::{Deserialize, Serialize};
 
-use super::inputs::Revision;
+use super::inputs::Ending;
 use crate::store;
 
 pub const HEAD_KEY: &str = "triage";
@@ -40,8 +40,8 @@ struct Head {
     bytes: [usize; 2],
     /// Entries that are still to be appended.
     outbox: VecDeque<Part>,
-    /// That of the rules with which the ledger of inputs ends, unless it ends amid a change.
-    revision: Option<Revision>,
+    /// That of the ledger of inputs.
+    ending: Ending,
 }
 
 pub struct Checkpoint {
@@ -107,8 +107,8 @@ impl Checkpoint {
         self.head.slice
     }
 
-    pub fn revision(&self) -> Option<Revision> {
-        self.head.revision
+    pub fn ending(&self) -> Ending {
+        self.head.ending.clone()
     }
 
     /// Enters the inputs of the slices that are to be committed next. A deposed coordinator cannot.
@@ -116,14 +116,16 @@ impl Checkpoint {
         &mut self,
         service: &dyn Service,
         inputs: Vec<LedgerEntry>,
-        revision: Option<Revision>,
+        ending: Ending,
     ) -> Result<()> {
         let mut runs = runs(inputs).into_iter();
         while let Some(run) = runs.next() {
-            self.head.revision = revision.filter(|_| runs.as_slice().is_empty());
+            let is_last = runs.as_slice().is_empty();
+            self.head.ending =
+                if is_last { ending.clone() } else { self.head.ending.towards(&ending) };
             self.swap_with(service, Vec::new(), Ledger::Inputs, run).await?;
         }
-        self.head.revision = revision;
+        self.head.ending = ending;
         Ok(())
     }
 

@@ -85,7 +85,7 @@ impl Driver {
         timeout(MEETINGS_WAIT, recalling.join_next()).await.ok();
         let (slice, (witness, met, empty_through)) = (checkpoint.slice(), Default::default());
         let (dispatch, _recalling) = (dispatch.clone(), recalling);
-        let inputs = Recorder::after(checkpoint.revision());
+        let inputs = Recorder::after(checkpoint.ending());
         let mut driver = Self {
             dispatch,
             checkpoint,
@@ -265,7 +265,7 @@ impl Driver {
         let (service, is_whole) = (&*self.dispatch.service, self.checkpoint.wants_whole());
         let settings = service.charter()?.settings;
         let inputs = std::mem::take(&mut self.inputs.entries);
-        self.checkpoint.enter(service, inputs, self.inputs.revision).await?;
+        self.checkpoint.enter(service, inputs, self.inputs.ending.clone()).await?;
         // A meeting that is entered twice does no harm.
         let met = std::mem::take(&mut *self.met.lock());
         for entries in checkpoint::runs(met) {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
+use crate::tags::Tags;
 use crate::{Shared, store};
 
 const PAGE_ENTRIES: usize = 256;
@@ -23,6 +24,22 @@ const PAGE_ENTRIES: usize = 256;
 /// Rules with the same revision are the same: the versions of the rules and of the tags, and the last
 /// slice for which they are pinned.
 pub type Revision = (u64, u64, Slice);
+
+/// What a successor is told of the rules with which the ledger ends.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    /// None if it ends amid a change.
+    revision: Option<Revision>,
+    /// See [`Tags::bases`]. They spare it entering all the tags again.
+    bases: Vec<u64>,
+}
+
+impl Ending {
+    /// What holds while the entries that lead to another are under way.
+    pub fn towards(&self, next: &Self) -> Self {
+        Self { revision: None, bases: Tags::bases_between(&self.bases, &next.bases) }
+    }
+}
 
 /// An intake, and the watched vehicles whose shards saved nothing while others did.
 type Hearing = (Intake, BTreeSet<Vehicle>);
@@ -33,8 +50,10 @@ enum Input {
     Intake(Hearing),
     /// Removes all rules. A whole set follows.
     Reset,
-    /// A record of the rules, or its removal.
+    /// A record of the rules or its removal, or a patch of tags.
     Record(String, Option<Bytes>),
+    /// Like `Reset`, but the tags stay.
+    ResetButTags,
 }
 
 /// Finds what is to be entered.
@@ -42,14 +61,13 @@ enum Input {
 pub struct Recorder {
     rules: Option<Arc<Rules>>,
     hearing: Option<Hearing>,
-    pub revision: Option<Revision>,
+    pub ending: Ending,
     pub entries: Vec<LedgerEntry>,
 }
 
 impl Recorder {
-    /// One that goes on from a ledger which ends with the rules of this revision, if that is known.
-    pub fn after(revision: Option<Revision>) -> Self {
-        Self { revision, ..Self::default() }
+    pub fn after(ending: Ending) -> Self {
+        Self { ending, ..Self::default() }
     }
 
     fn enter(&mut self, settings: &Settings, from: Slice, input: Input) {
@@ -58,12 +76,24 @@ impl Recorder {
 
     pub fn rules(&mut self, settings: &Settings, from: Slice, rules: Arc<Rules>, of: Revision) {
         let before = self.rules.replace(rules.clone());
-        if self.revision.replace(of) == Some(of) {
-            return;
-        } else if before.is_none() {
-            self.enter(settings, from, Input::Reset);
-        }
-        for (key, value) in rules.changes_since(&before.unwrap_or_default()) {
+        let ending = Ending { revision: Some(of), bases: rules.tags.bases() };
+        let Ending { revision, bases } = std::mem::replace(&mut self.ending, ending);
+        let tags: Vec<_> = match &before {
+            Some(before) if Arc::ptr_eq(before, &rules) => return,
+            Some(before) => rules.tags.changes_since(&before.tags).collect(),
+            None if revision == Some(of) => return,
+            None if bases.is_empty() => {
+                self.enter(settings, from, Input::Reset);
+                rules.tags.changes_since(&Tags::default()).collect()
+            }
+            None => {
+                self.enter(settings, from, Input::ResetButTags);
+                rules.tags.changes_since_bases(&bases).collect()
+            }
+        };
+        let tags = tags.into_iter().map(|it| (it.key, it.value));
+        for (key, value) in rules.changes_since(&before.unwrap_or_default()).into_iter().chain(tags)
+        {
             self.enter(settings, from, Input::Record(key, value));
         }
     }
@@ -148,6 +178,11 @@ impl TriageInputs {
         while let Some((_, input)) = self.waiting.pop_front_if(|it| it.0 <= slice) {
             match input {
                 Input::Record(key, value) => changes.push((key, value)),
+                Input::ResetButTags => {
+                    let mut rules = Rules::default();
+                    rules.tags = self.rules.changed(changes.drain(..)).tags;
+                    self.rules = Arc::new(rules);
+                }
                 _ => (self.rules, changes) = Default::default(),
             }
         }

@@ -1,7 +1,7 @@
 //! The tags, plans and weights that held when a slice was published, for triage that is behind.
 //!
-//! A change that is made while published slices wait for triage first pins the record as it was.
-//! Usually none waits, and nothing is pinned. Mutes and zones keep their own past.
+//! A change that is made while published slices wait for triage first pins the record as it was, or
+//! of tags the rows. Usually none waits, and nothing is pinned. Mutes and zones keep their own past.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use convoy_service::{RecordChange, Result, Service};
 
 use super::{checkpoint, weights};
 use crate::rules::{Rules, plans, zones};
-use crate::{store, tags};
+use crate::store;
 
 const PREFIX: &str = "triage-pin/";
 
@@ -27,6 +27,26 @@ fn key(through: Slice, key: &str) -> String {
     format!("{PREFIX}{through:020}/{key}")
 }
 
+/// The last published slice, if triage has yet to take it.
+async fn last_waiting(service: &dyn Service) -> Result<Option<Slice>> {
+    let (span, through) = tokio::try_join!(checkpoint::span(service), service.published())?;
+    Ok(span.is_some_and(|it| *it.end() < through).then_some(through))
+}
+
+/// The pins for an edit of the tags of this version, from the patches that undo it.
+pub async fn of_tags(
+    service: &dyn Service,
+    version: u64,
+    undoing: &[RecordChange],
+) -> Result<Vec<RecordChange>> {
+    let Some(through) = last_waiting(service).await? else { return Ok(Vec::new()) };
+    let pin = |patch: &RecordChange| {
+        let name = format!("{}{version:020}", patch.key);
+        store::put(key(through, &name), &Pin { through, value: patch.value.clone(), key: name })
+    };
+    Ok(undoing.iter().map(pin).collect())
+}
+
 /// The changes together with the pins that they need.
 pub async fn with_pins(
     service: &dyn Service,
@@ -34,17 +54,14 @@ pub async fn with_pins(
 ) -> Result<Vec<RecordChange>> {
     // Zones are not pinned, so a plan must follow the new name of one at once.
     let renames = changes.iter().any(|it| it.key.starts_with(zones::PREFIX));
-    let is_rule = |key: &&String| {
-        *key == weights::KEY
-            || (key.starts_with(plans::PREFIX) && !renames)
-            || key.starts_with(tags::PREFIX)
-    };
+    let is_rule =
+        |key: &&String| *key == weights::KEY || (key.starts_with(plans::PREFIX) && !renames);
     let keys = Vec::from_iter(changes.iter().map(|it| &it.key).filter(is_rule).cloned());
     if keys.is_empty() {
         return Ok(changes);
     }
-    let (span, through) = tokio::try_join!(checkpoint::span(service), service.published())?;
-    for name in keys.into_iter().filter(|_| span.as_ref().is_some_and(|it| *it.end() < through)) {
+    let Some(through) = last_waiting(service).await? else { return Ok(changes) };
+    for name in keys {
         if store::get::<()>(service, &key(through, &name)).await?.is_none() {
             let value = service.records(&name, None, 1).await?.pop().filter(|it| it.key == name);
             let pin = Pin { through, value: value.map(|it| it.value), key: name };

@@ -1,0 +1,169 @@
+//! Commits edits of tags, a few buckets at a time.
+//!
+//! Other writers may come between two parts. Only the buckets that they have changed are edited anew.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use convoy_api::{Change, Tenant};
+use convoy_service::{RecordChange, Result, Service, ServiceError};
+
+use super::former::{self, Changes};
+use super::rows::Edits;
+use super::{BUCKETS, HEAD_KEY, Tags, differences};
+use crate::console::writes;
+use crate::triage::pins;
+use crate::{Dispatch, store};
+
+/// A commit ends with the bucket that takes it past this, so that no alert waits long behind it.
+const COMMIT_BYTES: usize = 256 << 10;
+/// How often in a row others may change the very bucket that is to be saved.
+const CLASHES_MAX: u32 = 100;
+/// A fiftieth of the cluster's.
+const TENANTS_TAGGED_MAX: usize = 100_000;
+const TENANTS_WATCHED_MAX: usize = 2_000;
+
+/// One commit.
+struct Part {
+    before: Arc<Tags>,
+    after: Tags,
+    /// The buckets that it covers, and those of them that change.
+    span: std::ops::Range<usize>,
+    changed: Vec<usize>,
+    records: Vec<RecordChange>,
+    /// The patches that lead back.
+    undoing: Vec<RecordChange>,
+    former: Changes,
+    logged: Change,
+}
+
+fn bytes_of(records: &[RecordChange]) -> usize {
+    records.iter().flat_map(|it| &it.value).map(|it| it.len()).sum()
+}
+
+impl Part {
+    /// Brings buckets from `old` to `new`, from `first` on, until that has taken so many bytes.
+    fn new(
+        [old, new]: [Arc<Tags>; 2],
+        (first, bytes_max): (usize, usize),
+        mut former: Changes,
+        logged: Change,
+    ) -> Self {
+        let (mut after, mut span, mut bytes) = (Tags::clone(&old), first..first, 0);
+        let (mut changed, mut records, mut undoing) = (Vec::new(), Vec::new(), Vec::new());
+        after.buckets.resize(BUCKETS, Default::default());
+        while span.end < BUCKETS && bytes < bytes_max {
+            let number = span.end;
+            span.end += 1;
+            if new.buckets[number].0 != after.buckets[number].0 {
+                let without = after.clone();
+                after.buckets[number] = new.buckets[number].clone();
+                let forth = new.buckets[number].1.records(number);
+                let back = Vec::from_iter(without.changes_since(&after));
+                bytes += bytes_of(&forth).max(bytes_of(&back)) + former.add(&old, &new, number);
+                changed.push(number);
+                records.extend(forth);
+                undoing.extend(back);
+            }
+        }
+        let logged = differences::tell(logged, &old, &new, &changed);
+        Self { before: old, after, span, changed, records, undoing, former, logged }
+    }
+
+    /// Returns `false` if somebody has changed one of its buckets meanwhile.
+    async fn commit(&self, service: &dyn Service) -> Result<bool> {
+        let attempt = || async {
+            let (version, mut counts) = Tags::head(service).await?;
+            if self.span.start == 0 {
+                writes::check_seen(version)?;
+            }
+            counts.resize(BUCKETS, 0);
+            for &number in &self.changed {
+                if counts[number] != self.before.changes_of(number) {
+                    return Ok(Ok(false));
+                }
+                counts[number] = self.after.changes_of(number);
+            }
+            let (at_ms, mut changes) = tokio::try_join!(
+                service.stamp_ms(),
+                pins::of_tags(service, version, &self.undoing)
+            )?;
+            changes.extend(self.records.iter().cloned().chain(self.former.record(version, at_ms)));
+            changes.push(store::swap(HEAD_KEY, version, &counts));
+            let changes = if self.span.end == BUCKETS { writes::bind(changes)? } else { changes };
+            let logged = Change { at_ms, ..self.logged.clone() };
+            Ok(service.append(changes, logged.append()).await.map(|()| true))
+        };
+        store::retry(attempt).await
+    }
+}
+
+/// The service's own tokens may have taken a tenant past its quota. It may then stay there.
+fn check_quota(tenant: &Tenant, old: &Tags, new: &Tags) -> std::result::Result<(), String> {
+    let [old, new] = [old, new].map(|it| it.counts(Some(tenant)));
+    if new.0 > old.0.max(TENANTS_TAGGED_MAX) || new.1 > old.1.max(TENANTS_WATCHED_MAX) {
+        return Err(format!(
+            "a tenant may tag {TENANTS_TAGGED_MAX} vehicles, and watch {TENANTS_WATCHED_MAX}"
+        ));
+    }
+    Ok(())
+}
+
+/// What the edits from bucket `next` on make of the `stored` tags. `goal` is that, but for the `stale` buckets.
+async fn aim(
+    dispatch: &Dispatch,
+    edits: Arc<Edits>,
+    [stored, goal]: [Arc<Tags>; 2],
+    (stale, next): (Vec<usize>, usize),
+) -> Result<Arc<Tags>> {
+    let memory_bytes = dispatch.memory_bytes.load(Ordering::Relaxed);
+    let edit = move || {
+        let mut goal = Arc::unwrap_or_clone(goal);
+        for (number, bucket) in stale.iter().filter_map(|&it| Some((it, stored.buckets.get(it)?))) {
+            goal.buckets[number] = bucket.clone();
+        }
+        let goal = goal.edited(&edits, stale.into_iter().filter(|it| *it >= next))?;
+        if !edits.only_removes() {
+            edits.tenant.iter().try_for_each(|it| check_quota(it, &stored, &goal))?;
+            goal.check_size(&stored, memory_bytes)?;
+        }
+        Ok(Arc::new(goal))
+    };
+    dispatch.bulk.run(edit).await.map_err(ServiceError::Rejected)
+}
+
+/// Commits all the edits, and gives the tags after them.
+pub async fn save(
+    dispatch: &Dispatch,
+    edits: &Arc<Edits>,
+    by: Option<String>,
+) -> Result<Arc<Tags>> {
+    let service = &*dispatch.service;
+    let rules = dispatch.rules.current(service).await?;
+    let (needed, mut stored) = (former::needed(service, &rules).await?, rules.tags.clone());
+    drop(rules);
+    let (mut goal, mut stale) = (stored.clone(), Vec::from_iter(0..BUCKETS));
+    let (mut next, mut clashes) = (0, 0);
+    while next < BUCKETS {
+        if clashes > CLASHES_MAX {
+            return Err(ServiceError::Unavailable("others keep changing the tags".into()));
+        } else if !stale.is_empty() {
+            goal = aim(dispatch, edits.clone(), [stored.clone(), goal], (stale, next)).await?;
+        }
+        // After a clash it takes one bucket alone, which leaves others the least time to come between.
+        let extent = (next, if clashes == 0 { COMMIT_BYTES } else { 1 });
+        let (tags, former) = ([stored.clone(), goal.clone()], Changes::new(&needed));
+        let logged = Change::new(by.clone(), 0, "tags.saved", "");
+        let part = dispatch.bulk.run(move || Part::new(tags, extent, former, logged)).await;
+        match part.commit(service).await? {
+            true => (stored, next, clashes) = (Arc::new(part.after), part.span.end, 0),
+            false => clashes += 1,
+        }
+        let newer = stored.newer(service, &dispatch.bulk, Tags::head(service).await?).await?;
+        let newer = newer.map_or_else(|| stored.clone(), Arc::new);
+        stale = (0..BUCKETS).filter(|it| newer.changes_of(*it) != stored.changes_of(*it)).collect();
+        stored = newer;
+    }
+    dispatch.rules.adopt_tags(stored.clone()).await;
+    Ok(stored)
+}

@@ -1,0 +1,67 @@
+//! Who has set each tag of a tenant's vehicle. A tenant cannot change what the service has set.
+
+use convoy_api::Tenant;
+
+use super::Tagged;
+use super::rows::Row;
+
+/// Bits of a byte whose lowest says whether the vehicle is watched. Release 0.6.0 stored only that
+/// one, so its watches are the service's, and its owners and cargoes are the tenant's.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Setters(u8);
+
+pub(super) const WATCHED: u8 = 1;
+const WATCH_BY_TENANT: u8 = 2;
+const OWNER_BY_SERVICE: u8 = 4;
+const CARGO_BY_SERVICE: u8 = 8;
+
+impl Setters {
+    fn has(self, bit: u8) -> bool {
+        self.0 & bit != 0
+    }
+
+    fn set(&mut self, bit: u8, is_set: bool) {
+        self.0 = if is_set { self.0 | bit } else { self.0 & !bit };
+    }
+}
+
+impl<'a> Tagged<'a> {
+    pub(super) fn new(owner: &'a str, cargo: &'a str, flags: u8) -> Self {
+        Self { owner, cargo, watched: flags & WATCHED != 0, setters: Setters(flags & !WATCHED) }
+    }
+
+    pub(super) fn flags(&self) -> u8 {
+        self.setters.0 | u8::from(self.watched)
+    }
+
+    /// A word that is only repeated stays whose it was, so an export can be imported again. A watch
+    /// that the service repeats becomes its own, since it then relies on it.
+    pub(super) fn edit(&mut self, row: &'a Row, tenant: Option<&Tenant>) -> Result<(), String> {
+        let check = |tag: &str, is_services: bool| match tenant.filter(|_| is_services) {
+            Some(tenant) => {
+                let vehicle = tenant.own(&row.vehicle).unwrap_or_default();
+                Err(format!(
+                    "the control room has set the {tag} of {vehicle}, and only it can change that"
+                ))
+            }
+            None => Ok(()),
+        };
+        for (tag, word, new, bit) in [
+            ("owner", &mut self.owner, &row.owner, OWNER_BY_SERVICE),
+            ("cargo", &mut self.cargo, &row.cargo, CARGO_BY_SERVICE),
+        ] {
+            if let Some(new) = new.as_deref().filter(|new| new != word) {
+                check(tag, self.setters.has(bit))?;
+                let is_claimed = tenant.is_none() && Tenant::name_in(&row.vehicle).is_some();
+                self.setters.set(bit, is_claimed && !new.is_empty());
+                *word = new;
+            }
+        }
+        if let Some(watched) = row.watched.filter(|it| *it != self.watched || tenant.is_none()) {
+            check("watch", self.watched && !self.setters.has(WATCH_BY_TENANT))?;
+            self.setters.set(WATCH_BY_TENANT, watched && tenant.is_some());
+            self.watched = watched;
+        }
+        Ok(())
+    }
+}

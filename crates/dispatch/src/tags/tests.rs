@@ -1,0 +1,73 @@
+//! What is stored, pinned and entered of the tags always gives them back.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+
+use super::*;
+use crate::board::tests::memory::Memory;
+use crate::triage::inputs;
+use crate::{Dispatch, TriageInputs};
+
+#[tokio::test(start_paused = true)]
+async fn nodes_and_the_ledger_of_inputs_have_each_slices_tags_whenever_triage_stops() {
+    let names = (0..).map(|it| format!("v{it}")).filter(|it| bucket_of(it) < 4);
+    let fleet = Vec::from_iter(names.take(2_000));
+    for seed in 0..8 {
+        let (cluster, mut random) = (Memory::new(), StdRng::seed_from_u64(seed));
+        let nodes = [(); 3].map(|()| Dispatch::new(cluster.clone()));
+        let mut coordinator = Some(cluster.node(true));
+        let (mut cargoes, mut by_slice) = (BTreeMap::new(), BTreeMap::new());
+        for turn in 0..60 {
+            if let Some(node) = &coordinator {
+                node.dispatch.triage.reach(cluster.latest()).await;
+            }
+            if random.random_bool(0.4) {
+                coordinator = random.random_bool(0.6).then(|| cluster.node(true));
+            }
+            for _ in 0..random.random_range(0..3) {
+                let count = *[1, 2, 5, 5, 20, 20, 40, 2_000].choose(&mut random).unwrap();
+                let mut file = String::from("vehicle,cargo\n");
+                for _ in 0..count {
+                    let vehicle = &fleet[random.random_range(0..fleet.len().min(10 * count))];
+                    let cargo =
+                        if random.random_bool(0.2) { String::new() } else { format!("c{turn}") };
+                    file += &format!("{vehicle},{cargo}\n");
+                    cargoes.insert(vehicle, cargo);
+                }
+                let edits = Arc::new(rows::read_csv(file.as_bytes()).unwrap());
+                save::save(nodes.choose(&mut random).unwrap(), &edits, None).await.unwrap();
+            }
+            let read = nodes.choose(&mut random).unwrap().rules.current(&*cluster).await.unwrap();
+            assert!(cargoes.iter().all(|(vehicle, cargo)| read.tags.of(vehicle).cargo == cargo));
+            cluster.publish(cluster.latest() + 1, Vec::new());
+            by_slice.insert(cluster.latest(), cargoes.clone());
+        }
+        let coordinator = coordinator.unwrap_or_else(|| cluster.node(true));
+        coordinator.dispatch.triage.reach(cluster.latest()).await;
+        let mut told = TriageInputs::default();
+        while told.add(&inputs::page(&*cluster, told.after()).await.unwrap()).unwrap() {}
+        for (slice, cargoes) in by_slice {
+            let rules = told.of(slice).rules;
+            for vehicle in &fleet {
+                let cargo = cargoes.get(vehicle).map_or("", |it| it);
+                assert_eq!(rules.words(vehicle)[1], cargo, "{vehicle} in {slice}, seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all_but_the_watch() {
+    let stored = b"\x01&(\xb5/\xfd \x1d\xe9\0\0\x01\x01\x0bacme::truck\x01\0\x01\x01\x01\x01\x02\0\x06copper";
+    let mut tags = Tags::default();
+    tags.put_back("074", Some(stored));
+    let Tagged { owner, cargo, watched, .. } = tags.of("acme::truck");
+    assert_eq!((owner, cargo, watched), ("", "copper", true));
+    let acme = Tenant::try_from(String::from("acme")).unwrap();
+    let may_remove = |tag| {
+        let edits = rows::read_csv(format!("vehicle,{tag}\ntruck,\n").as_bytes()).unwrap();
+        tags.edited(&edits.of_tenant(&acme).unwrap(), 0..BUCKETS).is_ok()
+    };
+    assert_eq!(["cargo", "watched"].map(may_remove), [true, false]);
+}
