@@ -29,7 +29,7 @@ pub struct Tombstones {
 }
 
 impl Tombstones {
-    pub(crate) fn add(&mut self, erasure: &Erasure) {
+    pub fn add(&mut self, erasure: &Erasure) {
         let before_ms = erasure.before_ms;
         // Twice the age leaves room for fixes that were ahead of the clock.
         let is_needed = |earlier_ms: Millis| before_ms - earlier_ms < 2 * LATE_AGE_MS_MAX;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use convoy_core::{SettingsChange, Slice};
+use convoy_core::{Millis, SettingsChange, Slice, Vehicle};
 use convoy_history::Catalog;
 use convoy_routes::{Format2Knowledge, Knowledge};
 
@@ -64,6 +64,13 @@ pub fn catalog(saved: &[u8]) -> Option<Catalog> {
     let mut catalog: Catalog = decode_stored(1, saved).ok()?;
     catalog.tombstones.unnamed_before_ms = catalog.erased_before_ms;
     Some(catalog)
+}
+
+/// The vehicle and the time, if an entry in release 0.5.0's log of actions is an order to erase.
+pub fn order_to_erase(entry: &[u8]) -> Option<(Vehicle, Millis)> {
+    let change: serde_json::Value = serde_json::from_slice(entry.strip_prefix(&[2])?).ok()?;
+    let order = (change["subject"].as_str()?.into(), change["at_ms"].as_i64()?);
+    (change["what"] == "erasure.ordered").then_some(order)
 }
 
 /// Reads the payload of a shard's `Advance`. Releases up to 0.5.0 wrote no keys, and up to 0.3.0 nothing.

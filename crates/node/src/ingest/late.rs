@@ -22,6 +22,7 @@ use super::gateway::{Gateway, gather, split};
 use super::leader::{pressure, stamp};
 use super::queue::{Batch, Queue, Wave};
 use super::search::{PATIENCE, call_leader};
+use super::unnamed::{self, Orders};
 use crate::base::replicas::require_leading;
 use crate::codec::Verdicts;
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -176,6 +177,8 @@ struct Screen<'a> {
     oldest_ms: Millis,
     ahead_ms_max: Millis,
     tombstones: &'a Tombstones,
+    /// Those of the erasures that have no tombstones, once they are known.
+    old_orders: Option<Arc<Orders>>,
 }
 
 impl Screen<'_> {
@@ -183,13 +186,15 @@ impl Screen<'_> {
         // A fix may have been received that long before its time.
         let earliest_ms = fix.time_ms - self.ahead_ms_max;
         if self.tombstones.covers(vehicle, earliest_ms) {
-            Verdict::Erased
-        } else if fix.time_ms < self.oldest_ms
-            || self.tombstones.unnamed_before_ms > Some(earliest_ms)
-        {
-            Verdict::Late
-        } else {
-            Verdict::Kept
+            return Verdict::Erased;
+        }
+        match &self.old_orders {
+            _ if fix.time_ms < self.oldest_ms => Verdict::Late,
+            _ if self.tombstones.unnamed_before_ms <= Some(earliest_ms) => Verdict::Kept,
+            None => Verdict::Deferred,
+            Some(orders) if orders.tombstones.covers(vehicle, earliest_ms) => Verdict::Erased,
+            Some(orders) if earliest_ms < orders.known_from_ms => Verdict::Late,
+            Some(_) => Verdict::Kept,
         }
     }
 }
@@ -209,10 +214,13 @@ async fn commit(
     history.require_replayed(&node.histories)?;
     let (charter, catalog) = (&copy.machine.charter, history.catalog());
     let has_expired = expired_ms > charter.settings.start_of(charter.first_slice);
+    let long_ago_ms = received_ms - LATE_AGE_MS_MAX - charter.settings.ahead_ms_max;
+    let has_unnamed = catalog.tombstones.unnamed_before_ms > Some(long_ago_ms);
     let screen = Screen {
         oldest_ms: (received_ms - LATE_AGE_MS_MAX).max(if has_expired { expired_ms } else { 0 }),
         ahead_ms_max: charter.settings.ahead_ms_max,
         tombstones: &catalog.tombstones,
+        old_orders: has_unnamed.then(|| unnamed::orders(node)).flatten(),
     };
     let (mut verdicts, mut kept) = (Vec::new(), FixBatch::default());
     for (vehicle, fix) in rows {
@@ -249,12 +257,30 @@ mod tests {
     use crate::codec::encode;
 
     #[test]
-    fn an_erasure_by_an_earlier_release_counts_as_one_of_every_vehicle() {
+    fn an_erasure_by_an_earlier_release_rules_out_only_its_own_vehicle() {
+        use Verdict::{Deferred, Erased, Kept, Late};
         let old = convoy_history::Catalog { erased_before_ms: Some(1_000), ..Default::default() };
         let tombstones = &crate::legacy::catalog(&encode(&(1u8, old))).unwrap().tombstones;
-        let screen = Screen { oldest_ms: 0, ahead_ms_max: 30, tombstones };
-        let judge = |time_ms| screen.judge(b"any", &Fix { time_ms, ..Fix::default() });
-        assert_eq!([1_029, 1_030].map(judge), [Verdict::Late, Verdict::Kept]);
+        let orders = |known_from_ms| {
+            let mut orders = Orders { known_from_ms, ..Orders::default() };
+            for (what, id) in [("erasure.ordered", "gone"), ("zone.deleted", "other")] {
+                let change =
+                    format!(r#""at_ms":990,"what":"{what}","subject":"{id}","detail":"" "#);
+                let value = format!("\x02{{\"by\":\"local\",{change}}}").into();
+                orders.note(&convoy_service::LedgerEntry { hour: Some(0), key: "".into(), value });
+            }
+            Some(Arc::new(orders))
+        };
+        let judge = |old_orders, vehicle: &str| {
+            let screen = Screen { oldest_ms: 0, ahead_ms_max: 30, tombstones, old_orders };
+            [1_029, 1_030]
+                .map(|time_ms| screen.judge(vehicle.as_bytes(), &Fix { time_ms, ..Fix::default() }))
+        };
+        assert_eq!(judge(orders(0), "other"), [Kept, Kept]);
+        assert_eq!(judge(orders(0), "gone"), [Erased, Kept]);
+        // The orders are still being read, or some have expired.
+        assert_eq!(judge(None, "other"), [Deferred, Kept]);
+        assert_eq!(judge(orders(5_000), "other"), [Late, Kept]);
     }
 
     #[tokio::test(start_paused = true)]

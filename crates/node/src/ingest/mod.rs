@@ -21,6 +21,7 @@ pub mod newcomers;
 mod queue;
 mod reservation;
 mod search;
+mod unnamed;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -60,6 +61,7 @@ pub struct IngestNode {
     leader: leader::Leader,
     overdue: Mutex<close::Overdue>,
     rooms: newcomers::Rooms,
+    old_orders: unnamed::Cache,
 }
 
 crate::base::part!(IngestNode);
@@ -81,6 +83,7 @@ impl IngestNode {
             leader: Default::default(),
             overdue: Default::default(),
             rooms: Default::default(),
+            old_orders: Default::default(),
         })
     }
 
