@@ -150,6 +150,9 @@ pub struct HistoryStatus {
     pub remote_bytes: u64,
     /// Orders to erase a vehicle whose fixes are hidden, but not yet gone from the files.
     pub erasures_pending: u64,
+    /// Their vehicles, but for those that an earlier one of the `replicas` counts.
+    #[serde(default)]
+    pub vehicles_erasing: u64,
     /// Some vehicle's fixes that were received before this have been erased.
     pub erased_before_ms: Option<i64>,
     /// Whether it has been restored, and has not been told to take over from its original.

@@ -244,7 +244,7 @@ fn history(status: &ClusterStatus) -> Vec<String> {
                 .into(),
         );
     }
-    let erasures = sum(|it| it.erasures_pending);
+    let erasures = sum(|it| it.vehicles_erasing);
     if erasures > 0 {
         lines.push(format!("erasing    {erasures} vehicles from the files"));
     } else if status.replicas.iter().any(|set| set.current.is_empty()) {

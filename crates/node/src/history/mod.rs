@@ -39,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::folder::Folder;
 use self::logs::Archivist;
@@ -218,6 +219,8 @@ pub struct Report {
     checked: Option<(u64, u64)>,
     /// As this copy's catalog has it. The coordinator fills in the copies.
     pub status: HistoryStatus,
+    /// A hash of the vehicle of each pending erasure.
+    pub erasing: Vec<u64>,
 }
 
 impl Report {
@@ -267,17 +270,18 @@ impl History {
     pub fn report(&self) -> Report {
         let state = self.state.lock();
         let catalog = &state.catalog;
+        let pending = catalog.erasures.iter().skip(state.erased_but_for_lost);
+        let erasing = Vec::from_iter(pending.map(|it| xxh3_64(it.vehicle.as_bytes())));
         let status = HistoryStatus {
             files: catalog.segments.len() as u64,
             local_bytes: catalog.bytes(false),
             remote_bytes: catalog.bytes(true),
-            erasures_pending: catalog.erasures.len().saturating_sub(state.erased_but_for_lost)
-                as u64,
+            erasures_pending: erasing.len() as u64,
             erased_before_ms: catalog.erased_before_ms,
             is_drill: catalog.lineage.is_drill(),
             ..HistoryStatus::default()
         };
-        Report { version: catalog.version, checked: state.checked, status }
+        Report { version: catalog.version, checked: state.checked, status, erasing }
     }
 
     fn note_trouble(&self, job: Job, what: Option<String>) {

@@ -50,6 +50,7 @@ impl Call for ReadStatus {
         let mut replicas: Vec<_> = (0..topology.groups.len())
             .map(|group| replica_set(topology, &reports, group as GroupId))
             .collect();
+        count_erasing(topology, &reports, &mut replicas);
         let lag_slices = (charter.settings.closed_at(now_ms) - published).max(0);
         let relay = crate::routes::relay_problem(&charter, &control.machine.state.lock().school);
         let history = node.slices.history.lock();
@@ -184,14 +185,40 @@ fn name_the_missed(
     missed.into_iter().map(describe).collect()
 }
 
-fn history(topology: &Topology, reports: &Fresh, group: GroupId) -> HistoryStatus {
+/// What a log's wanted copies have said of their history.
+fn histories<'a>(
+    topology: &'a Topology,
+    reports: &'a Fresh,
+    group: GroupId,
+) -> impl Iterator<Item = (&'a NodeId, &'a Report)> {
     let wanted = topology.groups[group as usize].wanted.iter();
-    let copies = wanted.filter_map(|id| Some((id, &reports.get(id)?.copies.get(&group)?.history)));
+    wanted.filter_map(move |id| Some((id, &reports.get(id)?.copies.get(&group)?.history)))
+}
+
+fn latest_history<'a>(
+    topology: &'a Topology,
+    reports: &'a Fresh,
+    group: GroupId,
+) -> Option<&'a Report> {
     // Only the leader knows that an erasure has nothing left but lost files.
     let rank = |copy: &&Report| (copy.version, Reverse(copy.status.erasures_pending));
-    let latest = copies.clone().map(|(_, copy)| copy).max_by_key(rank);
+    histories(topology, reports, group).map(|(_, copy)| copy).max_by_key(rank)
+}
+
+/// Every shard that has held a vehicle erases it, and only the first counts it.
+fn count_erasing(topology: &Topology, reports: &Fresh, sets: &mut [ReplicaSetStatus]) {
+    let mut seen = BTreeSet::new();
+    for (group, set) in (0..).zip(sets) {
+        let vehicles =
+            latest_history(topology, reports, group).into_iter().flat_map(|it| &it.erasing);
+        set.history.vehicles_erasing = vehicles.filter(|it| seen.insert(**it)).count() as u64;
+    }
+}
+
+fn history(topology: &Topology, reports: &Fresh, group: GroupId) -> HistoryStatus {
+    let latest = latest_history(topology, reports, group);
     let mut status = latest.map(|copy| copy.status.clone()).unwrap_or_default();
-    for (id, copy) in copies {
+    for (id, copy) in histories(topology, reports, group) {
         let missing_bytes = copy.missing_bytes().unwrap_or(status.local_bytes);
         status.missing_bytes += missing_bytes;
         status.complete.extend((missing_bytes == 0).then(|| topology.nodes[id].address.clone()));

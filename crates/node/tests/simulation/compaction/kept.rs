@@ -179,6 +179,23 @@ fn an_erasure_goes_by_the_time_of_its_order_on_a_quiet_or_empty_shard() {
     });
 }
 
+#[test]
+fn status_counts_a_vehicle_once_however_many_shards_and_orders_erase_it() {
+    run_all(0..1, async |seed| {
+        let (cluster, _clients, _) = found(seed, 3).await;
+        let node = cluster.node(0).unwrap();
+        sleep(seconds(10.0)).await;
+        node.order(Order::Shards { count: Some(1) }).await.unwrap();
+        cluster.within(seconds(200.0), "they have merged", |it| it.active_shards == 1).await;
+        for number in (0..12).chain([0]) {
+            node.order(Order::Erase { vehicle: format!("truck-{number}") }).await.unwrap();
+        }
+        let status = node.status().await.unwrap();
+        assert!(sum(&status, |it| it.erasures_pending) > 13);
+        assert_eq!(sum(&status, |it| it.vehicles_erasing), 12);
+    });
+}
+
 /// Some repeats are kept between the order's two steps, and some are screened before the second and
 /// committed after it.
 #[test]
