@@ -266,9 +266,10 @@ impl Statement {
             let overlaps = crate::overlaps(it.span_ms, &(first_ms..last_ms + 1));
             it.kind == segment.kind && overlaps && !is_in(heir, it)
         }));
+        let may_be_erased = self.catalog.erased_before_ms > Some(last_ms);
         let is_within = |it: &&&Segment| first_ms <= it.span_ms.0 && it.span_ms.1 <= last_ms;
         match Vec::from_iter(overlapping.iter().filter(is_within))[..] {
-            [] if overlapping.is_empty() => Some(Fate::Replaced(None)),
+            [] if overlapping.is_empty() && may_be_erased => Some(Fate::Replaced(None)),
             // It may have been uploaded only after the statement.
             [&new] => Some(Fate::Replaced(Some(Segment {
                 remote: new.remote.or(Some(author)),
@@ -328,7 +329,8 @@ mod tests {
         heir.lineage = heir.lineage_as(2, 1);
         let fate = |author, version, keep_from_ms, segments: &[&Segment]| {
             let segments = segments.iter().copied().cloned().collect();
-            let catalog = Catalog { version, segments, ..Catalog::default() };
+            let catalog =
+                Catalog { version, segments, erased_before_ms: Some(21), ..Catalog::default() };
             Statement { keep_from_ms, catalog, lineage: Lineage::default() }
                 .fate(author, &old, &heir, 0)
         };
@@ -340,6 +342,21 @@ mod tests {
         assert_eq!(fate(1, 3, 0, &[]), None);
         assert_eq!(fate(7, 9, 0, &[&new, &next]), None);
         assert_eq!(fate(1, 9, 0, &[&object((10, 30), 8)]), None);
+    }
+
+    #[test]
+    fn an_object_is_not_taken_for_emptied_unless_an_erasure_has_covered_it() {
+        let old = Segment {
+            remote: Some(1),
+            ..Segment::of_log(Kind::Fixes, "fixes", (1, 1), (10, 20), 4)
+        };
+        let mut heir = Catalog { segments: vec![old.clone()], ..Catalog::default() };
+        heir.lineage = heir.lineage_as(2, 1);
+        let fates = [None, Some(20), Some(21)].map(|erased_before_ms| {
+            let catalog = Catalog { version: 9, erased_before_ms, ..Catalog::default() };
+            Statement::new(Millis::MIN, catalog, Lineage::default()).fate(1, &old, &heir, 0)
+        });
+        assert_eq!(fates, [None, None, Some(Fate::Replaced(None))]);
     }
 
     #[test]

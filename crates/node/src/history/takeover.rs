@@ -258,6 +258,8 @@ pub(super) async fn announce_deletion(
         stored.mirror(catalog, &stored.list().await?).await?;
     }
     let keep_from_ms = history.log.keep_from_ms(&node.known_charter()?.settings).await;
+    // After a start, the log's own is unknown until its next checkpoint.
+    let keep_from_ms = keep_from_ms.max(history.log.expired_ms().await);
     let statement = Statement::new(keep_from_ms, catalog.clone(), catalog.lineage.clone());
     stored.state(stored.own, &statement).await
 }
