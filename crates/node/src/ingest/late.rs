@@ -126,7 +126,7 @@ pub async fn keep(node: &IngestNode, gateway: &Gateway, fixes: &FixBatch, ingest
     }
     let chosen = verdicts.iter_mut().zip(is_chosen).filter_map(|(it, is)| is.then_some(it));
     for (verdict, outcome) in chosen.zip(outcomes) {
-        if *verdict == Verdict::Late || outcome.must_be_retried() {
+        if *verdict == Verdict::Late || outcome != Verdict::Kept {
             *verdict = outcome;
         }
     }
@@ -183,8 +183,8 @@ struct Screen<'a> {
 
 impl Screen<'_> {
     fn judge(&self, vehicle: &[u8], fix: &Fix) -> Verdict {
-        // A fix may have been received that long before its time.
-        let earliest_ms = fix.time_ms - self.ahead_ms_max;
+        // A fix may have been received that long before its time. No alarm is dropped on that doubt.
+        let earliest_ms = fix.time_ms - if fix.alarms.is_empty() { self.ahead_ms_max } else { 0 };
         if self.tombstones.covers(vehicle, earliest_ms) {
             return Verdict::Erased;
         }

@@ -15,11 +15,12 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::ReadNode;
+use crate::ingest::gateway::keep_alarms;
 
 /// The answer for the batch's other fixes waits too.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Corrects the verdicts of those recent fixes that were called erased, and are stored.
+/// Corrects the verdicts of those recent fixes that were called erased, and are stored. It keeps their new alarms.
 pub async fn spare_stored(node: &ReadNode, fixes: &FixBatch, ingested: &mut Ingested) {
     if !ingested.verdicts.contains(&Verdict::Erased) {
         return;
@@ -35,12 +36,26 @@ pub async fn spare_stored(node: &ReadNode, fixes: &FixBatch, ingested: &mut Inge
     }
     let read = |vehicle| stored(node, vehicle, from_ms - settings.ahead_ms_max);
     let tracks = join_all(Vec::from_iter(doubts.keys().cloned().map(read))).await;
+    let mut is_news = vec![false; fixes.len()];
     for (rows, track) in doubts.into_values().zip(tracks) {
         for (row, fix) in rows {
-            ingested.verdicts[row] = track.as_ref().map_or(Verdict::Retry, |it| judge(&fix, it));
+            ingested.verdicts[row] = match track.as_deref().map(|track| at_its_time(&fix, track)) {
+                Err(_) => Verdict::Retry,
+                Ok(None) => Verdict::Erased,
+                Ok(Some(stored)) => {
+                    is_news[row] = !stored.alarms.contains(fix.alarms);
+                    if stored.point == fix.point { Verdict::Repeat } else { Verdict::Conflict }
+                }
+            };
         }
         ingested.retry_cause = ingested.retry_cause.take().or(track.err());
     }
+    let kept = keep_alarms(&node.ingest, &fixes.select(&is_news)).await;
+    let news = ingested.verdicts.iter_mut().zip(is_news).filter(|(_, is_news)| *is_news);
+    for ((verdict, _), outcome) in news.zip(kept.verdicts).filter(|it| it.1 != Verdict::Kept) {
+        *verdict = outcome;
+    }
+    ingested.retry_cause = ingested.retry_cause.take().or(kept.retry_cause);
 }
 
 async fn stored(node: &ReadNode, vehicle: Vehicle, from_ms: Millis) -> Result<Vec<ReceivedBatch>> {
@@ -50,12 +65,7 @@ async fn stored(node: &ReadNode, vehicle: Vehicle, from_ms: Millis) -> Result<Ve
     timeout(PATIENCE, async { export.await?.try_collect().await }).await.map_err(slow)?
 }
 
-fn judge(fix: &Fix, track: &[ReceivedBatch]) -> Verdict {
+fn at_its_time(fix: &Fix, track: &[ReceivedBatch]) -> Option<Fix> {
     let mut stored = track.iter().flat_map(ReceivedBatch::iter).map(|(_, stored, _)| stored);
-    match stored.find(|stored| stored.time_ms == fix.time_ms) {
-        Some(stored) if fix.repeats(&stored) => Verdict::Repeat,
-        // A new alarm would have to be kept as a late fix, which the erasure rules out.
-        Some(_) if fix.alarms.is_empty() => Verdict::Conflict,
-        _ => Verdict::Erased,
-    }
+    stored.find(|stored| stored.time_ms == fix.time_ms)
 }

@@ -165,6 +165,21 @@ fn after_an_erasure_a_timely_fix_is_called_saved_only_if_it_is_stored() {
 }
 
 #[test]
+fn an_alarm_on_a_fix_from_just_after_an_erasure_is_kept() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.node(1).unwrap().order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+        let fix = fix_at(cluster.now_ms() + 5_000);
+        assert_eq!(offer(&cluster, &[fix]).await, [Verdict::Saved]);
+        let (rest_s, verdict) = [(0.0, Verdict::Repeat), (60.0, Verdict::Kept)][seed as usize];
+        sleep(seconds(2.0 + rest_s)).await;
+        let sos = Fix { alarms: Alarms::SOS, ..fix };
+        assert_eq!(offer(&cluster, &[sos]).await, [verdict]);
+        assert_eq!(track(&cluster, fix.time_ms).await, [sos]);
+    });
+}
+
+#[test]
 fn an_erasure_goes_by_the_time_of_its_order_on_a_quiet_or_empty_shard() {
     run_all(0..2, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
