@@ -121,6 +121,8 @@ async fn review(node: &ClusterNode, control: &ControlCopy, sizer: &mut Sizer) ->
     if try_join_all(donors.map(ask)).await?.contains(&false) {
         return Err(unavailable("trips from before the upgrade have yet to end"));
     }
+    let receivers = BTreeSet::from_iter(moves.iter().map(|it| it.to));
+    try_join_all(receivers.into_iter().map(ask)).await?;
     let (mut next, map) = (topology.clone(), maps.current.after(&moves).map_err(unavailable)?);
     Arc::make_mut(&mut next.shard_maps).pending = Some(Handover { from_slice, moves, map });
     control.change_topology(next).await

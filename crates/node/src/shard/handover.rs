@@ -192,7 +192,8 @@ impl Call for Take {
     }
 }
 
-/// Asks whether a shard knows the range of each of its trips: see [`Trips::can_release`].
+/// Asks whether a shard knows the range of each of its trips: see [`Trips::can_release`]. It fails if the
+/// shard could neither give nor take yet, for which a slice would have to wait.
 #[derive(Serialize, Deserialize)]
 pub struct CanGive(pub usize);
 
@@ -202,6 +203,7 @@ impl Call for CanGive {
     async fn serve(self, node: &Arc<ShardNode>, _: Bytes) -> Result<bool> {
         let copy = node.copy(self.0)?;
         copy.replica.read_barrier().await?;
+        node.histories.of(node.log_of(self.0)?)?.require_replayed(&node.histories)?;
         let trips = copy.machine.glance(|state| state.trips.clone()).await;
         Ok(node.env.compute.run(move || trips.can_release()).await)
     }

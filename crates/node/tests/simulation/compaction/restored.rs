@@ -467,3 +467,19 @@ fn a_dead_store_keeps_no_restore_a_drill() {
         }
     });
 }
+
+#[test]
+fn a_split_waits_for_a_restores_dead_store_and_alerts_do_not() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let cluster = story.restore_elsewhere(2, true).await;
+        until_it_says(&cluster, "looking for erasures").await;
+        order(&cluster, Order::Shards { count: Some(SHARDS + 2) }).await.unwrap();
+        sleep(seconds(60.0)).await;
+        assert!(cluster.node(0).unwrap().status().await.unwrap().lag_slices <= 1);
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+        cluster.within(seconds(200.0), "it has split", |it| it.active_shards == SHARDS + 2).await;
+    });
+}

@@ -1,0 +1,16 @@
+# N133: in a restore whose store is down, a split stops all alerts
+
+State: partly fixed
+
+**Found by** an independent tester (a model), with the script `dead-store-and-split-stop-a-restore.py`.
+
+**How it showed.** After `admin shards 4`, no slice was published until the store returned. 2 of 2 runs.
+
+**Cause.** A handover passes erasures on, so it waits until both shards have replayed their journals. Its slice waits for it.
+
+**Fix.** No handover is planned until its donors and receivers have replayed them.
+
+**Test.** `a_split_waits_for_a_restores_dead_store_and_alerts_do_not`, in `node/tests/simulation/compaction/restored.rs`, seen to fail without the fix.
+
+**Cost.** One call for each receiver. Two waits for a dead store remain: that of a handover which was pending in the backup, and that of late positions,
+which cannot be held against erasures that are unknown.
