@@ -28,7 +28,7 @@ its own catalog's latest. A mark for each backup lost, since a node with an empt
 
 **Not knowing is a warning.** Refusing reads until an order would break every restore on new machines by 0.5.0's runbook, and every backup of 0.5.0, in the hour when it is needed most. A store that may know, but is silent, does hold reads back.
 
-**Whose erasures count.** Those of ancestors, of timelines that have taken over, and of whatever ran on the same machines. Applying every entry in the bucket lost: an erasure that was tried out on a drill would have reached the real restore.
+**Whose erasures count.** Those of ancestors, and of timelines that have taken over. At first, whatever ran on the same machines counted too, which was [N132](bugs/N132-drills-erasure-deletes-live-history.md). Applying every entry in the bucket lost: an erasure that was tried out on a drill would have reached the real restore.
 
 **A restore is a drill until an order.** A flag at the start would have to be the same on all nodes, and would stay in the options for the next restore. The default is what 0.5.0 did.
 

@@ -238,7 +238,7 @@ fn history(status: &ClusterStatus) -> Vec<String> {
         line.extend((megabytes > 0.0).then(|| format!("; {megabytes:.1} MB {what}")));
     }
     lines.push(line);
-    if histories().any(|history| history.is_drill) {
+    if histories().next().is_some_and(|control| control.is_drill) {
         lines.push(
             "restored   as a drill, which posts to no webhook, until `convoy admin take-over`"
                 .into(),

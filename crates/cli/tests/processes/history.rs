@@ -64,7 +64,7 @@ fn status_names_a_drill_and_never_says_too_soon_that_an_erasure_is_over() {
     site.run(&format!("status --url {url} --wait 100"));
     let mut cluster = status(&ConnectArgs::of_urls([&url]));
     assert!(!said_of(&site, &cluster, "status").contains("drill"));
-    cluster.replicas[1].history.is_drill = true;
+    cluster.replicas[0].history.is_drill = true;
     assert!(said_of(&site, &cluster, "status").contains("as a drill"));
 
     for set in &mut cluster.replicas {

@@ -32,6 +32,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::ClusterNode;
 use super::founding::{VIEW_NOTE, common_view, greet, remember};
 use crate::codec::{decode, encode};
+use crate::history::lineage::RESTORED_NOTE;
 use crate::rpc::{Call, Result, unavailable};
 use crate::topology::{CONTROL, View};
 
@@ -220,6 +221,7 @@ pub async fn check(node: &ClusterNode) -> io::Result<()> {
         sleep(RETRY_PAUSE).await;
     };
     let view = View { cluster, ..View::clone(&*node.view().map_err(io::Error::other)?) };
+    store.set_note(RESTORED_NOTE, encode(&cluster)).await?;
     remember(node, &view).await?;
     store.set_note(ABSENT_NOTE, encode(&absent)).await?;
     node.view.send_replace(Some(Arc::new(view)));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_history::{Catalog, Journal, JournalEntry, Record, Statement, Timeline};
+use convoy_history::{Catalog, Journal, JournalEntry, Statement, Timeline};
 use convoy_replica::GroupId;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -90,21 +90,21 @@ async fn mirror_on_disk(node: &HistoryNode, history: &History) {
     }
 }
 
-/// Has a node write an erasure in its journal, whether or not it holds the shard.
+/// Has a node write an entry in its journal, whether or not it holds the log.
 #[derive(Serialize, Deserialize)]
-pub struct NoteErasure(GroupId, Record);
+pub struct NoteEntry(GroupId, JournalEntry);
 
-impl Call for NoteErasure {
+impl Call for NoteEntry {
     type Reply = ();
 
     async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<()> {
-        write_on_disk(node, self.0, vec![JournalEntry::Erased(self.1)]).await
+        write_on_disk(node, self.0, vec![self.1]).await
     }
 }
 
 /// Tells every node, since an old backup may give the shard to any. Most of its holders must answer.
-pub async fn spread(node: &HistoryNode, group: GroupId, record: Record) -> Result<()> {
-    let (view, call) = (node.view()?, &NoteErasure(group, record));
+pub async fn spread(node: &HistoryNode, group: GroupId, entry: JournalEntry) -> Result<()> {
+    let (view, call) = (node.view()?, &NoteEntry(group, entry));
     let tell = async |at: &String| {
         let answer = timeout(HEAD_START, node.call(at, call, Bytes::new())).await;
         matches!(answer, Ok(Ok(()))).then(|| at.clone())
@@ -114,9 +114,7 @@ pub async fn spread(node: &HistoryNode, group: GroupId, record: Record) -> Resul
         Vec::from_iter(join_all(addresses.into_iter().map(tell)).await.into_iter().flatten());
     let holders = holders(node, group)?;
     if 2 * holders.iter().filter(|at| told.contains(at)).count() <= holders.len() {
-        return Err(unavailable(
-            "the erasure has begun, but too few nodes have it in their journal",
-        ));
+        return Err(unavailable("the order has begun, but too few nodes have it in their journal"));
     }
     Ok(())
 }

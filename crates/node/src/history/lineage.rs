@@ -10,30 +10,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_history::{
-    Catalog, Edit, Fate, Fork, Journal, JournalEntry, Kind, Lineage, Statement, Timeline,
-    has_all_since,
+    Catalog, Edit, Fate, Journal, JournalEntry, Kind, Lineage, Statement, Timeline, has_all_since,
 };
-use convoy_replica::{GroupId, Replica};
+use convoy_replica::Replica;
 use convoy_service::Descent;
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::HistoryNode;
-use super::journal::{ReadJournal, Stored, founded_as};
+use super::journal::{Stored, founded_as};
 use super::logs::CountAge;
 use super::machine::commit;
-use super::read::{HEAD_START, holders};
 use super::remote::{INTERVAL, SWEEP_EVERY, has};
+use super::resume::NOT_REPEATED;
 use super::{History, Job};
-use crate::codec::decode;
 use crate::rpc::{Call, Fault, Result, unavailable};
-use crate::topology::{CONTROL, Role, Topology};
+use crate::topology::CONTROL;
 
 /// How often a drill reads the store's journals. Other timelines seldom find news there.
 const FOLLOW_EVERY: Duration = Duration::from_secs(30);
 /// The note in which a backup tells its last slice.
 pub const SLICE_NOTE: &str = "backup-slice-1";
+/// The note with the ID that a folder got when it was restored. Releases up to 0.6.0 wrote none.
+pub const RESTORED_NOTE: &str = "restored-as-1";
 pub(super) const FENCED: &str =
     "a restore of this cluster has taken over its objects; stop one of the two clusters";
 
@@ -55,6 +54,11 @@ pub async fn descent(node: &HistoryNode) -> Result<Descent> {
         return Ok(Descent::of_founder(node.known_charter()?.cluster.clone()));
     }
     node.ask(CONTROL, &AskDescent).await
+}
+
+/// Whether this cluster is a restore, and no drill.
+pub async fn has_taken_over(node: &HistoryNode) -> Result<bool> {
+    Ok(node.view()?.cluster != founded_as(node)? && !descent(node).await?.is_drill)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,15 +91,11 @@ pub(super) fn warnings(
     let left = "erased fixes remain in the objects of the cluster that this one was restored \
         from. If that is gone, `convoy admin take-over` deletes them";
     let has_left = lineage.has_left_fixes && node.env.remote.is_some();
-    let all = [(!lineage.unheard.is_empty(), blind), (has_left, left)];
+    let rehearsed = "an earlier drill on these machines has erased vehicles, which this restore still \
+        has. Erase them again if that was meant, and then give `convoy admin take-over`";
+    let has = |is_drills| lineage.unheard.values().any(|it| (*it == NOT_REPEATED) == is_drills);
+    let all = [(has(false), blind), (has(true), rehearsed), (has_left, left)];
     all.into_iter().filter_map(|(holds, warning)| holds.then_some(warning))
-}
-
-/// Whether a log is a shard that has never held a range, and so owes nothing to any other timeline.
-fn is_unused(topology: &Topology, log: GroupId) -> bool {
-    let Some(Role::Shard(shard)) = topology.role(log) else { return false };
-    let maps = &topology.shard_maps;
-    shard >= maps.founders && maps.past.iter().all(|(it, _)| it.to != shard)
 }
 
 /// The other timelines that have a say in this one's history. A drill has none, but in its own restores.
@@ -106,19 +106,22 @@ pub(super) fn authors(lineage: &Lineage, journal: &Journal, own: Timeline) -> BT
 }
 
 pub(super) async fn run(node: &HistoryNode, history: &History, replica: &Replica) {
-    let mut followed: Option<((usize, usize), Instant)> = None;
+    let mut followed: Option<((usize, usize, usize), Instant)> = None;
+    let mut asked = BTreeSet::new();
     loop {
         let is_replayed = history.require_replayed(node).is_ok();
         let (news, is_drill) = {
             let state = history.state.lock();
-            let news = (state.catalog.erased.len(), state.missed_objects().count());
-            (news, state.catalog.lineage.is_drill())
+            let is_drill = state.catalog.lineage.is_drill();
+            let nodes =
+                node.view().ok().filter(|_| is_drill).map_or(0, |it| it.topology.nodes.len());
+            ((state.catalog.erased.len(), state.missed_objects().count(), nodes), is_drill)
         };
         if !replica.state().leading || node.known_charter().is_err() {
             followed = None;
             history.note_trouble(Job::Journal, None);
         } else if followed.is_none_or(|(seen, due)| seen != news || due <= Instant::now()) {
-            let outcome = Heir { node, history, replica }.follow().await;
+            let outcome = Heir { node, history, replica }.follow(&mut asked).await;
             let rest = if is_drill || !is_replayed { FOLLOW_EVERY } else { SWEEP_EVERY };
             followed = matches!(outcome, Ok(true)).then(|| (news, Instant::now() + rest));
             history.note_trouble(Job::Journal, outcome.as_ref().err().map(|it| it.to_string()));
@@ -139,12 +142,14 @@ pub(super) struct Heir<'a> {
 
 impl Heir<'_> {
     /// Brings the catalog and the journal in the store into step. Says if nothing is left to wait for.
-    pub(super) async fn follow(&self) -> Result<bool> {
+    async fn follow(&self, asked: &mut BTreeSet<String>) -> Result<bool> {
         let stored = Stored::of(self.node, self.history.group)?;
         if self.history.require_replayed(self.node).is_err() {
             return self.resume(stored.as_ref()).await.map(|()| false);
         }
-        let Some(stored) = stored else { return Ok(true) };
+        self.keep_live().await?;
+        let has_asked_all = self.hear_other_disks(asked).await?;
+        let Some(stored) = stored else { return Ok(has_asked_all) };
         let journal = stored.list().await?;
         let (is_settled, catalog) = (self.learn(&stored, &journal).await?, self.history.catalog());
         if self.history.is_shard(self.node)? {
@@ -154,7 +159,7 @@ impl Heir<'_> {
         if journal.contains(&(stored.own, JournalEntry::Fenced)) {
             return Err(unavailable(FENCED));
         }
-        Ok(is_settled)
+        Ok(is_settled && has_asked_all)
     }
 
     /// Commits the edit that the catalog calls for, if any, whatever else changes it meanwhile.
@@ -168,7 +173,11 @@ impl Heir<'_> {
         }
     }
 
-    async fn replay(&self, journal: &Journal, is_author: impl Fn(&Timeline) -> bool) -> Result<()> {
+    pub(super) async fn replay(
+        &self,
+        journal: &Journal,
+        is_author: impl Fn(&Timeline) -> bool,
+    ) -> Result<()> {
         for (_, entry) in journal.iter().filter(|(timeline, _)| is_author(timeline)) {
             if let JournalEntry::Erased(record) = *entry {
                 self.edit(|it| (!it.erased.contains(&record)).then(|| Edit::Erase(record.into())))
@@ -176,63 +185,6 @@ impl Heir<'_> {
             }
         }
         Ok(())
-    }
-
-    /// The first step of a restored log. Whatever has run on these machines counts as an author.
-    async fn resume(&self, stored: Option<&Stored<'_>>) -> Result<()> {
-        let (node, group) = (self.node, self.history.group);
-        self.replica.read_barrier().await?;
-        let (own, founded_as) = (node.view()?.cluster, founded_as(node)?);
-        let catalog = self.history.catalog();
-        let mut lineage = catalog.lineage_as(own, founded_as);
-        // An earlier try may have replayed erasures, and nothing else.
-        let replayed = catalog.erasures.iter().filter(|it| it.named().is_none()).count();
-        let fork = Fork {
-            parent: catalog.lineage.restored_as.unwrap_or(founded_as),
-            restore: own,
-            version: catalog.version - replayed as u64,
-            slice: node.host.store().note(SLICE_NOTE).map(|note| decode(&note)),
-        };
-        if self.history.require_replayed(node).is_ok() {
-            return Ok(());
-        } else if !self.history.is_shard(node)? {
-            lineage.unheard.clear();
-            return self.edit(|_| Some(Edit::Restored(lineage.clone(), fork))).await;
-        } else if is_unused(&node.view()?.topology, group) {
-            let lineage = Lineage {
-                restored_as: Some(own),
-                taken: Some(Default::default()),
-                ..Lineage::default()
-            };
-            return self.edit(|_| Some(Edit::Lineage(lineage.clone()))).await;
-        }
-        let (holders, call) = (holders(node, group)?, &ReadJournal(group));
-        let asked = holders.iter().map(|at| timeout(HEAD_START, node.call(at, call, Bytes::new())));
-        let on_disks = Vec::from_iter(join_all(asked).await.into_iter().flatten().flatten());
-        let is_most = |count: usize| 2 * count > holders.len();
-        if !is_most(on_disks.len()) {
-            return Err(unavailable("too few nodes can read their journal/ folder"));
-        }
-        lineage.unheard.retain(|&it, &mut bound_ms| {
-            !is_most(on_disks.iter().filter(|disk| has_all_since(disk, it, bound_ms)).count())
-        });
-        let in_store = match stored {
-            None => Journal::new(),
-            Some(stored) if !lineage.unheard.is_empty() => stored.list().await?,
-            // A dead store holds up no restore that the disks can vouch for.
-            Some(stored) => match timeout(HEAD_START, stored.list()).await {
-                Ok(Ok(journal)) => journal,
-                _ => Journal::new(),
-            },
-        };
-        let authors = authors(&lineage, &in_store, own);
-        self.replay(&in_store, |timeline| authors.contains(timeline)).await?;
-        self.replay(&on_disks.into_iter().flatten().collect(), |_| true).await?;
-        lineage.unheard.retain(|&it, &mut bound_ms| !has_all_since(&in_store, it, bound_ms));
-        if !lineage.unheard.is_empty() {
-            tracing::warn!(group, "no journal was found, so erasures since the backup are undone");
-        }
-        self.edit(|_| Some(Edit::Restored(lineage.clone(), fork))).await
     }
 
     /// Does what the other timelines have written down. Says if that is all done.

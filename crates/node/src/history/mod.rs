@@ -20,6 +20,7 @@ pub mod machine;
 pub mod missed;
 pub mod read;
 pub mod remote;
+mod resume;
 mod room;
 pub mod takeover;
 pub mod upkeep;
@@ -56,12 +57,13 @@ crate::rpc::calls! {
     193 => upkeep::Prepare,
     196 => lease::Lease,
     197 => missed::FindObject,
-    198 => journal::NoteErasure,
+    198 => journal::NoteEntry,
     199 => journal::ReadJournal,
     200 => takeover::FindRivals,
     201 => takeover::TakeOver,
     202 => takeover::FindLastCopies,
     203 => lineage::AskDescent,
+    204 => resume::AskRestored,
 }
 
 /// How long a file outlasts its merge, for the exports and backups that are under way.

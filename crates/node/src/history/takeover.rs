@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use super::History;
 use super::HistoryNode;
 use super::bucket::ask;
-use super::journal::{RENEWAL_PAUSE, Stored, read_lease};
+use super::journal::{RENEWAL_PAUSE, Stored, read_lease, spread};
 use super::lineage::{FENCED, Heir, authors, descent};
 use super::remote::{Survey, file_name, of_logs_from, survey};
 use crate::RemoteStore;
@@ -105,6 +105,7 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         node.call_group(group, &TakeOver(group, leases.clone()), Bytes::new(), PATIENCE).await
     };
     try_join_all(groups.map(take)).await?;
+    spread(node, CONTROL, JournalEntry::Owner).await?;
     let Some(stored) = Stored::of(node, CONTROL)? else { return Ok(()) };
     for orphan in &orphans {
         delete(node, &stored, &leases, &orphan.location).await?;

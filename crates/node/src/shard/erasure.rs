@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use convoy_core::{Millis, Vehicle};
-use convoy_history::{Edit, Erasure};
+use convoy_history::{Edit, Erasure, JournalEntry};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -17,8 +17,8 @@ use tokio::time::sleep;
 use super::ShardNode;
 use super::handover::fresh_maps;
 use crate::health::ReadStatus;
-use crate::history::journal;
 use crate::history::machine::commit;
+use crate::history::{journal, lineage};
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
 use crate::shard::State;
 use crate::topology::CONTROL;
@@ -26,6 +26,10 @@ use crate::topology::CONTROL;
 /// Returns once no read gives the vehicle's fixes any more, the nodes' journals have the order, and
 /// status, which is made of heartbeats, shows it. The files follow in the background.
 pub async fn erase(node: &ShardNode, vehicle: Vehicle) -> Result<()> {
+    if lineage::has_taken_over(&node.histories).await? {
+        // Nodes may have joined since the takeover.
+        journal::spread(&node.histories, CONTROL, JournalEntry::Owner).await?;
+    }
     let mut maps = node.view()?.topology.shard_maps.clone();
     loop {
         let shards = maps.shards_ever(vehicle.as_bytes());
@@ -47,7 +51,7 @@ async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle)
             (node.log_of(shard)?, Erasure { vehicle: vehicle.clone(), before_ms });
         let record = erasure.record();
         node.ask(group, &EraseBefore { shard, erasure }).await?;
-        journal::spread(&node.histories, group, record).await?;
+        journal::spread(&node.histories, group, JournalEntry::Erased(record)).await?;
         while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize]
             .history
             .erased_before_ms

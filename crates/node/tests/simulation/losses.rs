@@ -31,6 +31,11 @@ pub async fn export(cluster: &Cluster, from_ms: i64) -> convoy_service::Result<u
 
 /// Each server's disk as it is once its part of a new backup has been put in place.
 pub async fn back_up(cluster: &Cluster, name: &str) -> Vec<DiskImage> {
+    back_up_first(cluster, cluster.servers.len(), name).await
+}
+
+/// Likewise, if only so many servers are in the cluster.
+pub async fn back_up_first(cluster: &Cluster, servers: usize, name: &str) -> Vec<DiskImage> {
     cluster.heal().await;
     cluster.node(0).unwrap().order(Order::Backup { name: name.into() }).await.unwrap();
     let restore = |server: &crate::cluster::Server| {
@@ -40,7 +45,7 @@ pub async fn back_up(cluster: &Cluster, name: &str) -> Vec<DiskImage> {
         spare.mount().rename(&format!("backups/{name}/data"), "data").unwrap();
         spare.image()
     };
-    cluster.servers.iter().map(restore).collect()
+    cluster.servers[..servers].iter().map(restore).collect()
 }
 
 pub async fn restart_from<'a>(cluster: &Cluster, images: impl IntoIterator<Item = &'a DiskImage>) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use convoy_core::{Fix, FixBatch, Point, Verdict};
-use convoy_history::{Erasure, Statement};
+use convoy_history::{Erasure, JournalEntry, Statement};
 use convoy_node::RemoteStore;
 use convoy_replica::sim::DiskImage;
 use convoy_service::{ClusterStatus, Order, Service};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Row, Store, export, files_with, found, sum};
 use crate::cluster::{Cluster, SHARDS};
-use crate::losses::{back_up, restart_from};
+use crate::losses::{back_up, back_up_first, restart_from};
 use crate::runner::run_all;
 use crate::seconds;
 
@@ -55,14 +55,21 @@ impl Story {
 
     /// Replaces each node's `data/`, as the runbook does.
     async fn restore_in_place(&self) {
+        self.restore_from(&self.images).await;
+    }
+
+    async fn restore_from(&self, images: &[DiskImage]) {
         (0..3).for_each(|server| self.original.crash(server));
         for (index, server) in self.original.servers.iter().enumerate() {
             let kept = server.disk.files().into_keys().filter(|it| it.starts_with("journal/"));
             let kept = Vec::from_iter(kept);
             assert!(!kept.is_empty() && !kept.concat().contains("brief"));
-            server.disk.roll_back(&self.images[index]);
+            server.disk.roll_back(&images[index]);
             let disk = server.disk.mount();
-            kept.iter().for_each(|path| drop(disk.create(path).unwrap()));
+            for path in &kept {
+                disk.create_folder(path.rsplit_once('/').unwrap().0).unwrap();
+                disk.create(path).unwrap();
+            }
             self.original.start(index).await;
         }
     }
@@ -481,5 +488,79 @@ fn a_split_waits_for_a_restores_dead_store_and_alerts_do_not() {
         assert!(cluster.node(0).unwrap().status().await.unwrap().lag_slices <= 1);
         story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
         cluster.within(seconds(200.0), "it has split", |it| it.active_shards == SHARDS + 2).await;
+    });
+}
+
+#[test]
+fn an_erasure_in_a_drill_is_not_repeated_by_a_later_restore_on_its_machines() {
+    run_all(0..1, async |_| {
+        let story = Story::new(0).await;
+        story.restore_in_place().await;
+        story.original.heal().await;
+        erase(&story.original).await;
+        story.restore_in_place().await;
+        assert_eq!(first_export(&story.original).await.len(), story.all.len());
+        until_it_says(&story.original, "an earlier drill").await;
+    });
+}
+
+#[test]
+fn an_owners_erasure_binds_a_restore_that_has_other_shards() {
+    run_all(0..1, async |_| {
+        let story = Story::new(0).await;
+        let cluster = &story.original;
+        order(cluster, Order::Shards { count: Some(2 * SHARDS) }).await.unwrap();
+        cluster.within(seconds(200.0), "it has split", |it| it.active_shards == 2 * SHARDS).await;
+        upload_more(cluster).await;
+        let later = back_up(cluster, "later").await;
+        story.restore_in_place().await;
+        cluster.heal().await;
+        order(cluster, TAKE_OVER).await.unwrap();
+        for vehicle in 0..10 {
+            order(cluster, Order::Erase { vehicle: format!("later-{vehicle}") }).await.unwrap();
+        }
+        story.restore_from(&later).await;
+        let rows = first_export(cluster).await;
+        assert_eq!(rows.iter().filter(|row| row.0.starts_with(b"later-")).count(), 50);
+    });
+}
+
+#[test]
+fn a_restore_repeats_an_erasure_that_only_a_node_which_joins_later_knows_of() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found_without_last(seed, 4).await;
+        upload_more(&cluster).await;
+        restart_from(&cluster, &back_up_first(&cluster, 3, "then").await).await;
+        assert_eq!(first_export(&cluster).await.len(), 60);
+        let (founder, shard) =
+            (&cluster.charter().cluster, convoy_detect::shard_of(b"later-0", SHARDS));
+        let record = Erasure { vehicle: "later-0".into(), before_ms: cluster.now_ms() }.record();
+        let name =
+            JournalEntry::Erased(record).file_name(u64::from_str_radix(founder, 16).unwrap());
+        let (disk, folder) =
+            (cluster.servers[3].disk.mount(), format!("journal/{founder}-shard-{shard}"));
+        ["journal", &folder].iter().for_each(|it| disk.create_folder(it).unwrap());
+        disk.create(&format!("{folder}/{name}")).unwrap();
+        cluster.start(3).await;
+        sleep(seconds(20.0)).await;
+        assert_eq!(first_export(&cluster).await.len(), 59);
+    });
+}
+
+#[test]
+fn no_log_that_begins_after_a_takeover_is_a_drill() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        restart_from(&cluster, &back_up(&cluster, "then").await).await;
+        cluster.heal().await;
+        order(&cluster, TAKE_OVER).await.unwrap();
+        let annexes = |status: &ClusterStatus| {
+            status.replicas.iter().filter(|it| it.name.starts_with("annex")).count()
+        };
+        let before = annexes(&cluster.heal().await);
+        order(&cluster, Order::Shards { count: Some(48) }).await.unwrap();
+        cluster.within(seconds(200.0), "it has more partitions", |it| annexes(it) > before).await;
+        sleep(seconds(10.0)).await;
+        assert_eq!(sum(&cluster.heal().await, |it| it.is_drill.into()), 0);
     });
 }
