@@ -73,13 +73,7 @@ impl Lab {
     ) -> Result<()> {
         match fault {
             Fault::PowerLoss => self.cut_power(nodes).await?,
-            Fault::Cut => {
-                self.note(format_args!("nodes {nodes:?} are cut off"));
-                let ip = |node: usize| self.machines[node].ip;
-                let others = (0..self.machines.len()).filter(|it| !nodes.contains(it));
-                let links = others.flat_map(|it| nodes.iter().map(move |node| (ip(*node), ip(it))));
-                self.block(links.flat_map(|(a, b)| [(a, b), (b, a)]).collect())?;
-            }
+            Fault::Cut => self.cut_off(nodes)?,
             _ => {
                 for &node in nodes {
                     self.strike(fault, node).await?;

@@ -14,12 +14,23 @@ const STEP: Duration = Duration::from_millis(100);
 
 impl Lab {
     pub async fn cut_links(&mut self, node: usize, others: &[usize], hold: Duration) -> Result<()> {
-        self.note(format_args!("node {node} is cut off from {others:?}"));
-        let cut = others.iter().flat_map(|other| self.both_ways(node, *other)).collect();
-        self.block(cut)?;
+        self.cut_between(&[node], others)?;
         sleep(hold).await;
         self.note(format_args!("the links of node {node} are mended"));
         self.block(Vec::new())
+    }
+
+    /// Leaves some nodes only each other, in place of any earlier cut.
+    pub fn cut_off(&mut self, nodes: &[usize]) -> Result<()> {
+        let others = Vec::from_iter((0..self.machines.len()).filter(|it| !nodes.contains(it)));
+        self.cut_between(nodes, &others)
+    }
+
+    /// In place of any earlier cut.
+    pub fn cut_between(&mut self, nodes: &[usize], others: &[usize]) -> Result<()> {
+        self.note(format_args!("nodes {nodes:?} are cut off from {others:?}"));
+        let links = nodes.iter().flat_map(|node| others.iter().map(move |other| (*node, *other)));
+        self.block(links.flat_map(|(node, other)| self.both_ways(node, other)).collect())
     }
 
     /// Lets a link's delay grow, as that of a filling queue does, and holds it there.

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
+use tokio::time::sleep;
 
 use super::slow::{HOLD, SHAPE, report_recovery};
 use super::{Scenario, scenario};
 use crate::clock::real_now_ms;
-use crate::lab::fault::Role;
+use crate::lab::fault::{Fault, Role};
 use crate::lab::{Lab, Shape};
 
 /// Over every wait that a node has for an answer.
@@ -19,6 +20,7 @@ pub fn all() -> Vec<Scenario> {
     vec![
         scenario("links-cut-of-nine", of(9), |lab| half_cut_off(lab).boxed()),
         scenario("links-cut-of-five", of(5), |lab| half_cut_off(lab).boxed()),
+        scenario("link-cut-then-down", of(3), |lab| half_cut_then_down(lab).boxed()),
         scenario("link-congested-of-five", of(5), |lab| congested(lab).boxed()),
         scenario("link-congested-of-three", of(3), |lab| congested(lab).boxed()),
     ]
@@ -33,6 +35,18 @@ async fn half_cut_off(lab: &mut Lab) -> Result<()> {
     let from_ms = real_now_ms();
     lab.cut_links(coordinator, &others, HOLD).await?;
     report_recovery(lab, format!("node {coordinator} cut off from {others:?}"), from_ms).await
+}
+
+/// The coordinator lacks one link for long enough to pair up, and then fails wholly.
+async fn half_cut_then_down(lab: &mut Lab) -> Result<()> {
+    for (step, fault) in [(1, Fault::Kill), (2, Fault::Cut)] {
+        let node = lab.holder(Role::Coordinator).await?;
+        lab.cut_between(&[node], &[(node + step) % 3])?;
+        sleep(HOLD).await;
+        lab.suffer(fault, node, HOLD).await?;
+        lab.mend(Fault::CutOneLink, node).await?;
+    }
+    Ok(())
 }
 
 async fn congested(lab: &mut Lab) -> Result<()> {

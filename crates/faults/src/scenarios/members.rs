@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use super::strikes::HOLD;
 use crate::http::{Status, eventually};
 use crate::lab::fault::{Fault, Role};
-use crate::lab::{Lab, PATIENCE};
+use crate::lab::{Lab, PATIENCE, disk};
 
 /// Waits until a node is asked to hold copies, or until it holds none.
 async fn wait_for_copies(lab: &mut Lab, node: usize, wanted: bool) -> Result<()> {
@@ -45,6 +45,22 @@ pub async fn dead(lab: &mut Lab) -> Result<()> {
     wait_for_copies(lab, node, false).await?;
     let node = lab.holder(Role::Coordinator).await?;
     lab.suffer(Fault::Kill, node, HOLD).await
+}
+
+/// A copy of a cut-off node's folder starts elsewhere. The network then splits with a twin on each side.
+pub async fn cloned(lab: &mut Lab) -> Result<()> {
+    let (original, twin) = (0, 3);
+    lab.cut_off(&[original])?;
+    lab.strike(Fault::Pause, original).await?;
+    disk::copy(&lab.machines[original].data, &lab.machines[twin].data).await?;
+    lab.mend(Fault::Pause, original).await?;
+    lab.mend(Fault::Kill, twin).await?;
+    wait_for_copies(lab, twin, true).await?;
+    eventually(PATIENCE, || lab.recorder.nodes.ready(twin)).await?;
+    lab.suffer_together(Fault::Cut, &[original, 1], super::slow::HOLD).await?;
+    let has_left = tokio::time::timeout(PATIENCE, lab.machines[original].reap()).await.is_ok();
+    ensure!(has_left, "the original runs on, although it reaches its twin");
+    Ok(())
 }
 
 /// Two nodes die and both return. Then two die and only one disk returns.

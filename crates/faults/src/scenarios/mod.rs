@@ -120,6 +120,9 @@ pub fn all() -> Vec<Scenario> {
             members::renew(lab).boxed()
         }),
         scenario("split-and-merge", EVERY_FAULT, |lab| ranges::split_and_merge(lab).boxed()),
+        scenario("cloned-folder", Shape { spares: 1, proxied: true, ..UNTIMED }, |lab| {
+            members::cloned(lab).boxed()
+        }),
         scenario("two-down", UNTIMED, |lab| members::two_down(lab).boxed()),
         scenario("kill-all", UNTIMED, |lab| strikes::blackouts(lab).boxed()),
         scenario("power-loss-all", outage, |lab| strikes::blackouts(lab).boxed()),
