@@ -8,5 +8,5 @@ of which the past points were 1.5. Seed less, and before the load starts.
 
 | draft | what it adds | state |
 |---|---|---|
-| [upgrade-at-once.patch](experiments/upgrade-at-once.patch) | `AT_ONCE=1` times the stop, kills a node, restarts each in turn, and checks groups' IDs, an incident and a webhook. `PAST=FILE` seeds the model. | Only its set-up has run. |
+| The check, [since mended](bugs/U1-upgrade-check-lost-no-ids.md) | `AT_ONCE=1` times the stop, kills a node, restarts each in turn, and checks groups' IDs, an incident and a webhook. `PAST=FILE` seeds the model. | Only its set-up has run. |
 | The fixture, [since finished](bugs/U4-fixture-of-0.6.0.md) | A late position with an alarm, a plan, a tenant's token, triage and a split shard, in the release's folder. | Never compiled. |
