@@ -11,4 +11,4 @@ Nothing is lost, and the cluster runs as with one machine down. The node comes b
 
 **Fix.** None has been built. Refusing positions for one full disk would turn the loss of a node into an outage. Keeping the node down with its ballast until the period is shortened leaves it too far behind to catch up in that room.
 
-**Expected failure.** `tests/known-bugs/cluster/F302-follower-uses-up-the-ballast.py`, which needs a private mount namespace.
+**Expected failure.** `tests/known-bugs/open/F302-follower-uses-up-the-ballast.py`, which needs a private mount namespace.

@@ -1,16 +1,27 @@
 """A throwaway cluster of node processes and a recording load, for the scripts beside it.
 
-The binary is $CONVOY. Node i serves HTTP on $PORT+i and its peers on $PORT+20+i.
+The binary is $CONVOY. Node i serves HTTP on $PORT+i and its peers on $PORT+20+i. The webhook receiver has $PORT+60.
 """
 
-import atexit, collections, http.client, json, os, random, shutil, signal, socket
+import atexit, collections, contextlib, hashlib, http.client, http.server, json, math, os, random, shutil, signal
+import socket, ssl, traceback, urllib.parse
 import subprocess, sys, tempfile, threading, time
 
+sys.dont_write_bytecode = True
 os.environ.setdefault("CONVOY_AUTO_INIT", "true")
 CONVOY = os.environ.get("CONVOY", "target/release/convoy")
 CONTROL = "--control" in sys.argv
 T0 = time.time()
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+
+def _own_failure(*error):
+    traceback.print_exception(*error)
+    atexit._run_exitfuncs()
+    os._exit(2)
+
+
+sys.excepthook = _own_failure
 
 
 def log(*words):
@@ -66,15 +77,25 @@ class Cluster:
         self.port, self.speed, self.flags = int(os.environ.get("PORT", port)), speed, list(flags)
         self.binary, self.seeds = CONVOY, seeds
         self.dir = tempfile.mkdtemp(prefix="convoy-%d-" % self.port)
-        self.procs = {}
-        self.later_s, self.closed = 0, False
+        self.procs, self.places, self.own_flags = {}, {}, {}
+        self.later_s, self.closed, self.keys = 0, False, None
+        self.only_clock = None  # The one node that set_clocks is for, if not all.
         atexit.register(self.close)
 
     def address(self, i):
-        return "127.0.0.1:%d" % (self.port + 20 + i)
+        return "127.0.0.1:%d" % (self.port + 20 + self.places.get(i, i))
 
     def url(self, i):
-        return "http://127.0.0.1:%d" % (self.port + i)
+        return "http%s://127.0.0.1:%d" % ("s" if self.keys else "", self.port + i)
+
+    def secure(self):
+        """Gives the nodes that start from now on TLS and tokens."""
+        self.keys = self.dir + "/keys"
+        subprocess.run([self.binary, "keys", "--out", self.keys], check=True, capture_output=True)
+        self.flags += ["--keys", self.keys + "/hosts/localhost"]
+        self.token = open(self.keys + "/tokens/admin").read().strip()
+        self.tls = ssl.create_default_context(cafile=self.keys + "/ca.pem")
+        return self
 
     def urls(self, nodes=None):
         return ",".join(map(self.url, self.live() if nodes is None else nodes))
@@ -96,13 +117,14 @@ class Cluster:
         os.write(file, later_s.to_bytes(8, sys.byteorder, signed=True))
         os.close(file)
 
-    def env(self):
+    def env(self, has_set_clock=True):
         later = {"LD_PRELOAD": self.dir + "/later.so", "LATER_FILE": self.dir + "/later"}
-        return dict(os.environ, **later) if os.path.exists(self.dir + "/later") else None
+        access = {"CONVOY_CA": self.keys + "/ca.pem", "CONVOY_TOKEN": self.token} if self.keys else {}
+        return dict(os.environ, **(later if has_set_clock and os.path.exists(self.dir + "/later") else {}), **access)
 
     def start(self, *nodes, flags=()):
         for i in nodes:
-            for port in (self.port + i, self.port + 20 + i):
+            for port in (self.port + i, self.port + 20 + self.places.get(i, i)):
                 with socket.socket() as probe:
                     probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                     try:
@@ -118,7 +140,7 @@ class Cluster:
                     "--listen",
                     "127.0.0.1:%d" % (self.port + i),
                     "--peer-listen",
-                    self.address(i),
+                    Cluster.address(self, i),
                     "--seeds",
                     ",".join(map(self.address, self.seeds)),
                     "--machine",
@@ -128,11 +150,12 @@ class Cluster:
                     "--clock-speed",
                     str(self.speed),
                     *self.flags,
+                    *self.own_flags.get(i, ()),
                     *flags,
                 ],
                 stdout=subprocess.DEVNULL,
                 stderr=open(self.folder(i) + ".log", "a"),
-                env=self.env(),
+                env=self.env(self.only_clock in (None, i)),
             )
 
     def boot(self, *nodes):
@@ -155,20 +178,24 @@ class Cluster:
 
     def close(self):
         self.closed = True
-        for p in self.procs.values():
+        for p in list(self.procs.values()):
             p.kill()
             p.wait()
         if not os.environ.get("KEEP"):
             shutil.rmtree(self.dir, ignore_errors=True)
 
-    def request(self, i, method, path, body=None, kind="application/json", timeout=10):
+    def request(self, i, method, path, body=None, kind="application/json", timeout=10, token=None):
         """The status and the body; 0 if there was no answer."""
         if i not in self.procs:
             return 0, b"not running"
         link = http.client.HTTPConnection("127.0.0.1", self.port + i, timeout=timeout)
         body = json.dumps(body) if isinstance(body, (dict, list)) else body
+        headers = {"Content-Type": kind} if body else {}
+        if self.keys:
+            link = http.client.HTTPSConnection("127.0.0.1", self.port + i, timeout=timeout, context=self.tls)
+            headers["Authorization"] = "Bearer " + (token or self.token)
         try:
-            link.request(method, path, body and body.encode(), {"Content-Type": kind} if body else {})
+            link.request(method, path, body and body.encode(), headers)
             answer = link.getresponse()
             return answer.status, answer.read()
         except (OSError, http.client.HTTPException) as error:
@@ -192,7 +219,7 @@ class Cluster:
                 text=True,
                 capture_output=True,
                 timeout=timeout,
-                env=self.env(),
+                env=self.env(self.only_clock is None),
             )
         except subprocess.TimeoutExpired:
             return -1, "timed out"
