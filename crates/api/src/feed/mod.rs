@@ -135,7 +135,10 @@ pub async fn get(
     }
     let start = text("last-event-id").filter(|id| !id.is_empty()).or(query.after.as_deref());
     let vehicle = query.vehicle.as_deref().map(vehicle_id).transpose()?.map(|id| Name::of(&id));
-    let (types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
+    let (mut types, kinds) = (query.r#type.map(|it| it.0), query.kind.map(|it| it.0));
+    if query.warnings == Some(true) {
+        types.iter_mut().for_each(|it| it.push(EventType::GroupForming));
+    }
     let (warnings, triage) =
         (query.warnings == Some(true) || types.is_some(), query.triage == Some(true));
     let part = query.part.as_deref().map(str::parse).transpose().map_err(ApiError::bad_request)?;

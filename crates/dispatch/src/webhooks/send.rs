@@ -1,7 +1,7 @@
 //! Signs and posts one message, as the Standard Webhooks specification says.
 
 use std::net::IpAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, Mac};
@@ -27,6 +27,13 @@ pub fn is_loopback(url: &Url) -> bool {
 pub struct Failure {
     pub cause: String,
     pub retry_after: Option<Duration>,
+}
+
+/// `Retry-After` is a number of seconds, or an HTTP date.
+fn wait_in(retry_after: &str) -> Option<Duration> {
+    let until_date =
+        || httpdate::parse_http_date(retry_after).ok()?.duration_since(SystemTime::now()).ok();
+    retry_after.parse().ok().map(Duration::from_secs).or_else(until_date)
 }
 
 pub struct Sender {
@@ -82,10 +89,10 @@ impl Sender {
         let mut answer =
             sent.map_err(|error| Failure { cause: cause(error), retry_after: None })?;
         if !answer.status().is_success() {
-            let seconds =
-                answer.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+            let retry_after =
+                answer.headers().get(RETRY_AFTER).and_then(|it| wait_in(it.to_str().ok()?));
             let cause = format!("it answered {}", answer.status());
-            return Err(Failure { cause, retry_after: seconds.map(Duration::from_secs) });
+            return Err(Failure { cause, retry_after });
         }
         let mut read = 0;
         while read < ANSWER_BYTES_MAX

@@ -271,7 +271,7 @@ fn obey(
             let machines = BTreeSet::from_iter(topology.active().map(|(_, it)| &it.machine)).len();
             if ![3, 5].contains(&count) {
                 return reject(format!("copies is {count}; allowed: 3 or 5"));
-            } else if count > machines.max(topology.copies) {
+            } else if count > machines && (count > topology.copies || topology.has_one_copy()) {
                 return reject(format!(
                     "{count} copies need {count} machines; there are {machines}"
                 ));

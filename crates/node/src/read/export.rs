@@ -223,25 +223,30 @@ pub async fn stream(
     let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
     lost_logs::require_leaders(&node.cluster, logs).await?;
     let in_flight = if vehicle.is_some() { VEHICLE_READS_IN_FLIGHT } else { READS_IN_FLIGHT };
-    let mut kept = window.clone();
+    // A late fix may repeat one in any earlier file.
+    let mut kept = if kind == Kind::Late { Millis::MIN..window.end } else { window.clone() };
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
         // Files that have expired may go at any moment. The rest is kept for this export.
-        if !status.retains(window.start) {
+        if !status.retains(kept.start) {
             kept.start = status.charter.settings.start_of(status.fixes_retained_from);
         }
-        require_none_lost(&node, &status, &kept, vehicle.as_ref(), kind).await?;
+        let read = kept.start.max(window.start)..window.end;
+        require_none_lost(&node, &status, &read, vehicle.as_ref(), kind).await?;
     }
-    let leases = Arc::new(lease::take(node.histories.clone(), shards.clone(), kept.start).await);
+    // Late fixes are held against the timely ones of every shard, so those are kept too.
+    let leased = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), Kind::Fixes);
+    let leases = Arc::new(lease::take(node.histories.clone(), leased.clone(), kept.start).await);
     kept.start = kept.start.max(leases.expired_ms());
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
     // Waiting for a leader belongs in the stream, so that the client has its answer's head at once.
     let reads = async move {
         let maps = fresh_maps(&node, shards[0], PATIENCE).await?;
         let all = shards_to_read(&maps, vehicle.as_ref(), kind);
-        let leases = if all == shards {
+        let to_lease = shards_to_read(&maps, vehicle.as_ref(), Kind::Fixes);
+        let leases = if to_lease == leased {
             leases
         } else {
-            Arc::new(lease::take(node.histories.clone(), all.clone(), kept.start).await)
+            Arc::new(lease::take(node.histories.clone(), to_lease, kept.start).await)
         };
         let list = move |shard| {
             let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
@@ -343,8 +348,7 @@ async fn read_late(
     kept: Range<Millis>,
     leases: Arc<Leases>,
 ) -> Result<Reads<ReceivedBatch>> {
-    let earlier =
-        |shard, kind| Query { shard, kind, window: Millis::MIN..kept.end, ..query.clone() };
+    let earlier = |shard, kind| Query { shard, kind, window: kept.clone(), ..query.clone() };
     let (late, hold) = list(&node, earlier(query.shard, Kind::Late), &kept, &leases).await?;
     let (mut timely, mut holds) = (Vec::new(), vec![hold]);
     for shard in fresh_maps(&node, query.shard, PATIENCE).await?.heirs_of(query.shard) {
@@ -352,7 +356,8 @@ async fn read_late(
         timely.push((shard, listing));
         holds.push(hold);
     }
-    let reader = LateReader::new(node, query, kept.start, late, timely).await?;
+    let from_ms = kept.start.max(query.window.start);
+    let reader = LateReader::new(node, query, from_ms, late, timely).await?;
     let step = |(mut reader, holds): (LateReader, _)| {
         ahead(async move {
             let read = reader.next().await?.map(|it| std::future::ready(Ok(it)).boxed());

@@ -124,7 +124,7 @@ pub struct LateReader {
 
 impl LateReader {
     /// It reads the files that were received from `kept_from_ms` on. Each listing must have all the
-    /// files of its kind until the window's end.
+    /// retained files of its kind until the window's end.
     pub async fn new(
         node: Arc<ReadNode>,
         query: Query,
