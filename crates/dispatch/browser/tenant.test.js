@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import path from "node:path";
 import { after, test } from "node:test";
-import { Cluster, Fleet, PORT, convoy, handsOn, openBrowser } from "./support.js";
+import { Cluster, Fleet, PORT, convoy, eventually, handsOn, openBrowser } from "./support.js";
 
 const cluster = new Cluster();
 const keys = path.join(cluster.folder, "keys");
@@ -64,4 +64,23 @@ test("a tenant follows, tags and guards its own trucks, and is sent nothing of a
   await page.getByRole("link", { name: "Tags" }).click();
   await page.getByRole("button", { name: "Export tags" }).waitFor();
   assert.deepEqual(faults, []);
+});
+
+test("a tenant's search covers more vehicles than its map shows, and only its own", async () => {
+  const wanted = { name: "ben", scopes: ["read", "ingest"], tenant: "large" };
+  const { token } = await cluster.ask("POST", "/v1/tokens", wanted);
+  const headers = { authorization: `Bearer ${token}`, "content-type": "text/csv" };
+  const count = async (/** @type {string} */ text) =>
+    (await (await page.request.get(`${url}/v1/vehicles?search=${text}`, { headers })).json()).total;
+  await eventually("all are found", async () => {
+    const time = Math.round(cluster.now());
+    const rows = Array.from(
+      { length: 45_000 },
+      (_, it) => `truck-${it},${time},${(it % 300) / 100 + 1},${Math.floor(it / 300) / 100 + 1}\n`,
+    );
+    const data = `vehicle,time,lat,lon\n${rows.join("")}`;
+    await page.request.post(`${url}/v1/positions`, { headers, data });
+    return (await count("truck")) === 45_000;
+  });
+  assert.equal(await count("large"), 0);
 });

@@ -176,8 +176,8 @@ impl Service for Node {
         Ok(read::evidence::gather(&self.reads, ask).await?)
     }
 
-    async fn vehicles_named(&self, phrase: Phrase) -> Result<Sighting> {
-        Ok(read::find::gather(&self.reads, phrase).await?)
+    async fn vehicles_named(&self, phrase: Phrase, prefix: &str) -> Result<Sighting> {
+        Ok(read::find::gather(&self.reads, phrase, prefix).await?)
     }
 
     async fn append(&self, changes: Vec<RecordChange>, append: Append) -> Result<()> {

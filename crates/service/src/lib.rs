@@ -339,8 +339,8 @@ pub trait Service: Send + Sync + 'static {
     /// fixes are erased or lost, or expire.
     async fn evidence(&self, ask: Ask) -> Result<Evidence>;
 
-    /// Some of the vehicles seen lately whose IDs hold a phrase, the shortest IDs first.
-    async fn vehicles_named(&self, phrase: Phrase) -> Result<Sighting>;
+    /// Some of the vehicles seen lately whose IDs hold a phrase after `prefix`, the shortest first.
+    async fn vehicles_named(&self, phrase: Phrase, prefix: &str) -> Result<Sighting>;
 
     /// Makes the changes and appends the entries, durably, or does neither. A version or a number
     /// that does not match is `Rejected`.

@@ -373,7 +373,7 @@ impl Service for Fake {
         Ok(recording.answer(&Settings::default(), &ask))
     }
 
-    async fn vehicles_named(&self, _: Phrase) -> Result<Sighting> {
+    async fn vehicles_named(&self, _: Phrase, _: &str) -> Result<Sighting> {
         Ok(Sighting::default())
     }
 

@@ -9,14 +9,13 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Params, Time, scope};
 use convoy_core::{Fix, Millis, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
-use convoy_service::{NAMED_MAX, Phrase, Sighting};
+use convoy_service::Phrase;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use self::last_seen::LastSeen;
 use crate::Shared;
-use crate::console::map;
 use crate::incidents::{export, replay};
 use crate::input::{Named, check_length, stamp};
 use crate::tags::Tagged;
@@ -69,16 +68,11 @@ pub async fn search(
 ) -> Result<Json<VehiclesFound>, ApiError> {
     check_length("search", &search, VEHICLE_BYTES_MAX)?;
     let (service, phrase) = (&*dispatch.service, Phrase::new(&search));
-    let find = async {
-        let Some(tenant) = &caller.tenant else { return service.vehicles_named(phrase).await };
-        let mut vehicles = map::tenants_fleet(service, tenant).await?.vehicles;
-        vehicles.retain(|it| phrase.is_in(&it.0));
-        vehicles.sort_by_key(|it| it.0.len());
-        let total = vehicles.len() as u64;
-        vehicles.truncate(NAMED_MAX);
-        Ok(Sighting { vehicles, total })
-    };
-    let found = dispatch.history.in_turn(find).await?;
+    let prefix = caller.tenant.as_ref().map(|it| it.prefix()).unwrap_or_default();
+    let mut found = dispatch.history.in_turn(service.vehicles_named(phrase, &prefix)).await?;
+    if let Some(tenant) = &caller.tenant {
+        found.vehicles = tenant.rows(found.vehicles);
+    }
     let vehicles = found.vehicles.into_iter();
     let vehicles = vehicles.map(|(vehicle, fix)| VehicleFound { vehicle, last_fix: fix.into() });
     Ok(Json(VehiclesFound { vehicles: vehicles.collect(), total: found.total }))

@@ -19,10 +19,10 @@ fn keep_shortest(sighting: &mut Sighting) {
     sighting.vehicles.truncate(NAMED_MAX);
 }
 
-fn named(snapshot: &Snapshot, phrase: &Phrase) -> Sighting {
+fn named(snapshot: &Snapshot, phrase: &Phrase, prefix: &str) -> Sighting {
     let mut found = Sighting::default();
     for (&point, (vehicle, time_ms)) in snapshot.points.iter().zip(&snapshot.vehicles) {
-        if phrase.is_in(vehicle) {
+        if vehicle.strip_prefix(prefix).is_some_and(|rest| !rest.is_empty() && phrase.is_in(rest)) {
             found.total += 1;
             found.vehicles.push((vehicle.clone(), Fix::new(*time_ms, point)));
             if found.vehicles.len() >= 64 * NAMED_MAX {
@@ -38,6 +38,7 @@ fn named(snapshot: &Snapshot, phrase: &Phrase) -> Sighting {
 pub struct Find {
     shard: usize,
     phrase: Phrase,
+    prefix: String,
 }
 
 impl Call for Find {
@@ -48,14 +49,18 @@ impl Call for Find {
         let copy = node.shards.copy(self.shard)?;
         require_current(&copy.replica)?;
         let snapshot = Snapshot::of(node, &copy).await;
-        Ok(node.env.background.run(move || named(&snapshot, &self.phrase)).await)
+        Ok(node.env.background.run(move || named(&snapshot, &self.phrase, &self.prefix)).await)
     }
 }
 
-pub async fn gather(node: &ReadNode, phrase: Phrase) -> Result<Sighting> {
+pub async fn gather(node: &ReadNode, phrase: Phrase, prefix: &str) -> Result<Sighting> {
     node.known_charter()?;
     let calls = (0..node.view()?.topology.shard_maps.holding()).map(async |shard| {
-        node.ask(node.log_of(shard)?, &Find { shard, phrase: phrase.clone() }).await
+        node.ask(
+            node.log_of(shard)?,
+            &Find { shard, phrase: phrase.clone(), prefix: prefix.into() },
+        )
+        .await
     });
     let mut all = Sighting::default();
     for mut part in try_join_all(calls).await? {

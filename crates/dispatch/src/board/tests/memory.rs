@@ -343,7 +343,7 @@ impl Service for Memory {
         Ok(recording.answer(&settings, &ask))
     }
 
-    async fn vehicles_named(&self, _: Phrase) -> Result<Sighting> {
+    async fn vehicles_named(&self, _: Phrase, _: &str) -> Result<Sighting> {
         lacking()
     }
 
