@@ -20,6 +20,11 @@ limits.
 **Test.** `node/src/control/ledgers.rs`: `settings_are_refused_before_they_take_the_room_of_triage`. Three nodes of 0.6.0 were
 left 71 slices behind, with full records and an SOS undelivered. It came 24 s after the start of this build, and `verify --triage`
 passed. In that one run, removing the tags got 429 within the first minute, while the ledger waited for its filing.
+The unit test was seen to fail under the old entries' rule.
+
+In one more run, three nodes of a debug build shared four busy cores. An SOS was sent 1 s before each close, and timed to a tenant's
+webhook. While the 2 million were imported it took 1.1 to 4.4 s. With 100 edits every 5 s, and the coordinator killed, it took
+1.1 to 1.3 s, and `verify --triage` passed. Zones, mutes and plans were not at their limits.
 
 **Cost.** A copy of the control log may hold more memory for up to three minutes. Triage still enters a slice's inputs before it
 commits the slice. Entering them afterwards would let a failover lose them, and `verify` would then report a difference that is

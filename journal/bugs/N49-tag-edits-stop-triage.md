@@ -17,6 +17,7 @@ which writing each bucket stems, so a new coordinator enters only the recent row
 **Test.** `api/tests/http/changes.rs`: `a_small_edit_of_many_tags_stores_little`. `dispatch/src/tags/tests.rs` makes random edits
 through three nodes while triage stops and changes hands, and compares each slice's inputs with a model. In the tester's script,
 12 of 12 alarms took 4 s.
+The first test was seen to fail with recent rows switched off: 1.3 MB for 100 edits.
 
 **Cost.** The limit of 96 MiB does not count recent rows, of which there are up to 16,384. Each node still builds a changed bucket
 anew in memory, so an edit's processor time follows the bucket's size. Triage's head grows by 256 numbers.

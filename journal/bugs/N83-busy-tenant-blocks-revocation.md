@@ -16,6 +16,7 @@ entries replay under the old limit.
 
 **Test.** `node/src/control/ledgers.rs`: `busy_tenants_leave_room_for_others_and_nothing_keeps_out_a_revocation`.
 `api/tests/http/tenants.rs` checks the keys.
+The first was seen to fail under the old entries' rule.
 
 **Cost.** A tenant past its share gets 429 for up to three minutes.
 

@@ -115,6 +115,21 @@ test("somebody without a role is told so", async () => {
   await page.getByText("eve@firm.example has no role").waitFor();
 });
 
+test("a session outlasts new settings of its provider, and ends when that is removed", async () => {
+  await signIn("ana");
+  await page.locator("#user").getByText("ana@firm.example").waitFor();
+  const token = await page.evaluate(() => sessionStorage.getItem("token"));
+  await page.goto(`${url}/readyz`);
+  await page.evaluate(() => sessionStorage.clear());
+  const settings = { ...(await (await ask(admin, "/v1/sign-in")).json()), ...client };
+  const put = async () => assert((await ask(admin, "/v1/sign-in", "PUT", settings)).ok());
+  await put();
+  assert.equal((await ask(token, "/v1/whoami")).status(), 200);
+  assert((await ask(admin, "/v1/sign-in", "DELETE")).ok());
+  await put();
+  assert.equal((await ask(token, "/v1/whoami")).status(), 401);
+});
+
 test("a dispatcher signs in, outlasts the provider, is named in the log and signs out", async () => {
   await signIn("ana");
   await page.locator("#user").getByText("ana@firm.example").waitFor();

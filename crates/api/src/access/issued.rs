@@ -1,9 +1,9 @@
 //! `/v1/tokens`: tokens that are made and revoked on a running cluster, and kept in its records.
 //!
-//! A node reads them when one is shown to it, and goes by what it last read while it cannot. So a
-//! failover shuts nobody out, and a node that is cut off does not hear of a revocation.
+//! A node reads them every few seconds once one has been shown to it, and goes by what it last read while
+//! it cannot. So a failover shuts nobody out, and a node that is cut off does not hear of a revocation.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Json;
@@ -14,7 +14,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::{RwLock, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::sign_in::{self, Provider};
 use super::tokens::{self, Entry, Grant, List, Scope};
@@ -63,7 +63,21 @@ async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Entry>> {
 impl Issued {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
         let (provider, version, read) = Default::default();
-        Arc::new(Self { service, list: List::new(Vec::new()), provider, version, read })
+        let issued =
+            Arc::new(Self { service, list: List::new(Vec::new()), provider, version, read });
+        tokio::spawn(Self::keep_fresh(Arc::downgrade(&issued)));
+        issued
+    }
+
+    /// So that an idle node meets an outage with the revocations that came before it.
+    async fn keep_fresh(this: Weak<Self>) {
+        loop {
+            sleep(FRESH_FOR).await;
+            let Some(this) = this.upgrade() else { return };
+            if !this.list.is_empty() || this.provider.lock().is_some() {
+                this.read_since(Instant::now() - FRESH_FOR).await;
+            }
+        }
     }
 
     pub(super) fn has(&self, entry: &Entry) -> bool {
@@ -173,13 +187,25 @@ fn record(entry: &Entry, stays: bool) -> RecordChange {
     RecordChange { key: key(&entry.sha256), if_version: None, value }
 }
 
+/// The changes that revoke some tokens.
+pub(super) async fn removals(
+    api: &Api,
+    doomed: impl Fn(&Entry) -> bool,
+) -> convoy_service::Result<Vec<RecordChange>> {
+    Ok(all(&*api.service)
+        .await?
+        .iter()
+        .filter(|it| doomed(it))
+        .map(|it| record(it, false))
+        .collect())
+}
+
 pub(super) async fn revoke(
     api: &Api,
     logged: Change,
     doomed: impl Fn(&Entry) -> bool,
 ) -> Result<(), ApiError> {
-    let old = all(&*api.service).await?;
-    let changes = Vec::from_iter(old.iter().filter(|it| doomed(it)).map(|it| record(it, false)));
+    let changes = removals(api, doomed).await?;
     if changes.is_empty() {
         return Err(ServiceError::NotFound("there is no such token".into()).into());
     }
@@ -238,6 +264,7 @@ impl From<Entry> for Token {
 pub(super) async fn make(
     api: &Api,
     new: NewToken,
+    issuer: Option<String>,
     by: Option<String>,
     what: &str,
 ) -> Result<Token, ApiError> {
@@ -258,7 +285,7 @@ pub(super) async fn make(
     let charter = service.charter()?;
     let real = |ms| Timestamp::UNIX_EPOCH + SignedDuration::from_millis(charter.real_ms(ms));
     let expires = expires_in_s.map(|it| real(now_ms) + Duration::from_secs(it.into()));
-    let entry = Entry { tenant, expires, ..entry };
+    let entry = Entry { tenant, expires, issuer, ..entry };
     let made = Token::from(entry.clone());
     let logged = Change::new(by, now_ms, what, &name);
     let others = api.service.records(PREFIX, Some(&key(&entry.sha256)), SWEPT).await?;
@@ -285,7 +312,7 @@ pub(crate) async fn post(
     api: ApiState,
     JsonBody(new): JsonBody<NewToken>,
 ) -> Result<Json<Token>, ApiError> {
-    make(&api, new, caller.name, "token.made").await.map(Json)
+    make(&api, new, None, caller.name, "token.made").await.map(Json)
 }
 
 #[derive(Serialize, utoipa::ToSchema)]

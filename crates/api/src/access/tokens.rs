@@ -75,6 +75,9 @@ pub struct Entry {
     /// By the clock of the node that it is shown to.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires: Option<Timestamp>,
+    /// The identity provider, if a sign-in has made it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub issuer: Option<String>,
 }
 
 /// An entry, and the signal of its revocation.
@@ -89,10 +92,8 @@ pub(super) fn generate_marked(mark: &str, name: &str, scopes: &[Scope]) -> (Stri
     // `rand::random` draws from a CSPRNG that the operating system seeds.
     let token = format!("{mark}{}", hex::encode(rand::random::<[u8; 32]>()));
     let sha256 = Sha256::digest(&token).into();
-    (
-        token,
-        Entry { name: name.into(), scopes: scopes.to_vec(), sha256, tenant: None, expires: None },
-    )
+    let (tenant, expires, issuer) = Default::default();
+    (token, Entry { name: name.into(), scopes: scopes.to_vec(), sha256, tenant, expires, issuer })
 }
 
 impl Entry {
@@ -142,6 +143,10 @@ impl List {
 
     pub(super) fn add(&self, entry: Entry) {
         self.0.write().entry(entry.sha256).or_insert((entry, Default::default()));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.read().is_empty()
     }
 
     pub(super) fn has(&self, entry: &Entry) -> bool {

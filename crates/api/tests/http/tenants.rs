@@ -406,6 +406,38 @@ async fn a_node_whose_last_read_failed_long_ago_refuses_a_token_that_was_revoked
     assert_eq!(tokio::join!(ask(), slow_read).0, 401);
 }
 
+/// What a node that knew a token, and is cut off, answers 10 s after its revocation.
+async fn answer_to_a_revoked_token(was_cut_off_meanwhile: bool) -> u16 {
+    let (node, [.., admin]) = with_tokens().await;
+    let token = issue(&node, &admin, json!({"name": "ana", "scopes": ["admin"]})).await;
+    let ask = || status(node.get("/v1/whoami").bearer_auth(&token));
+    assert_eq!(ask().await, 200);
+    {
+        // As another node revokes it.
+        let mut script = node.fake.script.lock();
+        script.records.retain(|key, _| !key.starts_with("token/"));
+        let head = convoy_service::Record { key: "tokens".into(), version: 99, value: "1".into() };
+        script.records.insert(head.key.clone(), head);
+        script.stalled = was_cut_off_meanwhile.then_some("token");
+    }
+    tokio::time::pause();
+    sleep(Duration::from_secs(10)).await;
+    tokio::time::resume();
+    node.fake.script.lock().stalled = Some("token");
+    ask().await
+}
+
+#[tokio::test]
+async fn an_idle_node_hears_of_a_revocation_that_comes_before_an_outage() {
+    assert_eq!(answer_to_a_revoked_token(false).await, 503);
+}
+
+#[tokio::test]
+#[should_panic(expected = "S4")]
+async fn open_s4_a_node_that_is_cut_off_refuses_a_token_that_is_revoked_meanwhile() {
+    assert_ne!(answer_to_a_revoked_token(true).await, 200, "S4");
+}
+
 #[tokio::test]
 async fn a_dead_endpoint_delays_no_other_tenant_and_catches_up_after_a_failover() {
     let ((node, [.., admin]), (taken, mut messages)) =

@@ -48,7 +48,8 @@ pub(super) async fn find(api: &Api, token: &[u8]) -> Result<Option<Grant>, ApiEr
         provider.settings.grant(&claims).map_err(forbidden)?;
     let expiry = claims["exp"].as_f64().and_then(|it| Timestamp::from_second(it as i64).ok());
     let expires = Some(expiry.unwrap_or(Timestamp::MIN));
-    Ok(Some((Entry { name, scopes, sha256: [0; 32], tenant, expires }, Default::default())))
+    let entry = Entry { name, scopes, sha256: [0; 32], tenant, expires, issuer: None };
+    Ok(Some((entry, Default::default())))
 }
 
 /// Show the identity provider's settings
@@ -83,26 +84,32 @@ pub(crate) async fn put(
     let value = Some(json!(settings).to_string().into());
     (settings.client_secret, settings.ca) = (None, None);
     let logged = Change::new(caller.name, api.service.stamp_ms().await?, "sign-in.saved", "");
-    let change = RecordChange { key: KEY.into(), if_version: None, value };
-    issued::commit(&api, vec![change], logged.with(json!(settings).to_string())).await?;
+    replace(&api, Some(&settings.issuer), value, logged.with(json!(settings).to_string())).await
+}
+
+/// Stores a provider's settings, or none, and ends the sessions that any other has vouched for.
+async fn replace(
+    api: &Api,
+    issuer: Option<&String>,
+    value: Option<bytes::Bytes>,
+    logged: Change,
+) -> Result<StatusCode, ApiError> {
+    let is_orphan = |it: &Entry| it.issuer.is_some() && it.issuer.as_ref() != issuer;
+    let mut changes = issued::removals(api, is_orphan).await?;
+    changes.push(RecordChange { key: KEY.into(), if_version: None, value });
+    issued::commit(api, changes, logged).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Stop accepting the identity provider
 #[utoipa::path(delete, path = "/v1/sign-in", operation_id = "delete_sign_in", tag = "cluster",
-    responses((status = 204, description = "Sessions go on until they expire or are revoked")))]
+    responses((status = 204, description = "Its sessions end within seconds")))]
 pub(crate) async fn delete(
     caller: Allowed<scope::Admin>,
     api: ApiState,
 ) -> Result<StatusCode, ApiError> {
     let logged = Change::new(caller.name, api.service.stamp_ms().await?, "sign-in.deleted", "");
-    issued::commit(
-        &api,
-        vec![RecordChange { key: KEY.into(), if_version: None, value: None }],
-        logged,
-    )
-    .await?;
-    Ok(StatusCode::NO_CONTENT)
+    replace(&api, None, None, logged).await
 }
 
 pub(crate) async fn is_offered(api: ApiState) -> Json<bool> {
@@ -137,7 +144,9 @@ pub(crate) async fn finish(
     let claims = provider.finish(attempt, code, &state).await?;
     let session = provider.settings.grant(&claims).map_err(forbidden)?;
     let by = Some(session.name.clone());
-    issued::make(&api, session, by, "person.signed-in").await.map(Json)
+    issued::make(&api, session, Some(provider.settings.issuer.clone()), by, "person.signed-in")
+        .await
+        .map(Json)
 }
 
 /// Revokes the caller's own token, if that is one that expires.
