@@ -22,8 +22,11 @@ const SQUARE_BITS: u32 = 18;
 
 /// How far behind a follower can seem: 50 to 500 m, and what slow trackers add at a corner.
 const BEHIND_M: Range<f64> = 20.0..600.0;
-/// Only so many are named, the first by ID.
-const BEHIND_MAX: usize = 32;
+/// A late follower's last fix can be so much further off, after 30 s.
+const STALE_M: f64 = 750.0;
+const PATH_STEP_MS: Millis = 10_000;
+/// Only so many are named behind a vehicle or around a site, the first by ID.
+const NAMED_MAX: usize = 32;
 
 /// How far noise and shunting take the fixes of a vehicle that stands.
 const STANDS_M: f64 = 50.0;
@@ -40,7 +43,9 @@ pub struct Ask {
     pub vehicles: BTreeSet<Vehicle>,
     /// Where to count the vehicles at the slice's end.
     pub places: Vec<Point>,
-    /// Whom to look behind at the slice's end.
+    /// Where to name those that stand or crawl then.
+    pub sites: Vec<Point>,
+    /// Whom to look behind.
     pub leads: Vec<Lead>,
     /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
@@ -68,20 +73,43 @@ pub fn stands_at(track: &[Fix], place: Point) -> bool {
     track.iter().all(|it| it.point.distance_m2(place) <= STANDS_M * STANDS_M)
 }
 
-/// A vehicle that may be followed: where it is, and where it was a little earlier.
+/// A vehicle that may be followed: where it is at an instant, and where it was a little earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lead {
-    pub from: Point,
+    pub time_ms: Millis,
     pub place: Point,
+    from: Point,
+    /// Its places at even steps, with that instant in the middle.
+    path: [Point; 9],
 }
 
 impl Lead {
-    fn is_ahead_of(&self, other: Point) -> bool {
-        let [east, north] = self.place.offset_m(other);
-        let is_behind =
-            |[back_east, back_north]: [f64; 2]| east * back_east + north * back_north > 0.0;
-        BEHIND_M.contains(&(east * east + north * north).sqrt())
-            && is_behind(self.place.offset_m(self.from))
+    pub fn new(track: &[Fix], time_ms: Millis, from: Point) -> Option<Self> {
+        let place = place_at(track, time_ms)?;
+        let path = Self::steps(time_ms).map(|it| place_at(track, it).unwrap_or(place));
+        Some(Self { time_ms, place, from, path })
+    }
+
+    fn steps(time_ms: Millis) -> [Millis; 9] {
+        std::array::from_fn(|step| time_ms + (step as Millis - 4) * PATH_STEP_MS)
+    }
+
+    /// One that has no fix on each side of the instant is compared at the time of its nearest.
+    fn is_ahead_of(&self, track: &[Fix]) -> Option<bool> {
+        let time_ms = self.time_ms.clamp(track.first()?.time_ms, track.last()?.time_ms);
+        let (place, back) = if time_ms == self.time_ms {
+            (self.place, [self.place, self.from])
+        } else {
+            ((time_ms - self.time_ms).abs() <= 3 * PATH_STEP_MS).then_some(())?;
+            let steps = Self::steps(self.time_ms);
+            let path: [_; 9] = std::array::from_fn(|it| Fix::new(steps[it], self.path[it]));
+            let at = |step| place_at(&path, time_ms + step * PATH_STEP_MS);
+            (at(0)?, [at(1)?, at(-1)?])
+        };
+        let [east, north] = place.offset_m(place_at(track, time_ms)?);
+        let [back_east, back_north] = back[0].offset_m(back[1]);
+        let is_near = BEHIND_M.contains(&(east * east + north * north).sqrt());
+        Some(is_near && east * back_east + north * back_north > 0.0)
     }
 }
 
@@ -112,6 +140,8 @@ pub struct Evidence {
     pub alarms: Tracks,
     /// One for each place.
     pub around: Vec<Around>,
+    /// For each site, the vehicles that stand or crawl around it, in order.
+    pub company: Vec<Vec<Vehicle>>,
     /// For each lead, the vehicles that drive behind it, in order.
     pub behind: Vec<Vec<Vehicle>>,
     pub census: Census,
@@ -130,7 +160,10 @@ impl Ask {
 
     /// Whether any vehicle may bear on the answer.
     pub fn needs_all(&self) -> bool {
-        !self.places.is_empty() || !self.leads.is_empty() || self.sample.is_some()
+        !self.places.is_empty()
+            || !self.sites.is_empty()
+            || !self.leads.is_empty()
+            || self.sample.is_some()
     }
 
     /// When the fixes that count were received.
@@ -147,15 +180,16 @@ impl Ask {
         Evidence {
             around,
             unreached,
+            company: vec![Vec::new(); self.sites.len()],
             behind: vec![Vec::new(); self.leads.len()],
             ..Evidence::default()
         }
     }
 }
 
-fn add_behind(all: &mut Vec<Vehicle>, vehicle: Vehicle) {
+fn add_name(all: &mut Vec<Vehicle>, vehicle: Vehicle) {
     all.insert(all.partition_point(|it| *it < vehicle), vehicle);
-    all.truncate(BEHIND_MAX);
+    all.truncate(NAMED_MAX);
 }
 
 impl Evidence {
@@ -177,8 +211,13 @@ impl Evidence {
         for (around, more) in self.around.iter_mut().zip(other.around) {
             (around.all, around.slow) = (around.all + more.all, around.slow + more.slow);
         }
-        for (all, more) in self.behind.iter_mut().zip(other.behind) {
-            more.into_iter().for_each(|vehicle| add_behind(all, vehicle));
+        for (all, more) in self
+            .behind
+            .iter_mut()
+            .zip(other.behind)
+            .chain(self.company.iter_mut().zip(other.company))
+        {
+            more.into_iter().for_each(|vehicle| add_name(all, vehicle));
         }
         self.census.fleet += other.census.fleet;
         self.census.standing.extend(other.census.standing);
@@ -241,7 +280,7 @@ fn square(point: Point) -> [i32; 2] {
 pub struct Collector {
     ask: Ask,
     end_ms: Millis,
-    /// The places in and beside each square.
+    /// The places and then the sites, in and beside each square.
     grid: HashMap<[i32; 2], Vec<usize>>,
     /// The same for the leads, from south to north.
     leads: HashMap<[i32; 2], Vec<(i32, usize)>>,
@@ -251,7 +290,7 @@ pub struct Collector {
 impl Collector {
     pub fn new(settings: &Settings, ask: Ask) -> Self {
         let mut grid = HashMap::<_, Vec<_>>::new();
-        for (index, &place) in ask.places.iter().enumerate() {
+        for (index, &place) in ask.places.iter().chain(&ask.sites).enumerate() {
             let [row, column] = square(place);
             for near in (0..9).map(|step| [row + step / 3 - 1, column + step % 3 - 1]) {
                 grid.entry(near).or_default().push(index);
@@ -259,11 +298,10 @@ impl Collector {
         }
         let mut leads = HashMap::<_, Vec<_>>::new();
         for (index, Lead { place, .. }) in ask.leads.iter().enumerate() {
-            let corners =
-                [[-1.0, -1.0], [-1.0, 1.0], [1.0, -1.0], [1.0, 1.0], [0.0, -1.0], [0.0, 1.0]];
-            for near in BTreeSet::from(
-                corners.map(|it| square(place.moved_m(it.map(|it| it * BEHIND_M.end)))),
-            ) {
+            let [[south, west], [north, east]] =
+                [-1.0, 1.0].map(|it| square(place.moved_m([it * (BEHIND_M.end + STALE_M); 2])));
+            let columns = BTreeSet::from_iter((west..east).chain([west, square(*place)[1], east]));
+            for near in (south..=north).flat_map(|row| columns.iter().map(move |it| [row, *it])) {
                 leads.entry(near).or_default().push((place.lat_e7, index));
             }
         }
@@ -297,21 +335,29 @@ impl Collector {
         if !self.leads.is_empty()
             && let Some(place) = place_at(track, self.end_ms)
             && let Some(leads) = self.leads.get(&square(place))
-            && !stands_at(track, place)
+            && (track.len() == 1 || !stands_at(track, place))
         {
             let [south, north] =
-                [-BEHIND_M.end, BEHIND_M.end].map(|m| place.moved_m([0.0, m]).lat_e7);
+                [-1.0, 1.0].map(|it| place.moved_m([0.0, it * (BEHIND_M.end + STALE_M)]).lat_e7);
             let near = leads[leads.partition_point(|it| it.0 < south)..].iter();
             for &(_, index) in near.take_while(|it| it.0 <= north) {
-                if self.ask.leads[index].is_ahead_of(place) {
-                    add_behind(&mut self.evidence.behind[index], vehicle());
+                if self.ask.leads[index].is_ahead_of(track) == Some(true) {
+                    add_name(&mut self.evidence.behind[index], vehicle());
                 }
             }
         }
         let near =
             nearest(track, self.end_ms).and_then(|at| self.grid.get(&square(track[at].point)));
         for &index in near.into_iter().flatten() {
-            self.evidence.around[index].count(self.ask.places[index], track, self.end_ms);
+            let Some(site) = index.checked_sub(self.ask.places.len()) else {
+                self.evidence.around[index].count(self.ask.places[index], track, self.end_ms);
+                continue;
+            };
+            let mut around = Around::default();
+            around.count(self.ask.sites[site], track, self.end_ms);
+            if around.slow > 0 {
+                add_name(&mut self.evidence.company[site], vehicle());
+            }
         }
     }
 

@@ -37,6 +37,7 @@ pub enum SilenceEnd {
     TimedOut,
     Kept(Rule),
     Unguarded,
+    MayBeDark,
 }
 
 impl SilenceEnd {
@@ -47,6 +48,7 @@ impl SilenceEnd {
             Self::TimedOut => "it is still silent after six hours",
             Self::Kept(rule) => rule.end_words(),
             Self::Unguarded => "it is no longer guarded",
+            Self::MayBeDark => "it may now be dark there for that long",
         }
     }
 }

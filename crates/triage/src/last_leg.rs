@@ -14,6 +14,11 @@ const LEG_M_MIN: f64 = DRIVING_KMH_MIN * LEG_MS as f64 / 3_600.0;
 const PATH_M_MIN: f64 = 100.0;
 /// No truck brakes harder, in metres a second each second.
 const BRAKING_MAX: f64 = 5.0;
+/// Over less time, noise can pass for speed.
+const BRAKING_MS_MIN: Millis = 3_000;
+/// None brakes harder than this to park, from a speed that towns do not allow.
+const BRAKING_USUAL_MAX: f64 = 3.0;
+const CRUISING_MPS_MIN: f64 = 14.0;
 /// What noise can add to the distance between two fixes.
 const NOISE_M: f64 = 10.0;
 
@@ -30,9 +35,11 @@ pub fn are_apart(from: &Fix, to: &Fix) -> bool {
 fn thawed(track: &[Fix]) -> &[Fix] {
     let place = track.last().map(|fix| fix.point);
     let Some(before) = track.iter().rposition(|fix| Some(fix.point) != place) else { return track };
-    let step_s = (track[before + 1].time_ms - track[before].time_ms) as f64 / 1e3;
-    let braking_m_max = BRAKING_MAX * step_s * step_s / 2.0 + NOISE_M;
-    let is_frozen = distance_m(&track[before], &track[before + 1]) > braking_m_max;
+    let halt = &track[before + 1];
+    let is_frozen = track[..=before].iter().any(|from| {
+        let span_s = (halt.time_ms - from.time_ms).max(BRAKING_MS_MIN) as f64 / 1e3;
+        distance_m(from, halt) > BRAKING_MAX * span_s * span_s / 2.0 + NOISE_M
+    });
     let until_then = &track[..before + 2];
     if is_frozen && before > 0 && drives(until_then) { until_then } else { track }
 }
@@ -40,6 +47,21 @@ fn thawed(track: &[Fix]) -> &[Fix] {
 /// The first of the fixes that a frozen tracker repeats.
 pub fn frozen_since(track: &[Fix]) -> Option<Fix> {
     Some(thawed(track)).filter(|it| it.len() < track.len())?.last().copied()
+}
+
+/// Whether the position that a track ends by repeating is frozen, by more of it than a slice has.
+///
+/// Many trackers repeat a position while they are parked, and a slow one leaves time to brake. But
+/// then it gives no speed, and braking makes its last leg shorter than the one before.
+pub fn is_frozen(track: &[Fix]) -> bool {
+    let Some(last) = track.last() else { return false };
+    let moving = track.iter().rposition(|it| it.point != last.point).map_or(0, |it| it + 2);
+    let steps @ [b, .., halt] = leg(&track[..moving]) else { return false };
+    let [a, .., _] = leg(&track[..=moving - steps.len()]) else { return false };
+    let speed_mps = 1e3 * distance_m(a, b) / (b.time_ms - a.time_ms) as f64;
+    let lost_m = speed_mps * (halt.time_ms - b.time_ms) as f64 / 1e3 - distance_m(b, halt);
+    let braking_m = speed_mps * speed_mps / (2.0 * BRAKING_USUAL_MAX);
+    says_it_drives(last) || (speed_mps >= CRUISING_MPS_MIN && lost_m.abs() < braking_m - NOISE_M)
 }
 
 fn leg(track: &[Fix]) -> &[Fix] {

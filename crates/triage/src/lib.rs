@@ -64,6 +64,14 @@ pub trait Rules: Send + Sync {
     /// The names of the zones that held a place, in order.
     fn zones_of(&self, place: Point, time_ms: Millis) -> Vec<String>;
 
+    fn zone_holds(&self, name: &str, place: Point, time_ms: Millis) -> bool {
+        self.zones_of(place, time_ms).iter().any(|it| it == name)
+    }
+
+    /// The names of all zones that hold or held any place between a south-west and a north-east corner,
+    /// and perhaps of more, in order.
+    fn zones_between(&self, corners: [Point; 2]) -> Vec<String>;
+
     /// Whether one muted zone holds both places.
     fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool;
 

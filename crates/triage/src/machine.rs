@@ -74,10 +74,10 @@ pub struct Round {
 enum Stage {
     /// Some standing groups, each with the members that are looked up.
     Tracks(Vec<(GroupId, Vec<Vehicle>)>),
-    /// Those around each place: first the standing groups', then the alerts', and then the patrol's.
+    /// Those around each place: first the standing groups', and then the alerts'.
     Surroundings(Vec<(GroupId, Look)>, Vec<(IncidentId, Point)>),
     Approaches,
-    Departure(Inquiry),
+    Inquiry(Inquiry),
     LastFixes,
     Speeds,
 }
@@ -255,7 +255,7 @@ impl Machine {
         state.learn_places(&round);
         let (mut ask, stands) = (round.ask(), state.due_stands(&round));
         let mut vehicles = state.summon(&mut round);
-        vehicles.extend(state.callers_due(slice));
+        vehicles.extend(state.callers_due(slice).chain(state.followers()));
         vehicles.extend(stands.iter().flat_map(|it| &it.1).cloned());
         vehicles.extend(round.partings.iter().flat_map(|it| &round.group(&it.0).vehicles).cloned());
         vehicles.extend(round.patrol.vehicles.keys().chain(&round.patrol.released).cloned());
@@ -319,7 +319,7 @@ impl Turn {
                 let (of_stands, of_alerts) = evidence.around.split_at(stands.len());
                 state.take_census(round, evidence.census);
                 state.follow_tails(round, evidence.behind);
-                state.settle_doubts(round, &of_alerts[alerts.len()..]);
+                state.settle_doubts(round, evidence.company);
                 for ((id, place), around) in alerts.into_iter().zip(of_alerts) {
                     let Some(mut case) = round.cases.remove(&id) else { continue };
                     case.count_others(round, place, *around);
@@ -337,8 +337,8 @@ impl Turn {
                 state.weigh_approaches(round, &evidence.tracks);
                 state.inquire(round)
             }
-            Stage::Departure(inquiry) => {
-                state.take_departure(round, inquiry, &evidence.tracks);
+            Stage::Inquiry(inquiry) => {
+                state.take_answer(round, inquiry, ask, &evidence.tracks);
                 state.inquire(round)
             }
             Stage::LastFixes => {
@@ -451,16 +451,17 @@ impl State {
         };
         let stands = Vec::from_iter(stands.into_iter().filter_map(see));
         let places = stands.iter().map(|it| it.1.place).chain(alerts.iter().map(|it| it.1));
-        let places = places.chain(round.patrol.doubts.iter().map(|it| it.2.point)).collect();
+        let (places, sites) =
+            (places.collect(), round.patrol.doubts.iter().map(|it| it.2.point).collect());
         let leads = round.patrol.glances.iter().map(|it| it.1.0).collect();
         let sample = self.sample(round);
-        (Stage::Surroundings(stands, alerts), Ask { places, leads, sample, ..round.ask() })
+        (Stage::Surroundings(stands, alerts), Ask { places, sites, leads, sample, ..round.ask() })
     }
 
     /// The next question about the guarded vehicles' past.
     fn inquire(&self, round: &mut Round) -> (Stage, Ask) {
         match round.patrol.inquiries.pop() {
-            Some((inquiry, ask)) => (Stage::Departure(inquiry), ask),
+            Some((inquiry, ask)) => (Stage::Inquiry(inquiry), ask),
             None => (Stage::LastFixes, self.ask_for_last_fixes(round)),
         }
     }

@@ -13,6 +13,7 @@ use crate::case::Alert;
 use crate::guard::Guard;
 use crate::guard::alarms::AlarmLog;
 use crate::guard::calls::{Calls, Standing};
+use crate::guard::stored::FirstGuard;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
@@ -134,12 +135,14 @@ pub struct Changes {
     alerts: Rows<IncidentId, Alert>,
     stands: Rows<GroupId, Stand>,
     watches: Rows<Vehicle, Watch>,
-    guards: Rows<Vehicle, Guard>,
+    /// Only release 0.6.0 saved any.
+    first_guards: Rows<Vehicle, FirstGuard>,
     places: Rows<Square, Usage>,
     calls: Rows<Square, Calls>,
     standing: Rows<Slice, Standing>,
     /// Release 0.6.0 saved none.
     alarm_logs: Rows<Vehicle, AlarmLog>,
+    guards: Rows<Vehicle, Guard>,
 }
 
 impl State {
@@ -149,6 +152,7 @@ impl State {
             alerts: self.alerts.save(is_whole),
             stands: self.stands.save(is_whole),
             watches: self.watches.save(is_whole),
+            first_guards: Vec::new(),
             guards: self.guards.save(is_whole),
             places: self.places.save(is_whole),
             calls: self.calls.save(is_whole),
@@ -158,13 +162,24 @@ impl State {
     }
 
     pub fn load(&mut self, changes: Changes) {
-        let Changes { head, alerts, stands, watches, guards, places, calls, standing, alarm_logs } =
-            changes;
+        let Changes {
+            head,
+            alerts,
+            stands,
+            watches,
+            guards,
+            places,
+            calls,
+            standing,
+            alarm_logs,
+            first_guards,
+        } = changes;
         self.head = head;
         self.alerts.load(alerts);
         self.stands.load(stands);
         self.watches.load(watches);
-        self.guards.load(guards);
+        let first = first_guards.into_iter();
+        self.guards.load(first.map(|(id, it)| (id, it.map(Guard::from))).chain(guards).collect());
         self.places.load(places);
         self.calls.load(calls);
         self.standing.load(standing);

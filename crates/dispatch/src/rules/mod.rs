@@ -227,6 +227,20 @@ impl convoy_triage::Rules for Rules {
         self.zones_that_held(place, time_ms)
     }
 
+    fn zone_holds(&self, name: &str, place: Point, time_ms: Millis) -> bool {
+        self.zone_held(name, place, time_ms)
+    }
+
+    fn zones_between(&self, [low, high]: [Point; 2]) -> Vec<String> {
+        let area = rstar::AABB::from_corners(planar(low), planar(high));
+        let [now, former] =
+            [&self.bounds, &self.former_bounds].map(|it| it.locate_in_envelope_intersecting(&area));
+        let names = now
+            .map(|it| &self.zones[it.data].name)
+            .chain(former.map(|it| &self.former[it.data].name));
+        BTreeSet::from_iter(names).into_iter().cloned().collect()
+    }
+
     fn mutes_places(&self, raised: Point, now: Point, time_ms: Millis) -> bool {
         self.mutes_places(raised, now, time_ms)
     }

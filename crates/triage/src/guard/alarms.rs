@@ -148,7 +148,7 @@ impl State {
             });
             if let Some(&(_, sent)) = news.iter().max_by_key(|it| it.1.time_ms) {
                 let track = tracks.get(vehicle).into_iter().flatten().copied();
-                let last = guard.and_then(|it| it.last).map(|it| it.0);
+                let last = guard.and_then(|it| it.contact.last.last().copied());
                 let (fix, whence) = locate(round, sent, track.chain(last));
                 let new =
                     IncidentId { born: round.slice, vehicle: vehicle.clone(), subject: SUBJECT };

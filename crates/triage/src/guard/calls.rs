@@ -33,7 +33,7 @@ pub struct Calls {
 /// Vehicles that were seen standing, and where.
 pub type Standing = Vec<(Vehicle, Point)>;
 
-fn digest(vehicle: &Vehicle) -> u16 {
+pub fn digest(vehicle: &Vehicle) -> u16 {
     (vehicle_hash(vehicle.as_bytes()) >> 24) as u16
 }
 
@@ -45,11 +45,11 @@ impl Table<Square, Calls> {
             .collect()
     }
 
-    /// Whether enough vehicles have called at a place, besides one.
-    pub fn is_frequented(&self, place: Point, besides: &Vehicle, now_ms: Millis) -> bool {
+    /// The vehicles that have called at a place, besides one.
+    pub fn others(&self, place: Point, besides: &Vehicle, now_ms: Millis) -> BTreeSet<u16> {
         let mut callers = self.callers(place, now_ms, KEPT_DAYS);
         callers.remove(&digest(besides));
-        callers.len() >= COMPANY_MIN as usize
+        callers
     }
 
     /// A place is learned anew when half of its time is over.
@@ -94,7 +94,7 @@ impl State {
         let sample = match self.head.fleet {
             0 => Some(Sample { one_in: 1, part: 1 }),
             fleet => {
-                let one_in = fleet.div_ceil(SAMPLE_MAX).max((CALL_MS / CENSUS_MS) as u32);
+                let one_in = fleet.div_ceil(SAMPLE_MAX);
                 let part = round.slice.div_euclid(every).rem_euclid(one_in.into()) as u32;
                 (round.slice % every == 0).then_some(Sample { one_in, part })
             }

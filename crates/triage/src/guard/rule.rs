@@ -1,6 +1,6 @@
 //! The rules that a guarded vehicle can break.
 
-use convoy_core::Fix;
+use convoy_core::{Fix, Millis};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl Rule {
             Self::Corridor => ["corridor", "it is no longer off its plan"],
             Self::Stop => ["stop", "it has driven on, or may now stand there"],
             Self::Exit => ["exit", "it is back in a secure zone, or may now leave it"],
-            Self::Entry => ["entry", "it is no longer in a forbidden zone"],
+            Self::Entry => ["entry", "it has left that zone, or may now be there"],
             Self::Dark => ["dark", "it has reported again"],
             Self::Frozen => ["frozen", "its position changes again"],
             Self::Leap => ["leap", "it is where it could have driven by now"],
@@ -47,9 +47,18 @@ impl Rule {
     }
 }
 
-/// What a slice shows of one rule. Where it shows neither, an alert stays as it is.
+/// What an instant shows of one rule. Where it shows neither, an alert stays as it is.
 pub enum Finding {
     /// With the fix that shows since when and where, and the evidence in words.
     Broken(Fix, String),
+    /// The same, but only in a lonely place.
+    IfLonely(Fix, String),
     Kept,
+}
+
+pub fn in_words(span_ms: Millis) -> String {
+    match span_ms / 1_000 {
+        s if s % 60 == 0 => format!("{} min", s / 60),
+        s => format!("{s} s"),
+    }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use convoy_core::evidence::{CRAWLING_KMH_MAX, Course, Lead, place_at, stands_at};
+use convoy_core::evidence::{CRAWLING_KMH_MAX, Course, Lead, Tracks, place_at, stands_at};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ const YARD_M: f64 = 170.0;
 const BEFORE_MS: Millis = 600_000;
 /// A tail waits no further off than this.
 const WAITS_M: f64 = 1_000.0;
+/// A turn shows once the fixes of this long after it have arrived.
+const SHOWS_MS: Millis = 20_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Suspect {
@@ -75,8 +77,14 @@ pub fn parked_near(track: &[Fix], place: Point) -> Option<Point> {
     track.iter().enumerate().find(stays).map(|it| it.1.point)
 }
 
-/// Where a vehicle is at an instant, and whether it turns there.
-fn bend(track: &[Fix], now_ms: Millis) -> Option<Glance> {
+/// The latest instant, up to a slice's end, at which the fixes that have arrived can show a turn.
+pub fn instant(track: &[Fix], end_ms: Millis) -> Option<Millis> {
+    let latest_ms = track.last()?.time_ms - SHOWS_MS;
+    Some(track.iter().rfind(|it| it.time_ms <= latest_ms)?.time_ms.min(end_ms))
+}
+
+/// Where a vehicle has come from and is at an instant, and whether it turns there.
+fn bend(track: &[Fix], now_ms: Millis) -> Option<([Point; 2], bool)> {
     let place = place_at(track, now_ms)?;
     let leg_end = |step_ms: Millis| {
         let mut places = (1..=10).filter_map(|it| place_at(track, now_ms + it * step_ms));
@@ -86,7 +94,7 @@ fn bend(track: &[Fix], now_ms: Millis) -> Option<Glance> {
     let ([a, b], [c, d]) = (from.offset_m(place), place.offset_m(to));
     let (before_m, after_m) = (from.distance_m(place), place.distance_m(to));
     let is_turn = a * c + b * d < TURN_COSINE * before_m * after_m;
-    Some((Lead { from, place }, is_turn))
+    Some(([from, place], is_turn))
 }
 
 impl Tail {
@@ -99,8 +107,7 @@ impl Tail {
         if stands_at(track, track.first()?.point) {
             return None;
         }
-        let (lead, is_turn) = bend(track, now_ms)?;
-        let place = lead.place;
+        let ([from, place], is_turn) = bend(track, now_ms)?;
         let is_turn = is_turn || bend(track, now_ms - 5_000).is_some_and(|it| it.1);
         let is_past = |apart_m| self.looked_at.is_none_or(|it| it.distance_m(place) >= apart_m);
         let is_check = || {
@@ -108,17 +115,31 @@ impl Tail {
                 && is_past(CHECKS_APART_M)
                 && Course::of(track, now_ms).is_some_and(|it| it.speed_kmh() >= CRAWLING_KMH_MAX)
         };
-        ((is_turn && is_past(TURNS_APART_M)) || is_check()).then_some((lead, is_turn))
+        ((is_turn && is_past(TURNS_APART_M)) || is_check()).then_some(())?;
+        Some((Lead::new(track, now_ms, from)?, is_turn))
+    }
+
+    /// Those that have followed it far enough for an alert.
+    pub fn followers(&self) -> impl Iterator<Item = &Vehicle> {
+        self.with_turns(TURNS_MIN).map(|it| it.0)
+    }
+
+    /// Forgets the followers that have gone far from where it stands. Returns whether there were any.
+    pub fn release(&mut self, place: Point, tracks: &Tracks, now_ms: Millis) -> bool {
+        let has_gone = |track: &Vec<Fix>| {
+            let past = &track[..track.partition_point(|it| it.time_ms < now_ms)];
+            let is_far = |it: &Fix| it.point.distance_m(place) > WAITS_M;
+            past.last_chunk::<2>().is_some_and(|both| both.iter().all(is_far))
+        };
+        let before = self.suspects.len();
+        self.suspects
+            .retain(|id, it| it.turns < TURNS_MIN || !tracks.get(id).is_some_and(has_gone));
+        self.suspects.len() < before
     }
 
     /// Takes those that are behind, in order, on a trip that began with this departure.
-    pub fn take(
-        &mut self,
-        (lead, is_turn): Glance,
-        behind: &[Vehicle],
-        departure: Option<Fix>,
-        now_ms: Millis,
-    ) {
+    pub fn take(&mut self, (lead, is_turn): Glance, behind: &[Vehicle], departure: Option<Fix>) {
+        let now_ms = lead.time_ms;
         self.suspects.retain(|vehicle, it| {
             let is_missed = behind.binary_search(vehicle).is_err();
             !(std::mem::replace(&mut it.was_missed, is_missed) && is_missed)

@@ -1,0 +1,201 @@
+//! One guarded vehicle in one slice: each of its fixes once and in order, and then the slice's end.
+//!
+//! Only fixes from before the slice's end are judged. Those have all arrived by its close, so no delay
+//! that ingest allows changes a finding.
+
+use std::sync::Arc;
+
+use convoy_core::evidence::Evidence;
+use convoy_core::{Fix, Vehicle};
+
+use super::dark::DARK_MS_DEFAULT;
+use super::inquiry::LOOK_BACK_SLICES;
+use super::plan::Plan;
+use super::rule::Finding::{self, Broken, IfLonely, Kept};
+use super::rule::Rule;
+use super::scene::Scene;
+use super::{Guard, LOOK_BACK_MS, crossing, fence, track};
+use crate::machine::{Round, WATCHED_BEFORE_MS};
+use crate::state::State;
+use crate::{Intake, SilenceEnd, Subject, slices};
+
+/// What the instants of a slice add up to.
+#[derive(Default)]
+struct Findings {
+    /// The rules whose alerts are open, until they are kept.
+    open: Vec<Rule>,
+    /// Those that have been, each with the vehicle's last fix then.
+    kept: Vec<(Rule, Option<Fix>)>,
+    /// The first breach of each rule since. If that is already over, the next slice ends its alert.
+    breaches: Vec<(Rule, Finding)>,
+}
+
+impl Findings {
+    fn note(&mut self, scene: &Scene, rule: Rule, finding: Option<Finding>) {
+        match finding {
+            Some(Kept) if self.open.contains(&rule) => {
+                self.open.retain(|it| *it != rule);
+                self.breaches.retain(|it| it.0 != rule);
+                self.kept.push((rule, scene.track.last().copied()));
+            }
+            Some(Kept) | None => {}
+            Some(_) if self.breaches.iter().any(|it| it.0 == rule) => {}
+            Some(breach) => self.breaches.push((rule, breach)),
+        }
+    }
+}
+
+impl Guard {
+    /// The fixes of its evidence, after those that it has kept from before.
+    fn track(&self, round: &Round, past: &[Fix]) -> Vec<Fix> {
+        let seen_from_ms = round.settings.start_of(round.slice) - WATCHED_BEFORE_MS;
+        let last = &self.contact.last;
+        // Until the last is out of sight, they are there only if the next was late.
+        let last =
+            if last.last().is_some_and(|it| it.time_ms < seen_from_ms) { &last[..] } else { &[] };
+        let mut track = [last, &self.clues, past].concat();
+        track.sort_by_key(|it| it.time_ms);
+        track.dedup_by_key(|it| it.time_ms);
+        track
+    }
+
+    /// Takes the last fix of a scene.
+    fn take_fix(&mut self, scene: &Scene, found: &mut Findings) {
+        let [earlier @ .., fix] = scene.track else { return };
+        let gap = Scene { track: earlier, ..*scene };
+        found.note(&gap, Rule::Dark, self.contact.dark(&gap));
+        self.contact.hear(fix);
+        found.note(scene, Rule::Corridor, scene.corridor());
+        found.note(scene, Rule::Exit, self.secured.exit(scene));
+        let is_first = !self.has_past && earlier.len() < 2;
+        found.note(scene, Rule::Leap, self.trace.leap(scene, is_first));
+        self.has_past |= !earlier.is_empty();
+        self.trace.follow_repeats(scene);
+        found.note(scene, Rule::Frozen, self.trace.frozen(fix));
+        found.note(scene, Rule::Stop, self.trace.follow_stand(scene).then_some(Kept));
+        found.note(scene, Rule::Stop, self.trace.stop(scene));
+    }
+
+    /// Takes a slice, whose end this scene is.
+    fn take_slice(&mut self, end: &Scene, found: &mut Findings) {
+        let (Scene { round, track, .. }, near) = (*end, fence::zones_near(end));
+        let start_ms = round.settings.start_of(round.slice);
+        let (judged, mut entry) = (track.partition_point(|it| it.time_ms < start_ms), None);
+        for (count, fix) in (1..).zip(track).skip(judged) {
+            let scene = Scene { now_ms: fix.time_ms, track: &track[..count], ..*end };
+            if self.secured.0.is_none() {
+                // Its plan may have begun since the fixes before.
+                self.secured.exit(&Scene { track: &track[..count - 1], ..scene });
+            }
+            self.take_fix(&scene, found);
+            self.visits.leave(&scene);
+            entry = entry.or(self.visits.enter(&scene, &near));
+        }
+        let entry = entry.zip(self.visits.words(round.slice));
+        found.note(end, Rule::Entry, entry.map(|(fix, words)| Broken(fix, words)));
+
+        // Plans and zones change between fixes too, but a fix from before a plan does not break it.
+        self.visits.leave(end);
+        for (rule, finding) in
+            [(Rule::Corridor, end.corridor()), (Rule::Exit, self.secured.exit(end))]
+        {
+            found.note(end, rule, finding.filter(|it| matches!(it, Kept)));
+        }
+        found.note(end, Rule::Leap, self.trace.leap.is_none().then_some(Kept));
+        found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
+        found.note(end, Rule::Stop, self.trace.stop(end));
+        found.note(end, Rule::Dark, self.contact.dark(end));
+
+        let last = &track[track.len().saturating_sub(crossing::FIXES - 1)..];
+        let fading =
+            &last[..last.partition_point(|it| it.time_ms < end.now_ms - WATCHED_BEFORE_MS)];
+        let is_odd = |[from, to]: [Fix; 2]| {
+            track::is_jerk(&from, &to) || to.time_ms - from.time_ms > WATCHED_BEFORE_MS
+        };
+        let are_clues = !fading.is_empty()
+            && (end.last_two().is_some_and(is_odd) || self.visits.has_prospect(end, &near));
+        self.clues = if are_clues { fading.to_vec() } else { Vec::new() };
+    }
+}
+
+impl State {
+    pub(super) fn check(
+        &self,
+        round: &mut Round,
+        (seen, evidence): (&[Fix], &Evidence),
+        (vehicle, plans): (&Vehicle, &[Arc<Plan>]),
+        guard: &mut Guard,
+    ) {
+        let now_ms = round.end_ms();
+        let (past, later) = seen.split_at(seen.partition_point(|it| it.time_ms < now_ms));
+        let track = guard.track(round, past);
+        // A flood that is refused must not hide the vehicles of a quiet shard for good.
+        let is_turned_away = round.intake == Intake::Refusing
+            && guard.contact.deaf_ms() < DARK_MS_DEFAULT
+            && evidence.unreached.contains(vehicle);
+        if (self.head.deaf_slice == Some(round.slice) || is_turned_away)
+            && !(track.is_empty() && later.is_empty())
+        {
+            guard.contact.miss(round);
+        }
+        // That watch sees the later fixes, so it is done with a gap before the guard is.
+        let is_silent = round.patrol.open(vehicle, Subject::Silent).next().is_some();
+        guard.contact.is_silence = !guard.contact.last.is_empty()
+            && (is_silent
+                || (guard.contact.is_silence
+                    && seen.last() != guard.contact.last.last()
+                    && !seen.is_empty())
+                || self.awaits_silence(vehicle));
+
+        let end = Scene { round, all_plans: plans, now_ms, track: &track };
+        let entries =
+            Vec::from_iter(round.patrol.open(vehicle, Subject::Guard(Rule::Entry)).cloned());
+        for id in &entries {
+            if !guard.visits.sustain(id.born) {
+                let places = [self.alerts[id].life.raised.1]
+                    .into_iter()
+                    .chain(track.last().map(|it| it.point));
+                places.for_each(|it| guard.visits.adopt(&end, id.born, it));
+            }
+        }
+        let mut found = Findings { open: round.patrol.broken(vehicle), ..Findings::default() };
+        guard.take_slice(&end, &mut found);
+
+        for id in entries.iter().filter(|it| !guard.visits.sustain(it.born)) {
+            self.end_breach(round, id, SilenceEnd::Kept(Rule::Entry), track.last());
+        }
+        found.kept.iter().for_each(|(rule, at)| self.clear(round, vehicle, *rule, at.as_ref()));
+        guard.limited.retain(|it| round.patrol.is_told(vehicle, *it));
+        guard.contact.remember(&track, later.first());
+        self.survey(round, vehicle, guard);
+        for (rule, finding) in found.breaches {
+            let is_wait = matches!(rule, Rule::Stop | Rule::Dark);
+            match finding {
+                IfLonely(fix, words) => {
+                    self.doubt(round, (vehicle.clone(), rule, fix, words), guard)
+                }
+                Broken(fix, words) => {
+                    guard.limited.extend(is_wait.then_some(rule));
+                    if !round.patrol.is_told(vehicle, rule) && (!is_wait || round.patrol.has_room())
+                    {
+                        super::raise(round, (vehicle.clone(), rule, fix, words));
+                    }
+                }
+                Kept => {}
+            }
+        }
+
+        guard.unheard_since.take_if(|_| guard.has_past);
+        if track.last().is_none_or(|it| it.time_ms < now_ms - WATCHED_BEFORE_MS) {
+            let is_secured = plans.iter().any(|it| !it.secure_zones.is_empty());
+            let most =
+                if is_secured { slices(&round.settings, LOOK_BACK_MS) } else { LOOK_BACK_SLICES };
+            let since = guard.unheard_since.filter(|it| round.slice - it < most);
+            round.patrol.unheard.extend(since.map(|it| (it, vehicle.clone())));
+        }
+        if let Some((first, None)) = track.last().and_then(|it| guard.trace.lasting_repeats(it)) {
+            round.patrol.repeaters.push((first.time_ms, vehicle.clone()));
+        }
+        self.look_behind(round, (seen, &evidence.tracks), vehicle, guard);
+    }
+}

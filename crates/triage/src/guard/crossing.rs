@@ -1,0 +1,111 @@
+//! Whether a vehicle has driven through a zone in which it has sent one fix, or none.
+//!
+//! That fix may be a wild one, and the road between two fixes may lead round the zone. So each fix
+//! must be borne out by others, and there must have been no time for a way round.
+
+use std::f64::consts::TAU;
+
+use convoy_core::{Fix, Point};
+
+use super::scene::{DEEP_M, Scene};
+
+/// So many of the last fixes are looked at: two on each side of the one in doubt.
+pub const FIXES: usize = 5;
+/// A fix is borne out this near to a leg of others, and by so much further for each metre from them.
+const NOISE_M: f64 = 30.0;
+const BEND: f64 = 0.05;
+/// A leg leads on for this many times as far as its own speed would.
+const REACH: f64 = 1.25;
+/// Between two fixes a vehicle may drive this much faster than on any leg nearby, or at 60 km/h.
+const HASTE: f64 = 1.1;
+const TOWN_MPS: f64 = 16.7;
+/// How many ways round are tried.
+const DETOURS: u32 = 32;
+
+fn seconds(from: &Fix, to: &Fix) -> f64 {
+    to.time_ms.abs_diff(from.time_ms).max(1) as f64 / 1e3
+}
+
+pub fn speed_mps(from: &Fix, to: &Fix) -> f64 {
+    from.point.distance_m(to.point) / seconds(from, to)
+}
+
+/// Where a leg leads in so many more seconds.
+fn beyond(from: &Fix, to: &Fix, s: f64) -> Point {
+    to.point.moved_m(from.point.offset_m(to.point).map(|m| m * REACH * s / seconds(from, to)))
+}
+
+/// Whether a fix lies between its neighbours, or where the two on one side of it lead.
+fn is_borne_out(track: &[Fix], at: usize) -> bool {
+    let (fix, other) = (&track[at], |step| track.get(at.checked_add_signed(step)?));
+    let is_on = |[far, near]: [isize; 2]| {
+        let (is_between, far, near) = (far == -near, other(far)?, other(near)?);
+        let end = if is_between { far.point } else { beyond(far, near, seconds(near, fix)) };
+        let off_m = fix.point.distance_to_leg_m(near.point, end);
+        Some(off_m <= NOISE_M + BEND * near.point.distance_m(fix.point))
+    };
+    [[-1, 1], [-2, -1], [2, 1]].into_iter().any(|it| is_on(it) == Some(true))
+}
+
+/// The first place on a leg that is deep in a zone, and what part of the leg lies before it.
+fn meets(scene: &Scene, zone: &str, from: Point, to: Point) -> Option<(Point, f64)> {
+    let steps = (from.distance_m(to) / DEEP_M).ceil().max(1.0);
+    let parts = (0..=steps as u32).map(|it| f64::from(it) / steps);
+    let mut places = parts.map(|part| (from.moved_m(from.offset_m(to).map(|m| m * part)), part));
+    places.find(|it| scene.holds_deep(zone, it.0))
+}
+
+/// Whether two fixes are near enough in time and place to tell the way between them.
+fn is_leg(scene: &Scene, from: &Fix, to: &Fix) -> bool {
+    let settings = &scene.round.settings;
+    to.time_ms - from.time_ms <= settings.gap_ms_max
+        && speed_mps(from, to) <= settings.speed_mps_max
+}
+
+/// Whether a way of this length, with one corner, leads past a zone. Such corners lie on an ellipse.
+fn has_way_round(scene: &Scene, zone: &str, [from, to]: [Point; 2], length_m: f64) -> bool {
+    let ([east, north], leg_m) = (from.offset_m(to), from.distance_m(to).max(1.0));
+    let long = length_m / leg_m / 2.0;
+    let short = (long * long - 0.25).max(0.0).sqrt();
+    // Each direction is turned from the last by plain arithmetic, which is the same on every machine.
+    let (step, mut turn) = (TAU / f64::from(DETOURS), [0.0, 1.0_f64]);
+    (0..DETOURS).any(|_| {
+        let [x, y] = turn;
+        turn = [x - step * y, y + step * x].map(|it| it / (1.0 + step * step).sqrt());
+        let (along, across) = (0.5 + long * x, short * y);
+        let corner = from.moved_m([along * east - across * north, along * north + across * east]);
+        [from, to].into_iter().all(|end| meets(scene, zone, end, corner).is_none())
+    })
+}
+
+/// Where and when its last fixes show it in a zone.
+pub fn crossing(scene: &Scene, zone: &str) -> Option<Fix> {
+    let track = &scene.track[scene.track.len().saturating_sub(FIXES)..];
+    let fastest_mps = track.windows(2).map(|it| speed_mps(&it[0], &it[1])).fold(0.0, f64::max);
+    let most_mps = (HASTE * fastest_mps).min(scene.round.settings.speed_mps_max).max(TOWN_MPS);
+    (0..track.len()).filter(|at| is_borne_out(track, *at)).find_map(|at| {
+        let from = &track[at];
+        if scene.holds_deep(zone, from.point) {
+            return Some(*from);
+        }
+        let to = track.get(at + 1).filter(|to| is_leg(scene, from, to))?;
+        let (place, part) = meets(scene, zone, from.point, to.point)?;
+        let is_sure = is_borne_out(track, at + 1)
+            && !has_way_round(scene, zone, [from.point, to.point], most_mps * seconds(from, to));
+        is_sure.then(|| Fix::new(from.time_ms + (part * seconds(from, to) * 1e3) as i64, place))
+    })
+}
+
+/// Where its last leg leads, if the next fix takes half as long again.
+pub fn ahead(scene: &Scene) -> Option<Point> {
+    let [from, to] = scene.last_two().filter(|[from, to]| is_leg(scene, from, to))?;
+    Some(beyond(&from, &to, 1.5 * seconds(&from, &to)))
+}
+
+/// Whether its last fixes may yet help to show a crossing.
+pub fn is_in_prospect(scene: &Scene, zone: &str) -> bool {
+    let legs = scene.track.windows(2).rev().take(2).filter(|it| is_leg(scene, &it[0], &it[1]));
+    let next = scene.track.last().map(|it| it.point).zip(ahead(scene));
+    let mut legs = legs.map(|it| (it[0].point, it[1].point)).chain(next);
+    legs.any(|(from, to)| meets(scene, zone, from, to).is_some())
+}

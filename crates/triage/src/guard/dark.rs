@@ -1,0 +1,79 @@
+//! When a guarded vehicle was last heard, and whether that is too long ago.
+
+use convoy_core::{Fix, Millis};
+use serde::{Deserialize, Serialize};
+
+use super::rule::Finding::{self, Broken, IfLonely, Kept};
+use super::rule::in_words;
+use super::scene::Scene;
+use crate::last_leg::{self, LEG_MS};
+use crate::machine::{Round, WATCHED_BEFORE_MS};
+
+pub const DARK_MS_DEFAULT: Millis = 300_000;
+
+/// It is empty while the next fix has always come, and the cluster listens.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Contact {
+    /// Enough of its last fixes to tell where it is.
+    pub last: Vec<Fix>,
+    pub was_driving: bool,
+    /// For how long since then the cluster could not have heard it, and until when.
+    pub deaf: Option<(Millis, Millis)>,
+    /// Whether this gap is left to the watch for silences.
+    pub is_silence: bool,
+}
+
+impl Contact {
+    pub fn deaf_ms(&self) -> Millis {
+        self.deaf.map_or(0, |it| it.0)
+    }
+
+    /// Takes a slice before whose close the cluster could not have heard it.
+    pub fn miss(&mut self, Round { settings, slice, .. }: &Round) {
+        let close_ms = settings.close_of(*slice);
+        // An outage begins and ends within slices that have some fixes.
+        let goes_on = self.deaf.is_some_and(|it| it.1 >= close_ms);
+        let more_ms = settings.slice_ms * if goes_on { 1 } else { 3 };
+        self.deaf = Some((self.deaf_ms() + more_ms, close_ms + settings.slice_ms));
+    }
+
+    /// Takes a fix, once the gap before it has been judged.
+    pub fn hear(&mut self, fix: &Fix) {
+        let rest =
+            |(span_ms, until_ms): (Millis, _)| (span_ms.min(until_ms - fix.time_ms), until_ms);
+        self.deaf = self.deaf.map(rest).filter(|it| it.0 > 0);
+        self.is_silence = false;
+    }
+
+    /// Keeps the end of a track, unless the next fix has come, and soon enough to be seen with it.
+    pub fn remember(&mut self, track: &[Fix], next: Option<&Fix>) {
+        let Some(last) = track.last().filter(|it| self.last.last() != Some(it)) else { return };
+        if next.is_some_and(|it| it.time_ms - last.time_ms <= WATCHED_BEFORE_MS) {
+            return (self.last, self.was_driving) = Default::default();
+        }
+        let before = |span_ms| track.partition_point(|it| it.time_ms <= last.time_ms - span_ms);
+        let kept = [before(LEG_MS), track.len() - 1, track.len()];
+        self.last = kept.map(|it| track[it.saturating_sub(1)]).into();
+        self.last.dedup();
+        let recent = before(2 * WATCHED_BEFORE_MS).min(track.len().saturating_sub(2));
+        self.was_driving = last_leg::was_driving(&track[recent..]);
+    }
+
+    /// Judges the time from the last fix of a scene to its instant.
+    pub fn dark(&self, scene: &Scene) -> Option<Finding> {
+        let last = *scene.track.last()?;
+        let planned_ms = scene.plans().filter_map(|it| it.dark_ms_max).min();
+        let limit_ms = planned_ms.unwrap_or(DARK_MS_DEFAULT.max(scene.round.settings.gap_ms_max));
+        if scene.now_ms - last.time_ms <= limit_ms {
+            // A lone fix that gets past a jammer ends nothing.
+            let is_lone = scene.last_two().is_some_and(|[a, b]| b.time_ms - a.time_ms > limit_ms);
+            return (!is_lone).then_some(Kept);
+        } else if scene.now_ms - last.time_ms - self.deaf_ms() <= limit_ms
+            || (self.is_silence && planned_ms.is_none())
+        {
+            return None;
+        }
+        let finding = if planned_ms.is_some() || self.was_driving { Broken } else { IfLonely };
+        Some(finding(last, format!("it has sent nothing for over {}", in_words(limit_ms))))
+    }
+}

@@ -1,0 +1,144 @@
+//! Leaving a secure zone, and entering a forbidden one.
+//!
+//! A zone is remembered with a place in it, by which it is known again under a new name.
+
+use convoy_core::{Fix, Millis, Point, Slice};
+use serde::{Deserialize, Serialize};
+
+use super::crossing;
+use super::rule::Finding::{self, Broken, Kept};
+use super::scene::Scene;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stay {
+    pub zone: String,
+    /// Release 0.6.0 stored none.
+    pub place: Option<Point>,
+}
+
+/// The secure zone that a vehicle was last in.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Secured(pub Option<Stay>);
+
+impl Secured {
+    pub fn exit(&mut self, scene: &Scene) -> Option<Finding> {
+        let zones = || scene.plans().flat_map(|it| &it.secure_zones);
+        if let Some(Stay { place, .. }) = self.0.take_if(|stay| zones().all(|it| *it != stay.zone))
+        {
+            let heir = zones().find(|zone| place.is_none_or(|it| scene.holds(zone, it)));
+            self.0 = heir.map(|zone| Stay { zone: zone.clone(), place });
+        }
+        if let Some((zone, fix)) = zones().find_map(|it| Some((it, scene.within(it)?))) {
+            let known = self.0.as_ref().filter(|it| it.zone == *zone).and_then(|it| it.place);
+            if !known.is_some_and(|it| scene.holds(zone, it)) {
+                self.0 = Some(Stay { zone: zone.clone(), place: Some(fix.point) });
+            }
+            return Some(Kept);
+        }
+        let Some(Stay { zone, .. }) = &self.0 else { return Some(Kept) };
+        let is_out = |fix: &Fix| zones().all(|it| scene.is_clear_of(it, fix.point));
+        let both = scene.last_two().filter(|it| it.iter().all(is_out))?;
+        Some(Broken(both[0], format!("it has left {zone}")))
+    }
+}
+
+fn is_forbidden(scene: &Scene, zone: &String) -> bool {
+    let mut permitted = scene.plans().flat_map(|it| it.stop_zones.iter().chain(&it.secure_zones));
+    scene.plans().any(|it| it.forbidden_zones.contains(zone))
+        || (scene.round.rules.weights().risk_zones.contains(zone)
+            && !permitted.any(|it| it == zone))
+}
+
+/// The zones that a track may meet, now or on its next leg, and that may be forbidden.
+pub fn zones_near(scene: &Scene) -> Vec<String> {
+    let (rules, named) =
+        (&scene.round.rules, || scene.all_plans.iter().flat_map(|it| &it.forbidden_zones));
+    let of_risk = &rules.weights().risk_zones;
+    if of_risk.is_empty() && named().next().is_none() {
+        return Vec::new();
+    }
+    let places = scene.track.iter().map(|it| it.point).chain(crossing::ahead(scene));
+    let corner = |pick: fn(i32, i32) -> i32| {
+        places.clone().reduce(|a, b| Point {
+            lat_e7: pick(a.lat_e7, b.lat_e7),
+            lon_e7: pick(a.lon_e7, b.lon_e7),
+        })
+    };
+    let bounds = corner(i32::min).zip(corner(i32::max));
+    let mut near = bounds.map(|it| rules.zones_between(it.into())).unwrap_or_default();
+    near.retain(|zone| of_risk.contains(zone) || named().any(|it| it == zone));
+    near
+}
+
+/// The forbidden zones that a vehicle is in, each with the slice whose alert tells of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Visits {
+    open: Vec<(String, Point, Slice)>,
+    /// The last that it has left, and when. No earlier fix enters that again.
+    left: Vec<(String, Millis)>,
+}
+
+impl Visits {
+    /// Those of some zones that are forbidden, and that it is not known to be in.
+    fn others<'a>(&self, scene: &Scene, zones: &'a [String]) -> impl Iterator<Item = &'a String> {
+        zones.iter().filter(|it| is_forbidden(scene, it) && self.open.iter().all(|v| v.0 != **it))
+    }
+
+    pub fn sustain(&self, born: Slice) -> bool {
+        self.open.iter().any(|it| it.2 == born)
+    }
+
+    /// Finds the zones of an alert that release 0.6.0 raised.
+    pub fn adopt(&mut self, scene: &Scene, born: Slice, place: Point) {
+        let close_ms = scene.round.settings.close_of(scene.round.slice);
+        let zones = scene.round.rules.zones_of(place, close_ms);
+        let found = Vec::from_iter(self.others(scene, &zones).map(|it| (it.clone(), place, born)));
+        self.open.extend(found);
+    }
+
+    /// Forgets the zones that it has left, or that are no longer forbidden. An alert lasts at least one slice.
+    pub fn leave(&mut self, scene: &Scene) {
+        let lifted = Vec::from_iter(self.open.extract_if(.., |it| !is_forbidden(scene, &it.0)));
+        for (zone, place, born) in lifted {
+            // One that is still there has not been renamed.
+            if !scene.holds(&zone, place) {
+                self.adopt(scene, born, place);
+            }
+        }
+        let Some(both) = scene.last_two() else { return };
+        let oldest_ms = scene.track[scene.track.len().saturating_sub(crossing::FIXES)].time_ms;
+        self.left.retain(|it| it.1 >= oldest_ms);
+        let left = self.open.extract_if(.., |(zone, _, born)| {
+            *born < scene.round.slice && both.iter().all(|it| scene.is_clear_of(zone, it.point))
+        });
+        self.left.extend(left.map(|it| (it.0, both[0].time_ms)));
+    }
+
+    /// Notes those of some zones that it has entered. Returns where it did, if any.
+    pub fn enter(&mut self, scene: &Scene, near: &[String]) -> Option<Fix> {
+        let entry = |zone: &String| {
+            let left_ms = self.left.iter().rfind(|it| it.0 == *zone).map(|it| it.1);
+            let since = scene.track.partition_point(|it| Some(it.time_ms) <= left_ms);
+            let crossing =
+                || crossing::crossing(&Scene { track: &scene.track[since..], ..*scene }, zone);
+            let was_forbidden =
+                |it: &Fix| is_forbidden(&Scene { now_ms: it.time_ms, ..*scene }, zone);
+            Some((zone.clone(), scene.within(zone).or_else(|| crossing().filter(was_forbidden))?))
+        };
+        let entries = Vec::from_iter(self.others(scene, near).filter_map(entry));
+        let first = entries.first().map(|it| it.1);
+        self.open.extend(entries.into_iter().map(|(zone, at)| (zone, at.point, scene.round.slice)));
+        first
+    }
+
+    /// What the alert of a slice says.
+    pub fn words(&self, slice: Slice) -> Option<String> {
+        let zones = Vec::from_iter(self.open.iter().filter(|it| it.2 == slice).map(|it| &*it.0));
+        (!zones.is_empty()).then(|| format!("it has entered {}", zones.join(" and ")))
+    }
+
+    /// Whether its last fixes may yet help to show that it has crossed one of some zones.
+    pub fn has_prospect(&self, scene: &Scene, near: &[String]) -> bool {
+        self.others(scene, near).any(|it| crossing::is_in_prospect(scene, it))
+    }
+}

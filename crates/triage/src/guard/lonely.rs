@@ -1,0 +1,181 @@
+//! Whether the place is lonely at which a vehicle without a limit stands or has gone dark.
+//!
+//! What counts is the place as the vehicle found it. Those that come with it or after it may be the
+//! thieves, so they are no company, and what they teach of the place does not count for this stay.
+//! But some truck is the first at every customer, so a place that turns out busy allows twice the stop.
+
+use std::collections::BTreeSet;
+
+use convoy_core::evidence::{AROUND_M, Ask, CRAWLING_KMH_MAX, Course, Tracks};
+use convoy_core::{Fix, Millis, Point, Vehicle};
+use serde::{Deserialize, Serialize};
+
+use super::calls::{CALL_MS, digest};
+use super::inquiry::{INQUIRIES_MAX, Inquiry};
+use super::rule::Rule;
+use super::track::STOP_MS_DEFAULT;
+use super::{Breach, Guard, LOOK_BACK_MS};
+use crate::machine::Round;
+use crate::standing::COMPANY_MIN;
+use crate::state::State;
+
+/// So long after an arrival, no call has been confirmed that began later.
+const FOUND_MS: Millis = CALL_MS - 60_000;
+/// The others' fixes of this long before an arrival are looked at: two of any tracker.
+const BEFORE_MS: Millis = 70_000;
+/// More vehicles than this are a jam or a depot, whenever they came.
+const GANG_MAX: usize = 15;
+
+/// Where a vehicle has stood or been dark for some minutes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    arrival: Fix,
+    /// Whether vehicles had been known to stand there.
+    was_usual: bool,
+    /// If not, the few that had called there.
+    callers: BTreeSet<u16>,
+    is_busy: bool,
+    /// Whether enough stood there, once that has been looked up.
+    had_company: Option<bool>,
+    /// When company last excused its stop, and the last fix before a darkness that company has excused.
+    excused_ms: Option<Millis>,
+    parked_ms: Option<Millis>,
+}
+
+impl Site {
+    /// That of a vehicle which has gone dark among parked ones.
+    pub fn parked(arrival: Fix, last: Fix) -> Self {
+        let (had_company, parked_ms) = (Some(true), Some(last.time_ms));
+        Self { arrival, had_company, parked_ms, ..Self::default() }
+    }
+
+    fn defers(&self, (_, rule, since, _): &Breach, now_ms: Millis) -> bool {
+        self.is_busy && *rule == Rule::Stop && now_ms - since.time_ms <= 2 * STOP_MS_DEFAULT
+    }
+
+    /// Takes those that have called by now, and those that are there. It is busy if they would make a
+    /// gathering with the vehicle, which has its own alert, or if one of three was there before and has gone.
+    fn note_traffic(&mut self, round: &Round, callers: BTreeSet<u16>, present: &[Vehicle]) {
+        let present = BTreeSet::from_iter(present.iter().map(digest));
+        let count = callers.union(&present).count() as u32;
+        self.is_busy = count >= COMPANY_MIN
+            && (count + 1 >= round.settings.group_size || !self.callers.is_subset(&present));
+    }
+
+    fn excuses(&self, (_, rule, fix, _): &Breach, now_ms: Millis) -> bool {
+        match rule {
+            Rule::Stop => self.excused_ms.is_some_and(|it| now_ms - it < STOP_MS_DEFAULT),
+            _ => self.parked_ms == Some(fix.time_ms),
+        }
+    }
+}
+
+impl Guard {
+    /// Where it stays, and when it was last not yet there. If nobody saw it come, the others get time to report.
+    pub(super) fn arrival(&self) -> Option<Fix> {
+        let stand = self.trace.stand.map(|it| (it, self.trace.unseen_ms));
+        let (first, unseen_ms) = stand.or(self.contact.last.last().map(|it| (*it, 0)))?;
+        let sooner_ms = if self.trace.has_driven { unseen_ms } else { -BEFORE_MS };
+        Some(Fix::new(first.time_ms - sooner_ms, first.point))
+    }
+}
+
+impl State {
+    /// If zones hold a place, whether all are without risk.
+    fn is_zoned(&self, round: &Round, place: Point) -> Option<bool> {
+        let zones = round.rules.zones_of(place, round.settings.close_of(round.slice));
+        let is_of_risk = |zone| round.rules.weights().risk_zones.contains(zone);
+        (!zones.is_empty()).then(|| !zones.iter().any(is_of_risk))
+    }
+
+    fn is_usual(&self, round: &Round, place: Point, vehicle: &Vehicle) -> bool {
+        self.places.is_usual(place, round.end_ms())
+            || (self.calls.others(place, vehicle, round.end_ms()).len() >= COMPANY_MIN as usize
+                && self.is_zoned(round, place) != Some(false))
+    }
+
+    pub(super) fn is_known_place(&self, round: &Round, place: Point, vehicle: &Vehicle) -> bool {
+        self.is_usual(round, place, vehicle) || self.is_zoned(round, place) == Some(true)
+    }
+
+    /// Notes what is known of a vehicle's place, before its stay there can change that.
+    pub(super) fn survey(&self, round: &Round, vehicle: &Vehicle, guard: &mut Guard) {
+        let arrival = guard.arrival();
+        guard.site.take_if(|it| Some(it.arrival) != arrival);
+        let due_ms = round.end_ms() - FOUND_MS + if guard.trace.has_driven { 0 } else { BEFORE_MS };
+        if let Some(arrival) = arrival.filter(|it| it.time_ms <= due_ms && guard.site.is_none()) {
+            let was_usual = self.is_usual(round, arrival.point, vehicle);
+            let mut callers = self.calls.others(arrival.point, vehicle, round.end_ms());
+            callers.retain(|_| !was_usual);
+            guard.site = Some(Site { arrival, was_usual, callers, ..Site::default() });
+        }
+    }
+
+    /// Takes a breach that holds only in a lonely place. Company ends only an alert that a limit had raised.
+    pub(super) fn doubt(&self, round: &mut Round, breach: Breach, guard: &Guard) {
+        let ((vehicle, rule, fix, _), Some(site)) = (&breach, &guard.site) else { return };
+        if site.was_usual
+            || site.excuses(&breach, round.end_ms())
+            || self.is_zoned(round, fix.point) == Some(true)
+        {
+            self.clear(round, vehicle, *rule, Some(fix));
+        } else if !site.defers(&breach, round.end_ms())
+            && (guard.limited.contains(rule) || !round.patrol.is_told(vehicle, *rule))
+            && round.patrol.has_room()
+        {
+            round.patrol.doubts.push(breach);
+        }
+    }
+
+    /// Takes the vehicles that stand or crawl around each doubt's place.
+    pub fn settle_doubts(&mut self, round: &mut Round, slow: Vec<Vec<Vehicle>>) {
+        for (breach, mut others) in std::mem::take(&mut round.patrol.doubts).into_iter().zip(slow) {
+            others.retain(|it| *it != breach.0);
+            let Some(Guard { site: Some(site), .. }) = self.guards.edit(&breach.0) else {
+                continue;
+            };
+            site.note_traffic(
+                round,
+                self.calls.others(breach.2.point, &breach.0, round.end_ms()),
+                &others,
+            );
+            if others.len() < COMPANY_MIN as usize {
+                self.settle(round, breach, false);
+            } else if others.len() > GANG_MAX {
+                self.settle(round, breach, true);
+            } else if let Some(had_company) = site.had_company {
+                self.settle(round, breach, had_company);
+            } else if round.patrol.inquiries.len() < INQUIRIES_MAX {
+                let until_ms = site.arrival.time_ms.max(round.end_ms() - LOOK_BACK_MS + BEFORE_MS);
+                let (times_ms, vehicles) =
+                    (until_ms - BEFORE_MS..until_ms, BTreeSet::from_iter(others));
+                let ask = Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() };
+                round.patrol.inquiries.push((Inquiry::Company(breach), ask));
+            }
+        }
+    }
+
+    /// Takes the fixes of those around a doubt's place, from before the vehicle came.
+    pub(super) fn take_company(&mut self, round: &mut Round, breach: Breach, tracks: &Tracks) {
+        let courses = tracks.values().filter_map(|it| Course::of(it, Millis::MAX));
+        let slow = courses.filter(|it| it.speed_kmh() < CRAWLING_KMH_MAX);
+        let there = slow.filter(|it| it.fix.point.distance_m(breach.2.point) <= AROUND_M).count();
+        self.settle(round, breach, there >= COMPANY_MIN as usize);
+    }
+
+    fn settle(&mut self, round: &mut Round, breach: Breach, has_company: bool) {
+        let (vehicle, rule, fix, _) = &breach;
+        let Some(Guard { site: Some(site), limited, .. }) = self.guards.edit(vehicle) else {
+            return;
+        };
+        limited.remove(rule);
+        site.had_company = Some(has_company);
+        match rule {
+            _ if !has_company && site.defers(&breach, round.end_ms()) => return,
+            _ if !has_company => return round.raise_once(breach),
+            Rule::Stop => site.excused_ms = Some(round.end_ms()),
+            _ => site.parked_ms = Some(fix.time_ms),
+        }
+        self.clear(round, vehicle, *rule, Some(fix));
+    }
+}

@@ -1,0 +1,86 @@
+//! One guarded vehicle at one instant, and whether it is in its corridor then.
+
+use std::sync::Arc;
+
+use convoy_core::{Fix, Millis, Point};
+
+use super::plan::Plan;
+use super::rule::Finding::{self, Broken, Kept};
+use crate::last_leg::LEG_MS;
+use crate::machine::Round;
+
+/// A vehicle is out of a zone only this far from it, so that noise at the fence raises nothing.
+const FENCE_M: f64 = 30.0;
+/// Nearer to the fence than this, it is inside only once it has stayed for [`LEG_MS`].
+pub const DEEP_M: f64 = 20.0;
+/// It is back in its corridor only within this part of the width.
+const BACK_PART: f64 = 0.8;
+
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub round: &'a Round,
+    /// In force or not.
+    pub all_plans: &'a [Arc<Plan>],
+    /// That of its last fix, or the slice's end.
+    pub now_ms: Millis,
+    /// Its latest fixes until then.
+    pub track: &'a [Fix],
+}
+
+/// A place, and four that are so far from it.
+fn around(place: Point, away_m: f64) -> impl Iterator<Item = Point> {
+    let steps = [[0.0, 0.0], [1.0, 0.0], [-1.0, 0.0], [0.0, 1.0], [0.0, -1.0]];
+    steps.into_iter().map(move |step| place.moved_m(step.map(|it| it * away_m)))
+}
+
+impl<'a> Scene<'a> {
+    /// Those in force.
+    pub fn plans(self) -> impl Iterator<Item = &'a Arc<Plan>> + Clone {
+        self.all_plans.iter().filter(move |it| it.span_ms.contains(&self.now_ms))
+    }
+
+    pub fn last_two(&self) -> Option<[Fix; 2]> {
+        self.track.last_chunk().copied()
+    }
+
+    pub fn holds(&self, zone: &str, place: Point) -> bool {
+        self.round.rules.zone_holds(zone, place, self.round.settings.close_of(self.round.slice))
+    }
+
+    pub fn holds_deep(&self, zone: &str, place: Point) -> bool {
+        around(place, DEEP_M).all(|it| self.holds(zone, it))
+    }
+
+    pub fn is_clear_of(&self, zone: &str, place: Point) -> bool {
+        !around(place, FENCE_M).any(|it| self.holds(zone, it))
+    }
+
+    /// The first of its last fixes, if those show that it is in a zone.
+    pub fn within(&self, zone: &str) -> Option<Fix> {
+        let both @ [before, last] = self.last_two()?;
+        if both.iter().rev().all(|it| self.holds_deep(zone, it.point)) {
+            return Some(before);
+        }
+        let mut inside = self.track.iter().rev().take_while(|it| self.holds(zone, it.point));
+        inside.find(|it| last.time_ms - it.time_ms >= LEG_MS).copied()
+    }
+
+    pub fn may_stand_at(&self, place: Point) -> bool {
+        let mut zones = self.plans().flat_map(|it| it.stop_zones.iter().chain(&it.secure_zones));
+        zones.any(|it| !self.is_clear_of(it, place))
+    }
+
+    pub fn corridor(&self) -> Option<Finding> {
+        let corridors = || self.plans().filter_map(|it| it.corridor.as_ref());
+        let Some(width_m) = corridors().map(|it| it.width_m).min() else { return Some(Kept) };
+        let is_in = |fix: &Fix, part| {
+            corridors().any(|it| it.holds(fix.point, part)) || self.may_stand_at(fix.point)
+        };
+        let both = self.last_two()?;
+        if both.iter().all(|it| is_in(it, BACK_PART)) {
+            return Some(Kept);
+        }
+        let words = || format!("it is over {} m from its planned route", width_m / 2);
+        both.iter().all(|it| !is_in(it, 1.0)).then(|| Broken(both[0], words()))
+    }
+}

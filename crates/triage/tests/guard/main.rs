@@ -1,0 +1,278 @@
+//! Each rule for guarded loads, with trackers of any rate, phase, noise and delay.
+//!
+//! `GUARD_SEEDS` is how many trackers each story gets.
+
+mod stage;
+
+use convoy_core::Fix;
+use convoy_triage::{Corridor, Plan};
+use stage::{Orders, Story, Way, in_words, off, place, way};
+
+const YARD: [i32; 4] = [-200, -200, 200, 200];
+const NEVER: i32 = 99_999;
+
+fn watched() -> Orders {
+    Orders { is_watched: true, ..Orders::default() }
+}
+
+fn planned(zones: &[(&'static str, [i32; 4])], fill: impl Fn(&mut Plan)) -> Orders {
+    let mut plan = Plan { span_ms: 0..i64::MAX, ..Plan::default() };
+    fill(&mut plan);
+    Orders { plan: Some(plan), zones: zones.to_vec(), ..Orders::default() }
+}
+
+fn forbidding(edges: [i32; 4]) -> Orders {
+    planned(&[("port", edges)], |it| it.forbidden_zones = vec!["port".into()])
+}
+
+fn securing(name: &'static str) -> Orders {
+    planned(&[(name, YARD)], |it| it.secure_zones = vec![name.into()])
+}
+
+fn dark_after(s: i64) -> Orders {
+    planned(&[], |it| it.dark_ms_max = Some(1_000 * s))
+}
+
+/// East at 80 km/h.
+fn motorway() -> Way {
+    way(&[(0, 0, 0), (2_000, 44_000, 0)])
+}
+
+/// It drives for five minutes, brakes, and stands at 6,900 m east.
+fn halting() -> Way {
+    way(&[(0, 0, 0), (300, 6_600, 0), (310, 6_780, 0), (320, 6_875, 0), (330, 6_900, 0)])
+}
+
+/// So many vans that stand beside that place, from one second to another.
+fn vans(count: i32, from_s: i32, until_s: i32) -> impl Iterator<Item = Way> {
+    (1..=count).map(move |it| {
+        let x = 6_900 + 15 * it;
+        way(&[(from_s - 400, x, 6_000), (from_s, x, 0), (until_s, x, 0), (until_s + 900, x, 9_000)])
+    })
+}
+
+#[test]
+fn crossing_a_forbidden_zone_is_an_entry_with_or_without_a_fix_inside() {
+    for width_m in [80, 150, 1_000] {
+        let orders = forbidding([3_000, -300, 3_000 + width_m, 300]);
+        Story::new(400, motorway(), orders).gives("entry /entry");
+    }
+}
+
+#[test]
+fn driving_past_or_round_a_forbidden_zone_is_none() {
+    Story::new(400, motorway(), forbidding([1_000, 15, 6_000, 900])).gives("");
+    for s in [120, 150, 250, 400] {
+        let corner = way(&[(0, 0, 0), (s, 2_000, 0), (2 * s, 2_000, 2_000)]);
+        Story::new(2 * i64::from(s), corner, forbidding([500, 15, 1_985, 1_500])).gives("");
+    }
+}
+
+#[test]
+fn one_wild_fix_breaks_no_rule() {
+    let orders = planned(&[("port", [2_000, 100, 9_000, 900]), ("yard", YARD)], |it| {
+        it.corridor = Some(Corridor::new(&[[0.0, 0.0], [44_000.0, 0.0]].map(place), 400));
+        it.forbidden_zones = vec!["port".into()];
+    });
+    let mut parked = orders.clone();
+    parked.plan.as_mut().unwrap().secure_zones = vec!["yard".into()];
+    for north_m in [300.0, 1_500.0, 2_300.0, 3_900.0, 90_000.0] {
+        let wild = Some([3_000.0, north_m]);
+        Story { wild, ..Story::new(300, motorway(), orders.clone()) }.gives("");
+        Story { wild, ..Story::new(300, way(&[(0, 0, 0)]), parked.clone()) }.gives("");
+    }
+}
+
+#[test]
+fn a_forbidden_zone_within_a_zone_of_risk_has_its_own_alert() {
+    let mut orders = forbidding([5_000, -300, 5_600, 300]);
+    orders.zones.insert(0, ("district", [2_000, -3_000, 12_000, 3_000]));
+    orders.weights.risk_zones.insert("district".into());
+    Story::new(750, motorway(), orders).gives("entry entry /entry /entry");
+}
+
+#[test]
+fn renaming_a_zone_changes_no_alert() {
+    let leaving = || way(&[(100, 0, 0), (1_100, 20_000, 0)]);
+    for renamed_s in [120, 160, 170, 400] {
+        Story::new(600, leaving(), securing("yard"))
+            .then(renamed_s, securing("depot"))
+            .gives("exit");
+    }
+    let edges = [2_000, -900, 30_000, 900];
+    let renamed = planned(&[("quay", edges)], |it| it.forbidden_zones = vec!["quay".into()]);
+    Story::new(600, leaving(), forbidding(edges)).then(400, renamed).gives("entry");
+}
+
+#[test]
+fn a_truck_that_gets_its_plan_while_it_sleeps_may_not_leave() {
+    for (before, planned_s) in [Orders::default(), watched()]
+        .into_iter()
+        .flat_map(|it| [150, 180, 300, 630].map(|s| (it.clone(), s)))
+    {
+        let stolen = off(100, 640, way(&[(600, 0, 0), (1_600, 10_000, 0)]));
+        let before = Orders { zones: vec![("yard", YARD)], ..before };
+        Story::new(800, stolen, before).then(planned_s, securing("yard")).gives("exit");
+    }
+}
+
+#[test]
+fn a_detour_leaves_the_corridor_and_comes_back() {
+    let line = [[0.0, 0.0], [44_000.0, 0.0]].map(place);
+    let orders = planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)));
+    let detour = [(0, 0, 0), (100, 2_000, 0), (160, 2_000, 700), (220, 2_500, 0), (900, 9_000, 0)];
+    Story::new(400, way(&detour), orders).gives("corridor /corridor");
+}
+
+#[test]
+fn a_lonely_stop_is_raised_unless_the_truck_has_never_driven() {
+    Story::new(1_400, halting(), watched()).gives("stop");
+    let parked = Story::new(1_100, way(&[(0, 0, 0)]), watched());
+    Story { wild: Some([900.0, 0.0]), ..parked }.gives("");
+}
+
+#[test]
+fn only_those_that_stood_there_first_are_company() {
+    let stop = |vans| Story::new(1_500, halting(), watched()).with(vans);
+    let dark = |vans| Story::new(900, off(500, NEVER, halting()), watched()).with(vans);
+    for (count, from_s) in [(3, 330), (3, 390)] {
+        stop(vans(count, from_s, NEVER)).gives("stop");
+        dark(vans(count, from_s, NEVER)).gives("dark");
+    }
+    Story { length_s: 2_250, ..stop(vans(8, 345, NEVER)) }.gives("stop");
+    let one_by_one = [100, 500, 800].into_iter().flat_map(|it| vans(1, it, NEVER));
+    Story::new(1_400, halting(), watched()).with(one_by_one).gives("stop");
+    stop(vans(3, 360, 1_100)).gives("stop");
+    stop(vans(3, 200, NEVER)).gives("");
+    dark(vans(3, 200, NEVER)).gives("");
+}
+
+#[test]
+fn each_blackout_over_the_limit_is_raised_and_ends() {
+    let twice = off(100, 350, off(950, NEVER, motorway()));
+    Story::new(1_200, twice, dark_after(120)).gives("dark /dark dark");
+    Story::new(400, off(100, 221, motorway()), dark_after(120)).gives("dark /dark");
+    Story::new(400, off(100, 161, motorway()), dark_after(60)).gives("dark /dark");
+    Story::new(400, off(100, 159, motorway()), dark_after(120)).gives("");
+}
+
+#[test]
+fn the_time_in_which_the_cluster_is_down_is_no_blackout() {
+    for outage_s in [100..170, 103..232, 109..601] {
+        let story = Story { outage_s, ..Story::new(900, motorway(), dark_after(70)) };
+        assert_eq!(story.shares(""), [1.0; 2]);
+        let story = Story { ways: vec![off(100, NEVER, motorway())], ..story };
+        assert_eq!(story.shares("dark"), [1.0; 2]);
+    }
+}
+
+#[test]
+fn a_silence_stands_in_for_dark_only_without_a_limit() {
+    let both = Orders { is_watched: true, ..dark_after(120) };
+    Story::new(400, off(100, NEVER, motorway()), both).gives("dark");
+    for until_s in [380, 420, 700] {
+        Story::new(900, off(100, until_s, motorway()), watched()).gives("");
+    }
+}
+
+#[test]
+fn a_stop_and_a_blackout_end_with_the_limit_that_raised_them() {
+    let customer = [("customer", [6_000, -500, 7_500, 500])];
+    for (zones, count) in [(&customer[..], 0), (&[], 3)] {
+        let limits = |s: i64| Orders {
+            is_watched: true,
+            ..planned(zones, |it| [it.stop_ms_max, it.dark_ms_max] = [Some(1_000 * s); 2])
+        };
+        for later in [limits(86_400), Orders { plan: None, ..limits(0) }] {
+            let story = |truck| {
+                let story = Story::new(1_500, truck, limits(200)).with(vans(count, 200, NEVER));
+                story.then(1_400, later.clone())
+            };
+            story(halting()).gives("stop /stop");
+            let dark = story(off(450, NEVER, halting()));
+            dark.gives("dark /dark");
+            let end = dark.play(0, false).pop().unwrap().assessment.silence.unwrap().ended;
+            assert_eq!(end.unwrap().1.words(), "it may now be dark there for that long");
+        }
+    }
+}
+
+#[test]
+fn a_lasting_leap_over_the_limit_is_raised() {
+    let leaping = Box::new(|s| Some([20.0 * s, if s > 100.0 { 4_300.0 } else { 0.0 }]));
+    Story::new(400, leaping, watched()).gives("leap /leap");
+}
+
+#[test]
+fn a_tracker_that_freezes_at_speed_is_told_from_one_that_repeats_where_it_has_parked() {
+    let pinned = |way, pinned| Story { pinned: Some(pinned), ..Story::new(600, way, watched()) };
+    pinned(motorway(), (300.0, true)).gives("frozen");
+    for (parked_s, has_speed) in [(331.0, false), (331.0, true), (400.0, false)] {
+        pinned(halting(), (parked_s, has_speed)).gives("");
+    }
+    // It repeats the last fix that it had, and gives no speed.
+    for every_s in [1, 2, 5, 10, 15, 20, 30] {
+        let story = Story::new(600, off(0, NEVER, motorway()), watched());
+        let fix = |s: i64| Fix::new(1_000 * s, place([22.0 * s.min(300) as f64, 0.0]));
+        let mut local = story.record(0, false);
+        local.fixes.add(b"v0", (0..700).step_by(every_s).map(|s| (fix(s), 1_000 * s + 44_000)));
+        let entries = Vec::from_iter((0..60).flat_map(|it| story.take(&mut local, it)));
+        assert_eq!(in_words(&entries), "frozen", "every {every_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "W6")]
+#[allow(non_snake_case)]
+fn open_W6_a_slow_tracker_without_speeds_that_freezes_between_two_fixes_is_raised() {
+    let story = Story { pinned: Some((300.0, false)), ..Story::new(600, motorway(), watched()) };
+    assert_eq!(story.shares("frozen"), [1.0; 2], "W6");
+}
+
+/// Right angles that are 800 m apart, at 50 km/h, and then a last mark.
+fn stairs(turns: i32, lag_s: i32, last: (i32, i32, i32)) -> Way {
+    let marks = (0..turns + 2).map(|it| (58 * it + lag_s, (it + 1) / 2 * 800, it / 2 * 800));
+    way(&Vec::from_iter(marks.chain([last])))
+}
+
+#[test]
+fn a_tail_is_found_however_late_the_fixes_are() {
+    let [truck, van] = [0, 15].map(|lag_s| stairs(12, lag_s, (1_500 + lag_s, 16_000, 4_800)));
+    let story = Story::new(860, truck, watched()).with([van]);
+    let is_raised = |seed, is_late| in_words(&story.play(seed, is_late)).starts_with("tail");
+    let missed =
+        [false, true].map(|late| Vec::from_iter((0..200).filter(|it| !is_raised(*it, late))));
+    assert_eq!(missed, [[0; 0]; 2]);
+}
+
+#[test]
+fn a_parked_trucks_tail_ends_when_it_drives_on_but_not_while_it_waits() {
+    for (last, owed) in [((2_522, 32_000, 3_200), "tail /tail"), ((545, 4_000, 3_210), "tail")] {
+        let truck = stairs(8, 0, (545, 4_000, 3_350));
+        let story = Story::new(1_000, truck, watched()).with([stairs(8, 15, last)]);
+        assert!(story.shares(owed).iter().all(|it| *it >= 0.9), "{:?}", story.shares(owed));
+    }
+}
+
+/// A truck that leaves its yard and its route, enters a forbidden zone, stops there and goes dark.
+fn breaking_every_rule() -> Story {
+    let orders = planned(&[("port", [3_000, -900, 9_000, 900]), ("yard", YARD)], |it| {
+        it.corridor = Some(Corridor::new(&[[0.0, 0.0], [0.0, 9_000.0]].map(place), 1_000));
+        (it.secure_zones, it.forbidden_zones) = (vec!["yard".into()], vec!["port".into()]);
+        [it.stop_ms_max, it.dark_ms_max] = [Some(120_000); 2];
+    });
+    let marks = [(100, 0, 0), (400, 4_000, 0), (1_000, 4_000, 0), (1_300, 0, 0)];
+    Story::new(1_500, off(600, 950, way(&marks)), orders)
+}
+
+/// The file is what that release's machine saved after 80 slices of this story, with seed 0.
+#[test]
+fn the_alerts_that_release_0_6_0_left_open_go_on_and_end() {
+    let (story, bytes) = (breaking_every_rule(), include_bytes!("saved-by-0.6.0.bin"));
+    let saved = postcard::from_bytes(&[&bytes[..], &[0; 8]].concat()).unwrap();
+    let mut local = story.record(0, false);
+    *local.machine() = convoy_triage::Machine::load([saved], Default::default());
+    let entries = Vec::from_iter((80..150).flat_map(|it| story.take(&mut local, it)));
+    assert_eq!(in_words(&entries), "/dark /stop /entry /corridor /exit");
+    assert_eq!(stage::breaches(&entries), stage::breaches(&story.play(0, false))[5..]);
+}
