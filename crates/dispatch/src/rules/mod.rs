@@ -10,6 +10,7 @@ pub mod mutes;
 mod plan_form;
 pub mod plans;
 mod records;
+mod replaced_plans;
 pub mod shape;
 mod tenant_plans;
 pub mod zones;

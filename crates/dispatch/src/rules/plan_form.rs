@@ -134,7 +134,7 @@ impl TryFrom<PlanForm> for Assignment {
             alarms,
             is_team: tag.is_none(),
         };
-        Ok(Self { vehicles, tag, note, plan, author: Author::Service })
+        Ok(Self { vehicles, tag, note, plan, author: Author::Service, replaced: Vec::new() })
     }
 }
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::plan_form::PlanForm;
+use super::replaced_plans::Replaced;
 use super::tenant_plans::{Author, check_save, stored_name};
 use super::{Rules, zones};
 use crate::input::{Named, check_name, stamp};
@@ -37,12 +38,17 @@ pub struct Assignment {
     pub note: String,
     pub plan: Plan,
     pub author: Author,
+    /// Oldest first.
+    pub replaced: Vec<Replaced>,
+}
+
+fn zones_of(plan: &Plan) -> impl Iterator<Item = &String> {
+    [&plan.stop_zones, &plan.secure_zones, &plan.forbidden_zones].into_iter().flatten()
 }
 
 impl Assignment {
     pub fn zones(&self) -> impl Iterator<Item = &String> {
-        let Plan { stop_zones, secure_zones, forbidden_zones, .. } = &self.plan;
-        [stop_zones, secure_zones, forbidden_zones].into_iter().flatten()
+        zones_of(&self.plan)
     }
 
     pub fn points(&self) -> usize {
@@ -66,7 +72,11 @@ impl Assignments {
         let mut kept = self.by_vehicle.lock();
         if kept.0.as_ptr() != Arc::as_ptr(tags) {
             let (mut plans, mut of_tags) = (Plans::new(), Vec::new());
-            for Assignment { vehicles, tag, plan, .. } in self.by_name.values() {
+            let replaced = self.by_name.values().flat_map(|it| &it.replaced);
+            let current = self.by_name.values().map(|it| (&it.vehicles, &it.tag, &it.plan));
+            for (vehicles, tag, plan) in
+                current.chain(replaced.map(|it| (&it.vehicles, &it.tag, &it.plan)))
+            {
                 let plan = Arc::new(plan.clone());
                 vehicles
                     .iter()
@@ -83,17 +93,36 @@ impl Assignments {
         kept.1.clone()
     }
 
+    /// Those that name a zone, or have replaced one that does.
+    fn users_of(&self, zone: &str) -> impl Iterator<Item = (&String, Assignment)> {
+        let names = move |plan| zones_of(plan).any(|it| it == zone);
+        let users = self
+            .by_name
+            .iter()
+            .filter(move |(_, it)| names(&it.plan) || it.replaced.iter().any(|it| names(&it.plan)));
+        users.map(|(name, it)| (name, it.clone()))
+    }
+
     /// The changes that have the plans follow a zone's new name.
     pub fn renaming_zone(&self, old: &str, new: &str) -> Vec<RecordChange> {
-        let users = self.by_name.iter().filter(|(_, it)| it.zones().any(|zone| zone == old));
-        let rename = |(name, it): (&String, &Assignment)| {
-            let mut it = it.clone();
-            let Plan { stop_zones, secure_zones, forbidden_zones, .. } = &mut it.plan;
-            let zones = [stop_zones, secure_zones, forbidden_zones].into_iter().flatten();
-            zones.filter(|zone| *zone == old).for_each(|zone| *zone = new.into());
+        let rename = |(name, mut it): (&String, Assignment)| {
+            for plan in it.replaced.iter_mut().map(|it| &mut it.plan).chain([&mut it.plan]) {
+                let Plan { stop_zones, secure_zones, forbidden_zones, .. } = plan;
+                let zones = [stop_zones, secure_zones, forbidden_zones].into_iter().flatten();
+                zones.filter(|zone| *zone == old).for_each(|zone| *zone = new.into());
+            }
             store::put(key(name), &it)
         };
-        users.map(rename).collect()
+        self.users_of(old).map(rename).collect()
+    }
+
+    /// The changes that drop the replaced plans which name a zone that is deleted.
+    pub fn forgetting_zone(&self, zone: &str) -> Vec<RecordChange> {
+        let forget = |(name, mut it): (&String, Assignment)| {
+            it.replaced.retain(|it| zones_of(&it.plan).all(|it| it != zone));
+            store::put(key(name), &it)
+        };
+        self.users_of(zone).map(forget).collect()
     }
 }
 
@@ -146,10 +175,11 @@ pub async fn list(
     Ok(dispatch.lane.run(render).await)
 }
 
-fn saving(
+pub(super) fn saving(
     rules: &Rules,
     name: &str,
     new: &Assignment,
+    judged_ms: Millis,
     now_ms: Millis,
 ) -> convoy_service::Result<Vec<RecordChange>> {
     if let Some(zone) = new.zones().find(|it| rules.zone(it).is_none()) {
@@ -165,7 +195,10 @@ fn saving(
         format!("a cluster holds {PLANS_MAX} plans with {POINTS_IN_ALL_MAX} positions in all")
     } else {
         let removals = swept.into_iter().map(|name| store::remove(key(name)));
-        return Ok(removals.chain([store::put(key(name), new)]).collect());
+        let old = rules.plans.by_name.get(name);
+        let replaced = old.map(|it| it.replaced_by(&new.plan, judged_ms, now_ms));
+        let new = Assignment { replaced: replaced.unwrap_or_default(), ..new.clone() };
+        return Ok(removals.chain([store::put(key(name), &new)]).collect());
     };
     Err(ServiceError::Rejected(refusal))
 }
@@ -201,9 +234,12 @@ pub async fn put(
     }
     let logged = Change::new(caller.name, now_ms, "plan.saved", &name);
     let logged = logged.with(PlanForm::from(&new).in_words());
+    // The published slices that triage has yet to take have their plans pinned.
+    let judged_ms =
+        dispatch.service.charter()?.settings.end_of(dispatch.service.published().await?);
     let plan = |rules: &Rules| {
         caller.tenant.iter().try_for_each(|it| check_save(rules, it, &name, &new))?;
-        saving(rules, &name, &new, now_ms)
+        saving(rules, &name, &new, judged_ms, now_ms)
     };
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
     dispatch.triage.want();

@@ -142,7 +142,11 @@ pub struct ZoneChange {
 }
 
 /// The changes that rename a zone and all that names it, but for webhooks.
-fn renaming(rules: &Rules, old: &str, new: &String) -> convoy_service::Result<Vec<RecordChange>> {
+pub(super) fn renaming(
+    rules: &Rules,
+    old: &str,
+    new: &String,
+) -> convoy_service::Result<Vec<RecordChange>> {
     let zone = rules.zone(old).ok_or_else(|| unknown(old))?;
     if rules.zone(new).is_some() {
         return Err(ServiceError::Rejected(format!("there is a zone named {new:?}")));
@@ -227,6 +231,7 @@ pub async fn delete(
         let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
         let mut changes = former::keep(rules, [zone].into_iter(), now_ms);
         changes.extend(keys.map(store::remove).chain(replace_risk_zone(rules, &name, None)));
+        changes.extend(rules.plans.forgetting_zone(&name));
         Ok(changes)
     };
     let logged = Change::new(caller.name, now_ms, "zone.deleted", &name);

@@ -52,10 +52,10 @@ pub async fn with_pins(
     service: &dyn Service,
     mut changes: Vec<RecordChange>,
 ) -> Result<Vec<RecordChange>> {
-    // Zones are not pinned, so a plan must follow the new name of one at once.
-    let renames = changes.iter().any(|it| it.key.starts_with(zones::PREFIX));
+    // Zones are not pinned, so plans and weights must follow the new name of one at once.
+    let renames = changes.iter().any(|it| it.key.starts_with(zones::PREFIX) && it.value.is_some());
     let is_rule =
-        |key: &&String| *key == weights::KEY || (key.starts_with(plans::PREFIX) && !renames);
+        |key: &&String| (*key == weights::KEY || key.starts_with(plans::PREFIX)) && !renames;
     let keys = Vec::from_iter(changes.iter().map(|it| &it.key).filter(is_rule).cloned());
     if keys.is_empty() {
         return Ok(changes);

@@ -1,0 +1,125 @@
+//! A plan that is replaced goes on holding for the fixes from before that.
+//!
+//! Those are judged up to a minute later. Without it, they would have no plan, and its alerts would
+//! end. The new plan will not do for them either: a new route begins where the vehicle is now.
+
+use convoy_core::{Alarms, Millis, Vehicle};
+use convoy_triage::Plan;
+use serde::{Deserialize, Serialize};
+
+use super::plans::Assignment;
+use crate::tags::Tag;
+
+/// Past this many, the oldest that is kept stands for those before it.
+const REPLACED_MAX: usize = 4;
+/// Whether a zone was crossed can hang on the next three fixes.
+const IN_DOUBT_MS: Millis = 120_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Replaced {
+    pub vehicles: Vec<Vehicle>,
+    pub tag: Option<Tag>,
+    pub plan: Plan,
+}
+
+impl Assignment {
+    /// What is left of it when another plan replaces it, if all fixes before `judged_ms` have their rules.
+    pub fn replaced_by(&self, new: &Plan, judged_ms: Millis, now_ms: Millis) -> Vec<Replaced> {
+        let Self { vehicles, tag, plan, mut replaced, .. } = self.clone();
+        // Alarms count when they arrive, whatever their time.
+        replaced.push(Replaced { vehicles, tag, plan: Plan { alarms: Alarms::NONE, ..plan } });
+        replaced.retain_mut(|Replaced { plan: Plan { span_ms, .. }, .. }| {
+            span_ms.end = span_ms.end.min(now_ms).min(new.span_ms.start);
+            span_ms.end > span_ms.start.max(judged_ms - IN_DOUBT_MS)
+        });
+        if replaced.len() > REPLACED_MAX {
+            replaced[1].plan.span_ms.start = replaced[0].plan.span_ms.start;
+            replaced.remove(0);
+        }
+        replaced
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use convoy_core::{Fix, Point, Settings};
+    use convoy_service::RecordChange;
+    use convoy_triage::Local;
+    use serde_json::{Value, json};
+
+    use super::super::plan_form::PlanForm;
+    use super::super::shape::{GeoJson, Shape};
+    use super::super::{Rules, plans, zones};
+    use super::*;
+    use crate::input::stamp;
+
+    /// Changes to the rules, at the close of a slice.
+    type Edit<'a> = (i64, &'a dyn Fn(&Rules, i64) -> Vec<RecordChange>);
+
+    fn save(mut plan: Value) -> impl Fn(&Rules, i64) -> Vec<RecordChange> {
+        plan["vehicles"] = json!(["truck"]);
+        move |rules, slice| {
+            let (settings, mut form) = (Settings::default(), PlanForm::deserialize(&plan).unwrap());
+            let (judged_ms, now_ms) = (settings.start_of(slice), settings.close_of(slice) - 1);
+            form.from = Some(stamp(now_ms));
+            plans::saving(rules, "run", &form.try_into().unwrap(), judged_ms, now_ms).unwrap()
+        }
+    }
+
+    /// The truck stands in its yard, and drives east at 80 km/h from 100 s on.
+    fn breaches(edits: &[Edit]) -> String {
+        let ring =
+            [[0.998, -0.002], [1.002, -0.002], [1.002, 0.002], [0.998, 0.002], [0.998, -0.002]];
+        let yard = GeoJson::Polygon { coordinates: vec![ring.map(Vec::from).into()] };
+        let (yard, mut rules) = (("yard".into(), Shape::try_from(yard).unwrap()), Rules::default());
+        let draw = |rules: &Rules, _| zones::save(rules, &[yard.clone()].into(), 0).unwrap();
+        let (mut local, mut found) = (Local::new(&Settings::default(), -1), Vec::new());
+        let fix = |s: i64| {
+            Fix::new(1_000 * s, Point::from_degrees(0.0, 1.0 + 2e-4 * (s - 100).max(0) as f64))
+        };
+        local.fixes.add(b"truck", (0..700).step_by(5).map(|s| (fix(s), 1_000 * s)));
+        for slice in 0..60 {
+            for (_, edit) in [(0, &draw as _)].iter().chain(edits).filter(|it| it.0 == slice) {
+                rules = rules.changed(edit(&rules, slice).into_iter().map(|it| (it.key, it.value)));
+            }
+            for entry in local.take(Settings::default(), Arc::new(rules.clone()), &[]) {
+                let name = entry.assessment.incident.subject.rule().unwrap().name();
+                found.extend(entry.raised.map(|_| name.to_owned()));
+                found.extend(entry.assessment.is_closed().then(|| format!("/{name}")));
+            }
+        }
+        found.join(" ")
+    }
+
+    fn route(line: [[f64; 2]; 2]) -> Value {
+        json!({"type": "LineString", "coordinates": line})
+    }
+
+    #[test]
+    fn saving_a_plan_again_or_renaming_its_zone_changes_no_alert() {
+        let again =
+            save(json!({"secure_zones": ["yard"], "route": route([[1.0, 0.0], [1.0, 1.0]])}));
+        let rename = |rules: &Rules, _| zones::renaming(rules, "yard", &"depot".into()).unwrap();
+        for slice in 1..30 {
+            assert_eq!(breaches(&[(0, &again), (slice, &again)]), "exit corridor", "{slice}");
+            assert_eq!(
+                breaches(&[(0, &again), (slice, &again), (slice, &rename)]),
+                "exit corridor"
+            );
+        }
+        assert_eq!(
+            breaches(&Vec::from_iter((0..90).map(|it| (it / 3, &again as _)))),
+            "exit corridor"
+        );
+    }
+
+    #[test]
+    fn a_new_route_does_not_hold_for_the_fixes_from_before_it() {
+        // In slice 30 it is at 1.051 degrees east.
+        let [first, next] = [[1.0, 1.052], [1.051, 2.0]]
+            .map(|it| save(json!({"route": route(it.map(|lon| [lon, 0.0])), "width_m": 200})));
+        assert_eq!(breaches(&[(0, &first), (30, &next)]), "");
+    }
+}
