@@ -13,4 +13,4 @@ State: partly fixed
 **Test.** `a_split_waits_for_a_restores_dead_store_and_alerts_do_not`, in `node/tests/simulation/compaction/restored.rs`, seen to fail without the fix.
 
 **Cost.** One call for each receiver. Two waits for a dead store remain: that of a handover which was pending in the backup, and that of late positions,
-which cannot be held against erasures that are unknown.
+which cannot be held against erasures that are unknown. `open_N133_a_restores_dead_store_delays_no_late_position` shows the second.

@@ -564,3 +564,21 @@ fn no_log_that_begins_after_a_takeover_is_a_drill() {
         assert_eq!(sum(&cluster.heal().await, |it| it.is_drill.into()), 0);
     });
 }
+
+#[test]
+#[should_panic(expected = "N133")]
+#[allow(non_snake_case)]
+fn open_N133_a_restores_dead_store_delays_no_late_position() {
+    let is_kept = std::sync::atomic::AtomicBool::new(false);
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let cluster = story.restore_elsewhere(2, true).await;
+        until_it_says(&cluster, "looking for erasures").await;
+        sleep(seconds(20.0)).await;
+        let answer = cluster.node(0).unwrap().ingest("", story.brief.clone()).await;
+        is_kept.store(answer.verdicts == [Verdict::Kept], Relaxed);
+    });
+    assert!(is_kept.into_inner(), "N133");
+}
