@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use convoy_client::{AlertQuery, Client, Start};
 use convoy_service::wire::Cursor;
-use krafka::consumer::{Consumer, OffsetAndMetadata, TopicPartition};
+use krafka::Record;
+use krafka::consumer::{OffsetAndMetadata, TopicPartition};
 use krafka::producer::Producer;
-use krafka::{Kafka, Record};
 use serde_json::{Map, Value};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::member::Member;
 use super::{Patience, persist, producer, publish};
 use crate::RECONNECT_PAUSE;
 
@@ -25,12 +26,13 @@ const FEED_WAIT: Duration = Duration::from_secs(10);
 const EVENT_BYTES_MAX: usize = 900_000;
 
 pub async fn write(
-    (kafka, member): (&Kafka, &Consumer),
+    member: &Member,
     topic: &str,
     cluster: &Client,
     first: Start,
 ) -> Result<Infallible> {
-    let (producer, (chosen, mut is_chosen)) = (producer(kafka).await?, watch::channel(false));
+    let (producer, topics) = (producer(&member.kafka).await?, [topic.to_owned()]);
+    let (chosen, mut is_chosen) = watch::channel(false);
     let write_while_chosen = async {
         loop {
             is_chosen.wait_for(|it| *it).await?;
@@ -41,22 +43,23 @@ pub async fn write(
         }
     };
     tokio::select! {
-        ended = attend(member, topic, &chosen) => ended,
+        ended = member.attend(&topics) => ended,
+        ended = stand_by(member, topic, &chosen) => ended,
         ended = write_while_chosen => ended,
     }
 }
 
 /// Stays in the group, and tells whether this member is the one to write.
-async fn attend(
-    member: &Consumer,
+async fn stand_by(
+    member: &Member,
     topic: &str,
     chosen: &watch::Sender<bool>,
 ) -> Result<Infallible> {
-    persist(async || member.subscribe([topic]).await).await?;
     let mut patience = Patience::default();
     loop {
-        let partitions = member.assignment().await.remove(topic).unwrap_or_default();
-        member.pause(topic, &partitions).await;
+        let consumer = member.consumer();
+        let partitions = consumer.assignment().await.remove(topic).unwrap_or_default();
+        consumer.pause(topic, &partitions).await;
         let is_chosen = partitions.contains(&0);
         chosen.send_if_modified(|was| std::mem::replace(was, is_chosen) != is_chosen);
         patience.bear(member.poll(RECONNECT_PAUSE).await).await?;
@@ -64,12 +67,12 @@ async fn attend(
 }
 
 async fn copy(
-    (member, producer): (&Consumer, &Producer),
+    (member, producer): (&Member, &Producer),
     topic: &str,
     cluster: &Client,
     first: Start,
 ) -> Result<Infallible> {
-    let committed = persist(async || member.committed(&[(topic, 0)]).await).await?;
+    let committed = persist(async || member.consumer().committed(&[(topic, 0)]).await).await?;
     let slice = committed.into_values().map(|it| it.offset).find(|it| *it > 0);
     let (cursor, partition) = (slice.map(Cursor::after_slice), TopicPartition::new(topic, 0));
     let after = cursor.map_or(String::new(), |cursor| format!(", after {cursor}"));
@@ -90,7 +93,7 @@ async fn copy(
         publish(producer, &records.collect::<Result<Vec<_>>>()?).await?;
         let place = OffsetAndMetadata::new(page.next.through());
         // If this fails, the next page's commit covers it.
-        patience.bear(member.commit_offsets([(&partition, place)]).await).await?;
+        patience.bear(member.consumer().commit_offsets([(&partition, place)]).await).await?;
     }
 }
 

@@ -13,6 +13,7 @@ use convoy_core::Settings;
 use krafka::consumer::{Consumer, ConsumerRecord};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::member::Layout;
 use super::offsets::Partition;
 use super::positions::{Intake, POLL_RECORDS, POLL_WAIT};
 use super::{Patience, REQUEST_TIME_MAX};
@@ -103,6 +104,8 @@ async fn poll_from(
     topics: &[String],
     places: &mut [(Partition, i64)],
 ) -> krafka::Result<Vec<ConsumerRecord>> {
+    // If nobody tells who leads, the last known leaders are tried.
+    Layout::ask(consumer, topics).await.ok();
     let mut assigned = consumer.assignment().await;
     for topic in topics {
         let of_topic = places.iter().filter(|((name, _), _)| **name == **topic);

@@ -5,8 +5,12 @@
 
 mod alerts;
 mod backlog;
+mod member;
 mod offsets;
 mod positions;
+mod stalls;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -18,10 +22,11 @@ use krafka::auth::{AuthConfig, TlsConfig};
 use krafka::consumer::{AutoOffsetReset, Consumer, ConsumerBuilder, IsolationLevel};
 use krafka::error::{ErrorCode, KrafkaError};
 use krafka::producer::Producer;
-use krafka::{Compression, Kafka, Record};
+use krafka::{Compression, Kafka, KafkaBuilder, Record};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::member::Member;
 use crate::address::{BrokerOptions, is_loopback};
 use crate::record::Recorder;
 use crate::{BridgeOptions, COMPLAIN_EVERY, RECONNECT_PAUSE};
@@ -29,6 +34,8 @@ use crate::{BridgeOptions, COMPLAIN_EVERY, RECONNECT_PAUSE};
 /// So long a dead bridge's partitions wait for another. It is well within a slice's lateness.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
+/// A client answers from memory who leads a partition, if it has asked within this time.
+const LAYOUT_AGE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Kafka")]
@@ -125,7 +132,7 @@ pub(crate) async fn run(
     let all_topics = Vec::from_iter(topics.iter().chain(written));
     // A broker answers a connection's requests in order, and holds a join until the group is whole. On
     // a shared connection, one group's rebalance would stop the other's heartbeats.
-    let connect = || connect(servers, &security, &all_topics);
+    let connect = || connect(Kafka::builder(servers).security(security.clone()), &all_topics);
     let connect = persist(async || Ok((connect().await?, connect().await?, connect().await?)));
     let Some((kafka, for_gaps, for_alerts)) =
         stop.run_until_cancelled(connect).await.transpose()?
@@ -139,24 +146,20 @@ pub(crate) async fn run(
     let sender = (!topics.is_empty())
         .then(|| Sender::observed(cluster.clone(), SendOptions::default(), observe));
     let of_gaps = reader(for_gaps.consumer_without_group()).await?;
-    let writers = format!("{group}.alerts");
-    let (reader, writer) =
-        (reader(kafka.consumer(group)).await?, reader(for_alerts.consumer(&writers)).await?);
+    let reader = Member::new(kafka, group.into()).await?;
+    let writer = Member::new(for_alerts, format!("{group}.alerts")).await?;
     let read = async {
         let Some(sender) = &sender else { return std::future::pending().await };
-        positions::read((&kafka, &reader, &of_gaps), options, (sender, receipts), &mut recorder)
-            .await
+        positions::read((&reader, &of_gaps), options, (sender, receipts), &mut recorder).await
     };
     let write = async {
         let Some(topic) = alerts_topic else { return std::future::pending().await };
         let first = if *alerts_from_now { Start::Now } else { Start::Oldest };
-        alerts::write((&for_alerts, &writer), topic, &cluster, first).await
+        alerts::write(&writer, topic, &cluster, first).await
     };
     let both = async { tokio::try_join!(read, write) };
     let ended: Option<Result<(Infallible, Infallible)>> = stop.run_until_cancelled(both).await;
-    // The other bridges then take over at once.
-    let leave = async { tokio::join!(reader.close(), writer.close()) };
-    tokio::time::timeout(2 * RECONNECT_PAUSE, leave).await.ok();
+    tokio::join!(reader.leave(), writer.leave());
     if let Some(tally) = sender.map(|it| it.tally()) {
         eprintln!("{}", crate::summary(&tally, recorder.count() + tally.kept));
     }
@@ -164,12 +167,8 @@ pub(crate) async fn run(
 }
 
 /// Connects, and waits until the topics exist.
-async fn connect(
-    servers: &str,
-    security: &AuthConfig,
-    topics: &[&String],
-) -> krafka::Result<Kafka> {
-    let builder = Kafka::builder(servers).client_id("convoy-bridge").security(security.clone());
+async fn connect(builder: KafkaBuilder, topics: &[&String]) -> krafka::Result<Kafka> {
+    let builder = builder.client_id("convoy-bridge").metadata_max_age(LAYOUT_AGE_MAX);
     let kafka = builder.request_timeout(REQUEST_TIME_MAX).connect().await?;
     let known = kafka.admin().list_topics(Default::default()).await?;
     if let Some(topic) = topics.iter().find(|it| !known.contains(it)) {
@@ -239,12 +238,16 @@ impl Patience {
             Err(error) => error,
         };
         ensure!(!is_final(&error), "Kafka: {error}");
-        if self.complained_at.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY) {
-            self.complained_at = Some(Instant::now());
-            eprintln!("waiting for Kafka: {error}");
-        }
+        self.complain(error);
         sleep(RECONNECT_PAUSE / 4).await;
         Ok(None)
+    }
+
+    fn complain(&mut self, fault: impl std::fmt::Display) {
+        if self.complained_at.is_none_or(|at| at.elapsed() >= COMPLAIN_EVERY) {
+            self.complained_at = Some(Instant::now());
+            eprintln!("waiting for Kafka: {fault}");
+        }
     }
 }
 

@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use convoy_client::{Receipt, Rows, Sender};
+use krafka::Record;
 use krafka::consumer::{Consumer, ConsumerRecord, OffsetAndMetadata, TopicPartition};
-use krafka::{Kafka, Record};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 
+use super::member::Member;
 use super::offsets::{Offsets, Partition};
-use super::{Patience, backlog, persist, producer, publish};
+use super::{Patience, backlog, producer, publish};
 use crate::payload::Read;
 use crate::record::{Line, Recorder, is_news};
 use crate::{BridgeOptions, PayloadOptions};
@@ -86,12 +87,11 @@ impl Intake<'_> {
 }
 
 pub async fn read(
-    (kafka, consumer, of_gaps): (&Kafka, &Consumer, &Consumer),
+    (member, of_gaps): (&Member, &Consumer),
     options: &BridgeOptions,
     (sender, mut receipts): (&Sender, UnboundedReceiver<Receipt>),
     recorder: &mut Recorder,
 ) -> Result<Infallible> {
-    persist(async || consumer.subscribe(&options.topics.topics).await).await?;
     eprintln!("subscribed to {}", options.topics.topics.join(", "));
     let intake = RefCell::new(Intake { offsets: Offsets::default(), recorder });
     let settle = |receipts: &[Receipt]| {
@@ -99,21 +99,23 @@ pub async fn read(
         Ok(())
     };
     tokio::select! {
-        ended = fetch(consumer, &options.payload, sender, &intake) => ended,
+        ended = member.attend(&options.topics.topics) => ended,
+        ended = fetch(member, &options.payload, sender, &intake) => ended,
         ended = backlog::read(of_gaps, options, sender, &intake) => ended,
         ended = crate::settle(sender, &mut receipts, settle) => ended,
-        ended = commit((kafka, consumer), options.kafka.dead_letters.as_deref(), &intake) => ended,
+        ended = commit(member, options.kafka.dead_letters.as_deref(), &intake) => ended,
     }
 }
 
 async fn fetch(
-    consumer: &Consumer,
+    member: &Member,
     payload: &PayloadOptions,
     sender: &Sender,
     intake: &RefCell<Intake<'_>>,
 ) -> Result<Infallible> {
     let (mut patience, mut look_due) = (Patience::default(), Instant::now());
     loop {
+        let consumer = member.consumer();
         // A consumer that stopped polling would hold up its group's next rebalance.
         if intake.borrow().has_room(sender) {
             for (topic, partition) in consumer.paused_partitions().await {
@@ -124,28 +126,28 @@ async fn fetch(
                 consumer.pause(&topic, &partitions).await;
             }
         }
-        let records = patience.bear(consumer.poll(POLL_WAIT).await).await?.unwrap_or_default();
+        let records = patience.bear(member.poll(POLL_WAIT).await).await?.unwrap_or_default();
         intake.borrow_mut().send(&records, (payload, false), sender)?;
-        let is_own = ownership(consumer).await;
+        let is_own = ownership(member).await;
         intake.borrow_mut().offsets.keep(is_own);
-        backlog::overtake(consumer, intake, &mut look_due).await;
+        backlog::overtake(&member.consumer(), intake, &mut look_due).await;
         // A poll that finds records at hand does not wait, and the sender needs its turn.
         tokio::task::yield_now().await;
     }
 }
 
-async fn ownership(consumer: &Consumer) -> impl Fn(&Partition) -> bool {
-    let own = consumer.assignment().await;
+async fn ownership(member: &Member) -> impl Fn(&Partition) -> bool {
+    let own = member.consumer().assignment().await;
     move |(topic, number)| own.get(&**topic).is_some_and(|it| it.contains(number))
 }
 
 async fn commit(
-    (kafka, consumer): (&Kafka, &Consumer),
+    member: &Member,
     dead_letters: Option<&str>,
     intake: &RefCell<Intake<'_>>,
 ) -> Result<Infallible> {
     let dead_letters = match dead_letters {
-        Some(topic) => Some((topic, producer(kafka).await?)),
+        Some(topic) => Some((topic, producer(&member.kafka).await?)),
         None => None,
     };
     let (mut due, mut patience) = (BTreeMap::new(), Patience::default());
@@ -160,7 +162,7 @@ async fn commit(
             intake.borrow_mut().recorder.commit()?;
         }
         // To commit for a partition's new owner would only set it back.
-        let is_own = ownership(consumer).await;
+        let (consumer, is_own) = (member.consumer(), ownership(member).await);
         due.retain(|partition, _| is_own(partition));
         let offsets = due.iter().map(|((topic, number), &offset)| {
             (TopicPartition::new(&**topic, *number), OffsetAndMetadata::new(offset))

@@ -1,0 +1,137 @@
+//! A member of a consumer group that follows changes in Kafka's cluster.
+//!
+//! `krafka` asks who leads a partition only when a broker answers that it does not, which a dead one
+//! never does. Nor does it look for new partitions. So a member keeps asking for the topics' layout.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use krafka::Kafka;
+use krafka::consumer::{Consumer, ConsumerRecord};
+use krafka::error::KrafkaError;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::stalls::Stalls;
+use super::{LAYOUT_AGE_MAX, Patience, persist, reader};
+use crate::RECONNECT_PAUSE;
+
+pub struct Member {
+    pub kafka: Kafka,
+    group: String,
+    consumer: RefCell<Rc<Consumer>>,
+    /// Ends a poll, which may be waiting for a broker that has lost its partitions.
+    changed: Notify,
+    pub stalls: Stalls,
+}
+
+impl Member {
+    pub async fn new(kafka: Kafka, group: String) -> Result<Self> {
+        let consumer = RefCell::new(Rc::new(reader(kafka.consumer(&group)).await?));
+        Ok(Self { kafka, group, consumer, changed: Notify::new(), stalls: Stalls::default() })
+    }
+
+    /// It is replaced at times, so ask again for each use.
+    pub fn consumer(&self) -> Rc<Consumer> {
+        self.consumer.borrow().clone()
+    }
+
+    /// Joins the group, and follows the cluster. This must run beside the polls.
+    pub async fn attend(&self, topics: &[String]) -> Result<Infallible> {
+        tokio::select! {
+            ended = self.join_and_rejoin(topics) => ended,
+            never = self.stalls.watch(|| self.consumer()) => Ok(never),
+        }
+    }
+
+    pub async fn poll(&self, wait: Duration) -> krafka::Result<Vec<ConsumerRecord>> {
+        let consumer = self.consumer();
+        self.stalls.revive(&consumer).await;
+        tokio::select! {
+            biased;
+            () = self.changed.notified() => Ok(Vec::new()),
+            records = consumer.poll(wait) => records,
+        }
+    }
+
+    /// The other members then take over at once.
+    pub async fn leave(&self) {
+        leave(&self.consumer()).await;
+    }
+
+    /// It rejoins as a new consumer, since a newcomer makes any broker rebalance. The group's leader
+    /// deals out the partitions that it knows of, so each member rejoins when it learns of more.
+    async fn join_and_rejoin(&self, topics: &[String]) -> Result<Infallible> {
+        loop {
+            let consumer = self.consumer();
+            let known = Layout::wait_for(&consumer, topics).await;
+            persist(async || consumer.subscribe(topics).await).await?;
+            let cause = self.follow(&consumer, topics, known).await;
+            eprintln!("joining {} again, as {cause}", self.group);
+            let next = reader(self.kafka.consumer(&self.group)).await?;
+            self.consumer.replace(Rc::new(next));
+            self.changed.notify_waiters();
+            leave(&consumer).await;
+        }
+    }
+
+    /// Returns with a reason to join anew.
+    async fn follow(&self, consumer: &Consumer, topics: &[String], mut known: Layout) -> &str {
+        loop {
+            sleep(2 * LAYOUT_AGE_MAX).await;
+            let layout = Layout::wait_for(consumer, topics).await;
+            if !layout.leaders.keys().eq(known.leaders.keys()) {
+                return "the number of partitions has changed";
+            }
+            // A join waits five minutes for a coordinator that hangs.
+            if !layout.brokers.is_superset(&known.brokers) && consumer.assignment().await.is_empty()
+            {
+                return "a broker has gone";
+            }
+            if layout.leaders != known.leaders {
+                self.changed.notify_waiters();
+            }
+            known = layout;
+        }
+    }
+}
+
+async fn leave(consumer: &Consumer) {
+    timeout(2 * RECONNECT_PAUSE, consumer.close()).await.ok();
+}
+
+#[derive(Default)]
+pub struct Layout {
+    brokers: BTreeSet<i32>,
+    leaders: BTreeMap<(String, i32), i32>,
+}
+
+impl Layout {
+    /// Asking also renews what the consumer's client knows.
+    pub async fn ask(consumer: &Consumer, topics: &[String]) -> krafka::Result<Self> {
+        let mut layout = Self::default();
+        for topic in topics {
+            let mut found = consumer.fetch_metadata(Some(topic)).await?;
+            let info = found.topics.pop().ok_or_else(|| KrafkaError::unknown_topic(topic))?;
+            let partitions = info.partitions_iter();
+            layout.leaders.extend(partitions.map(|it| ((topic.clone(), it.partition), it.leader)));
+            layout.brokers = found.brokers.iter().map(|it| it.id()).collect();
+        }
+        Ok(layout)
+    }
+
+    async fn wait_for(consumer: &Consumer, topics: &[String]) -> Self {
+        let mut patience = Patience::default();
+        loop {
+            match Self::ask(consumer, topics).await {
+                Ok(layout) => return layout,
+                Err(error) => patience.complain(error),
+            }
+            sleep(LAYOUT_AGE_MAX).await;
+        }
+    }
+}

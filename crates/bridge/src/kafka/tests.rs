@@ -1,0 +1,173 @@
+//! Members and producers against three of `krafka`'s brokers in memory, in simulated time.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use krafka::testing::{ApiKey, Control, FakeBroker};
+use tokio::time::timeout;
+
+use super::*;
+
+const TOPIC: &str = "t";
+const GROUP: &str = "g";
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Scene {
+    brokers: FakeBroker,
+    member: Member,
+    read: RefCell<BTreeSet<(i32, i64)>>,
+}
+
+impl Scene {
+    /// Each broker leads the partition of its own number, and broker 0 coordinates.
+    async fn new() -> Self {
+        krafka::testing::seed_rng(1);
+        let brokers = FakeBroker::start_in_memory(3);
+        brokers.create_topic(TOPIC, 3);
+        (0..3).for_each(|it| assert!(brokers.set_leader(TOPIC, it, it)));
+        brokers.set_group_coordinator(GROUP, 0);
+        let kafka = connect(brokers.kafka(), &[]).await.unwrap();
+        let member = Member::new(kafka, GROUP.into()).await.unwrap();
+        Self { brokers, member, read: RefCell::default() }
+    }
+
+    async fn play(&self, story: impl Future<Output = ()>) {
+        let (topics, mut patience) = ([TOPIC.to_owned()], Patience::default());
+        let read = async {
+            loop {
+                let polled = self.member.poll(positions::POLL_WAIT).await;
+                let records = patience.bear(polled).await.unwrap().unwrap_or_default();
+                self.read.borrow_mut().extend(records.iter().map(|it| (it.partition, it.offset)));
+            }
+        };
+        tokio::select! {
+            biased;
+            Err(error) = self.member.attend(&topics) => panic!("{error}"),
+            () = read => {}
+            ended = timeout(600 * SECOND, story) => ended.unwrap(),
+        }
+    }
+
+    /// Writes a record to each partition, and checks that all are read in time.
+    async fn reads_within(&self, partitions: i32, seconds: u32) {
+        let writer = producer(&self.brokers.kafka().connect().await.unwrap()).await.unwrap();
+        let records = (0..partitions).map(|it| Record::new(TOPIC, "fix").partition(it));
+        publish(&writer, &Vec::from_iter(records)).await.unwrap();
+        sleep(seconds * SECOND).await;
+        let all = self.brokers.all_records(TOPIC).unwrap();
+        assert_eq!(*self.read.borrow(), all.iter().map(|it| (it.partition, it.offset)).collect());
+    }
+
+    fn hang(&self, broker: i32) {
+        use ApiKey::*;
+        for api in [ApiVersions, Metadata, Fetch, ListOffsets, Produce, Heartbeat, JoinGroup] {
+            self.silence(broker, api);
+        }
+    }
+
+    fn silence(&self, broker: i32, api: ApiKey) {
+        self.brokers
+            .on(api, move |it| if it.node_id == broker { Control::Silence } else { Control::Pass });
+    }
+
+    /// Kafka stops listing a broker, and broker 1 takes its work.
+    fn replace(&self, broker: i32) {
+        self.brokers.with_state(|it| it.brokers.retain(|it| it.node_id != broker));
+        self.brokers.set_leader(TOPIC, broker, 1);
+        if broker == 0 {
+            self.brokers.set_group_coordinator(GROUP, 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitions_that_are_added_are_read() {
+    let scene = Scene::new().await;
+    let story = async {
+        scene.reads_within(3, 5).await;
+        for count in [4, 9] {
+            scene.brokers.add_partitions(TOPIC, count);
+            scene.reads_within(count, 5).await;
+        }
+    };
+    scene.play(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_read_soon_after_it_has_a_new_leader_however_long_that_took() {
+    for election_s in [2, 9, 30, 70] {
+        let scene = Scene::new().await;
+        let story = async {
+            scene.reads_within(3, 5).await;
+            scene.brokers.crash(2);
+            sleep(election_s * SECOND).await;
+            let told = Vec::from_iter((election_s > 10).then_some("t/2"));
+            assert_eq!(scene.member.stalls.long_ones(), told);
+            scene.replace(2);
+            scene.reads_within(3, 6).await;
+            sleep(15 * SECOND).await;
+            assert!(scene.member.stalls.long_ones().is_empty());
+        };
+        scene.play(story).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_hangs_costs_one_request() {
+    let scene = Scene::new().await;
+    let story = async {
+        scene.reads_within(3, 5).await;
+        scene.hang(2);
+        sleep(12 * SECOND).await;
+        scene.replace(2);
+        scene.reads_within(3, 4).await;
+    };
+    scene.play(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reading_outlasts_the_coordinator() {
+    let scene = Scene::new().await;
+    let story = async {
+        scene.reads_within(3, 5).await;
+        scene.brokers.crash(0);
+        sleep(2 * SECOND).await;
+        scene.replace(0);
+        scene.reads_within(3, 15).await;
+    };
+    scene.play(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_join_does_not_wait_for_a_coordinator_that_kafka_has_replaced() {
+    let scene = Scene::new().await;
+    scene.silence(0, ApiKey::JoinGroup);
+    let story = async {
+        sleep(9 * SECOND).await;
+        scene.replace(0);
+        scene.reads_within(3, 10).await;
+    };
+    scene.play(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_and_dead_letters_reach_a_new_leader() {
+    for hangs in [false, true] {
+        let scene = Scene::new().await;
+        let writer = producer(&scene.member.kafka).await.unwrap();
+        let records = ["a", "b", "c"].map(|it| Record::new(TOPIC, it).partition(2));
+        publish(&writer, &records[..1]).await.unwrap();
+        match hangs {
+            true => scene.hang(2),
+            false => scene.brokers.crash(2),
+        }
+        let elect = async {
+            sleep(2 * SECOND).await;
+            scene.replace(2);
+        };
+        let limit = if hangs { REQUEST_TIME_MAX } else { Duration::ZERO } + 5 * SECOND;
+        tokio::join!(timeout(limit, publish(&writer, &records[1..])), elect).0.unwrap().unwrap();
+        let written = scene.brokers.all_records(TOPIC).unwrap();
+        assert!(written.iter().filter_map(|it| it.value_str()).eq(["a", "b", "c"]));
+    }
+}

@@ -1,0 +1,29 @@
+# N79: one dead Kafka broker of three stops its partitions for as long as it is down
+
+State: fixed
+
+**Found by** an independent tester (a model), with three small brokers of its own, and librdkafka as a witness.
+
+**How it showed.** The partitions had new leaders after 2 s. The bridge asked for no metadata, and 2,300 of 5,940 positions were in no export 100 s later.
+A broker that was back after 20 s stalled its partitions for 57 s, which made 225 positions late.
+
+**Cause.** Every test had one broker. The consumer of `krafka` 0.28.1 has three gaps:
+
+- It asks who leads only when a broker answers that it does not.
+- After failed fetches it leaves a partition alone, for a time that doubles up to 30 s. A new leader does not end that.
+- A first join waits 305 s for a coordinator that hangs.
+
+**Fix.** `Member` asks for its topics' layout every second, and ends its poll when a leader changes. If a broker goes while it has no partitions, it joins anew.
+`Stalls` asks for the end of each partition that stands still. If the leader twice tells of unread records, a seek to the same place ends the pause.
+After 10 s the bridge says `cannot read TOPIC/N`. The reader of backlogs asks for the layout too. The producer needed no change.
+
+**Test.** `bridge/src/kafka/tests.rs`, on three brokers in memory and in simulated time: elections of 2 to 70 s, a leader that hangs, a coordinator that dies or hangs in a join,
+and writing. Those of reading were seen to fail with the fix switched off. `krafka`'s test broker goes on listing a lost broker, whereas Kafka lists only living ones, so the tests strike it from the list.
+
+**Cost.** A Metadata request a second for each topic, and a ListOffsets request a second to each broker with a quiet partition.
+The seek forgets the leader epoch, so after an unclean election a truncated log may go unnoticed, as it may after a bridge's restart.
+
+**What remains.** A broker that hangs holds up a bridge's other partitions until Kafka replaces it, for 10 s at a time. With a new coordinator, `krafka` joins as a new member,
+and the group waits 10 s for the old one. Apache Kafka itself is untested.
+
+**Not chosen.** `rdkafka` has none of these gaps, but its build needs more than Rust and a C compiler. It was not built.
