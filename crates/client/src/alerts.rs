@@ -17,6 +17,9 @@ use crate::connect::READ_SILENCE;
 use crate::{Client, ClientError};
 
 const PATH: &str = "/v1/alerts";
+/// What comes before a page's events, and after them.
+const OPENING: &str = r#"{"events":["#;
+const CLOSING: &str = r#"],"next":"#;
 const PAGE_EVENTS: &str = "100000";
 /// For a page to be made, beyond any wait, and for each piece of it. It may have any length.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
@@ -67,10 +70,9 @@ impl AlertPage {
     /// Finds the events without parsing them, which their reader will do. A quote in text is always
     /// escaped, so only the start of an event can look like one.
     pub fn split(body: Vec<u8>) -> Option<Self> {
-        const OPENING: &str = r#"{"events":["#;
         const EVENT: &str = r#"{"slice_end":"#;
         let body = String::from_utf8(body).ok().filter(|body| body.starts_with(OPENING))?;
-        let end = body.rfind(r#"],"next":"#)?;
+        let end = body.rfind(CLOSING)?;
         let Progress { next, published, published_slice_end } =
             serde_json::from_str(&format!("{{{}", &body[end + "],".len()..])).ok()?;
         let starts = memchr::memmem::find_iter(&body.as_bytes()[..end], EVENT);
@@ -102,8 +104,13 @@ impl AlertPage {
             }
         }
         decoder.flush().map_err(unreadable)?;
-        Self::split(decoder.into_inner())
-            .ok_or_else(|| unexpected("it is not a page of alerts".into()))
+        let body = decoder.into_inner();
+        let has_end = body.trim_ascii_end().ends_with(b"}")
+            && memchr::memmem::rfind(&body, CLOSING.as_bytes()).is_some();
+        if !has_end && body.iter().zip(OPENING.as_bytes()).all(|(a, b)| a == b) {
+            return Err(ClientError::cut_short(url));
+        }
+        Self::split(body).ok_or_else(|| unexpected("it is not a page of alerts".into()))
     }
 
     /// Each event's JSON, as the node wrote it.

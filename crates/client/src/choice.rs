@@ -45,6 +45,12 @@ fn more_telling(earlier: Option<ClientError>, later: ClientError) -> ClientError
     earlier.filter(|it| it.retry_after().is_some() || says_more(it)).unwrap_or(later)
 }
 
+/// Of a passing failure and one node's refusal. A node that has asked for patience may yet serve.
+fn weightier(failure: Option<ClientError>, refusal: Option<ClientError>) -> ClientError {
+    let failure = failure.filter(|it| refusal.is_none() || it.status().is_some());
+    failure.or(refusal).expect("a node has been tried")
+}
+
 impl Client {
     /// Every node, in the order of the URLs, beginning at one.
     pub(crate) fn nodes_from(&self, first: usize) -> impl Iterator<Item = usize> + use<> {
@@ -94,11 +100,15 @@ impl Client {
                 }
             })
         };
-        let mut failure = None;
+        let (mut failure, mut denial) = (None, None);
         loop {
-            let nodes = untried.lock().clone();
+            let mut nodes = untried.lock().clone();
+            if denial.is_some() {
+                // The token is most likely wrong, which is not worth a wait for a node that hangs.
+                nodes = Vec::from_iter(self.first_alive(&nodes).await);
+            }
             let answer = match manner {
-                _ if nodes.is_empty() => return Err(failure.expect("a client has a node")),
+                _ if nodes.is_empty() => return Err(weightier(failure, denial)),
                 Manner::Raced { at_once, silence } => {
                     self.race(&nodes[..at_once.min(nodes.len())], silence, &attempt).await
                 }
@@ -116,6 +126,7 @@ impl Client {
             };
             match answer {
                 Err(error) if error.is_retryable() => failure = Some(more_telling(failure, error)),
+                Err(error) if error.is_denial() => _ = denial.get_or_insert(error),
                 answer => return answer,
             }
         }
@@ -184,9 +195,7 @@ impl Client {
                 }
             }
         }
-        // A node that has asked for patience may yet serve.
-        let failure = failure.filter(|it| refusal.is_none() || it.status().is_some());
-        Err(failure.or(refusal).expect("a race has a node"))
+        Err(weightier(failure, refusal))
     }
 
     /// Waits for `first`. At a lone URL, any of the `repeats` may succeed before it. Each of those

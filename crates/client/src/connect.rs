@@ -75,7 +75,12 @@ impl ClientError {
 
     /// Whether another node might not refuse, as while tokens or releases are changed node by node.
     pub(crate) fn may_be_local(&self) -> bool {
-        matches!(self, Self::Refused { status, .. } if matches!(status.as_u16(), 401 | 403 | 404))
+        self.is_denial() || matches!(self, Self::Refused { status: StatusCode::NOT_FOUND, .. })
+    }
+
+    /// Whether the node has refused the token, and so has done nothing.
+    pub(crate) fn is_denial(&self) -> bool {
+        matches!(self, Self::Refused { status, .. } if matches!(status.as_u16(), 401 | 403))
     }
 
     /// How long the node asked to be left alone.
@@ -101,6 +106,11 @@ impl ClientError {
     /// A connection has failed with no word from its node.
     pub fn unanswered(url: &str, cause: impl Into<String>) -> Self {
         Self::without_status(url, cause.into(), false)
+    }
+
+    /// An answer lacks its end. A proxy that speaks HTTP/1.0 to the node passes that on as if it were whole.
+    pub(crate) fn cut_short(url: &str) -> Self {
+        Self::unanswered(url, "the answer broke off")
     }
 
     fn without_status(url: &str, cause: String, is_unreached: bool) -> Self {
@@ -136,6 +146,7 @@ pub struct Client {
     /// The node that answered last.
     pub(crate) preferred: Arc<AtomicUsize>,
     pub(crate) patience: Duration,
+    pub(crate) token: Option<Arc<str>>,
 }
 
 impl ConnectArgs {
@@ -159,7 +170,8 @@ impl ConnectArgs {
         let endpoints: Result<_, String> =
             self.urls.iter().map(|url| self.endpoint(url, pools)).collect();
         let endpoints = endpoints.map_err(ClientError::Setup)?;
-        Ok(Client { endpoints, preferred: Arc::default(), patience: PATIENCE })
+        let token = self.token.as_deref().map(|it| it.trim().into());
+        Ok(Client { endpoints, preferred: Arc::default(), patience: PATIENCE, token })
     }
 
     fn endpoint(&self, text: &str, pools: usize) -> Result<Endpoint, String> {
@@ -230,7 +242,7 @@ impl Client {
     /// A client that asks only this node.
     pub fn only(&self, node: usize) -> Self {
         let endpoints = Arc::new([self.endpoints[node].clone()]);
-        Self { endpoints, preferred: Arc::default(), patience: self.patience }
+        Self { endpoints, preferred: Arc::default(), ..self.clone() }
     }
 
     /// Sets how long a request is retried. Every node is tried once, however short this is.
@@ -347,8 +359,10 @@ impl Client {
 }
 
 pub(crate) fn parse<T: DeserializeOwned>(url: &str, json: &[u8]) -> Result<T, ClientError> {
-    serde_json::from_slice(json)
-        .map_err(|error| ClientError::Unexpected { url: url.into(), cause: error.to_string() })
+    serde_json::from_slice(json).map_err(|error| match error.is_eof() {
+        true => ClientError::cut_short(url),
+        false => ClientError::Unexpected { url: url.into(), cause: error.to_string() },
+    })
 }
 
 fn manner_of(method: &Method) -> Manner {

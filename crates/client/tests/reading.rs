@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use convoy_client::{AlertQuery, ConnectArgs};
+use convoy_client::{AlertQuery, ConnectArgs, Method};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -49,4 +49,26 @@ async fn a_node_that_stops_in_mid_page_loses_a_second_race() {
     let page = client.alerts(&mut query, Duration::from_secs(60));
     let page = tokio::time::timeout(Duration::from_secs(50), page).await.unwrap().unwrap();
     assert_eq!(page.events().len(), 1);
+}
+
+#[tokio::test]
+async fn an_answer_that_a_proxy_passes_on_without_its_end_may_be_retried() {
+    let packed = zstd::encode_all(PAGE.as_bytes(), 1).unwrap();
+    for (header, body) in [("x-plain", PAGE.as_bytes().to_vec()), ("content-encoding", packed)] {
+        let (whole, length) = (body.len(), Arc::new(Mutex::new(0)));
+        let cut = length.clone();
+        let answer = async move || ([(header, "zstd")], body[..*cut.lock()].to_vec());
+        let url = serve(Router::new().fallback(answer)).await;
+        let client = ConnectArgs::of_urls([url]).connect().unwrap().with_patience(Duration::ZERO);
+        for bytes in 0..=whole {
+            *length.lock() = bytes;
+            let expected = (bytes < whole).then_some(true);
+            let page = client.alerts(&mut AlertQuery::default(), Duration::ZERO).await;
+            assert_eq!(page.err().map(|it| it.is_retryable()), expected, "{header}: {bytes}");
+            if header == "x-plain" {
+                let json = client.request_json::<serde_json::Value>(Method::GET, "/", |it| it);
+                assert_eq!(json.await.err().map(|it| it.is_retryable()), expected, "{bytes}");
+            }
+        }
+    }
 }

@@ -25,6 +25,8 @@ enum Temper {
     Starting,
     Overloaded,
     Locked,
+    Forbidding,
+    Puzzled,
     /// Says that it saved one fix too few.
     Sloppy,
 }
@@ -40,6 +42,8 @@ async fn answer(
 ) -> Response {
     match temper {
         Temper::Locked => return (StatusCode::UNAUTHORIZED, r#"{"error":"who?"}"#).into_response(),
+        Temper::Forbidding => return StatusCode::FORBIDDEN.into_response(),
+        Temper::Puzzled => return (StatusCode::BAD_REQUEST, "what?").into_response(),
         _ if uri.path() == PATH => return StatusCode::NOT_FOUND.into_response(),
         Temper::Overloaded => {
             return (StatusCode::TOO_MANY_REQUESTS, [(header::RETRY_AFTER, "1")]).into_response();
@@ -136,9 +140,34 @@ async fn a_request_fails_over_but_not_from_a_final_refusal() {
     let response = client.request(Method::GET, "/", |request| request).await.unwrap();
     assert!(response.url().as_str().starts_with(client.url(1)));
 
-    let (client, _) = cluster(&[Temper::Locked, Temper::Sound]).await;
+    let (client, _) = cluster(&[Temper::Puzzled, Temper::Sound]).await;
     let error = client.request(Method::GET, "/", |request| request).await.unwrap_err();
-    assert!(matches!(error, ClientError::Refused { message, .. } if message == "who?"));
+    assert!(matches!(error, ClientError::Refused { message, .. } if message == "what?"));
+}
+
+#[tokio::test]
+async fn a_request_fails_for_its_token_only_if_every_node_refuses_that() {
+    for method in [Method::GET, Method::PUT] {
+        let (client, _) = cluster(&[Temper::Locked, Temper::Forbidding, Temper::Sound]).await;
+        client.request(method.clone(), "/", |request| request).await.unwrap();
+        let (client, _) = cluster(&[Temper::Locked; 3]).await;
+        let error = client.request(method, "/", |request| request).await.unwrap_err();
+        assert!(matches!(error, ClientError::Refused { message, .. } if message == "who?"));
+    }
+}
+
+#[tokio::test]
+async fn a_sender_ends_for_its_token_only_if_every_node_refuses_that() {
+    for temper in [Temper::Locked, Temper::Forbidding] {
+        // Rows stay unsettled, so the sender lasts until it has heard each node.
+        let (client, saved) = cluster(&[temper, Temper::Picky, temper]).await;
+        let (_, result) =
+            send(client, SendOptions { give_up_s: 2, ..SendOptions::default() }).await;
+        assert!(matches!(result, Err(ClientError::GaveUp { .. })), "{result:?}");
+        assert_eq!(*saved.lock(), [2, 4]);
+        let (_, result) = send(cluster(&[temper; 3]).await.0, SendOptions::default()).await;
+        assert!(matches!(result, Err(ClientError::Refused { .. })), "{result:?}");
+    }
 }
 
 #[test]

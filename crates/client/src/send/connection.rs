@@ -142,6 +142,10 @@ impl Connection {
             .then_some(FRAME_BYTES_MAX.min(self.window_bytes / 2))
     }
 
+    pub fn streams(&self) -> bool {
+        self.queue_time == Some(QUEUE_TIME)
+    }
+
     pub fn posts(&self) -> bool {
         self.queue_time == Some(POST_QUEUE_TIME)
     }

@@ -73,6 +73,10 @@ pub struct Line {
 pub trait Transport: Send + 'static {
     fn urls(&self) -> Vec<String>;
 
+    fn token(&self) -> Option<&str> {
+        None
+    }
+
     /// Runs a connection until it fails, or until the future is dropped.
     fn dial(
         &self,

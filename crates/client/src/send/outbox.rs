@@ -41,7 +41,7 @@ pub enum Event {
         state: NodeState,
     },
     Notice(Notice),
-    /// An error that is not retryable ends the sender.
+    /// An error that is not retryable ends the sender, unless it may be its node's alone.
     Closed(ClientError),
 }
 
@@ -80,9 +80,19 @@ impl Receipt {
     }
 }
 
+/// What a URL has last said to the token. Nodes may differ while their keys are being changed.
+#[derive(Clone)]
+enum Welcome {
+    Untried,
+    NeverReached,
+    Given,
+    Refused(ClientError),
+}
+
 #[derive(Clone)]
 struct Url {
     text: String,
+    welcome: Welcome,
     dial_at: Instant,
     round_trip: Duration,
 }
@@ -112,7 +122,8 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(urls: Vec<String>, options: SendOptions, now: Instant) -> Self {
-        let url = |text| Url { text, dial_at: now, round_trip: Duration::MAX };
+        let url =
+            |text| Url { text, welcome: Welcome::Untried, dial_at: now, round_trip: Duration::MAX };
         Self {
             options,
             urls: urls.into_iter().map(url).collect(),
@@ -172,6 +183,10 @@ impl Outbox {
             }
             Event::Opened { is_stream, state } => {
                 connection.opened(is_stream, state, now);
+                // Without a stream, only an answer shows that rows are taken.
+                if is_stream || !matches!(url.welcome, Welcome::Refused(_)) {
+                    url.welcome = Welcome::Given;
+                }
                 if connection.is_stray() {
                     self.tally.connection_fault =
                         Some(format!("{}: it is in no cluster yet", url.text));
@@ -217,6 +232,7 @@ impl Outbox {
         }
         let frame = connection.frames.remove(&answer.frame).expect("it was just seen");
         let (refuser, mut again) = ((id, connection.calendar(now)), Rows::default());
+        self.urls[connection.node].welcome = Welcome::Given;
         self.tally.count(&answer);
         let receipt = Receipt { rows: frame.rows.clone(), refused: answer.refused };
         if receipt.refused.iter().any(Refused::is_retry) || !self.rivals.is_empty() {
@@ -257,11 +273,31 @@ impl Outbox {
         let connection = self.connections.remove(&id).expect("only one that is there is closed");
         connection.frames.into_values().for_each(|frame| self.take_back(frame, now));
         self.actions.push(Action::Close { connection: id });
-        match error {
-            Some(error) if !error.is_retryable() => _ = self.failure.get_or_insert(error),
-            Some(error) => self.tally.connection_fault = Some(error.to_string()),
-            None => {}
+        let Some(error) = error else { return };
+        if !error.is_retryable() && !error.may_be_local() {
+            self.failure.get_or_insert(error);
+            return;
         }
+        self.tally.connection_fault = Some(error.to_string());
+        match &mut self.urls[connection.node].welcome {
+            welcome if error.may_be_local() => *welcome = Welcome::Refused(error),
+            welcome @ Welcome::Untried => *welcome = Welcome::NeverReached,
+            _ => {}
+        }
+        self.failure = self.failure.take().or_else(|| self.general_refusal());
+    }
+
+    /// A node's refusal, if no other gives hope. Behind one URL, an open stream may be another's.
+    fn general_refusal(&self) -> Option<ClientError> {
+        let mut refusal = None;
+        for url in &self.urls {
+            match &url.welcome {
+                Welcome::Untried | Welcome::Given => return None,
+                Welcome::NeverReached => {}
+                Welcome::Refused(error) => refusal = refusal.or(Some(error)),
+            }
+        }
+        refusal.filter(|_| !self.connections.values().any(Connection::streams)).cloned()
     }
 
     fn best_standing(&self, now: Instant) -> Option<Standing> {

@@ -31,6 +31,10 @@ impl Transport for Client {
         (0..self.node_count()).map(|node| self.url(node).into()).collect()
     }
 
+    fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
     fn dial(
         &self,
         node: usize,
