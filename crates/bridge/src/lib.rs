@@ -55,7 +55,7 @@ pub async fn run(options: BridgeOptions, cluster: Client, stop: impl Future) -> 
             }
             Address::Mqtt(url) => {
                 ensure!(options.kafka.group.is_none(), "--group needs a kafka:// broker");
-                let bridge = mqtt::Bridge::new(options, url.as_str(), cluster)?;
+                let bridge = mqtt::Bridge::new(options, &url, cluster)?;
                 let ended = stopping.run_until_cancelled(bridge.run(&url)).await;
                 eprintln!("{}", bridge.summary());
                 ended.transpose().map(drop)

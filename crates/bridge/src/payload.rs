@@ -13,7 +13,7 @@ pub(crate) const INDEX_BITS: u32 = 20;
 const PAYLOAD_BYTES_MAX: usize = 1 << INDEX_BITS;
 const TOGETHER: usize = 500;
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Messages")]
 pub struct PayloadOptions {
     /// The format of messages [default: a JSON object, an array of them, or Traccar's JSON]

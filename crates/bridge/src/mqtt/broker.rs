@@ -23,6 +23,10 @@ pub(crate) struct Broker {
     tls: Option<(TlsConnector, ServerName<'static>)>,
 }
 
+pub(crate) fn port(url: &Url) -> u16 {
+    url.port().unwrap_or(if url.scheme() == "mqtts" { 8883 } else { 1883 })
+}
+
 impl BrokerOptions {
     /// Checks the flags. Nothing is sent yet.
     pub(crate) fn broker(&self, url: &Url) -> Result<Broker> {
@@ -33,17 +37,17 @@ impl BrokerOptions {
             "{FORM}; log in with --broker-user and CONVOY_BROKER_PASSWORD"
         );
         ensure!(!self.client_id.is_empty(), "--client-id must not be empty");
-        let (tls, port) = match (url.scheme(), &self.broker_ca) {
-            ("mqtt", None) => (None, 1883),
+        let tls = match (url.scheme(), &self.broker_ca) {
+            ("mqtt", None) => None,
             ("mqtt", Some(_)) => bail!("--broker-ca needs an mqtts:// broker"),
-            ("mqtts", _) => (Some((self.connector()?, host.clone().try_into()?)), 8883),
+            ("mqtts", _) => Some((self.connector()?, host.clone().try_into()?)),
             _ => bail!(FORM),
         };
         ensure!(
             tls.is_some() || is_loopback(&host) || self.broker_password.is_none(),
             "a password needs mqtts:// beyond loopback"
         );
-        Ok(Broker { host, port: url.port().unwrap_or(port), tls })
+        Ok(Broker { host, port: port(url), tls })
     }
 
     fn connector(&self) -> Result<TlsConnector> {

@@ -6,6 +6,7 @@ use convoy_client::{Receipt, Rows, Sender};
 use rumqttc::v5::mqttbytes::v5::Publish;
 use tokio::sync::watch;
 
+use super::TopicOptions;
 use super::spool::{Segment, Spool};
 use crate::payload::{INDEX_BITS, PayloadOptions};
 use crate::record::{Line, Recorder, is_news};
@@ -42,9 +43,9 @@ impl Intake {
     }
 
     /// Takes up what an earlier run has left in the spool.
-    pub fn resume(&mut self) -> anyhow::Result<()> {
+    pub fn resume(&mut self, topics: &TopicOptions) -> anyhow::Result<()> {
         for path in self.spool.left_over()? {
-            let Some((segment, messages)) = self.spool.adopt(&path)? else { continue };
+            let Some((segment, messages)) = self.spool.adopt(&path, topics)? else { continue };
             messages.iter().for_each(|message| _ = self.take(message, Some(segment)));
             self.flush()?;
         }

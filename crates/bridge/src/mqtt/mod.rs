@@ -6,6 +6,7 @@
 mod broker;
 mod claim;
 mod intake;
+mod owner;
 mod session;
 mod spool;
 mod topics;
@@ -25,6 +26,7 @@ pub use topics::TopicOptions;
 
 use self::claim::Claim;
 use self::intake::Intake;
+use self::owner::Owner;
 use self::session::Fault;
 use crate::record::Recorder;
 use crate::{BridgeOptions, RECONNECT_PAUSE};
@@ -39,11 +41,13 @@ pub struct Bridge {
 }
 
 impl Bridge {
-    pub fn new(options: BridgeOptions, broker: &str, cluster: impl Transport) -> Result<Self> {
+    pub fn new(options: BridgeOptions, broker: &url::Url, cluster: impl Transport) -> Result<Self> {
         options.topics.check()?;
-        let (recorder, urls) = (Recorder::open(options.refusals.as_deref())?, cluster.urls());
+        let recorder = Recorder::open(options.refusals.as_deref())?;
+        let owner = Owner::new(&options, broker, cluster.urls(), cluster.token());
         let client_id = &options.broker.client_id;
-        let spool = options.spool.open(&format!("{broker} {client_id}"), urls);
+        let spool =
+            options.spool.open(spool::state_folder(), &format!("{broker} {client_id}"), owner);
         let (answered, receipts) = mpsc::unbounded_channel();
         let sender =
             Sender::observed(cluster, SendOptions::default(), move |it| _ = answered.send(it));
@@ -67,7 +71,7 @@ impl Bridge {
         &self,
         dial: impl AsyncFn() -> Result<S, Fault>,
     ) -> Result<Infallible> {
-        self.intake.borrow_mut().resume()?;
+        self.intake.borrow_mut().resume(&self.options.topics)?;
         tokio::select! {
             biased;
             ended = self.settle() => ended,

@@ -1,7 +1,7 @@
 //! Messages on disk, between their acknowledgement and the cluster's answer.
 //!
 //! A file is a series of MQTT packets, each behind its length and checksum. The first names the
-//! cluster's URLs. A bridge locks its files, and deletes each once all its messages are settled.
+//! [`Owner`]. A bridge locks its files, and deletes each once all its messages are settled.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -15,9 +15,12 @@ use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{Packet, Publish};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::TopicOptions;
+use super::owner::Owner;
 use crate::record::sync_folder;
 
 const FILE_BYTES_MAX: u64 = 16 << 20;
+const FOLDER_PREFIX: &str = "spool-";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "MQTT spool")]
@@ -44,7 +47,9 @@ pub(crate) struct Spool {
     folder: Option<PathBuf>,
     /// The default folder may be shared with a bridge to another cluster.
     is_named: bool,
-    urls: Vec<String>,
+    /// It holds the default folders, where a run with other flags may have left files.
+    state: Option<PathBuf>,
+    owner: Owner,
     files: BTreeMap<Segment, Held>,
     count: Segment,
     /// The file that is being written.
@@ -52,18 +57,25 @@ pub(crate) struct Spool {
     is_failing: bool,
 }
 
+pub(crate) fn state_folder() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("convoy"))
+}
+
 impl SpoolOptions {
     /// Nothing is created until a message needs it.
-    pub(crate) fn open(&self, session: &str, urls: Vec<String>) -> Spool {
-        let state =
-            std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        let own =
-            state.map(|it| it.join(format!("convoy/spool-{:016x}", xxh3_64(session.as_bytes()))));
+    pub(crate) fn open(&self, state: Option<PathBuf>, session: &str, owner: Owner) -> Spool {
+        let name = format!("{FOLDER_PREFIX}{:016x}", xxh3_64(session.as_bytes()));
+        let own = state.as_ref().map(|it| it.join(name));
         let folder = self.spool.clone().or(own).filter(|_| !self.no_spool);
         let (files, count, open, is_failing) = Default::default();
-        Spool { folder, is_named: self.spool.is_some(), urls, files, count, open, is_failing }
+        let is_named = self.spool.is_some();
+        Spool { folder, is_named, state, owner, files, count, open, is_failing }
     }
+}
+
+fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect()
 }
 
 fn encode(topic: &[u8], payload: &[u8], to: &mut Vec<u8>) {
@@ -91,22 +103,58 @@ impl Spool {
         self.files.is_empty()
     }
 
-    /// The folder's files, oldest first.
+    /// The files of its folder and of all default ones, oldest first.
     pub fn left_over(&self) -> Result<Vec<PathBuf>> {
-        let Some(folder) = self.folder.as_ref().filter(|it| it.exists()) else {
-            return Ok(Vec::new());
+        let mut paths = match self.folder.as_ref().filter(|it| it.exists()) {
+            Some(own) => list(own).with_context(|| format!("the spool {}", own.display()))?,
+            None => Vec::new(),
         };
-        let list =
-            || fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>();
-        let mut paths = list().with_context(|| format!("the spool {}", folder.display()))?;
+        for other in self.state.iter().flat_map(|it| list(it)).flatten() {
+            let name = other.file_name().unwrap_or_default().to_string_lossy();
+            if name.starts_with(FOLDER_PREFIX) && self.folder.as_ref() != Some(&other) {
+                match list(&other) {
+                    Ok(files) => paths.extend(files),
+                    Err(error) => eprintln!("cannot read the spool {}: {error}", other.display()),
+                }
+            }
+        }
         paths.retain(|path| path.extension().is_some_and(|it| it == "spool"));
-        paths.sort();
+        paths.sort_by(|a, b| a.file_name().cmp(&b.file_name()));
         Ok(paths)
     }
 
+    /// It takes no lock, for which the file's owner would pass it over if that is just starting too.
+    fn is_own(&self, path: &Path, topics: &TopicOptions) -> io::Result<bool> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            read => read?,
+        };
+        let (mut rest, is_at_home) = (&bytes[..], path.parent() == self.folder.as_deref());
+        let Some(head) = decode(&mut rest) else { return Ok(is_at_home && !bytes.is_empty()) };
+        let mut messages = std::iter::from_fn(|| decode(&mut rest));
+        let seems_own =
+            is_at_home && (!self.is_named || messages.all(|it| topics.covers(&it.topic)));
+        let other = self.owner.other(&head, is_at_home && self.is_named, seems_own);
+        if let Some(other) = &other {
+            eprintln!(
+                "{} waits for {other}; if that is gone, start a bridge with its flags, and name \
+                 this folder in --spool",
+                path.display()
+            );
+        }
+        Ok(other.is_none())
+    }
+
     /// A file's messages, unless it is another bridge's. Each must be released.
-    pub fn adopt(&mut self, path: &Path) -> Result<Option<(Segment, Vec<Publish>)>> {
+    pub fn adopt(
+        &mut self,
+        path: &Path,
+        topics: &TopicOptions,
+    ) -> Result<Option<(Segment, Vec<Publish>)>> {
         let (name, mut bytes) = (path.display(), Vec::new());
+        if !self.is_own(path, topics).with_context(|| name.to_string())? {
+            return Ok(None);
+        }
         let mut file = match File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             opened => opened.with_context(|| name.to_string())?,
@@ -117,15 +165,7 @@ impl Spool {
         }
         file.read_to_end(&mut bytes).with_context(|| name.to_string())?;
         let mut rest = &bytes[..];
-        let urls = decode(&mut rest).map(|it| String::from_utf8_lossy(&it.payload).into_owned());
-        let is_ours = |urls: &str| urls.split(' ').any(|url| self.urls.iter().any(|it| it == url));
-        if let Some(urls) = urls.filter(|urls| !self.is_named && !is_ours(urls)) {
-            eprintln!(
-                "{name} waits for {urls}; if that is this cluster, name its folder in --spool"
-            );
-            return Ok(None);
-        }
-        let messages = Vec::from_iter(std::iter::from_fn(|| decode(&mut rest)));
+        let messages = Vec::from_iter(std::iter::from_fn(|| decode(&mut rest)).skip(1));
         eprintln!("resuming {} messages from {name}", messages.len());
         if !rest.is_empty() {
             // A crash leaves such an end, whose messages were not acknowledged. So does damage.
@@ -182,7 +222,7 @@ impl Spool {
         let file = File::create_new(&path)?;
         file.try_lock()?;
         let segment = self.hold(path, file, 0);
-        encode(b"urls", self.urls.join(" ").as_bytes(), &mut head);
+        encode(Owner::TOPIC, &serde_json::to_vec(&self.owner)?, &mut head);
         (&self.files[&segment].file).write_all(&head)?;
         folder.canonicalize()?.ancestors().try_for_each(sync_folder)?;
         Ok(segment)
@@ -199,5 +239,89 @@ impl Spool {
     pub fn sweep(&mut self) {
         let settled = self.files.extract_if(.., |_, held| held.unsettled == 0);
         settled.for_each(|(_, held)| _ = fs::remove_file(held.path));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::BridgeOptions;
+    use crate::address::Address;
+
+    #[derive(Parser)]
+    #[command(args_override_self = true)]
+    struct Flags {
+        #[command(flatten)]
+        options: BridgeOptions,
+        #[arg(long, default_value = "u")]
+        url: String,
+        #[arg(long)]
+        token: Option<String>,
+    }
+
+    /// In the flags, `NAMED` names a folder.
+    fn open(state: &Path, flags: &str) -> (Spool, TopicOptions) {
+        let named = format!("--spool={}", state.join("named").display());
+        let words = flags.split_whitespace().map(|it| if it == "NAMED" { &named } else { it });
+        let Flags { options, url, token } =
+            Flags::parse_from(["b", "--broker=mqtt://h", "--topic=t"].into_iter().chain(words));
+        let Address::Mqtt(broker) = &options.broker.broker else { unreachable!() };
+        let owner = Owner::new(&options, broker, vec![url], token.as_deref());
+        let session = format!("{broker} {}", options.broker.client_id);
+        (options.spool.open(Some(state.into()), &session, owner), options.topics)
+    }
+
+    fn resumed(state: &Path, flags: &str) -> usize {
+        let (mut spool, topics) = open(state, flags);
+        let paths = spool.left_over().unwrap();
+        paths.iter().filter_map(|it| spool.adopt(it, &topics).unwrap()).map(|it| it.1.len()).sum()
+    }
+
+    fn check(cases: &[(&str, &str)], count: usize) {
+        for (writer, reader) in cases {
+            let state = tempfile::tempdir().unwrap();
+            let message = Publish::new("t", QoS::AtLeastOnce, "fix", None);
+            open(state.path(), writer).0.append([&message].into_iter()).unwrap();
+            let counts = [reader, writer].map(|it| resumed(state.path(), it));
+            assert_eq!(counts, [count, 1], "{writer:?}, and then {reader:?}");
+        }
+    }
+
+    #[test]
+    fn a_bridge_leaves_the_messages_that_it_could_misread_or_misdirect() {
+        let cases = [
+            ("NAMED", "NAMED --client-id=b --vehicle-from-topic=2"),
+            ("NAMED", "NAMED --client-id=b --time-zone=+02:00"),
+            ("NAMED --token=a", "NAMED --client-id=b --token=b"),
+            ("NAMED", "NAMED --client-id=b --url=other"),
+            ("NAMED", "NAMED --broker=mqtt://other --payload=csv"),
+            ("", "--broker=mqtt://other --payload=csv"),
+            ("", "--url=other"),
+        ];
+        check(&cases, 0);
+    }
+
+    #[test]
+    fn a_bridge_finds_its_messages_though_its_flags_have_changed() {
+        let cases = [
+            ("", "--broker=mqtt://h:1883/ --token=new"),
+            ("", "--broker=mqtt://alias"),
+            ("--time-zone=Europe/Warsaw", "--time-zone=Europe/Warsaw --client-id=renamed"),
+            ("", "NAMED"),
+            ("", "--no-spool"),
+            ("NAMED", "NAMED --url=moved --token=new --payload=csv"),
+        ];
+        check(&cases, 1);
+    }
+
+    #[test]
+    fn a_file_of_0_6_0_goes_to_the_bridge_that_has_its_topics() {
+        let state = tempfile::tempdir().unwrap();
+        fs::create_dir(state.path().join("named")).unwrap();
+        let old = include_bytes!("../../tests/fixtures/0.6.0.spool");
+        fs::write(state.path().join("named/1-1.spool"), old).unwrap();
+        assert_eq!(["NAMED", "NAMED --topic=a/#"].map(|it| resumed(state.path(), it)), [0, 3]);
     }
 }

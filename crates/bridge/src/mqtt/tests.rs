@@ -138,7 +138,7 @@ async fn run(
     let flags = Flags::parse_from(["bridge", "--broker=mqtt://broker", "--topic=t", &spool]);
     let (cluster, (dialled, sockets)) =
         (Cluster { urls, ..Cluster::default() }, mpsc::unbounded_channel());
-    let bridge = Bridge::new(flags.options, "mqtt://broker", cluster.clone())?;
+    let bridge = Bridge::new(flags.options, &"mqtt://broker".parse()?, cluster.clone())?;
     let dial = async || {
         let (near, far) = duplex(1 << 10);
         dialled.send(far).unwrap();
