@@ -87,6 +87,19 @@ export class Cluster {
     throw new Error(`no node answers ${target}`);
   }
 
+  /** Sends fixes until all are saved, or kept as late ones. @param {string} vehicle @param {[time: number, metres: Pair][]} fixes */
+  async store(vehicle, fixes) {
+    const rows = fixes.map(([time, metres]) => {
+      const [lon, lat] = degrees(metres);
+      return { vehicle, time, lat, lon };
+    });
+    await eventually("the fixes are stored", async () => {
+      /** @type {{refused: {kept?: boolean}[]}} */
+      const { refused } = await this.ask("POST", "/v1/positions", rows);
+      return refused.every((row) => row.kept);
+    });
+  }
+
   async coordinator() {
     /** @type {Status} */
     const { nodes, coordinator } = await eventually("there is a coordinator", () =>
@@ -179,6 +192,8 @@ export function square([east, north], halfM = 500) {
 
 /** What tests do on a page. @param {import("playwright-core").Page} page */
 export const handsOn = (page) => ({
+  /** Loads a page afresh, also if only its hash differs. @param {string} url */
+  visit: (url) => page.goto("about:blank").then(() => page.goto(url)),
   /** @param {string} name */
   click: (name) => page.getByRole("button", { name, exact: true }).click(),
   /** @param {string} name @param {number} count */

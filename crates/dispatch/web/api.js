@@ -48,10 +48,11 @@ export const session = {
 
 /** An answer that no other node would change. */
 export class Refusal extends Error {
-  /** @param {number} status @param {string} message */
-  constructor(status, message) {
+  /** @param {number} status @param {string} message @param {Record<string, any>} body */
+  constructor(status, message, body = {}) {
     super(message);
     this.status = status;
+    this.body = body;
   }
 }
 
@@ -95,10 +96,10 @@ export async function once(
   }
   if (response.ok) return blob;
   const text = await blob.text();
-  const cause =
-    blob.type === "application/json" ? JSON.parse(text).error : `HTTP ${response.status}`;
+  const told =
+    blob.type === "application/json" ? JSON.parse(text) : { error: `HTTP ${response.status}` };
   const isFinal = response.status < 500 && ![408, 429].includes(response.status);
-  throw isFinal ? new Refusal(response.status, cause) : new Error(cause);
+  throw isFinal ? new Refusal(response.status, told.error, told) : new Error(told.error);
 }
 
 /**
@@ -140,21 +141,29 @@ export const send = (method, path, body) => json(path, { method, body });
 const AMEND_TRIES = 8;
 
 /**
- * Saves a change that depends on how the zones, webhooks or settings stand. `plan` reads them, and
- * is run again if somebody changes them before its request is made.
- * @param {() => Promise<[method: string, path: string, body: unknown]>} plan
+ * Runs a job with the rules' version, and again if its write is refused because they have changed.
+ * @template T @param {(ifRules: number) => Promise<T>} job
  */
-export async function amend(plan) {
+export async function withRules(job) {
   for (let tries = 1; ; tries++) {
-    const ifRules = await get("/console/rules-version");
-    const [method, path, body] = await plan();
     try {
-      return await json(path, { method, body, ifRules });
+      return await job(await get("/console/rules-version"));
     } catch (error) {
       if (!(error instanceof Refusal && error.status === 412) || tries === AMEND_TRIES) throw error;
     }
   }
 }
+
+/**
+ * Saves a change that depends on how the zones, webhooks or settings stand. `plan` reads them, and
+ * is run again if somebody changes them before its request is made.
+ * @param {() => Promise<[method: string, path: string, body: unknown]>} plan
+ */
+export const amend = (plan) =>
+  withRules(async (ifRules) => {
+    const [method, path, body] = await plan();
+    return json(path, { method, body, ifRules });
+  });
 
 /** @param {unknown} a @param {unknown} b */
 export const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);

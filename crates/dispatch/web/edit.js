@@ -63,6 +63,15 @@ export class Edit {
     }
   }
 
+  /** Shows another record's values, and keeps the edits as changes to that. @param {Values} saved */
+  turnTo(saved) {
+    for (const [name, { read, write }] of Object.entries(this.#bindings)) {
+      const isEdited = !isSame(read(), this.#untouched[name]);
+      if (!isEdited) write(saved[name]);
+      this.#settle(name, saved[name], isEdited ? undefined : read());
+    }
+  }
+
   /** @param {string} name @param {unknown} saved @param {unknown} shown */
   #settle(name, saved, shown) {
     [this.#known[name], this.#untouched[name]] = [saved, shown];
@@ -105,9 +114,9 @@ export class Edit {
       .map(([name]) => name);
     if (!clashes.length) return;
     clashes.forEach((name) => this.#settle(name, saved[name], undefined));
-    const told = clashes.map(
-      (name) => `${name.replaceAll("_", " ")} to ${JSON.stringify(saved[name])}`,
-    );
+    const brief = (/** @type {unknown} */ value) =>
+      JSON.stringify(value).replace(/^(.{200}).+/u, "$1…");
+    const told = clashes.map((name) => `${name.replaceAll("_", " ")} to ${brief(saved[name])}`);
     throw new Error(
       `Not saved: a colleague has set ${told.join(", ")}. Save again to replace that.`,
     );

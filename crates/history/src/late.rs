@@ -7,15 +7,13 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+pub use convoy_core::time::LATE_AGE_MS_MAX;
 use convoy_core::{Fix, Millis, ReceivedBatch, Vehicle};
 use convoy_formats::archive::{self, Tracks};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Erasure, Filter};
-
-/// A late fix that is older when it arrives is not kept.
-pub const LATE_AGE_MS_MAX: Millis = 7 * 86_400_000;
 
 /// The erasures that a late fix could still undo. They outlast the [`Erasure`]s themselves.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ const FILES: &[(&str, &str)] = files![
     "pages/nearby.js",
     "pages/outline.js",
     "pages/pages.css",
+    "pages/plan-form.js",
     "pages/plans.js",
     "pages/replay.js",
     "pages/rows.js",

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, scope};
 use convoy_service::ServiceError;
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,14 @@ pub struct ZonesImported {
     skipped: usize,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct ZonesTaken {
+    #[serde(flatten)]
+    cause: ErrorBody,
+    /// All the zones that the file would replace.
+    taken: Vec<String>,
+}
+
 fn some<'a>(names: impl Iterator<Item = &'a String>) -> String {
     let names: Vec<&str> = names.map(String::as_str).collect();
     match names.split_at(names.len().min(5)) {
@@ -131,36 +140,42 @@ fn some<'a>(names: impl Iterator<Item = &'a String>) -> String {
     responses(
         (status = 200, description = "All are stored", body = ZonesImported),
         (status = 409, description = "They do not fit; none is stored", body = ErrorBody),
-        (status = 412, description = "Some exist; none is stored", body = ErrorBody),
+        (status = 412, description = "Some exist; none is stored", body = ZonesTaken),
     ))]
 pub async fn post(
     caller: Allowed<scope::Dispatch>,
     dispatch: Shared,
     Params(query): Params<ImportQuery>,
     upload: Upload,
-) -> Result<Json<ZonesImported>, ApiError> {
+) -> Result<Response, ApiError> {
     let (service, stem) = (&*dispatch.service, query.name.unwrap_or_else(|| "zone".into()));
     let file = upload.bytes.clone();
     let read = dispatch.bulk.run(move || read(&file, &stem)).await;
     let (shapes, skipped) = read.map_err(ApiError::bad_request)?;
     let may_replace = query.replace == Some(true);
     let check = |rules: &Rules| {
-        let taken = some(shapes.keys().filter(|name| rules.zone(name).is_some()));
-        let why = format!("These zones exist already: {taken}; replace=true replaces them");
-        if taken.is_empty() || may_replace { Ok(()) } else { Err(why) }
+        let taken = Vec::from_iter(shapes.keys().filter(|it| rules.zone(it).is_some()).cloned());
+        if taken.is_empty() || may_replace {
+            return Ok(());
+        }
+        let names = some(taken.iter());
+        let why = format!("These zones exist already: {names}; replace=true replaces them");
+        Err(ZonesTaken { cause: ApiError::new(StatusCode::PRECONDITION_FAILED, why).into(), taken })
     };
     let now_ms = service.stamp_ms().await?;
     let logged = Change::new(caller.name, now_ms, "zones.imported", "").with(some(shapes.keys()));
     let plan = |rules: &Rules| {
-        check(rules).map_err(ServiceError::Rejected)?;
+        check(rules).map_err(|it| ServiceError::Rejected(it.cause.error))?;
         zones::save(rules, &shapes, now_ms)
     };
     let was = |rules: &Rules| zones::outlines(rules, shapes.keys());
     let outcome = super::change(&dispatch, logged, was, plan).await;
     if let Err(ServiceError::Rejected(_)) = outcome {
         let rules = dispatch.rules.current(service).await?;
-        check(&rules).map_err(|why| ApiError::new(StatusCode::PRECONDITION_FAILED, why))?;
+        if let Err(taken) = check(&rules) {
+            return Ok((StatusCode::PRECONDITION_FAILED, Json(taken)).into_response());
+        }
     }
     outcome?;
-    Ok(Json(ZonesImported { saved: shapes.len(), skipped }))
+    Ok(Json(ZonesImported { saved: shapes.len(), skipped }).into_response())
 }

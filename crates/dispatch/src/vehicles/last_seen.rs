@@ -2,12 +2,16 @@
 //!
 //! It goes back through the history in growing steps. A request stops after a while, and the node
 //! remembers how far it has come, so a page that asks after every slice reads each step only once.
+//! It starts again if late fixes have been kept in the time that it has been through.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use convoy_api::ApiError;
-use convoy_core::{Millis, Vehicle};
+use convoy_core::time::{LATE_AGE_MS_MAX, TIME_END_MS};
+use convoy_core::{Fix, Millis, Vehicle};
+use convoy_service::{Service, ServiceError};
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -32,6 +36,24 @@ struct Gap {
     until_ms: Millis,
     /// Whether a fix lies just before it.
     follows_fix: bool,
+}
+
+impl Gap {
+    /// Whether a late fix may have come for it. It ends well before it was last checked, so what
+    /// has been received since its end is all that can be new.
+    async fn may_be_filled(&self, service: &dyn Service) -> convoy_service::Result<bool> {
+        let fills =
+            |(_, fix, _): (&[u8], Fix, Millis)| !fix.is_unplaced() && fix.time_ms >= self.from_ms;
+        let look = async {
+            let late = service.export_late(Some(self.vehicle.clone()), self.until_ms, TIME_END_MS);
+            late.await?.try_any(|batch| std::future::ready(batch.iter().any(fills))).await
+        };
+        match look.await {
+            // A lost file fails an export, but not the reading of a track.
+            Err(ServiceError::Rejected(_)) => Ok(true),
+            found => found,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -63,11 +85,14 @@ pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, Ap
         }
     }
     let oldest = service.status().await?.fixes_retained_from.max(charter.first_slice);
-    let oldest_ms = charter.settings.start_of(oldest) - charter.settings.lateness_ms;
+    // Retention goes by when a fix was received.
+    let oldest_ms = charter.settings.start_of(oldest) - LATE_AGE_MS_MAX;
     let (from_ms, until_ms) = (now_ms - RECENT_MS[2], now_ms - RECENT_MS[1]);
     let mut gap = Gap { vehicle: vehicle.clone(), from_ms, until_ms, follows_fix: false };
     let known = dispatch.gaps.0.lock().iter().find(|it| it.vehicle == *vehicle).cloned();
-    if let Some(known) = known.filter(|known| known.until_ms >= from_ms) {
+    if let Some(known) = known.filter(|known| known.until_ms >= from_ms)
+        && !dispatch.history.in_turn(known.may_be_filled(service)).await?
+    {
         gap = Gap { until_ms, ..known };
     }
     let mut seen = LastSeen::Never;

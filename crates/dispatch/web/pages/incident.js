@@ -40,7 +40,8 @@ import {
   whereabouts,
 } from "../words.js";
 import { readOnlyHint } from "./fields.js";
-import { drawCorridors, plansOf } from "./plans.js";
+import { plansOf } from "./plan-form.js";
+import { drawCorridors } from "./plans.js";
 import { Replay } from "./replay.js";
 import { priorityBadge } from "./rows.js";
 import { muteForm } from "./zones.js";

@@ -1,26 +1,14 @@
-// A vehicle's plans: their list, their corridors on its map, and the form for a new one.
+// A vehicle's plans: their list, and their corridors on its map.
 
-import { amend, get, may, send, session } from "../api.js";
-import { button, definitions, field, fill, form, h, options, toast } from "../dom.js";
-import { clusterNow, live } from "../live.js";
-import { project, unproject } from "../map/canvas.js";
-import { colour, disc, stroke } from "../map/layers.js";
+import { may, send, session } from "../api.js";
+import { button, causeOf, definitions, fill, h, toast } from "../dom.js";
+import { clusterNow } from "../live.js";
+import { project } from "../map/canvas.js";
+import { colour, stroke } from "../map/layers.js";
 import { clock, number } from "../words.js";
-import { nameInput, tagField } from "./fields.js";
+import { ZONES, holders, planForm, planPath, plansOf } from "./plan-form.js";
 
 const EQUATOR_M = 40_075_017;
-const ZONES = /** @type {const} */ ([
-  ["stop_zones", "May stand in"],
-  ["secure_zones", "Must not leave"],
-  ["forbidden_zones", "Must not enter"],
-]);
-
-/** @param {string} name */
-const planPath = (name) => `/v1/plans/${encodeURIComponent(name)}`;
-
-/** @param {string} [vehicle] @returns {Promise<[string, Plan][]>} */
-export const plansOf = async (vehicle) =>
-  Object.entries((await get("/v1/plans", { vehicle })).plans);
 
 /** @param {import("../map/canvas.js").MapView} map @param {[string, Plan][]} plans */
 export function drawCorridors(map, plans) {
@@ -37,7 +25,7 @@ function terms(plan) {
   const minutes = (/** @type {number | null} */ s) => s !== null && `${+(s / 60).toFixed(1)} min`;
   const isOver = plan.until !== null && Date.parse(plan.until) <= clusterNow();
   return definitions([
-    ["For", plan.tag ?? plan.vehicles.join(", ")],
+    ["For", holders(plan)],
     ["From", clock(plan.from)],
     [isOver ? "Ended" : "Until", plan.until && clock(plan.until)],
     ["Corridor", plan.width_m !== null && `${number(plan.width_m)} m wide`],
@@ -49,98 +37,61 @@ function terms(plan) {
   ]);
 }
 
-/** @param {string} vehicle @param {import("../map/canvas.js").MapView} map @param {() => Promise<void>} onSaved */
-function planForm(vehicle, map, onSaved) {
-  /** @type {Pair[]} */
-  const route = [];
-  const [name, tag] = [nameInput(), tagField("", "This vehicle only")];
-  const [from, until] = [0, 1].map(() => h("input", { type: "datetime-local" }));
-  const [stop, dark] = [0, 1].map(() => h("input", { type: "number", min: "1" }));
-  const width = h("input", { type: "number", min: "50", defaultValue: "1000", required: true });
-  const zones = ZONES.map(() => h("select", { multiple: true, size: 3 }));
-  const save = async () => {
-    const time = (/** @type {HTMLInputElement} */ it) => (it.value ? new Date(it.value) : null);
-    const seconds = (/** @type {HTMLInputElement} */ it) => it.valueAsNumber * 60 || null;
-    const chosen = zones.map((it) => [...it.selectedOptions].map(({ value }) => value));
-    const line = { type: "LineString", coordinates: route.map(unproject) };
-    const plan = {
-      ...(tag.read() ? { tag: tag.read() } : { vehicles: [vehicle] }),
-      ...(route.length > 0 && { route: line, width_m: width.valueAsNumber }),
-      ...Object.fromEntries(ZONES.map(([key], index) => [key, chosen[index]])),
-      from: time(from),
-      until: time(until),
-      stop_s_max: seconds(stop),
-      dark_s_max: seconds(dark),
-    };
-    const id = name.value.trim();
-    await amend(async () => {
-      if ((await plansOf()).some(([it]) => it === id) && !confirm(`Replace ${id}?`))
-        throw new Error(`Not saved: there is a plan named ${id}.`);
-      return ["PUT", planPath(id), plan];
-    });
-    toast("Plan saved");
-    [route.length, element.open] = [0, false];
-    fields.reset();
-    tag.write("");
-    await onSaved();
-  };
-  const undo = () => route.pop() && map.redraw();
-  const fields = form(
-    "Save plan",
-    save,
-    field("Plan name", name),
-    !session.tenant && tag.element,
-    field("Plan from", from),
-    field("Plan until", until),
-    h("p", "hint", "For a corridor, click its route on the map."),
-    h("div", "row", field("Width (m)", width), button("Undo", undo, "repeats")),
-    h("div", "row", field("Longest stop (min)", stop), field("Longest silence (min)", dark)),
-    !session.tenant && ZONES.map(([, label], index) => field(label, zones[index])),
-  );
-  const element = h("details", { name: "map tool" }, h("summary", {}, "Give it a plan"));
-  const pick = (/** @type {Pair} */ place) => route.push(place) && map.redraw();
-  element.ontoggle = () => {
-    element.append(fields);
-    if (element.open) map.onPick = pick;
-    else if (map.onPick === pick) map.onPick = null;
-    map.redraw();
-  };
-  map.layers.push(() => {
-    if (!element.open) return;
-    stroke(map, [route], colour("accent"), 2);
-    route.forEach((corner) => disc(map, map.toScreen(corner), 5, colour("accent")));
-  });
-  /** @param {string[]} names */
-  const offerZones = (names) =>
-    zones.forEach((it) => fill(it, options(names.map((name) => [name, name]))));
-  return { element, offerZones };
-}
-
 /** @param {string} vehicle @param {import("../map/canvas.js").MapView} map */
 export function plansPanel(vehicle, map) {
   /** @type {[string, Plan][]} */
   let plans = [];
-  const list = h("div", "stack plans");
-  const element = h("div", "stack", list);
+  /** @type {[string, Plan][]} Those of other tags. If no vehicle has the tag, no other list has them. */
+  let others = [];
+  const [list, otherList] = [h("div", "stack plans"), h("div", "stack other-plans")];
+  const otherTags = h(
+    "details",
+    { hidden: Boolean(session.tenant) },
+    h("summary", {}, "Plans of other tags"),
+    otherList,
+  );
+  const element = h("div", "stack", list, otherTags);
+  const isOwn = (/** @type {string} */ name) => plans.some(([it]) => it === name);
   /** @param {[string, Plan]} entry */
   const card = ([name, plan]) => {
-    const remove = () => confirm(`Delete ${name}?`) && send("DELETE", planPath(name)).then(load);
-    const deletion = may("dispatch") && button("Delete plan", remove, "small");
+    const remove = () =>
+      confirm(`Delete ${name}, the plan of ${holders(listed(name) ?? plan)}?`) &&
+      send("DELETE", planPath(name)).then(load).then(loadOthers);
+    const tools = may("dispatch") && [
+      button("Edit plan", () => editor.open(name), "small"),
+      button("Delete plan", remove, "small"),
+    ];
     return h(
       "div",
       "stack",
-      h("div", "row", h("h2", "grow", `Plan ${name}`), deletion),
+      h("div", "row", h("h2", { className: "line grow", title: name }, `Plan ${name}`), tools),
       terms(plan),
     );
   };
   const load = async () => {
     plans = await plansOf(vehicle);
     fill(list, plans.map(card));
-    editor.offerZones(live.zones.map((zone) => zone.properties.name));
-    if (may("dispatch") && !editor.element.parentNode) element.append(editor.element);
+    editor.refresh();
+    if (may("dispatch") && !editor.element.parentNode) list.after(editor.element);
     map.redraw();
   };
-  const editor = planForm(vehicle, map, load);
+  const loadOthers = async () => {
+    const all = otherTags.open ? await plansOf() : [];
+    others = all.filter(([name, plan]) => plan.tag && !isOwn(name));
+    fill(otherList, others.map(card), otherTags.open && !others.length && h("p", "quiet", "None."));
+  };
+  otherTags.ontoggle = () => loadOthers().catch((error) => toast(causeOf(error), true));
+  /** @param {string} name */
+  const listed = (name) => new Map([...others, ...plans]).get(name);
+  const editor = planForm(vehicle, map, listed, async (name) => {
+    toast("Plan saved");
+    await load();
+    if (!isOwn(name)) {
+      toast(`Saved, but not for ${vehicle}, which does not have that tag.`, true);
+      otherTags.open = true;
+    }
+    await loadOthers();
+  });
   map.layers.unshift(() => drawCorridors(map, plans));
   return { element, load };
 }

@@ -1,6 +1,6 @@
 // Zones, drawn on the map or read from GeoJSON, the mutes in force, and the vehicles' tags.
 
-import { Refusal, json, may, ownName, send } from "../api.js";
+import { Refusal, json, may, ownName, send, withRules } from "../api.js";
 import {
   button,
   causeOf,
@@ -98,18 +98,28 @@ function newMute(signal) {
 /** Saves all of a file's polygons, or none. @param {File} file */
 async function importZones(file) {
   const name = file.name.replace(/\.[^.]*$/, "");
-  /** @param {string} [replace] @returns {Promise<{saved: number, skipped: number} | null | false>} */
-  const post = (replace) =>
+  /** @param {string} [replace] @param {number} [ifRules] @returns {Promise<{saved: number, skipped: number} | null | false>} */
+  const post = (replace, ifRules) =>
     json("/v1/zones", {
       method: "POST",
       query: { name, replace },
       body: file,
       timeoutMs: IMPORT_TIMEOUT_MS,
+      ifRules,
     });
-  const answer = await post().catch((error) => {
-    if (!(error instanceof Refusal && error.status === 412)) throw error;
-    return confirm(`${error.message.split(";")[0]}. Replace?`) && post("true");
-  });
+  const agreed = new Set();
+  /** @param {string[]} taken */
+  const mayReplace = (taken) => {
+    const isNews = taken.some((zone) => !agreed.has(zone));
+    taken.forEach((zone) => agreed.add(zone));
+    return !isNews || confirm(`Replace ${plural(taken.length, "zone")}?\n\n${taken.join("\n")}`);
+  };
+  const answer = await withRules((ifRules) =>
+    post().catch((error) => {
+      if (!(error instanceof Refusal && error.body.taken)) throw error;
+      return mayReplace(error.body.taken) && post("true", ifRules);
+    }),
+  );
   if (answer === null) toast("Imported the zones");
   if (!answer) return;
   const skipped = `, and skipped ${plural(answer.skipped, "feature")} with no polygon`;

@@ -1,0 +1,195 @@
+// Makes a plan for a vehicle, or changes one. A change sends all that is saved but for the edited fields.
+
+import { get, session } from "../api.js";
+import { button, field, fill, form, h, options } from "../dom.js";
+import { Edit } from "../edit.js";
+import { live } from "../live.js";
+import { project, unproject } from "../map/canvas.js";
+import { colour, disc, stroke } from "../map/layers.js";
+import { nameInput, tagField } from "./fields.js";
+
+/** @typedef {import("../edit.js").Binding} Binding */
+
+export const ZONES = /** @type {const} */ ([
+  ["stop_zones", "May stand in"],
+  ["secure_zones", "Must not leave"],
+  ["forbidden_zones", "Must not enter"],
+]);
+const ONLY_THIS = "This vehicle only";
+/** The form's values in a new plan. */
+const BLANK = {
+  tag: null,
+  from: null,
+  until: null,
+  route: null,
+  width_m: null,
+  stop_s_max: null,
+  dark_s_max: null,
+  ...Object.fromEntries(ZONES.map(([key]) => [key, []])),
+};
+
+/** @param {string} name */
+export const planPath = (name) => `/v1/plans/${encodeURIComponent(name)}`;
+
+/** @param {string} [vehicle] @returns {Promise<[string, Plan][]>} */
+export const plansOf = async (vehicle) =>
+  Object.entries((await get("/v1/plans", { vehicle })).plans);
+
+/** @param {Pick<Plan, "tag" | "vehicles">} plan */
+export const holders = (plan) => plan.tag ?? plan.vehicles.join(", ");
+
+/** @param {HTMLInputElement} input @param {number} unit in those that are saved @returns {Binding} */
+const asAmount = (input, unit) => ({
+  read: () => Math.round(input.valueAsNumber * unit) || null,
+  write: (value) => (input.value = value === null ? "" : String(+(value / unit).toFixed(2))),
+});
+
+/** @param {HTMLInputElement} input @returns {Binding} */
+const asTime = (input) => ({
+  read: () => (input.value ? new Date(input.value).toISOString() : null),
+  write: (value) => {
+    const local = new Date(Date.parse(value) - new Date(value).getTimezoneOffset() * 60_000);
+    input.value = value ? local.toISOString().slice(0, 16) : "";
+  },
+});
+
+/** @param {HTMLSelectElement} select @returns {Binding} */
+const asZones = (select) => ({
+  read: () => [...select.selectedOptions].map(({ value }) => value).sort(),
+  write: (/** @type {string[]} */ chosen) => {
+    const names = new Set([...live.zones.map((zone) => zone.properties.name), ...chosen]);
+    fill(select, options([...names].map((name) => [name, name])));
+    for (const option of select.options) option.selected = chosen.includes(option.value);
+  },
+});
+
+/**
+ * @param {string} vehicle @param {import("../map/canvas.js").MapView} map
+ * @param {(name: string) => Plan | undefined} listed gives a plan that the page shows
+ * @param {(name: string) => Promise<void>} onSaved
+ */
+export function planForm(vehicle, map, listed, onSaved) {
+  /** @type {Pair[]} In degrees. */
+  let route = [];
+  /** The name of the saved plan whose values the form has, if any. */
+  let opened = "";
+  const [name, tag, hint] = [nameInput(), tagField("", ONLY_THIS), h("p", "hint")];
+  const [from, until] = [0, 1].map(() => h("input", { type: "datetime-local" }));
+  const [stop, dark] = [0, 1].map(() =>
+    h("input", { type: "number", min: "1", max: "10080", step: "any" }),
+  );
+  const width = h("input", { type: "number", min: "50", max: "100000", placeholder: "1000" });
+  const zones = ZONES.map(() => h("select", { multiple: true, size: 3 }));
+  /** @param {Pair[]} corners */
+  const draw = (corners) => {
+    route = corners;
+    map.redraw();
+  };
+  /** @type {Record<string, Binding>} */
+  const bindings = {
+    tag: { read: () => tag.read() || null, write: (value) => tag.write(value ?? "") },
+    from: asTime(from),
+    until: asTime(until),
+    route: {
+      read: () => (route.length ? { type: "LineString", coordinates: route } : null),
+      write: (line) => draw(line?.coordinates ?? []),
+    },
+    width_m: asAmount(width, 1),
+    stop_s_max: asAmount(stop, 60),
+    dark_s_max: asAmount(dark, 60),
+    ...Object.fromEntries(ZONES.map(([key], index) => [key, asZones(zones[index])])),
+  };
+  const fetchSaved = async () => {
+    const id = name.value.trim();
+    const plan = new Map(await plansOf()).get(id);
+    if (plan && id !== opened)
+      throw new Error(`Not saved: ${id} is the plan of ${holders(plan)}. Choose another name.`);
+    if (!plan && opened) throw new Error(`Not saved: ${id} has been deleted.`);
+    return plan ?? { ...BLANK, vehicles: [vehicle] };
+  };
+  let edit = new Edit(bindings, fetchSaved);
+  const followName = () => {
+    const plan = listed(name.value.trim());
+    opened = plan ? name.value.trim() : "";
+    edit.turnTo(plan ?? BLANK);
+    hint.hidden = !plan;
+    hint.textContent = plan ? `This changes the plan of ${holders(plan)}.` : "";
+    tag.sort.options[0].text = plan && plan.vehicles.length > 1 ? "Its vehicles" : ONLY_THIS;
+  };
+  name.oninput = followName;
+  /** Drops all edits. @param {string} id */
+  const begin = (id) => {
+    name.value = id;
+    edit = new Edit(bindings, fetchSaved);
+    followName();
+  };
+  const save = async () => {
+    const id = name.value.trim();
+    let agreed = "";
+    await edit.save((edited, saved) => {
+      const plan = { ...saved, ...edited };
+      if (!plan.route && edited.width_m)
+        throw new Error("Not saved: a width needs a route. Click it on the map.");
+      if (!plan.route) plan.width_m = null;
+      if (plan.tag !== saved.tag) {
+        plan.vehicles = plan.tag ? [] : [vehicle];
+        const question = `Take ${id} from ${holders(saved)}, and give it to ${holders(plan)}?`;
+        if (opened && question !== agreed && !confirm(question)) throw new Error("Not saved.");
+        agreed = question;
+      }
+      return ["PUT", planPath(id), plan];
+    });
+    element.open = false;
+    begin("");
+    await onSaved(id);
+  };
+  const fields = form(
+    "Save plan",
+    save,
+    field("Plan name", name),
+    hint,
+    !session.tenant && tag.element,
+    field("Plan from", from),
+    field("Plan until", until),
+    h("p", "hint", "For a corridor, click its route on the map."),
+    h(
+      "div",
+      "row",
+      field("Width (m)", width),
+      button("Undo", () => draw(route.slice(0, -1)), "repeats"),
+      button("Clear route", () => draw([])),
+    ),
+    h("div", "row", field("Longest stop (min)", stop), field("Longest silence (min)", dark)),
+    !session.tenant && ZONES.map(([, label], index) => field(label, zones[index])),
+  );
+  const element = h("details", { name: "map tool" }, h("summary", {}, "Give it a plan"));
+  const pick = (/** @type {Pair} */ place) => draw([...route, unproject(place)]);
+  element.ontoggle = () => {
+    if (!fields.parentNode) element.append(fields);
+    if (element.open) map.onPick = pick;
+    else if (map.onPick === pick) map.onPick = null;
+    map.redraw();
+  };
+  map.layers.push(() => {
+    if (!element.open) return;
+    const corners = route.map(project);
+    stroke(map, [corners], colour("accent"), 2);
+    corners.forEach((corner) => disc(map, map.toScreen(corner), 5, colour("accent")));
+  });
+  begin("");
+  return {
+    element,
+    /** @param {string} id */
+    open(id) {
+      begin(id);
+      Object.assign(element, { open: true }).append(fields);
+      name.focus();
+    },
+    /** Shows what colleagues have changed. */
+    refresh() {
+      const plan = listed(opened);
+      if (plan) edit.take(plan);
+      zones.map(asZones).forEach(({ read, write }) => write(read()));
+    },
+  };
+}
