@@ -10,7 +10,7 @@ State: fixed for clusters in which only some nodes have zones. Without labels, n
 
 **Fix.** The rule of names holds until every active node has a zone. A log that is known to span two zones is exempt, so one forgotten label moves no other node's copies.
 
-**Test.** `two_labels_leave_the_other_machines_spread_by_their_names`, in `topology/tests/placement/stories.rs`.
+**Test.** `two_labels_leave_the_other_machines_spread_by_their_names`, in `topology/tests/placement/stories.rs`. It was seen to fail without the fix.
 
 **Cost.** A partly labelled cluster may move copies once.
 

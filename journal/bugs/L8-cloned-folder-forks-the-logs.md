@@ -22,6 +22,10 @@ The fault runner's `cloned-folder` is the tester's story under load. In the test
 `the_longest_log_wins_from_behind_a_spent_term` let two disks fail after exactly four operations, which the new writes used up. It tries every count up to 40
 instead, demands a whole log after each, and fails unless some count brings its situation about.
 
+**Fault scenarios.** 22 of 26 passed, with a debug build, three at a time, on four cores that compilers shared. `power-loss-all` fell behind for good while loopback round trips
+took 60 ms and more. Run side by side later, the builds before and after both passed it, with stalls of 3.7 and 5.3 s (one run). `zone-lost-30`, `five-copies-30` and
+`one-stays-off-30` failed with nodes taking each other for dead. The build before failed `zone-lost-30` there too, so those cores cannot judge 30 nodes.
+
 **Cost.** About 10 bytes in each message. A recovery waits for one write of each peer's identity file, which all groups share. The replicas' calls are at version 5.
 
 **What was ruled out, by reasoning.**

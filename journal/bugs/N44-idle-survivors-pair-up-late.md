@@ -12,7 +12,7 @@ of silence, and the probe slept through its period of rest.
 **Fix.** The transport tells of a connection that breaks. A node that shares a log with that peer ends its rest, and rouses the logs that the peer led. A leader that
 has woken misses a follower after the usual silence, which wakes the other follower's probe.
 
-**Test.** `the_survivors_in_an_idle_cluster_pair_up_within_a_second`, in `node/tests/simulation/timelines.rs`, kills each node in turn, in six phases of the rest.
+**Test.** `the_survivors_in_an_idle_cluster_pair_up_within_a_second`, in `node/tests/simulation/timelines.rs`, kills each node in turn, in six phases of the rest. It was seen to fail without the fix.
 The tester's script passes.
 
 **Cost.** A broken connection costs its node 5 s of rest.

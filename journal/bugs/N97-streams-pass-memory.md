@@ -12,7 +12,8 @@ that the socket had read.
 **Fix.** `api/src/budget/fragments.rs` cuts frames into fragments of 16 KiB before the library sees them, so a message grows with what has come. A ping or pong takes only its own bytes off the count.
 The library also queues a pong for each ping, without a bound. So a ping waits for the writer as a frame of positions does, and a sender that reads nothing is not read.
 
-**Tests.** In `api/tests/http/stream.rs`: `a_large_frame_is_taken_in_as_it_comes` and `pongs_between_fragments_do_not_hide_them_from_the_budget`. In the tester's script the node peaks at 156 MiB, or 167 MiB with the pongs, and the other token waits for 1 s at most.
+**Tests.** In `api/tests/http/stream.rs`: `a_large_frame_is_taken_in_as_it_comes` and `pongs_between_fragments_do_not_hide_them_from_the_budget`. Both were seen to fail without the fix.
+In the tester's script the node peaks at 156 MiB, or 167 MiB with the pongs, and the other token waits for 1 s at most.
 The bound on pongs comes from reading the library, and has no test but that a ping is still answered.
 
 **Cost.** A frame of over 16 KiB is copied once more.

@@ -13,7 +13,8 @@ State: fixed
 The same mistake was in two more places. Each shard had a limit on the fixes that it kept, but their node had none: scans now take turns within an eighth of its `memory`.
 And the fixes of all vehicles that lie on several shards were fetched to one node at once: they come in rounds.
 
-**Tests.** `a_long_track_is_on_its_way_to_few_shards_at_a_time`, in `node/tests/simulation/moves/nearby.rs`. The tester's search is answered in 5 s, and no node passes 274 MiB.
+**Tests.** `a_long_track_is_on_its_way_to_few_shards_at_a_time`, in `node/tests/simulation/moves/nearby.rs`. It was seen to fail without the fix.
+The tester's search is answered in 5 s, and no node passes 274 MiB.
 Unit tests cover the thinning and the rounds. No test measures the scans' turns.
 
 **Cost.** Around a tracker that is faster than one fix a second, distances can differ by what it swerves within a second. A node of 512 MiB with 12 shards scans one at a time.

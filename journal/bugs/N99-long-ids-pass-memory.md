@@ -10,7 +10,8 @@ State: fixed
 
 **Fix.** A shard sums the lengths of such IDs, and eight times that comes off its room. The tester's figures give 8.0 copies at 128 bytes, and 6.4 at 36.
 
-**Test.** `long_ids_count_against_the_room_for_vehicles_until_they_are_gone`, in `node/tests/simulation/full.rs`. In the tester's script the node takes 543,000 vehicles, and peaks at 1,006 MiB.
+**Test.** `long_ids_count_against_the_room_for_vehicles_until_they_are_gone`, in `node/tests/simulation/full.rs`. It was seen to fail without the fix.
+In the tester's script the node takes 543,000 vehicles, and peaks at 1,006 MiB.
 
 **Cost.** A node has room for 32% fewer vehicles with UUIDs, and 63% fewer with IDs of 128 bytes, even if few of them are in groups.
 
