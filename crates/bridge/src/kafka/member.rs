@@ -14,11 +14,14 @@ use krafka::Kafka;
 use krafka::consumer::{Consumer, ConsumerRecord};
 use krafka::error::KrafkaError;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::stalls::Stalls;
 use super::{LAYOUT_AGE_MAX, Patience, persist, reader};
 use crate::RECONNECT_PAUSE;
+
+/// Longer than a group waits for a dead member.
+pub const JOIN_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub struct Member {
     pub kafka: Kafka,
@@ -81,16 +84,21 @@ impl Member {
 
     /// Returns with a reason to join anew.
     async fn follow(&self, consumer: &Consumer, topics: &[String], mut known: Layout) -> &str {
+        let mut join_due = None;
         loop {
             sleep(2 * LAYOUT_AGE_MAX).await;
             let layout = Layout::wait_for(consumer, topics).await;
             if !layout.leaders.keys().eq(known.leaders.keys()) {
                 return "the number of partitions has changed";
             }
-            // A join waits five minutes for a coordinator that hangs.
-            if !layout.brokers.is_superset(&known.brokers) && consumer.assignment().await.is_empty()
+            if !layout.brokers.is_superset(&known.brokers) {
+                join_due.get_or_insert(Instant::now() + JOIN_TIME_MAX);
+            }
+            // With no heartbeats beside it, a join waits five minutes for a coordinator that hangs.
+            if join_due.take_if(|due| Instant::now() >= *due).is_some()
+                && consumer.group_metadata().await.is_none_or(|it| it.generation_id() < 0)
             {
-                return "a broker has gone";
+                return "a broker has gone, and the join has no answer";
             }
             if layout.leaders != known.leaders {
                 self.changed.notify_waiters();

@@ -145,7 +145,8 @@ async fn a_join_does_not_wait_for_a_coordinator_that_kafka_has_replaced() {
     let story = async {
         sleep(9 * SECOND).await;
         scene.replace(0);
-        scene.reads_within(3, 10).await;
+        sleep(member::JOIN_TIME_MAX).await;
+        scene.reads_within(3, 5).await;
     };
     scene.play(story).await;
 }
