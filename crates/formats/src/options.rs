@@ -74,9 +74,6 @@ pub struct ReadOptions {
     /// For JSON from a source that names the vehicle outside its rows.
     #[arg(skip)]
     pub vehicle: Option<convoy_core::Vehicle>,
-    /// For a caller whose results do not depend on the received times.
-    #[arg(skip)]
-    pub allows_rounded_received: bool,
     /// For a sender: a file's tally holds the alarms of its refused rows.
     #[arg(skip)]
     pub keeps_unplaced: bool,

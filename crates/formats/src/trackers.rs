@@ -89,6 +89,8 @@ struct Request<'a> {
     /// Those of every level.
     alarms: Alarms,
     speed_unit: Option<SpeedUnit>,
+    /// Whether the time's name gives its zone.
+    is_utc: bool,
     fault: Option<Fault>,
     /// Two names could be the time. An inner level's time settles that.
     time_fault: Option<Fault>,
@@ -268,6 +270,7 @@ impl<'a> Request<'a> {
         let (outer, inner) = (self.best_ranks(), level.best_ranks());
         if !level.texts[Field::Time as usize].is_empty() {
             (self.texts[Field::Time as usize], self.time_fault) = ("".into(), level.time_fault);
+            self.is_utc = level.is_utc;
         }
         for (field, text) in Field::ALL.into_iter().zip(level.texts) {
             self.set(field, text);
@@ -329,6 +332,7 @@ impl<'a> Request<'a> {
                 continue;
             };
             let value = given[at].1.clone();
+            self.is_utc |= field == Field::Time && mapping.is_utc;
             self.texts[field as usize] =
                 if field == Field::Time { restore_plus(value) } else { value };
             self.means_position |= matches!(field, Field::Lat | Field::Lon);
@@ -399,7 +403,10 @@ impl<'a> Request<'a> {
         let counts = |&&(field, rank, _): &&(Field, usize, _)| {
             rank == best[field as usize] || field.always_counts(rank, options)
         };
-        for (field, _, text) in self.given_marks().filter(counts) {
+        // Satellites count only where the other marks do not vouch for the position.
+        let marks =
+            |are_last| self.given_marks().filter(move |it| (it.0 == Field::Satellites) == are_last);
+        for (field, _, text) in marks(false).chain(marks(true)).filter(counts) {
             let differs = |known: &[u8]| !known.eq_ignore_ascii_case(text.trim().as_bytes());
             if Field::HEMISPHERES.contains(field) && fields.get(*field).is_some_and(differs) {
                 return Err(Cause::Twice(*field).at(text.as_bytes()));
@@ -415,7 +422,7 @@ impl<'a> Request<'a> {
     /// `now_ms` is the time of a fix that gives none, where the protocol allows that.
     fn report(&self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
         let mut digits = itoa::Buffer::new();
-        let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes());
+        let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes(), self.is_utc);
         if let Some(now_ms) = now_ms.filter(|_| self.texts[Field::Time as usize].is_empty()) {
             fields.set(Field::Time, digits.format(now_ms).as_bytes());
         }

@@ -117,8 +117,7 @@ async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
 
 async fn as_it_is(args: &Args, sender: &Sender) -> anyhow::Result<()> {
     let path = args.file.clone();
-    let options =
-        ReadOptions { allows_rounded_received: true, keeps_unplaced: true, ..args.read.clone() };
+    let options = ReadOptions { no_received: true, keeps_unplaced: true, ..args.read.clone() };
     let mut reader = off_thread(move || file::open_live(&path, &options)).await?;
     let mut census = Census::default();
     let (mut told_at, mut told_refused) = (Instant::now(), 0);

@@ -191,3 +191,16 @@ fn the_rows_of_a_pipe_are_sent_as_they_come() {
         assert!(send.0.wait().unwrap().success());
     }
 }
+
+#[test]
+fn a_plain_send_ignores_received_times() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1 --cores 1 --no-routes")[0].url;
+    let now = jiff::Timestamp::now();
+    let rows = ["", "0000-00-00 00:00:00", "1.79948E+09", "2026-06-01 08:00:00"]
+        .map(|received| format!("v{received},{now},50,8,{received}\n"));
+    let text = format!("vehicle,time,lat,lon,server_time\n{}", rows.concat());
+    std::fs::write(site.path("a.csv"), text).unwrap();
+    site.run(&format!("send a.csv --url {url}"));
+    assert_eq!(site.run(&format!("export --late --url {url}")).lines().count(), 1 + rows.len());
+}

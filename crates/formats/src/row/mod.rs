@@ -1,5 +1,6 @@
 //! From a row's fields to a fix: the one place that gives values their meaning.
 
+mod accuracy;
 pub(crate) mod decimal;
 mod key_use;
 mod names;
@@ -7,6 +8,7 @@ mod stranded;
 pub(crate) mod time;
 
 use convoy_core::{Alarms, Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
+use jiff::tz::TimeZone;
 pub(crate) use key_use::KeyUse;
 pub(crate) use names::{
     Chosen, Field, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required, simplify,
@@ -16,18 +18,18 @@ pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
 
-/// A row's text, by field. An absent field is empty.
+/// A row's text, by field. An absent field is empty. The flag says that the time is in UTC.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT]);
+pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT], bool);
 
 impl<'a> Fields<'a> {
     /// Takes each field from the column that `mapping` gives it.
     pub fn pick(mapping: &Mapping, column: impl Fn(usize) -> &'a [u8]) -> Self {
-        Self(Field::ALL.map(|field| mapping.column(field).map_or(&[][..], &column)))
+        Self(Field::ALL.map(|field| mapping.column(field).map_or(&[][..], &column)), mapping.is_utc)
     }
 
-    pub fn all(text: impl FnMut(Field) -> &'a [u8]) -> Self {
-        Self(Field::ALL.map(text))
+    pub fn all(text: impl FnMut(Field) -> &'a [u8], is_utc: bool) -> Self {
+        Self(Field::ALL.map(text), is_utc)
     }
 
     pub fn set(&mut self, field: Field, text: &'a [u8]) {
@@ -64,12 +66,7 @@ impl<'a> Fields<'a> {
 
     /// The field's text, unless it is empty or one of the usual words for nothing.
     pub fn get(&self, field: Field) -> Option<&'a [u8]> {
-        const NOTHING: [&[u8]; 8] =
-            [b"-", b"na", b"n/a", b"#n/a", b"nan", b"null", b"none", b"\\n"];
-        let text = self.0[field as usize].trim_ascii();
-        let is_value = text.last()?.is_ascii_digit()
-            || !NOTHING.iter().any(|word| text.eq_ignore_ascii_case(word));
-        is_value.then_some(text)
+        Some(self.0[field as usize].trim_ascii()).filter(|text| !is_nothing(text))
     }
 
     /// The checked fix and its received time, which is its own time if the row gives none.
@@ -135,26 +132,8 @@ impl<'a> Fields<'a> {
             .map_or(Ok(()), |text| Err(Cause::Inaccurate.at(text)))
     }
 
-    /// An accuracy that is a word, such as `high`, says nothing in metres.
     fn accuracy_cm(&self, text: &[u8]) -> Option<i64> {
-        let (number, places) = match text {
-            [number @ .., b'k' | b'K', b'm' | b'M'] => (number.trim_ascii(), 5),
-            [number @ .., b'm' | b'M'] => (number.trim_ascii(), 2),
-            number => (number, 2),
-        };
-        let unsigned = number.strip_prefix(b"+").unwrap_or(number);
-        if [&b"inf"[..], b"infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
-            return Some(i64::MAX);
-        }
-        // In a row that has decimal points, a comma before three digits marks thousands.
-        let groups = number.split(|&byte| byte == b',');
-        let is_grouped = number.contains(&b',')
-            && self.0[Field::Lat as usize].contains(&b'.')
-            && groups.clone().skip(1).all(|group| decimal::split_digits(group).0.len() == 3);
-        match is_grouped {
-            true => decimal::parse(&groups.flatten().copied().collect::<Vec<_>>(), places),
-            false => decimal::parse(number, places),
-        }
+        accuracy::parse_cm(text, self.0[Field::Lat as usize])
     }
 
     /// A table with gaps holds "no alarm" as 0.0.
@@ -164,6 +143,10 @@ impl<'a> Fields<'a> {
     }
 
     pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
+        if self.1 {
+            let in_utc = ReadOptions { time_zone: Some(TimeZone::UTC), ..options.clone() };
+            return Self(self.0, false).fix_time(&in_utc);
+        }
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
         let Some(date) = self.get(Field::Date).or_else(|| self.get(Field::SpareDate)) else {
             return instant(Field::Time, text, options);
@@ -214,6 +197,15 @@ impl<'a> Fields<'a> {
             |speed| (i128::from(speed) * i128::from(unit.mm_per_hour()) + PER_CMS / 2) / PER_CMS;
         cms(millionths?).try_into().ok()
     }
+}
+
+/// Whether a text is empty, or one of the usual words for nothing.
+#[inline(always)]
+pub(crate) fn is_nothing(text: &[u8]) -> bool {
+    const WORDS: [&[u8]; 8] = [b"-", b"na", b"n/a", b"#n/a", b"nan", b"null", b"none", b"\\n"];
+    text.last().is_none_or(|last| {
+        !last.is_ascii_digit() && WORDS.iter().any(|word| text.eq_ignore_ascii_case(word))
+    })
 }
 
 fn boolean(text: &[u8]) -> Option<bool> {

@@ -11,6 +11,8 @@
 
 use std::fmt;
 
+use jiff::tz::TimeZone;
+
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
 
@@ -79,8 +81,14 @@ impl Field {
         Self::Alarm,
     ];
     /// Those that say whether a position may be used.
-    pub const QUALITIES: [Self; 5] =
-        [Self::Valid, Self::Accuracy, Self::Approximate, Self::Kind, Self::FixValid];
+    pub const QUALITIES: [Self; 6] = [
+        Self::Valid,
+        Self::Accuracy,
+        Self::Approximate,
+        Self::Kind,
+        Self::FixValid,
+        Self::Satellites,
+    ];
     /// Those that are also read from the object that holds the position.
     const OF_POSITION: [Self; 4] =
         [Self::FixValid, Self::Accuracy, Self::Approximate, Self::Satellites];
@@ -270,6 +278,17 @@ pub(crate) fn simplify(name: &str) -> String {
     plain_chars(name).collect()
 }
 
+fn ends_with_any(name: &str, ends: &str) -> bool {
+    ends.split(' ').any(|end| name.ends_with(end))
+}
+
+/// A plain name such as `utc2time` may have been `UTC+2 time`.
+fn names_utc(plain: &str) -> bool {
+    let follows =
+        |zone| plain.strip_prefix(zone).is_some_and(|it| it.starts_with(char::is_alphabetic));
+    ["utc", "gmt"].into_iter().any(|zone| plain.ends_with(zone) || follows(zone))
+}
+
 fn is_alike(one: &str, other: &str) -> bool {
     plain_chars(one).eq(plain_chars(other))
 }
@@ -317,6 +336,8 @@ pub(crate) struct Mapping {
     /// For each field, the best first.
     pub marks: Vec<Mark>,
     pub speed_unit: SpeedUnit,
+    /// Whether the time's name gives its zone.
+    pub is_utc: bool,
     /// Whether each value stands alone, in its usual unit, as the fast paths need.
     pub is_plain: bool,
 }
@@ -369,19 +390,21 @@ impl Mapping {
             columns.swap(Field::Time as usize, Field::Date as usize);
         }
         let named_unit = match columns[Field::Speed as usize].map_or("", |at| &plain[at]) {
-            name if name.ends_with("kmh") || name.ends_with("kph") => SpeedUnit::Kmh,
-            name if name.ends_with("mph") => SpeedUnit::Mph,
-            name if name.ends_with("knots") => SpeedUnit::Knots,
+            name if ends_with_any(name, "kmh kph kmph kmhr kmperhour") => SpeedUnit::Kmh,
+            name if ends_with_any(name, "mph milesperhour") => SpeedUnit::Mph,
+            name if ends_with_any(name, "knots kts") => SpeedUnit::Knots,
             _ => SpeedUnit::Mps,
         };
         let speed_unit = options.speed_unit.unwrap_or(named_unit);
         let mut qualifiers =
             [Field::Approximate, Field::Kind].into_iter().chain(Field::HEMISPHERES);
+        let is_utc = columns[Field::Time as usize].is_some_and(|at| names_utc(&plain[at]));
         let is_plain = speed_unit == SpeedUnit::Mps
+            && !(is_utc && options.time_zone.as_ref().is_some_and(|it| *it != TimeZone::UTC))
             && options.time_format.is_none()
             && marks.is_empty()
             && qualifiers.all(|field| columns[field as usize].is_none());
-        Self { columns, rivals, marks, speed_unit, is_plain }
+        Self { columns, rivals, marks, speed_unit, is_utc, is_plain }
     }
 
     #[inline]
@@ -398,7 +421,7 @@ impl Mapping {
     ) -> Option<Fault> {
         let is_needed = |field| match field {
             Field::Vehicle => options.vehicle.is_none(),
-            Field::Received => with_received,
+            Field::Received => with_received && !options.no_received,
             _ => true,
         };
         let fault = |field: Field| match (self.column(field), field.flagged(options)) {
@@ -441,8 +464,10 @@ impl Mapping {
     /// Says why a table with these columns cannot be read, if it cannot.
     pub fn check(&self, names: &[impl AsRef<str>], options: &ReadOptions) -> Result<(), String> {
         let name = |at: usize| names[at].as_ref().chars().take(40).collect::<String>();
-        let wanted =
-            |field: &Field| Field::REQUIRED.contains(field) || field.flagged(options).is_some();
+        let wanted = |field: &Field| match field {
+            Field::Received if options.no_received => false,
+            _ => Field::REQUIRED.contains(field) || field.flagged(options).is_some(),
+        };
         if let Some(field) =
             Field::ALL.into_iter().filter(wanted).find(|&f| self.column(f).is_none())
         {

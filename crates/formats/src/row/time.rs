@@ -25,6 +25,10 @@ const TWELVE_DIGIT_DATES_UNTIL: i64 = 700_000_000_000;
 const MICROSECONDS_FROM: i64 = 1_000_000_000_000_000;
 /// Any time of day as `hhmmssSSS`, or as milliseconds since midnight, is below this.
 const TIMES_OF_DAY_UNTIL: i64 = 240_000_000;
+/// In any unit, a Unix time needs so many digits to tell the second.
+const SECONDS_DIGITS: usize = 10;
+/// Where the user names the unit, so many are taken for an exact time without its last zeros.
+const SHORTENED_DIGITS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum TimeFault {
@@ -72,6 +76,9 @@ impl TimeFault {
 pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFault> {
     let time_ms = match &options.time_format {
         None => return parse_usual(text, options),
+        Some(TimeFormat::Unix { .. }) if is_rounded(text, SHORTENED_DIGITS) => {
+            return Err(TimeFault::Rounded);
+        }
         Some(TimeFormat::Unix { exponent }) => {
             decimal::parse(text, *exponent).ok_or(TimeFault::Format)?
         }
@@ -127,6 +134,14 @@ pub(crate) fn is_beyond_a_day(time_ms: Millis) -> bool {
     time_ms >= TIMES_OF_DAY_UNTIL * 1000
 }
 
+/// Whether a number such as `1.799448E+12` lacks whole digits, and shows fewer than `digits_min`.
+/// Java's form has no plus, and drops only zeros.
+fn is_rounded(text: &[u8], digits_min: usize) -> bool {
+    let [shown @ .., b'E' | b'e', b'+', tens, ones] = text else { return false };
+    let digits = shown.iter().filter(|it| it.is_ascii_digit()).count();
+    digits < digits_min && decimal::parse(&[*tens, *ones], 0) >= Some(digits as i64)
+}
+
 fn spells_a_date(text: &[u8]) -> bool {
     let fits = |form| DateTime::strptime(form, text).is_ok();
     text.len() == 12
@@ -144,7 +159,7 @@ pub(crate) fn parse_usual(text: &[u8], options: &ReadOptions) -> Result<Millis, 
         Some(DAY_COUNTS_FROM..DAY_COUNTS_UNTIL) if text.len() > "46174.375".len() => {
             return Err(TimeFault::DayCount);
         }
-        Some(_) if text.len() <= "1.78031E+09".len() && text.windows(2).any(|two| two == b"E+") => {
+        Some(_) if is_rounded(text, SECONDS_DIGITS) => {
             return Err(TimeFault::Rounded);
         }
         Some(time_ms) if time_ms < MILLISECONDS_FROM * 1000 => time_ms,

@@ -7,10 +7,10 @@ use convoy_core::{Millis, VEHICLE_BYTES_MAX};
 use super::later_header::{Header, Line};
 use super::plain::PlainRows;
 use super::record::{self, Record};
-use super::{ROW_BYTES_MAX, split_line, whole_lines};
+use super::{ROW_BYTES_MAX, after_marks, split_line, whole_lines};
 use crate::refusal::Cause;
 use crate::row::time::is_beyond_a_day;
-use crate::row::{Field, Fields, Mapping, Rows, decimal, is_rounded_id};
+use crate::row::{Field, Fields, Mapping, Rows, decimal, is_nothing, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -250,7 +250,8 @@ impl Layout {
         rows.batch.fixes.reserve(text.len().min(line_ends * USUAL_FIX_BYTES));
         while !text.is_empty() && !rows.is_hopeless(refused_max) {
             if let Some(plain) = plain
-                && let Some((vehicle, fix, received_ms, rest)) = plain.read(text, options)
+                && let Some((vehicle, fix, received_ms, rest)) =
+                    plain.read(after_marks(text), options)
                 && rows.batch.push(vehicle, &fix, received_ms).is_ok()
             {
                 (text, rows.place) = (rest, rows.place + 1);
@@ -338,7 +339,11 @@ impl Layout {
         }
         // An apostrophe in front marks it as text, as in an export.
         let id = fields.vehicle();
-        if is_rounded_id(id) && memchr::memmem::find(source, &[b"'", id].concat()).is_none() {
+        let is_text = || memchr::memmem::find(source, &[b"'", id].concat()).is_some();
+        if is_nothing(id) && !is_text() {
+            fields.set(Field::Vehicle, b"");
+        }
+        if is_rounded_id(id) && !is_text() {
             return rows.refuse(Cause::RoundedId.at(id));
         }
         rows.add(&fields, options, self.mapping.speed_unit);

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 
 use super::nested;
 use super::plain_json::PlainObjects;
-use super::{ROW_BYTES_MAX, split_line};
+use super::{ROW_BYTES_MAX, after_marks, split_line};
 use crate::ReadOptions;
 use crate::refusal::{Cause, Fault};
 use crate::row::{Field, Fields, Mapping, Rows};
@@ -203,7 +203,7 @@ impl<'a> Parser<'a> {
             }
             let line;
             (line, text) = split_line(text);
-            self.add(line, refuse_line);
+            self.add(after_marks(line), refuse_line);
         }
     }
 
@@ -294,7 +294,7 @@ impl<'a> Parser<'a> {
         let nested = || Some(Cause::Nested(Field::REQUIRED.into_iter().find(is_nested)?).at(b""));
         let texts =
             Field::ALL.map(|f| mapping.column(f).map_or("".into(), |at| value_text(values[at])));
-        let mut fields = Fields::all(|field| texts[field as usize].as_bytes());
+        let mut fields = Fields::all(|field| texts[field as usize].as_bytes(), mapping.is_utc);
         if let Some(fault) = fault.clone().or_else(nested) {
             let is_known =
                 !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);

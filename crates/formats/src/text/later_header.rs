@@ -67,6 +67,7 @@ impl Header<'_> {
                     (Some(_), _) if field == Field::Speed => {
                         new.speed_unit == self.mapping.speed_unit
                     }
+                    (Some(_), _) if field == Field::Time => new.is_utc == self.mapping.is_utc,
                     (Some(at), _) if field == Field::Vehicle => {
                         let (old, new) = (&self.names[at], &names[at]);
                         simplify(old) == simplify(new) || (is_clear(old) && is_clear(new))

@@ -32,6 +32,15 @@ pub(crate) fn decoded(bytes: &[u8]) -> Cow<'_, [u8]> {
     text.into()
 }
 
+/// Joined files may have a byte order mark at the start of any row, or several if some were empty.
+#[inline(always)]
+pub(crate) fn after_marks(mut row: &[u8]) -> &[u8] {
+    while let Some(rest) = row.strip_prefix("\u{feff}".as_bytes()) {
+        row = rest;
+    }
+    row
+}
+
 /// Splits off the first line, whether it ends in LF, CRLF, CR or nothing.
 pub(crate) fn split_line(text: &[u8]) -> (&[u8], &[u8]) {
     let Some(end) = memchr::memchr2(b'\n', b'\r', text) else { return (text, &[]) };

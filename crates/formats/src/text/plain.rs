@@ -6,7 +6,7 @@
 use convoy_core::{Fix, Millis};
 
 use crate::ReadOptions;
-use crate::row::{Field, Mapping, decimal, heading_cdeg, is_rounded_id, time};
+use crate::row::{Field, Mapping, decimal, heading_cdeg, is_nothing, is_rounded_id, time};
 
 const USUAL: [Field; 4] = [Field::Vehicle, Field::Time, Field::Lat, Field::Lon];
 
@@ -85,7 +85,10 @@ impl PlainRows {
         }
         let ([b'\n', rest @ ..] | [b'\r', b'\n', rest @ ..]) = text else { return None };
         let vehicle = vehicle.trim_ascii();
-        if is_rounded_id(vehicle) || (self.has_date && !time::is_beyond_a_day(fix.time_ms)) {
+        if is_rounded_id(vehicle)
+            || is_nothing(vehicle)
+            || (self.has_date && !time::is_beyond_a_day(fix.time_ms))
+        {
             return None;
         }
         Some((vehicle, fix, received_ms.unwrap_or(fix.time_ms), rest))

@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use super::{ROW_BYTES_MAX, split_line};
+use super::{ROW_BYTES_MAX, after_marks, split_line};
 
 pub(super) const COLUMNS_MAX: usize = 2000;
 
@@ -49,7 +49,7 @@ fn split<'a>(
     let skip_spaces = |text: &'a [u8]| &text[text.iter().take_while(|&&b| b == b' ').count()..];
     let ends_field = |byte: &u8| [delimiter, b'\n', b'\r'].contains(byte);
     record.clear();
-    let mut rest = text;
+    let mut rest = after_marks(text);
     loop {
         if let [b'"', quoted @ ..] = skip_spaces(rest) {
             let (field, after) = unquote(quoted)?;

@@ -4,8 +4,9 @@
 use convoy_core::{Fix, Millis, ReceivedBatch};
 
 use super::Columns;
-use crate::row::is_rounded_id;
 use crate::row::time::MILLISECONDS_FROM;
+use crate::row::{is_nothing, is_rounded_id};
+use crate::text::after_marks;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TextFormat {
@@ -99,17 +100,23 @@ fn fixed<const PLACES: u32>(value: i64, out: &mut Vec<u8>) {
     out[point] = b'.';
 }
 
-/// Whether a spreadsheet would run this text or take it for a rounded number, once any leading
-/// apostrophes are gone.
+/// Whether a spreadsheet would run this text or take it for a rounded number or a missing value, once
+/// any leading apostrophes are gone.
 pub(crate) fn looks_like_formula(text: &[u8]) -> bool {
     let text = &text[text.iter().take_while(|&&byte| byte == b'\'').count()..];
-    text.first().is_some_and(|byte| b"=+-@\t\r".contains(byte)) || is_rounded_id(text)
+    text.first().is_some_and(|byte| b"=+-@\t\r".contains(byte))
+        || is_rounded_id(text)
+        || (!text.is_empty() && is_nothing(text))
 }
 
 #[inline]
 fn csv_text(text: &[u8], out: &mut Vec<u8>) {
     let formula = looks_like_formula(text);
-    if !formula && !text.iter().any(|&byte| byte <= b' ' || matches!(byte, b'"' | b',' | b';')) {
+    let has_mark = after_marks(text).len() < text.len();
+    if !formula
+        && !has_mark
+        && !text.iter().any(|&byte| byte <= b' ' || matches!(byte, b'"' | b',' | b';'))
+    {
         return out.extend_from_slice(text);
     }
     out.extend_from_slice(if formula { b"\"'" } else { b"\"" });

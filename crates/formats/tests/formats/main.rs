@@ -11,5 +11,6 @@ mod meaning;
 mod parquet_types;
 mod replay;
 mod round_trip;
+mod spellings;
 mod support;
 mod trackers;

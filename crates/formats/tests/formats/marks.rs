@@ -35,7 +35,8 @@ fn parquet(members: &Members) -> Vec<u8> {
         SerializedFileWriter::new(vec![], Arc::new(schema.unwrap()), Arc::default()).unwrap();
     let mut group = file.next_row_group().unwrap();
     for &(_, value) in members {
-        let values = Vec::from_iter((!value.is_empty()).then(|| ByteArray::from(value)));
+        let values =
+            Vec::from_iter((!value.is_empty()).then(|| ByteArray::from(value.trim_matches('"'))));
         let mut column = group.next_column().unwrap().unwrap();
         let levels = [values.len() as i16];
         column.typed::<ByteArrayType>().write_batch(&values, Some(&levels), None).unwrap();
@@ -45,11 +46,16 @@ fn parquet(members: &Members) -> Vec<u8> {
     file.into_inner().unwrap()
 }
 
+/// One row as JSON, CSV and Parquet.
+pub fn files(row: &Members) -> [Vec<u8>; 3] {
+    [json(row).into(), csv(row).into(), parquet(row)]
+}
+
 /// Whether a row with these marks is saved from JSON, CSV and Parquet.
 fn is_saved(marks: &Members) -> [bool; 3] {
     let row =
         [&[("vehicle", "7"), ("time", "1780315200"), ("lat", "50"), ("lon", "8")], marks].concat();
-    [json(&row).into(), csv(&row).into(), parquet(&row)].map(|file: Vec<u8>| {
+    files(&row).map(|file| {
         let fault = read(file, &ReadOptions::default()).err().map(|it| it.to_string());
         assert!(fault.as_ref().is_none_or(|it| it.contains("read 1 rows, refused 1")), "{fault:?}");
         fault.is_none()

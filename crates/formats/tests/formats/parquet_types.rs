@@ -90,7 +90,7 @@ fn floats_are_read_where_their_rounding_changes_nothing() {
     let (rows, _) = read(file, &options).unwrap();
     assert_eq!((&*rows[0].0, rows[0].1.time_ms), ("356001234567891", NOON_MS));
 
-    let options = ReadOptions { allows_rounded_received: true, ..ReadOptions::default() };
+    let options = ReadOptions { no_received: true, ..ReadOptions::default() };
     assert_eq!(read(floats("float", &[[7.0, 90.0, NOON_S]]), &options).unwrap().0.len(), 1);
 }
 

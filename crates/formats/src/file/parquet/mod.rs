@@ -142,11 +142,11 @@ impl Run {
                 text.clear();
                 cells.iter().for_each(|cells| cells.write(at, text));
             }
-            match (self.rounded(at, options), typed) {
+            match (self.rounded(at), typed) {
                 (Some(fault), _) => rows.refuse(fault),
                 (None, Some((fix, received_ms))) => rows.add_fix(&texts[0], &fix, received_ms),
                 (None, None) => {
-                    let mut fields = Fields::all(|field| &texts[field as usize]);
+                    let mut fields = Fields::all(|field| &texts[field as usize], mapping.is_utc);
                     for (mark, text) in mapping.marks.iter().zip(&texts[Field::COUNT..]) {
                         fields.heed(mark, text, options);
                     }
@@ -163,9 +163,8 @@ impl Run {
 
     /// The fault of a row whose ID or time is a float too large to be exact. What a 64-bit float
     /// loses of a time is under a microsecond.
-    fn rounded(&self, at: usize, options: &ReadOptions) -> Option<Fault> {
-        let received = (!options.allows_rounded_received).then_some(Field::Received);
-        [Field::Vehicle, Field::Time].into_iter().chain(received).find_map(|field| {
+    fn rounded(&self, at: usize) -> Option<Fault> {
+        [Field::Vehicle, Field::Time, Field::Received].into_iter().find_map(|field| {
             let bits = self.cells[field as usize].as_ref()?.coarse_float_bits(at)?;
             (bits == 32 || field == Field::Vehicle).then(|| Cause::CoarseFloat(field, bits).at(b""))
         })

@@ -1,0 +1,42 @@
+//! A position's accuracy, as people write lengths.
+
+use super::decimal;
+
+/// The names of each unit, and its length in micrometres.
+const UNITS: [(&str, i64); 5] = [
+    (" m meter meters metre metres", 1_000_000),
+    ("km kilometer kilometers kilometre kilometres", 1_000_000_000),
+    ("cm", 10_000),
+    ("mm", 1_000),
+    ("ft feet", 304_800),
+];
+
+/// The row's `lat` shows its decimal mark. A word, such as `high`, says nothing in metres.
+pub(super) fn parse_cm(text: &[u8], lat: &[u8]) -> Option<i64> {
+    let may_be_grouped = matches!(text, [.., b'.' | b',', _, _, _]);
+    if !may_be_grouped && let Some(cm) = decimal::parse(text, 2) {
+        return Some(cm);
+    }
+    // This drops spaces and apostrophes between thousands, and a `±`, in any encoding.
+    let kept = text.iter().filter(|it| it.is_ascii_graphic() && !b"'~>".contains(it));
+    let text = String::from_iter(kept.map(|it| char::from(it.to_ascii_lowercase())));
+    let text = text.trim_start_matches("+/-");
+    if matches!(text.trim_start_matches('+'), "inf" | "infinity") {
+        return Some(i64::MAX);
+    }
+    let (number, unit) = text.split_at(text.trim_end_matches(char::is_alphabetic).len());
+    let (_, unit_um) = UNITS.iter().find(|(names, _)| names.split(' ').any(|it| it == unit))?;
+    let marks_thousands = |&(mark, other): &(char, char)| {
+        let groups = number.split(mark).skip(1);
+        let is_decimal_mark =
+            lat.contains(&(other as u8)) && (other == '.' || !lat.contains(&b'.'));
+        (is_decimal_mark || number.rfind(other) > number.rfind(mark) || groups.clone().count() > 1)
+            && number.contains(mark)
+            && groups.into_iter().all(|it| decimal::split_digits(it.as_bytes()).0.len() == 3)
+    };
+    let mark = [(',', '.'), ('.', ',')].into_iter().find(marks_thousands).map(|it| it.0);
+    let millionths = decimal::parse(number.replace(|it| Some(it) == mark, "").as_bytes(), 6)?;
+    const PER_CM: i128 = 1_000_000 * 10_000;
+    let scaled = i128::from(millionths) * i128::from(*unit_um);
+    Some(((scaled + scaled.signum() * PER_CM / 2) / PER_CM) as i64)
+}

@@ -1,0 +1,143 @@
+//! Values as other programs write them.
+
+use convoy_core::{Fix, Point};
+use convoy_formats::ReadOptions;
+use convoy_formats::body::{self, BodyFormat};
+use convoy_formats::trackers::{Report, osmand};
+
+use crate::marks::files;
+use crate::support::{NOON_MS, batch_of, read};
+
+/// A row's fix, which must be the same from JSON, CSV, Parquet and the OsmAnd protocol.
+fn fate(row: &[(&str, &str)], options: &ReadOptions) -> Option<Fix> {
+    let quoted = Vec::from_iter(row.iter().map(|(_, value)| format!("\"{value}\"")));
+    let members = row.iter().zip(&quoted).map(|((name, _), value)| (*name, &**value));
+    let members = Vec::from_iter([("vehicle", "7")].into_iter().chain(members));
+    let query = form_urlencoded::Serializer::new("id=7".to_owned()).extend_pairs(row).finish();
+    let fix = match osmand(&query, None, b"", NOON_MS, options)[..] {
+        [Report::Position { fix, .. }] => Some(fix),
+        _ => None,
+    };
+    let of_files = files(&members).map(|file| Some(read(file, options).ok()?.0[0].1));
+    assert_eq!(of_files, [fix; 3], "{row:?}");
+    fix
+}
+
+fn is_saved(lat: &str, marks: &[(&str, &str)]) -> bool {
+    let row = [&[("time", "1780315200"), ("lat", lat), ("lon", "8")], marks].concat();
+    fate(&row, &ReadOptions::default()).is_some()
+}
+
+fn time_of(time: (&str, &str), options: &ReadOptions) -> Option<i64> {
+    fate(&[time, ("lat", "50"), ("lon", "8")], options).map(|fix| fix.time_ms)
+}
+
+fn vehicles(text: &str, options: &ReadOptions) -> (Vec<String>, u64) {
+    let (rows, tally) = read(text, options).unwrap();
+    (rows.into_iter().map(|row| row.0).collect(), tally.refused())
+}
+
+#[test]
+fn a_poor_accuracy_refuses_its_row_however_it_is_written() {
+    let anywhere =
+        "1.500,0|1,500.0|1 500|1\u{a0}500,0|1'500|1’500|1500 meters|±1500m|1.5 km|660 ft|1.000.000";
+    for (lat, poor, good) in [
+        ("50", anywhere, "1.500|1,500|200 Metres|650 ft|1500 cm|high|3D|-1|1e2"),
+        ("50,5", anywhere, "1,500|1.5|12.25"),
+        ("50.5", anywhere, "1.500|1,5|200.004"),
+        ("50,5", "1.500|1.500 m", "150"),
+        ("50.5", "1,500|200.005", "150"),
+    ] {
+        for (texts, expected) in [(poor, false), (good, true)] {
+            for text in texts.split('|') {
+                assert_eq!(is_saved(lat, &[("accuracy", text)]), expected, "{text} beside {lat}");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_satellites_refuse_a_position_that_nothing_vouches_for() {
+    assert!(!is_saved("50", &[("satellites", "0")]) && is_saved("50", &[("satellites", "4")]));
+    for voucher in [("gps_valid", "true"), ("accuracy_m", "20")] {
+        assert!(is_saved("50", &[("sats", "0"), voucher]));
+    }
+}
+
+#[test]
+fn a_time_that_has_lost_its_seconds_to_an_exponent_is_refused() {
+    let time = |text, unit: &str| {
+        time_of(
+            ("time", text),
+            &ReadOptions { time_format: unit.parse().ok(), ..Default::default() },
+        )
+    };
+    for text in ["1.780315E+12", "1.780315e+12", "1.78032e+09", "1,7803152E+12"] {
+        assert_eq!(time(text, ""), None, "{text}");
+    }
+    assert_eq!(time("1.78032E+15", "us"), None);
+    for (text, unit) in [("1.780315200e+09", ""), ("1.7803152E9", ""), ("1.7803152e+09", "s")] {
+        assert_eq!(time(text, unit), Some(NOON_MS), "{text}");
+    }
+}
+
+#[test]
+fn a_time_that_is_named_for_utc_is_read_in_no_other_zone() {
+    let time_zone = ReadOptions::parse_zone("+02:00").ok();
+    let options = ReadOptions { time_zone, ..Default::default() };
+    for (name, early_ms) in [("time_utc", 0), ("UtcTime", 0), ("time", 7_200_000)] {
+        assert_eq!(time_of((name, "2026-06-01 12:00:00"), &options), Some(NOON_MS - early_ms));
+    }
+    let rows = "a,2026-06-01 12:00:00,50,8,2026-06-01 14:00:02\n".repeat(3);
+    let (rows, _) =
+        read(format!("vehicle,time_utc,lat,lon,server_time\n{rows}"), &options).unwrap();
+    assert!(rows.iter().map(|it| (it.1.time_ms, it.2)).eq([(NOON_MS, NOON_MS + 2_000); 3]));
+}
+
+#[test]
+fn a_speed_has_the_unit_in_its_name() {
+    for (name, cms) in [("speed_kmph", 1000), ("km/hr", 1000), ("v_mph", 1609), ("v_kts", 1852)] {
+        let options = ReadOptions { speed_column: Some(name.into()), ..Default::default() };
+        let text = format!("vehicle,time,lat,lon,{name}\na,1780315200,50,8,36\n");
+        assert_eq!(read(text, &options).unwrap().0[0].1.speed_cms, Some(cms), "{name}");
+    }
+}
+
+#[test]
+fn the_byte_order_marks_of_joined_files_change_no_row() {
+    let options =
+        ReadOptions { columns: Some("vehicle,time,lat,lon".into()), ..Default::default() };
+    let json = r#"{"vehicle":"a","time":1780315200,"lat":50,"lon":8}"#;
+    for row in ["a,1780315200,50,8", "\"a\",1780315200,50,8", json] {
+        let text = format!("\u{feff}{row}\r\n").repeat(3) + "\u{feff}";
+        assert_eq!(vehicles(&text.repeat(2), &options), (vec!["a".into(); 6], 0), "{row}");
+    }
+}
+
+#[test]
+fn a_word_for_nothing_is_no_vehicle_in_csv() {
+    let ids = ["NULL", "\\N", "#N/A", "\"NaN\"", "nancy", "t1"];
+    let rows = ids.map(|id| format!("{id},1780315200,50,8\n")).concat();
+    let found = vehicles(&format!("vehicle,time,lat,lon\n{rows}"), &ReadOptions::default());
+    assert_eq!(found, (vec!["nancy".into(), "t1".into()], 4));
+}
+
+#[test]
+fn ids_that_look_like_nothing_or_start_with_a_mark_are_written_so_that_they_read_back() {
+    let fix = Fix::new(NOON_MS, Point::from_degrees(50.0, 8.0));
+    let ids = ["NULL", "'NULL", "\\N", "-", "'", "\u{feff}a", "\u{feff}"];
+    let fixes = batch_of(&ids.map(|id| (id.into(), fix, NOON_MS))).fixes;
+    let text = body::encode(BodyFormat::Csv, &fixes);
+    let parsed = body::parse(BodyFormat::Csv, &text, &ReadOptions::default()).unwrap();
+    assert!(parsed.fixes.iter().eq(fixes.iter()));
+}
+
+#[test]
+fn received_times_that_are_ignored_refuse_no_row_even_if_their_column_is_named() {
+    let received_column = Some("timestamp".into());
+    let options = ReadOptions { no_received: true, received_column, ..Default::default() };
+    let place = [("vehicle", "7"), ("lat", "50"), ("lon", "8")];
+    for file in files(&[&place[..], &[("gps_time", "1780315200"), ("timestamp", "-1")]].concat()) {
+        assert_eq!(read(file, &options).unwrap().0[0].1.time_ms, NOON_MS);
+    }
+}
