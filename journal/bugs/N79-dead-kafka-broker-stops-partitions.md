@@ -13,12 +13,17 @@ A broker that was back after 20 s stalled its partitions for 57 s, which made 22
 - After failed fetches it leaves a partition alone, for a time that doubles up to 30 s. A new leader does not end that.
 - A first join waits 305 s for a coordinator that hangs.
 
-**Fix.** `Member` asks for its topics' layout every second, and ends its poll when a leader changes. If a broker goes while it has no partitions, it joins anew.
+**Fix.** `Member` asks for its topics' layout every second, and ends its poll when a leader changes. If it is still no member 15 s after a broker has gone, it joins anew.
 `Stalls` asks for the end of each partition that stands still. If the leader twice tells of unread records, a seek to the same place ends the pause.
 After 10 s the bridge says `cannot read TOPIC/N`. The reader of backlogs asks for the layout too. The producer needed no change.
 
 **Test.** `bridge/src/kafka/tests.rs`, on three brokers in memory and in simulated time: elections of 2 to 70 s, a leader that hangs, a coordinator that dies or hangs in a join,
 and writing. Those of reading were seen to fail with the fix switched off. `krafka`'s test broker goes on listing a lost broker, whereas Kafka lists only living ones, so the tests strike it from the list.
+
+Two real bridges also ran against the tester's brokers, while each died or hung in turn, one was away for 27 s, and the topic grew. No position was late or missing, nor any alert or dead letter.
+Offsets had caught up about 2 s after an election, or 11 to 15 s if the coordinator had moved.
+
+**Tried and failed.** At first a member without partitions joined anew as soon as a broker went. That broke off joins to the new coordinator, and one takeover took 21 s, not 11.
 
 **Cost.** A Metadata request a second for each topic, and a ListOffsets request a second to each broker with a quiet partition.
 The seek forgets the leader epoch, so after an unclean election a truncated log may go unnoticed, as it may after a bridge's restart.
