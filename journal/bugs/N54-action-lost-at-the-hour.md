@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The action was entered under the hour of the published slice. Readers look only in the hours of the incident's life, which began one slice later.
 
-**Fix.** It is entered under the slice that raises the alert, if that is later. Readers begin a slice before the birth, and so find what 0.6.0 entered too.
+**Fix.** It is entered under the slice of the alert's latest assessment. Readers begin a slice before the birth, and so find what 0.6.0 entered too.
 
-**Test.** `an_action_on_an_alarm_is_entered_in_an_hour_of_its_life`, in `dispatch/src/board/tests/alarms.rs`.
+**Test.** `an_action_on_an_alarm_is_entered_in_an_hour_of_its_life`, in `dispatch/src/board/tests/alarms.rs`. It was seen to fail without the fix.

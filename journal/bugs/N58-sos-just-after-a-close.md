@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It keeps each vehicle that has rung until the slice in which its alarm counts, and asks again as soon as it waits for that one.
 
-**Test.** `an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is`, in `dispatch/src/triage/simulated.rs`.
+**Test.** `an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is`, in `dispatch/src/triage/simulated.rs`. It was seen to fail without the fix.
 
 **What is left.** Such an alarm waits until the slice before is triaged.

@@ -103,7 +103,7 @@ impl PayloadOptions {
                 body::parse(BodyFormat::JsonArray, payload, &options)
             }
             _ if is_forwarded(payload) => {
-                Ok(Parsed::from_iter([trackers::traccar(payload, &self.read)]))
+                Ok(Parsed::from_iter(trackers::traccar(payload, &self.read)))
             }
             _ => body::parse(BodyFormat::JsonArray, payload, &self.read),
         };

@@ -176,9 +176,15 @@ const COORDINATES: [(Field, &str); 4] = [
     (Field::Accuracy, "accuracy"),
 ];
 
+/// A position that is older than its message by more is a copy of an earlier one.
+const FRESH_MS: Millis = 5_000;
+
 /// Reads one position forwarded by a Traccar server.
-pub fn traccar(body: &[u8], options: &ReadOptions) -> Report {
-    let mut request = Request::default();
+///
+/// Traccar gives a message without a fix the last one's place and `fixTime`. Its alarms are then a
+/// report of their own, at `deviceTime`, or each would be a repeat of the first.
+pub fn traccar(body: &[u8], options: &ReadOptions) -> Vec<Report> {
+    let (mut request, mut sent_ms) = (Request::default(), None);
     match Object::parse(body) {
         Ok(root) => {
             let position = root.child("position");
@@ -193,10 +199,24 @@ pub fn traccar(body: &[u8], options: &ReadOptions) -> Report {
                 (Field::Alarm, "alarms"),
             ];
             request.take_json(&position.child("attributes"), &attributes);
+            let sent = position.get("deviceTime").filter(|_| !request.alarms.is_empty());
+            sent_ms = sent.and_then(|it| options.parse_time(&value_text(it)).ok());
         }
         Err(fault) => request.fault = Some(fault),
     }
-    request.report(None, options, SpeedUnit::Knots)
+    let own = Ok(Fix::unplaced(sent_ms, request.alarms));
+    let is_copy = |fix: &Fix| sent_ms > Some(fix.time_ms + FRESH_MS);
+    match request.report(None, options, SpeedUnit::Knots) {
+        Report::Position { vehicle, fix } if is_copy(&fix) => {
+            let reason = "the position is older than the message's alarm".into();
+            let alarm = Report::Unplaced { vehicle: Some(vehicle.clone()), reason, fix: own };
+            vec![Report::Position { vehicle, fix: Fix { alarms: Alarms::NONE, ..fix } }, alarm]
+        }
+        Report::Unplaced { vehicle, reason, fix: Ok(fix) } if is_copy(&fix) => {
+            vec![Report::Unplaced { vehicle, reason, fix: own }]
+        }
+        report => vec![report],
+    }
 }
 
 impl<'a> Request<'a> {

@@ -111,7 +111,7 @@ pub async fn traccar(
     upload: Result<Upload, ApiError>,
 ) -> Response {
     let query = query.unwrap_or_default();
-    answer(&api, upload, move |_, body| Ok(vec![trackers::traccar(body, &options(&query)?)])).await
+    answer(&api, upload, move |_, body| Ok(trackers::traccar(body, &options(&query)?))).await
 }
 
 /// The refusal of a position that was sent to `/`, as Traccar's own address would take it. The

@@ -281,6 +281,27 @@ async fn a_released_message_can_be_skipped() {
 }
 
 #[tokio::test]
+async fn a_released_message_without_an_index_can_be_skipped() {
+    let node = open().await;
+    node.drive("truck0", 0..=3);
+    node.watch("truck0", true).await;
+    let witness = Endpoint::new(&node, "witness", &json!({}), usize::MAX).await;
+    let pager = Endpoint::new(&node, "pager", &json!({}), usize::MAX).await;
+    pager.inbox.lock().unwanted = Some("silence.started truck0".into());
+    mute(&node, "truck", 300).await;
+    node.step_to(40).await;
+    node.step(vec![start(41, "later")]).await;
+    witness.catch_up().await;
+    pager.fail().await;
+    let slice = witness.inbox.lock().taken[0].1["data"]["slice"].to_string();
+    pager.patch(json!({ "after": slice })).await;
+    let after = pager.listed().await["after"].take();
+    assert_ne!(after, slice, "it has been moved back");
+    pager.catch_up().await;
+    assert_eq!(pager.heard(), ["group.started later0"]);
+}
+
+#[tokio::test]
 async fn a_failure_is_no_longer_shown_once_its_message_is_not_due() {
     let node = open().await;
     let pager = Endpoint::new(&node, "pager", &json!({}), 0).await;

@@ -4,8 +4,8 @@
 //! follows its last. An action is appended only if the ledger has not grown since its author looked
 //! at the incident, so it never undoes one that it has not seen.
 //!
-//! Each is entered under the hour in which it was taken, or in which its incident closed if that is
-//! earlier. So an incident's actions lie in the hours of its life, however late they come.
+//! Each is entered under the hour in which it was taken, or in which its incident was last known
+//! to be open if that is earlier. So an incident's actions lie in the hours of its life, however late they come.
 
 pub mod log;
 pub mod pins;

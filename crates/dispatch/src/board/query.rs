@@ -355,6 +355,9 @@ impl Board {
             what: what.clone(),
         };
         let published = self.published.max(incident.raised.0).max(id.born);
+        // Triage may be behind, and end one of its own alerts before the published slice.
+        let assessed = incident.assessment.as_ref().filter(|_| id.subject.is_of_triage());
+        let open_in = assessed.map_or(published, |it| it.slice);
         Detail {
             summary: self.summary(id, incident, actions),
             members: incident.vehicles.iter().take(MEMBERS_MAX).cloned().collect(),
@@ -364,10 +367,7 @@ impl Board {
             published,
             alarms: incident.alarms(),
             shown_until: stamp(self.settings.end_of(self.published)),
-            hour: crate::ledger::hour_of(
-                &self.settings,
-                self.closed(incident).unwrap_or(published),
-            ),
+            hour: crate::ledger::hour_of(&self.settings, self.closed(incident).unwrap_or(open_in)),
             pinned: pins::worthy(actions).map(|action| action.number),
             origin: incident.trip.as_ref().and_then(|trip| trip.origin),
         }

@@ -264,5 +264,14 @@ fn an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is() {
                 places
             );
         }
+
+        let (mut other, mut successor) = (FixBatch::default(), super::urgent::Teller::default());
+        other.push_any(b"road-0", &Fix::unplaced(Some(cluster.now_ms()), Alarms::SOS)).unwrap();
+        node.keep_alarms(other).await;
+        tokio::select! {
+            never = successor.run(&desk, triage.machine()) => match never {},
+            () = pass(&cluster, 2) => {}
+        }
+        assert_eq!(super::urgent::read(&*node).await.unwrap().len(), 2, "a successor keeps it");
     });
 }

@@ -51,7 +51,7 @@ impl Teller {
             due.retain(|(id, alarms)| machine.heeds(id, *alarms, service.now_ms()));
             let (mut asked, new): (Vec<_>, Vec<_>) =
                 due.into_iter().map(|it| it.0).partition(|it| self.told.contains_key(it));
-            asked.extend(new.into_iter().take(ALERTS_MAX - self.told.len()));
+            asked.extend(new.into_iter().take(ALERTS_MAX.saturating_sub(self.told.len())));
             if !asked.is_empty() {
                 if let Err(error) = self.tell(dispatch, machine, settings, asked).await {
                     tracing::debug!(%error, "an alarm waits for the close");
@@ -75,6 +75,11 @@ impl Teller {
         vehicles: Vec<Vehicle>,
     ) -> Result<()> {
         let (service, slice) = (&*dispatch.service, machine.slice() + 1);
+        if self.told.is_empty() {
+            // Boards may have shown what an earlier coordinator foresaw.
+            let earlier = read(service).await?.into_iter().filter(|it| it.slice == slice);
+            self.told.extend(earlier.map(|it| (it.incident.vehicle.clone(), it)));
+        }
         let (alarms, rules) =
             tokio::try_join!(service.alarms(slice, vehicles), dispatch.rules.current(service))?;
         let tracks = recent_tracks(service, &settings, slice, &alarms).await.unwrap_or_default();
@@ -82,14 +87,15 @@ impl Teller {
         found.retain(|it| {
             self.told.get(&it.incident.vehicle).is_none_or(|told| told.alarms() < it.alarms())
         });
-        if found.is_empty() {
-            return Ok(());
-        }
         self.told.extend(found.into_iter().map(|it| (it.incident.vehicle.clone(), it)));
         let all = Vec::from_iter(self.told.values().cloned());
-        let change = store::put(KEY, &all);
+        if all.is_empty() || *dispatch.triage.urgent.borrow() == all {
+            return Ok(());
+        }
+        // A receiver may act on its message at once, through any node.
+        let stored = service.change_records(vec![store::put(KEY, &all)]).await;
         dispatch.triage.urgent.send_replace(all);
-        service.change_records(vec![change]).await
+        stored
     }
 }
 

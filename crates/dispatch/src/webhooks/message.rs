@@ -98,21 +98,38 @@ impl Writer<'_> {
         Message { receipt, ..self.message(incident, (slice, index.to_string()), data, ranking) }
     }
 
-    /// A message that has no event in the feed, and so no index.
-    fn of_triage(&self, assessment: &Assessment, slice: Slice, data: Value) -> Message {
+    /// A message that has no event in the feed, and so no index. It is sent after the slice `now`.
+    fn of_triage(
+        &self,
+        assessment: &Assessment,
+        [slice, now]: [Slice; 2],
+        mut data: Value,
+    ) -> Message {
         let incident = assessment.incident.clone();
         let has_ended = assessment.silence.is_some_and(|it| it.ended.is_some());
+        let released = (!has_ended && now > slice).then(|| Cursor::after_slice(slice));
+        if released.is_some() {
+            data["released"] =
+                json!({ "lat": assessment.place.lat(), "lon": assessment.place.lon() });
+        }
         // A silence can end in the slice in which it starts.
         let mark = if has_ended && slice == incident.born { 'e' } else { 'a' };
         let mut key = format!("{mark}{:016x}", xxh3_64(incident.to_string().as_bytes()));
         if !has_ended && assessment.alarms() > 1 {
             key += &format!("x{}", assessment.alarms());
         }
-        self.message(incident, (slice, key), data, Some(self.ranking(assessment, has_ended)))
+        let (ranking, receipt) =
+            (self.ranking(assessment, has_ended), Receipt { released, ..Receipt::default() });
+        Message { receipt, ..self.message(incident, (slice, key), data, Some(ranking)) }
     }
 
     /// A standing group or a crowd has become an alert. It is told as a change of nothing.
-    pub fn of_concern(&self, assessment: &Assessment, group: &Group) -> Option<Message> {
+    pub fn of_concern(
+        &self,
+        assessment: &Assessment,
+        group: &Group,
+        now: Slice,
+    ) -> Option<Message> {
         let Assessment { incident, raised, .. } = assessment;
         let place = assessment.raised_at.unwrap_or(assessment.place);
         let change = GroupChange::Changed { joined: Vec::new(), left: Vec::new(), was: group.kind };
@@ -120,15 +137,18 @@ impl Writer<'_> {
         let event = Event::Group(GroupEvent { id, kind: group.kind, size, place, change });
         let mut data = self.data(*raised, &event, &group.vehicles);
         data.as_object_mut()?.remove("index");
-        Some(self.of_triage(assessment, *raised, data))
+        Some(self.of_triage(assessment, [*raised, now], data))
     }
 
     /// A gathering that release 0.5.0 judged after its end, as its concern and that end.
     /// The end is out of the feed's order, since it had to wait for that verdict, so it is a released event.
     pub fn of_bygone(&self, assessment: &Assessment, bygone: &Bygone) -> Option<[Message; 2]> {
         let (place, vehicles) = (assessment.place, bygone.members.clone());
-        let concern =
-            self.of_concern(assessment, &Group { kind: Kind::Stationary, vehicles, place })?;
+        let concern = self.of_concern(
+            assessment,
+            &Group { kind: Kind::Stationary, vehicles, place },
+            assessment.raised,
+        )?;
         let notice = Notice {
             slice: assessment.slice,
             index: bygone.index,
@@ -140,7 +160,7 @@ impl Writer<'_> {
         Some([concern, Message { receipt: Receipt::default(), ..end }])
     }
 
-    pub fn of_silence(&self, assessment: &Assessment, silence: Silence) -> Message {
+    pub fn of_silence(&self, assessment: &Assessment, silence: Silence, now: Slice) -> Message {
         let Assessment { incident, place, raised, raised_at, .. } = assessment;
         let (slice, name, place) = match silence.ended {
             Some((ended, _)) => (ended, "silence.ended", place),
@@ -162,7 +182,7 @@ impl Writer<'_> {
             data["explanation"] =
                 silence.ended.map(|it| it.1.words()).or(assessment.breach()).into();
         }
-        self.of_triage(assessment, slice, data)
+        self.of_triage(assessment, [slice, now], data)
     }
 }
 
@@ -228,10 +248,25 @@ mod tests {
     }
 
     #[test]
+    fn a_breach_that_was_held_gives_its_present_place() {
+        let silence = Silence { last_fix_ms: 0, ended: None };
+        let breach =
+            Assessment { raised_at: Some(at(DEPOT)), ..assessment("corridor-1-t", Some(silence)) };
+        for (now, released) in [(1, None), (30, Some(at(ROAD).lon()))] {
+            write(|writer| {
+                let message = writer.of_silence(&breach, silence, now);
+                let body: Value = serde_json::from_slice(&message.body).unwrap();
+                assert_eq!(body["data"]["released"]["lon"].as_f64(), released);
+                message
+            });
+        }
+    }
+
+    #[test]
     fn a_silence_that_ends_in_its_first_slice_has_two_ids() {
         let [start, end] = [None, Some((1, SilenceEnd::Reported))].map(|ended| {
             let silence = Silence { last_fix_ms: 0, ended };
-            write(|it| it.of_silence(&assessment("silent-1-t", Some(silence)), silence))
+            write(|it| it.of_silence(&assessment("silent-1-t", Some(silence)), silence, 1))
         });
         assert_ne!(start.0, end.0);
         assert_eq!([start.1, end.1], [50, 25]);

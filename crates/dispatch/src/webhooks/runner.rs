@@ -178,7 +178,8 @@ impl<'a> Runner<'a> {
                 IncidentKind::Guard,
                 std::slice::from_ref(&it.incident.vehicle),
             ) {
-                let mut message = Writer { charter, rules, assessed }.of_silence(it, silence);
+                let mut message =
+                    Writer { charter, rules, assessed }.of_silence(it, silence, it.slice);
                 message.receipt.learnt.push(memory.entry(&it.incident));
                 messages.push(message);
             }
@@ -383,7 +384,7 @@ impl<'a> Runner<'a> {
                 });
                 for it in open.iter().chain([&**assessment]).filter(|_| wants(None)) {
                     if memory.hear(&judge, it, id.subject.kind(), members) {
-                        add(writer.of_silence(it, it.silence.unwrap_or(silence)), memory);
+                        add(writer.of_silence(it, it.silence.unwrap_or(silence), slice), memory);
                     }
                 }
                 continue;
@@ -420,7 +421,7 @@ impl<'a> Runner<'a> {
                     });
                 }
                 let then = rosters[&assessment.raised].groups.get(&id).or(group);
-                let message = then.and_then(|then| writer.of_concern(assessment, then));
+                let message = then.and_then(|then| writer.of_concern(assessment, then, slice));
                 message.into_iter().for_each(|it| add(it, memory));
             }
         }

@@ -215,9 +215,11 @@ impl<'a> State<'a> {
         }
         self.progress.reach(cursor);
         self.progress.clear_problem();
-        self.progress
-            .skipped
-            .retain(|it| memory.held.values().any(|held| held.event.cursor() == *it));
+        // Messages without an index are sent after a slice's events.
+        self.progress.skipped.retain(|it| match it.index {
+            Some(_) => memory.held.values().any(|held| held.event.cursor() == *it),
+            None => cursor.index.is_some(),
+        });
     }
 
     /// Many records take several changes, and only the last moves the cursor. A successor that finds

@@ -60,7 +60,7 @@ fn trackers_give_theirs_wherever_the_protocol_has_them() {
     assert_eq!(osmand("", &batch), ["sos", "", "tow"]);
     let forwarded = br#"{"device":{"uniqueId":"a"},"position":{"fixTime":"2026-06-01T12:00:00Z",
         "latitude":1,"longitude":2,"attributes":{"alarm":"sos"}}}"#;
-    assert_eq!(alarms(&trackers::traccar(forwarded, &options)), "sos");
+    assert_eq!(alarms(&trackers::traccar(forwarded, &options)[0]), "sos");
 }
 
 #[test]
@@ -99,4 +99,26 @@ fn a_spreadsheets_false_is_read_in_its_language() {
     let rows = flags.map(|it| format!("a,1780315200,1,2,{it}\n")).concat();
     let csv = format!("vehicle,time,lat,lon,gps_valid,alarm\n{rows}");
     assert_eq!(alarms(&csv, &ReadOptions::default()), ["", "", "other"]);
+}
+
+#[test]
+fn an_alarm_on_a_position_that_traccar_has_copied_keeps_its_own_time() {
+    let read = |valid: bool, second: u8| {
+        let body = format!(
+            r#"{{"device":{{"uniqueId":"a"}},"position":{{"fixTime":"2026-06-01T12:00:00Z","valid":{valid},
+            "deviceTime":"2026-06-01T12:00:{second:02}Z","latitude":1,"longitude":2,"attributes":{{"alarm":"sos"}}}}}}"#
+        );
+        let describe = |report| match report {
+            Report::Position { fix, .. } | Report::Unplaced { fix: Ok(fix), .. } => {
+                format!("{} {} {}", fix.time_ms - NOON_MS, fix.point.lat(), fix.alarms)
+            }
+            other => panic!("{other:?}"),
+        };
+        Vec::from_iter(
+            trackers::traccar(body.as_bytes(), &ReadOptions::default()).into_iter().map(describe),
+        )
+    };
+    assert_eq!(read(true, 1), ["0 1 sos"]);
+    assert_eq!(read(true, 40), ["0 1 ", "40000 0 sos"]);
+    assert_eq!(read(false, 40), ["40000 0 sos"]);
 }

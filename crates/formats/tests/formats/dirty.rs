@@ -68,7 +68,7 @@ fn outcomes(row: Texts, options: &ReadOptions) -> Vec<(String, Outcome)> {
         let forwarded = json!({"device": {"uniqueId": id}, "position": position});
         reports.push((
             "traccar",
-            vec![trackers::traccar(forwarded.to_string().as_bytes(), &ReadOptions::default())],
+            trackers::traccar(forwarded.to_string().as_bytes(), &ReadOptions::default()),
         ));
     }
     all.extend(

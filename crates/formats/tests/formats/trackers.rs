@@ -56,11 +56,11 @@ fn forwarding_uses_the_fix_time_and_the_unique_id() {
         "fixTime":"2026-06-01T12:00:00.000+00:00","valid":true,"latitude":52.5,"longitude":13.4,
         "speed":10.0,"course":90.5,"address":null},"device":{"id":4,"uniqueId":"a 1"}}"#;
     assert_eq!(
-        trackers::traccar(body, &ReadOptions::default()),
+        trackers::traccar(body, &ReadOptions::default())[0],
         position(NOON_MS, Some(514), Some(9050))
     );
     assert!(matches!(
-        trackers::traccar(br#"{"device":{"uniqueId":"a"}}"#, &ReadOptions::default()),
+        trackers::traccar(br#"{"device":{"uniqueId":"a"}}"#, &ReadOptions::default())[0],
         Report::Refused { .. }
     ));
 }
@@ -107,9 +107,7 @@ fn a_position_from_a_cell_tower_is_refused() {
     assert!(reason(&osmand("id=a", app)).contains("accuracy"));
     let forwarded = br#"{"device":{"uniqueId":"a"},"position":{"fixTime":1780315200,"valid":true,
         "latitude":1,"longitude":2,"accuracy":0.0,"attributes":{"approximate":true}}}"#;
-    assert!(
-        reason(&[trackers::traccar(forwarded, &ReadOptions::default())]).contains("approximate")
-    );
+    assert!(reason(&trackers::traccar(forwarded, &ReadOptions::default())).contains("approximate"));
 }
 
 #[test]

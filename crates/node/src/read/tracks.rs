@@ -136,8 +136,9 @@ impl Call for ReadTracks {
         let (settings, window) = (copy.machine.charter.settings, &self.window);
         // A copy that is back from a pause takes itself for current, and would show vehicles as silent.
         // A window that has ended is no safer, since late fixes and erasures change it.
+        // A whole track also has what was saved since the last close.
         let sealed = copy.machine.progress.borrow().sealed;
-        if sealed < settings.closed_at(node.readers_ms()) {
+        if self.is_whole || sealed < settings.closed_at(node.readers_ms()) {
             copy.replica.read_barrier().await?;
         }
         let received = window.start.saturating_sub(settings.ahead_ms_max)

@@ -29,11 +29,13 @@ async fn received_times(cluster: &Cluster, until_ms: Millis) -> Vec<Millis> {
 
 /// The copy hears its leader all the time, but seconds late, as one does that reads its sockets after
 /// a pause. Then it cannot call the others, so that it asks itself. From the third seed on it is
-/// only a little behind, and the fix comes late for a window that has ended.
+/// only a little behind, and the fix comes late for a window that has ended. From the fifth on it
+/// has missed no close, and is asked for a whole track.
 #[test]
 fn a_copy_that_is_behind_shows_no_vehicle_as_silent() {
-    run_all(0..4, async |seed| {
-        let (steps, age_ms, turn) = if seed < 2 { (60, 0, seed) } else { (15, 14_000, seed - 2) };
+    run_all(0..6, async |seed| {
+        let cases = [(60, 0, -200), (15, 14_000, -200), (12, 0, -1_600)];
+        let ((steps, age_ms, after_close_ms), turn) = (cases[seed as usize / 2], seed % 2);
         let cluster = Cluster::found(seed, 3).await;
         sleep(seconds(10.0)).await;
         let set = cluster.heal().await.replicas.remove(1 + convoy_detect::shard_of(b"a", SHARDS));
@@ -46,14 +48,15 @@ fn a_copy_that_is_behind_shows_no_vehicle_as_silent() {
             cluster.net.set_link_slowness(address(leader), address(behind), slowness);
             sleep(seconds(0.2)).await;
         }
-        until_close(&cluster, -200).await;
+        until_close(&cluster, after_close_ms).await;
         let time_ms = cluster.now_ms() - age_ms;
         save(&cluster, leader, "a", time_ms).await;
         sleep(seconds(0.5)).await;
         cluster.net.cut(address(behind), address(leader));
         cluster.net.cut(address(behind), address(other));
         let node = cluster.node(behind).unwrap();
-        match node.tracks(vec!["a".into()], time_ms - 1_000, time_ms + 1).await {
+        let read = if seed < 4 { Service::tracks } else { Service::whole_tracks };
+        match read(node.as_ref(), vec!["a".into()], time_ms - 1_000, time_ms + 1).await {
             Ok(tracks) => assert_eq!(tracks[0].1.len(), 1, "the saved fix is left out"),
             Err(error) => assert!(matches!(error, ServiceError::Unavailable(_)), "{error}"),
         }

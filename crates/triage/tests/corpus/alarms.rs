@@ -107,3 +107,14 @@ fn what_release_0_6_0_has_told_stays_told() {
     *local.machine() = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
     assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
 }
+
+#[test]
+#[should_panic(expected = "N62")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N62_an_end_in_the_feed_has_half_the_priority() {
+    let entries = run(&mut truck(3_100, [(100, placed(100, "sos"))]), 3_000, true);
+    let end = &entries[entries.len() - 1..];
+    let line = serde_json::json!(convoy_triage::lines(&Settings::default(), end, 0)[0]);
+    assert_eq!(line["type"], "guard.ended");
+    assert_eq!(line["priority"], end[0].assessment.priority() / 2, "N62");
+}

@@ -20,7 +20,10 @@ fn an_action_on_an_alarm_is_entered_in_an_hour_of_its_life() {
     assert_eq!([358, 359].map(|it| hour_of(&board.settings, it)), [0, 1]);
     board.publish(358, Vec::new());
     board.foresee(vec![first.clone()]);
-    assert_eq!(board.detail(&first.incident, board.get(&first.incident).unwrap(), &[]).hour, 1);
+    let hour = |it: &Board| it.detail(&first.incident, it.get(&first.incident).unwrap(), &[]).hour;
+    assert_eq!(hour(&board), 1);
+    board.publish(800, Vec::new());
+    assert_eq!(hour(&board), 1, "triage is behind, and may yet end it in that hour");
 }
 
 #[test]
