@@ -24,6 +24,8 @@ A convoy is *harmed* if it has one ID when those fixes are lost, and not when th
 | and in a view of three, only the fix furthest from both others | 11 | 7; none with a glitch of up to 30 s |
 
 The first failed because the first sound fix after three wild ones looks like an excursion at the view's end. The second failed for 30 s trackers, since any of three fixes is off the line of the other two.
+Once the test's glitches were cut to 30 s, one more convoy failed: of four fixes, the two sound ones before a wild last one passed for an excursion. So two fixes between just two others need a rough step at both ends.
+Asking that of a single fix too brought N91 back for a 27 s tracker. With this and [N149's fix](N149-two-stale-fixes-split-convoy.md), 9 of 600 are harmed on a third set of seeds, and none with a glitch of up to 30 s.
 What is left fills over a third of a late tracker's view, at its end. Until later fixes come, that is the same as a true jump.
 
 On the six SUMO files, every score is the same as before.

@@ -125,6 +125,13 @@ fn a_spike_goes_but_a_jump_stays() {
 }
 
 #[test]
+fn a_true_fix_after_stale_ones_stays() {
+    let stale = |time_s: f64| if (44.0..=48.0).contains(&time_s) { 40.0 } else { time_s };
+    let steps = Vec::from_iter((0..=56).step_by(4).map(f64::from).map(|it| (it, 14.0 * stale(it))));
+    assert_eq!(kept(Settings::default(), &steps).last_chunk(), Some(&[52, 56]));
+}
+
+#[test]
 fn only_the_worst_of_a_glitch_goes() {
     let off = |metres| [(0.0, 0.0), (5.0, 0.0), (10.0, metres), (15.0, 0.0), (20.0, 0.0)];
     assert_eq!(kept(Settings::default(), &off(84.0)), [0, 5, 10, 15, 20]);

@@ -63,7 +63,7 @@ fn without_excursions(
             if (is_rough[start] || is_rough[end])
                 && at_an_end == (start == 0 || end == view.len())
                 && !is_wild[start.saturating_sub(1)..=end].contains(&true)
-                && is_excursion(settings, view, start..end)
+                && is_excursion(settings, view, start..end, is_rough[start] && is_rough[end])
             {
                 is_wild[start..end].fill(true);
             }
@@ -76,7 +76,12 @@ fn without_excursions(
 ///
 /// Leaving out sound fixes also eases a true jump or a sharp turn. But they lie hardly further from
 /// the new line than the track bends at its ends, so they stay.
-fn is_excursion(settings: &Settings, view: &[Fix], stretch: Range<usize>) -> bool {
+fn is_excursion(
+    settings: &Settings,
+    view: &[Fix],
+    stretch: Range<usize>,
+    is_rough_at_both_ends: bool,
+) -> bool {
     let (before, after) = (&view[..stretch.start], &view[stretch.end..]);
     // At an end of the view it may be a true jump, so the others must outweigh it by far.
     let is_outweighed = 3 * stretch.len() <= view.len();
@@ -86,7 +91,11 @@ fn is_excursion(settings: &Settings, view: &[Fix], stretch: Range<usize>) -> boo
     };
     let ([a, b], bends) = match (before, after) {
         // Any of three fixes is off the line of the other two. The wild one is that furthest from both.
-        ([a], [b]) if is_apart([a, b]) => ([a, b], [None; 2]),
+        ([a], [b]) if is_apart([a, b]) && (stretch.len() == 1 || is_rough_at_both_ends) => {
+            ([a, b], [None; 2])
+        }
+        // That is a jump, and the first fix is in no run.
+        ([], [a, _]) if !is_possible(settings, &view[0], a) => return false,
         ([], [a, b]) | ([a, b], []) if is_outweighed && is_apart([a, b]) => ([a, b], [None; 2]),
         ([_], [_]) => return false,
         ([earlier @ .., a], [b, later @ ..]) => {
@@ -98,7 +107,10 @@ fn is_excursion(settings: &Settings, view: &[Fix], stretch: Range<usize>) -> boo
     };
     let are_beyond =
         |limit_m| view[stretch.clone()].iter().all(|it| off_line_m(a, it, b) > limit_m);
-    is_possible(settings, a, b)
+    // A tracker without GPS repeats its place, and the true fixes after that are off the line.
+    let is_stale = (before.is_empty() || after.is_empty()) && a.point == b.point;
+    !is_stale
+        && is_possible(settings, a, b)
         && are_beyond(settings.radius_m)
         && bends.into_iter().flatten().all(|[from, at, to]| {
             excess_m(settings, from, at, to) <= 0.0

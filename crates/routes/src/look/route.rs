@@ -5,6 +5,7 @@
 //! vehicle is a *suspect*, and is reported once real fixes bear that out with enough evidence.
 
 use convoy_core::{Fix, Millis, Point};
+use convoy_detect::track::Cleaning;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::alert::Ending;
@@ -55,6 +56,12 @@ fn track_since(fixes: &[Fix], since_ms: Millis, leg_m: f64) -> Vec<Point> {
     let mut track = Vec::from_iter(fixes[first..].iter().map(|fix| fix.point));
     track.dedup_by(|next, kept| next.distance_m(*kept) < leg_m);
     track
+}
+
+/// A heading is also taken over two legs, so that one wild fix spoils only its own.
+fn headings_at(track: &[Point], at: usize) -> u8 {
+    let since = |back: usize| headings(plane::spot(track[at.saturating_sub(back)], track[at]));
+    since(1) | since(2)
 }
 
 impl<'a> Look<'a> {
@@ -246,18 +253,31 @@ impl<'a> Look<'a> {
         self.pass(step.to);
     }
 
+    /// Its real fixes since it left its company.
+    fn suspect_track(&self) -> Vec<Point> {
+        let (scene, looks) = (self.scene, i64::from(self.state.streak));
+        track_since(self.fixes(), scene.now_ms - looks * i64::from(scene.look_s) * 1_000, LEG_M)
+    }
+
+    /// Whether it has gone far on no known street. One fix alone may be wild, and does not show that.
+    fn has_left_the_streets(&self) -> bool {
+        let is_seen_twice = || {
+            let track = self.suspect_track();
+            let is_off = |&at: &usize| {
+                let headings = if at < 2 { kind::DRIVING } else { headings_at(&track, at) };
+                !self.scene.model.is_street(track[at], headings)
+            };
+            (0..track.len()).filter(is_off).count() >= 2
+        };
+        self.state.uncharted_m >= UNCHARTED_M[1]
+            && (self.scene.fleet.cleaning() == Cleaning::LoneFixes || is_seen_twice())
+    }
+
     /// The most surprise that real fixes have borne out since it left its company, at every one of
     /// them over some distance. They run on past the slice's end.
     fn borne_out(&self, company: &mut Company) -> Option<Verdict> {
-        let scene = self.scene;
-        let since_ms =
-            scene.now_ms - i64::from(self.state.streak) * i64::from(scene.look_s) * 1_000;
-        let track = track_since(self.fixes(), since_ms, LEG_M);
-        // A heading is also taken over two legs, so that one wild fix spoils only its own verdict.
-        let since = |back: usize, at: usize| {
-            headings(plane::spot(track[at.saturating_sub(back)], track[at]))
-        };
-        let judge = |at: usize| company.judge_fix(track[at], since(1, at) | since(2, at));
+        let track = self.suspect_track();
+        let judge = |at: usize| company.judge_fix(track[at], headings_at(&track, at));
         let verdicts = Vec::from_iter((1..track.len()).map(judge));
         let by_bits = |a: &Verdict, b: &Verdict| a.bits.total_cmp(&b.bits);
         let least_from = |from: usize| {
@@ -307,7 +327,7 @@ impl<'a> Look<'a> {
         if has_strayed && !self.is_news(most, self.more_bits(most.trips)) {
             return;
         }
-        let is_odd = |it: &Verdict| it.is_odd() || self.state.uncharted_m >= UNCHARTED_M[1];
+        let is_odd = |it: &Verdict| it.is_odd() || self.has_left_the_streets();
         let Some(verdict) = self.borne_out(company).filter(is_odd) else { return };
         if !has_strayed {
             self.state.set(flag::STRAYED, true);
