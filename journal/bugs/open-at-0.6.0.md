@@ -6,3 +6,5 @@ State: open
 - By reading, after a partition's loss: reloaded triage can panic, a webhook can stall or send the wrong event, and `/v1/groups` can keep lost groups. [A patch](../experiments/lost-partition-and-crossed-zone.patch) for these and K47 has never been tested.
 - The check of promises, repeated on `9ffca4dc` beside a build, had one timely row end as `late` in its flood. We do not know why.
 - An upgrade from 0.5.0 to `9ffca4dc` at 2M vehicles, with an empty route model, was whole after 4 s. But the draft check then failed, and that has not been looked into.
+
+Since then, [K47](K47-zone-crossed-unseen.md) and [the fixture](U4-fixture-of-0.6.0.md) have been settled, and [the check of the upgrade](U1-upgrade-check-lost-no-ids.md) mended.

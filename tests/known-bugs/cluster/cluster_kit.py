@@ -79,7 +79,6 @@ class Cluster:
         self.dir = tempfile.mkdtemp(prefix="convoy-%d-" % self.port)
         self.procs, self.places, self.own_flags = {}, {}, {}
         self.later_s, self.closed, self.keys = 0, False, None
-        self.only_clock = None  # The one node that set_clocks is for, if not all.
         atexit.register(self.close)
 
     def address(self, i):
@@ -117,10 +116,10 @@ class Cluster:
         os.write(file, later_s.to_bytes(8, sys.byteorder, signed=True))
         os.close(file)
 
-    def env(self, has_set_clock=True):
+    def env(self):
         later = {"LD_PRELOAD": self.dir + "/later.so", "LATER_FILE": self.dir + "/later"}
         access = {"CONVOY_CA": self.keys + "/ca.pem", "CONVOY_TOKEN": self.token} if self.keys else {}
-        return dict(os.environ, **(later if has_set_clock and os.path.exists(self.dir + "/later") else {}), **access)
+        return dict(os.environ, **(later if os.path.exists(self.dir + "/later") else {}), **access)
 
     def start(self, *nodes, flags=()):
         for i in nodes:
@@ -155,7 +154,7 @@ class Cluster:
                 ],
                 stdout=subprocess.DEVNULL,
                 stderr=open(self.folder(i) + ".log", "a"),
-                env=self.env(self.only_clock in (None, i)),
+                env=self.env(),
             )
 
     def boot(self, *nodes):
@@ -219,7 +218,7 @@ class Cluster:
                 text=True,
                 capture_output=True,
                 timeout=timeout,
-                env=self.env(self.only_clock is None),
+                env=self.env(),
             )
         except subprocess.TimeoutExpired:
             return -1, "timed out"
