@@ -16,8 +16,8 @@ service's gets 409, which names the vehicle and the tag.
 **Test.** `api/tests/http/tenants.rs`: `a_tenant_changes_only_the_tags_that_the_service_has_not_set`, seen to fail.
 `dispatch/src/tags/tests.rs` reads a bucket that 0.6.0 wrote.
 
-**Cost.** One such row refuses a tenant's whole file. Watches from 0.6.0 count as the service's, since a guard too many is the
-safer error. Its owners and cargoes count as the tenant's, or every haulier's daily edits would stop. An export that the service
+**Cost.** One such row refuses a tenant's whole file. Tags from 0.6.0 count as the tenant's,
+or every haulier's daily edits would stop (N135). An export that the service
 imports again makes all watches its own.
 
 **Weighed and dropped.** Skipping such rows under a 200, with a count in the answer: a program that does not read the count would

@@ -6,12 +6,12 @@ use super::Tagged;
 use super::rows::Row;
 
 /// Bits of a byte whose lowest says whether the vehicle is watched. Release 0.6.0 stored only that
-/// one, so its watches are the service's, and its owners and cargoes are the tenant's.
+/// one, and let a tenant change all its vehicles' tags, so those tags count as the tenant's.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Setters(u8);
 
 pub(super) const WATCHED: u8 = 1;
-const WATCH_BY_TENANT: u8 = 2;
+const WATCH_BY_SERVICE: u8 = 2;
 const OWNER_BY_SERVICE: u8 = 4;
 const CARGO_BY_SERVICE: u8 = 8;
 
@@ -46,20 +46,20 @@ impl<'a> Tagged<'a> {
             }
             None => Ok(()),
         };
+        let is_claimed = tenant.is_none() && Tenant::name_in(&row.vehicle).is_some();
         for (tag, word, new, bit) in [
             ("owner", &mut self.owner, &row.owner, OWNER_BY_SERVICE),
             ("cargo", &mut self.cargo, &row.cargo, CARGO_BY_SERVICE),
         ] {
             if let Some(new) = new.as_deref().filter(|new| new != word) {
                 check(tag, self.setters.has(bit))?;
-                let is_claimed = tenant.is_none() && Tenant::name_in(&row.vehicle).is_some();
                 self.setters.set(bit, is_claimed && !new.is_empty());
                 *word = new;
             }
         }
         if let Some(watched) = row.watched.filter(|it| *it != self.watched || tenant.is_none()) {
-            check("watch", self.watched && !self.setters.has(WATCH_BY_TENANT))?;
-            self.setters.set(WATCH_BY_TENANT, watched && tenant.is_some());
+            check("watch", self.setters.has(WATCH_BY_SERVICE))?;
+            self.setters.set(WATCH_BY_SERVICE, is_claimed && watched);
             self.watched = watched;
         }
         Ok(())

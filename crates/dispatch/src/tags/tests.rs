@@ -58,7 +58,7 @@ async fn nodes_and_the_ledger_of_inputs_have_each_slices_tags_whenever_triage_st
 }
 
 #[test]
-fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all_but_the_watch() {
+fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all() {
     let stored = b"\x01&(\xb5/\xfd \x1d\xe9\0\0\x01\x01\x0bacme::truck\x01\0\x01\x01\x01\x01\x02\0\x06copper";
     let mut tags = Tags::default();
     tags.put_back("074", Some(stored));
@@ -69,5 +69,5 @@ fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all_but_the_watch() {
         let edits = rows::read_csv(format!("vehicle,{tag}\ntruck,\n").as_bytes()).unwrap();
         tags.edited(&edits.of_tenant(&acme).unwrap(), 0..BUCKETS).is_ok()
     };
-    assert_eq!(["cargo", "watched"].map(may_remove), [true, false]);
+    assert_eq!(["cargo", "watched"].map(may_remove), [true, true]);
 }
