@@ -14,3 +14,4 @@ Status warns of other timelines' erasures until the takeover.
 **Test.** `an_erasure_in_a_drill_is_not_repeated_by_a_later_restore_on_its_machines`, in `node/tests/simulation/compaction/restored.rs`, seen to fail without the fix.
 
 **Cost.** A restore that took over on 0.6.0, has no store and has erased nothing since, has left no such note. A restore of a backup from before it warns of its erasures, and does not repeat them.
+That became N136, whose fix writes the note at the upgrade.

@@ -57,7 +57,11 @@ async fn write_on_disk(
                 if let JournalEntry::Since(_) = entry {
                     disk.sync_folder(&folder)?;
                 }
-                disk.create(&format!("{folder}/{name}"))?.sync()?;
+                match disk.create(&format!("{folder}/{name}")) {
+                    // Several logs may write the same entry at once.
+                    Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                    file => file?.sync()?,
+                }
             }
         }
         disk.sync_folder(&folder)
@@ -79,10 +83,15 @@ async fn mirror_on_disk(node: &HistoryNode, history: &History) {
     let mut written = None;
     loop {
         let catalog = history.catalog();
-        let due = Some((catalog.erased.len(), catalog.tombstones.unnamed_before_ms));
+        // Release 0.6.0 told no disk of a takeover. A shard without ancestors has had none.
+        let is_owner = catalog.lineage.taken.is_some() && !catalog.lineage.ancestors.is_empty();
+        let due = Some((catalog.erased.len(), catalog.tombstones.unnamed_before_ms, is_owner));
         if written != due && history.require_replayed(node).is_ok() {
             let entries = catalog.journal_entries().collect();
-            let outcome = write_on_disk(node, history.group, entries).await;
+            let mut outcome = write_on_disk(node, history.group, entries).await;
+            if is_owner && outcome.is_ok() {
+                outcome = write_on_disk(node, CONTROL, vec![JournalEntry::Owner]).await;
+            }
             written = due.filter(|_| outcome.is_ok());
             history.note_trouble(Job::DiskJournal, outcome.err().map(|it| it.to_string()));
         }

@@ -504,6 +504,30 @@ fn an_erasure_in_a_drill_is_not_repeated_by_a_later_restore_on_its_machines() {
     });
 }
 
+/// Release 0.6.0 noted a takeover only in the catalogs and in the store.
+#[test]
+fn an_owner_that_the_disks_do_not_name_enters_itself_when_it_starts() {
+    run_all(0..1, async |_| {
+        let story = Story::new(0).await;
+        let cluster = &story.original;
+        story.restore_in_place().await;
+        cluster.heal().await;
+        order(cluster, TAKE_OVER).await.unwrap();
+        erase(cluster).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        for (index, server) in cluster.servers.iter().enumerate() {
+            let note = server.disk.files().into_keys().find(|it| it.ends_with(".owner"));
+            let (disk, note) = (server.disk.mount(), note.unwrap());
+            disk.remove(&note).unwrap();
+            disk.sync_folder(note.rsplit_once('/').unwrap().0).unwrap();
+            cluster.start(index).await;
+        }
+        cluster.heal().await;
+        story.restore_in_place().await;
+        assert_eq!(first_export(cluster).await.len(), story.others().len());
+    });
+}
+
 #[test]
 fn an_owners_erasure_binds_a_restore_that_has_other_shards() {
     run_all(0..1, async |_| {
