@@ -13,3 +13,4 @@ State: fixed
 **Test.** `an_alarm_on_a_fix_from_just_after_an_erasure_is_kept`, in `node/tests/simulation/compaction/kept.rs`, seen to fail without the fix.
 
 **Cost.** An erased fix is kept again if it has an alarm, was dated after the order by a fast clock, and is repeated minutes later.
+That became N137, whose fix narrows this one.

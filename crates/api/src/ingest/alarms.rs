@@ -100,10 +100,29 @@ fn stranded<'a>(
     if verdicts.iter().any(is_mistimed) {
         for (((id, fix), &row), verdict) in parsed.fixes.iter().zip(&parsed.indexes).zip(verdicts) {
             if is_mistimed(verdict) && !fix.alarms.is_empty() {
-                let is_old = *verdict != Verdict::Ahead && Fix::is_credible(fix.time_ms, now_ms);
+                // An erased fix may be a little ahead of the clock.
+                let latest_ms =
+                    if *verdict == Verdict::Erased { now_ms.max(fix.time_ms) } else { now_ms };
+                let is_old = *verdict != Verdict::Ahead && Fix::is_credible(fix.time_ms, latest_ms);
                 all.push((row as usize, Some(id), if is_old { Err(fix.alarms) } else { Ok(fix) }));
             }
         }
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::Point;
+
+    use super::*;
+
+    #[test]
+    fn the_alarm_of_an_erased_fix_is_not_rescued_even_ahead_of_the_clock() {
+        let fix = Fix { alarms: Alarms::SOS, ..Fix::new(50_000, Point::from_degrees(50.0, 8.0)) };
+        let mut parsed = Parsed { indexes: vec![0], ..Parsed::default() };
+        parsed.fixes.push(b"truck", &fix).unwrap();
+        let is_rescued = |verdict| stranded(&parsed, &[verdict], 40_000)[0].2.is_ok();
+        assert_eq!([Verdict::Erased, Verdict::Ahead].map(is_rescued), [false, true]);
+    }
 }

@@ -183,8 +183,8 @@ struct Screen<'a> {
 
 impl Screen<'_> {
     fn judge(&self, vehicle: &[u8], fix: &Fix) -> Verdict {
-        // A fix may have been received that long before its time. No alarm is dropped on that doubt.
-        let earliest_ms = fix.time_ms - if fix.alarms.is_empty() { self.ahead_ms_max } else { 0 };
+        // A fix may have been received that long before its time. A bare alarm gives no place away.
+        let earliest_ms = fix.time_ms - if fix.is_unplaced() { 0 } else { self.ahead_ms_max };
         if self.tombstones.covers(vehicle, earliest_ms) {
             return Verdict::Erased;
         }

@@ -180,6 +180,21 @@ fn an_alarm_on_a_fix_from_just_after_an_erasure_is_kept() {
 }
 
 #[test]
+fn an_erased_fix_from_a_fast_clock_stays_erased_though_it_has_an_alarm() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let sos = Fix { alarms: Alarms::SOS, ..fix_at(cluster.now_ms() + 25_000) };
+        assert_eq!(offer(&cluster, &[sos]).await, [Verdict::Saved]);
+        cluster.node(1).unwrap().order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+        for rest_s in [0.0, 60.0] {
+            sleep(seconds(rest_s)).await;
+            assert_eq!(offer(&cluster, &[sos]).await, [Verdict::Erased]);
+        }
+        assert!(late_times(&cluster).await.is_empty());
+    });
+}
+
+#[test]
 fn an_erasure_goes_by_the_time_of_its_order_on_a_quiet_or_empty_shard() {
     run_all(0..2, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
