@@ -37,21 +37,44 @@ const SENT_FIXES_MAX: usize = 400_000;
 const STEP_BLOCKS: usize = 16;
 const STEP_VEHICLES: usize = 16;
 
-/// For the fixes that all searches keep on this node. A shard's scan waits until its most would fit.
+/// For the fixes that all searches keep on this node. A shard's scan takes shared room as it keeps
+/// them, so one that waits for a slow store holds only what it has. When that runs out, it waits for a
+/// turn in which its most would fit. A scan that has its turn waits for no other.
 pub struct Room {
-    free: Semaphore,
-    fixes: u32,
+    shared: Semaphore,
+    turns: Semaphore,
+    turn_max: usize,
 }
 
 impl Room {
     /// An eighth of the memory. A list that grows by doubling takes up to twice its length.
     pub fn within(memory_bytes: u64) -> Self {
         let fixes = (memory_bytes / 8 / (2 * size_of::<Fix>() as u64)).clamp(1, u32::MAX.into());
-        Self { free: Semaphore::new(fixes as usize), fixes: fixes as u32 }
+        let (shared, turn_max) = (fixes as usize / 4, (fixes - fixes / 4) as usize);
+        Self { shared: Semaphore::new(shared), turns: Semaphore::new(turn_max), turn_max }
     }
 
-    async fn take(&self, fixes: usize) -> SemaphorePermit<'_> {
-        self.free.acquire_many(self.fixes.min(fixes as u32)).await.expect("it is never closed")
+    fn seat(&self, kept_max: usize) -> Seat<'_> {
+        let held = self.shared.try_acquire_many(0).expect("it is never closed");
+        Seat { room: self, held, turn_to_take: Some(self.turn_max.min(kept_max) as u32) }
+    }
+}
+
+/// One scan's part of the room.
+struct Seat<'a> {
+    room: &'a Room,
+    held: SemaphorePermit<'a>,
+    turn_to_take: Option<u32>,
+}
+
+impl Seat<'_> {
+    async fn grow(&mut self, fixes: usize) {
+        let Some(turn) = self.turn_to_take else { return };
+        if let Ok(more) = self.room.shared.try_acquire_many(fixes as u32) {
+            return self.held.merge(more);
+        }
+        self.held = self.room.turns.acquire_many(turn).await.expect("it is never closed");
+        self.turn_to_take = None;
     }
 }
 
@@ -109,14 +132,15 @@ fn sift(search: &Search, filter: &Filter, blocks: &[Bytes]) -> Result<Tracks> {
 }
 
 /// The fixes that a search has kept so far.
-struct Sieve {
+struct Sieve<'a> {
     search: Arc<Search>,
     only: Option<BTreeSet<Vehicle>>,
     kept: Tracks,
     room: usize,
+    seat: Seat<'a>,
 }
 
-impl Sieve {
+impl Sieve<'_> {
     async fn read(
         &mut self,
         node: &ReadNode,
@@ -156,6 +180,7 @@ impl Sieve {
                     .room
                     .checked_sub(fixes.len())
                     .ok_or_else(|| ServiceError::Rejected(why.into()))?;
+                self.seat.grow(fixes.len()).await;
                 self.kept.entry(id).or_default().extend(fixes);
             }
         }
@@ -171,13 +196,13 @@ impl Call for SearchNearby {
         let (settings, search) =
             (node.known_charter()?.settings, Arc::new(Search::new(self.question)));
         let (only, kept, room) = (self.only, Tracks::new(), self.kept_max);
+        let seat = node.search_room.seat(self.kept_max);
         let (mut sieve, mut fixes) =
-            (Sieve { search: search.clone(), only, kept, room }, <[Tracks; 2]>::default());
+            (Sieve { search: search.clone(), only, kept, room, seat }, <[Tracks; 2]>::default());
         let (copy, history) =
             (node.shards.copy(self.shard)?, node.histories.of(node.log_of(self.shard)?)?);
         history.require_replayed(&node.histories)?;
         copy.replica.read_barrier().await?;
-        let _room = node.search_room.take(self.kept_max).await;
         let timely_ms = settings.lateness_ms + settings.slice_ms;
         for (kind, delay_ms) in [(Kind::Fixes, timely_ms), (Kind::Late, LATE_AGE_MS_MAX)] {
             let window =
@@ -284,7 +309,23 @@ pub async fn gather(node: &ReadNode, question: Nearby) -> Result<Contacts> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn stalled_scans_hold_up_no_small_one_and_large_ones_take_turns() {
+        let (room, most) = (Room::within(512 << 20), KEPT_A_SHARD[1]);
+        let mut seats = [(); 24].map(|()| room.seat(most));
+        assert!(seats.iter_mut().all(|it| it.grow(1_000).now_or_never().is_some()));
+        let [mut first, mut second, mut small, ..] = seats;
+        assert!(first.grow(most / 4).now_or_never().is_some());
+        assert!(second.grow(most / 4).now_or_never().is_none());
+        assert!(first.grow(most / 4).now_or_never().is_some());
+        assert!(small.grow(1_000).now_or_never().is_some());
+        drop(first);
+        assert!(second.grow(most / 4).now_or_never().is_some());
+    }
 
     #[test]
     fn a_vehicles_shards_are_asked_in_one_round_of_bounded_size() {
