@@ -31,6 +31,11 @@ struct Findings {
 }
 
 impl Findings {
+    fn is_broken(&self, rule: Rule) -> bool {
+        self.open.contains(&rule)
+            || self.breaches.iter().any(|it| it.0 == rule && matches!(it.1, Broken(..)))
+    }
+
     fn note(&mut self, scene: &Scene, rule: Rule, finding: Option<Finding>) {
         match finding {
             Some(Kept) if self.open.contains(&rule) => {
@@ -72,7 +77,8 @@ impl Guard {
         self.has_past |= !earlier.is_empty();
         self.trace.follow_repeats(scene);
         found.note(scene, Rule::Frozen, self.trace.frozen(fix));
-        found.note(scene, Rule::Stop, self.trace.follow_stand(scene).then_some(Kept));
+        let has_left = self.trace.follow_stand(scene, found.is_broken(Rule::Stop));
+        found.note(scene, Rule::Stop, has_left.then_some(Kept));
         found.note(scene, Rule::Stop, self.trace.stop(scene));
     }
 

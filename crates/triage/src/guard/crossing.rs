@@ -5,9 +5,10 @@
 
 use std::f64::consts::TAU;
 
-use convoy_core::{Fix, Point};
+use convoy_core::{Fix, Millis, Point};
 
-use super::scene::{DEEP_M, Scene};
+use super::scene::{DEEP_M, Scene, WILD_MS};
+use super::track::is_jerk;
 
 /// So many of the last fixes are looked at: two on each side of the one in doubt.
 pub const FIXES: usize = 5;
@@ -36,15 +37,36 @@ fn beyond(from: &Fix, to: &Fix, s: f64) -> Point {
 }
 
 /// Whether a fix lies between its neighbours, or where the two on one side of it lead.
-fn is_borne_out(track: &[Fix], at: usize) -> bool {
+/// If it is deep in a zone, they must put it in that zone too.
+fn is_borne_out(scene: &Scene, zone: &str, track: &[Fix], at: usize) -> bool {
     let (fix, other) = (&track[at], |step| track.get(at.checked_add_signed(step)?));
     let is_on = |[far, near]: [isize; 2]| {
         let (is_between, far, near) = (far == -near, other(far)?, other(near)?);
         let end = if is_between { far.point } else { beyond(far, near, seconds(near, fix)) };
         let off_m = fix.point.distance_to_leg_m(near.point, end);
-        Some(off_m <= NOISE_M + BEND * near.point.distance_m(fix.point))
+        let agrees = || {
+            let (leg, step) = (near.point.offset_m(end), near.point.offset_m(fix.point));
+            let along = |[east, north]: [f64; 2]| east * leg[0] + north * leg[1];
+            let part = (along(step) / along(leg).max(1.0)).clamp(0.0, 1.0);
+            let place = near.point.moved_m(leg.map(|m| m * part));
+            // Noise counts for more beyond two fixes than between them.
+            let holds = if is_between { Scene::holds } else { Scene::holds_deep };
+            !scene.holds_deep(zone, fix.point) || holds(scene, zone, place)
+        };
+        Some(off_m <= NOISE_M + BEND * near.point.distance_m(fix.point) && agrees())
     };
     [[-1, 1], [-2, -1], [2, 1]].into_iter().any(|it| is_on(it) == Some(true))
+}
+
+/// Whether a track has jerked aside just before a fix, and not yet back. Such fixes bear each other out.
+fn is_astray(track: &[Fix], fix: &Fix) -> bool {
+    let steps = track.windows(2).take_while(|it| it[1].time_ms <= fix.time_ms);
+    let aside_ms =
+        steps.filter(|it| is_jerk(&it[0], &it[1])).fold(None::<Millis>, |aside_ms, step| {
+            let is_back = aside_ms.is_some_and(|it| step[0].time_ms - it < WILD_MS);
+            (!is_back).then_some(step[1].time_ms)
+        });
+    aside_ms.is_some_and(|it| fix.time_ms - it < WILD_MS)
 }
 
 /// The first place on a leg that is deep in a zone, and what part of the leg lies before it.
@@ -83,14 +105,15 @@ pub fn crossing(scene: &Scene, zone: &str) -> Option<Fix> {
     let track = &scene.track[scene.track.len().saturating_sub(FIXES)..];
     let fastest_mps = track.windows(2).map(|it| speed_mps(&it[0], &it[1])).fold(0.0, f64::max);
     let most_mps = (HASTE * fastest_mps).min(scene.round.settings.speed_mps_max).max(TOWN_MPS);
-    (0..track.len()).filter(|at| is_borne_out(track, *at)).find_map(|at| {
+    (0..track.len()).filter(|at| is_borne_out(scene, zone, track, *at)).find_map(|at| {
         let from = &track[at];
         if scene.holds_deep(zone, from.point) {
-            return Some(*from);
+            return Some(*from).filter(|it| !is_astray(scene.track, it));
         }
         let to = track.get(at + 1).filter(|to| is_leg(scene, from, to))?;
         let (place, part) = meets(scene, zone, from.point, to.point)?;
-        let is_sure = is_borne_out(track, at + 1)
+        let is_sure = is_borne_out(scene, zone, track, at + 1)
+            && !is_astray(scene.track, from)
             && !has_way_round(scene, zone, [from.point, to.point], most_mps * seconds(from, to));
         is_sure.then(|| Fix::new(from.time_ms + (part * seconds(from, to) * 1e3) as i64, place))
     })

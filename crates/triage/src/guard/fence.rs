@@ -37,8 +37,8 @@ impl Secured {
         }
         let Some(Stay { zone, .. }) = &self.0 else { return Some(Kept) };
         let is_out = |fix: &Fix| zones().all(|it| scene.is_clear_of(it, fix.point));
-        let both = scene.last_two().filter(|it| it.iter().all(is_out))?;
-        Some(Broken(both[0], format!("it has left {zone}")))
+        let few = scene.last_few().filter(|it| it.iter().all(is_out))?;
+        Some(Broken(few[0], format!("it has left {zone}")))
     }
 }
 
@@ -105,13 +105,13 @@ impl Visits {
                 self.adopt(scene, born, place);
             }
         }
-        let Some(both) = scene.last_two() else { return };
+        let Some(few) = scene.last_few() else { return };
         let oldest_ms = scene.track[scene.track.len().saturating_sub(crossing::FIXES)].time_ms;
         self.left.retain(|it| it.1 >= oldest_ms);
         let left = self.open.extract_if(.., |(zone, _, born)| {
-            *born < scene.round.slice && both.iter().all(|it| scene.is_clear_of(zone, it.point))
+            *born < scene.round.slice && few.iter().all(|it| scene.is_clear_of(zone, it.point))
         });
-        self.left.extend(left.map(|it| (it.0, both[0].time_ms)));
+        self.left.extend(left.map(|it| (it.0, few[0].time_ms)));
     }
 
     /// Notes those of some zones that it has entered. Returns where it did, if any.

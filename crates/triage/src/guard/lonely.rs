@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::evidence::{AROUND_M, Ask, CRAWLING_KMH_MAX, Course, Tracks};
+use convoy_core::evidence::{AROUND_M, Ask, CRAWLING_KMH_MAX, Course, Tracks, stands_at};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 use serde::{Deserialize, Serialize};
 
@@ -147,6 +147,7 @@ impl State {
                 self.settle(round, breach, had_company);
             } else if round.patrol.inquiries.len() < INQUIRIES_MAX {
                 let until_ms = site.arrival.time_ms.max(round.end_ms() - LOOK_BACK_MS + BEFORE_MS);
+                others.push(breach.0.clone());
                 let (times_ms, vehicles) =
                     (until_ms - BEFORE_MS..until_ms, BTreeSet::from_iter(others));
                 let ask = Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() };
@@ -155,10 +156,16 @@ impl State {
         }
     }
 
-    /// Takes the fixes of those around a doubt's place, from before the vehicle came.
+    /// Takes the fixes of those around a doubt's place, and the vehicle's own, from before it came.
+    ///
+    /// One that crawled there counts only if it was far slower than the vehicle, and so did not come with it.
     pub(super) fn take_company(&mut self, round: &mut Round, breach: Breach, tracks: &Tracks) {
-        let courses = tracks.values().filter_map(|it| Course::of(it, Millis::MAX));
-        let slow = courses.filter(|it| it.speed_kmh() < CRAWLING_KMH_MAX);
+        let own = tracks.get(&breach.0).and_then(|it| Course::of(it, Millis::MAX));
+        let most_kmh = own.map_or(f64::MAX, |it| it.speed_kmh() / 2.0).min(CRAWLING_KMH_MAX);
+        let slow = tracks.iter().filter(|it| *it.0 != breach.0).filter_map(|(_, track)| {
+            Course::of(track, Millis::MAX)
+                .filter(|it| it.speed_kmh() < most_kmh || stands_at(track, it.fix.point))
+        });
         let there = slow.filter(|it| it.fix.point.distance_m(breach.2.point) <= AROUND_M).count();
         self.settle(round, breach, there >= COMPANY_MIN as usize);
     }

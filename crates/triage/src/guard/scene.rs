@@ -15,6 +15,8 @@ const FENCE_M: f64 = 30.0;
 pub const DEEP_M: f64 = 20.0;
 /// It is back in its corridor only within this part of the width.
 const BACK_PART: f64 = 0.8;
+/// Reflections can throw all fixes off for nearly this long.
+pub const WILD_MS: Millis = 8_000;
 
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
@@ -43,6 +45,12 @@ impl<'a> Scene<'a> {
         self.track.last_chunk().copied()
     }
 
+    /// The fewest of its last fixes that are not all wild: two or more, which span [`WILD_MS`].
+    pub fn last_few(&self) -> Option<&'a [Fix]> {
+        let last_ms = self.track.last()?.time_ms;
+        Some(&self.track[self.track.iter().rposition(|it| last_ms - it.time_ms >= WILD_MS)?..])
+    }
+
     pub fn holds(&self, zone: &str, place: Point) -> bool {
         self.round.rules.zone_holds(zone, place, self.round.settings.close_of(self.round.slice))
     }
@@ -57,9 +65,9 @@ impl<'a> Scene<'a> {
 
     /// The first of its last fixes, if those show that it is in a zone.
     pub fn within(&self, zone: &str) -> Option<Fix> {
-        let both @ [before, last] = self.last_two()?;
-        if both.iter().rev().all(|it| self.holds_deep(zone, it.point)) {
-            return Some(before);
+        let (few, last) = (self.last_few()?, self.track.last()?);
+        if few.iter().rev().all(|it| self.holds_deep(zone, it.point)) {
+            return Some(few[0]);
         }
         let mut inside = self.track.iter().rev().take_while(|it| self.holds(zone, it.point));
         inside.find(|it| last.time_ms - it.time_ms >= LEG_MS).copied()
@@ -76,11 +84,11 @@ impl<'a> Scene<'a> {
         let is_in = |fix: &Fix, part| {
             corridors().any(|it| it.holds(fix.point, part)) || self.may_stand_at(fix.point)
         };
-        let both = self.last_two()?;
-        if both.iter().all(|it| is_in(it, BACK_PART)) {
+        let few = self.last_few()?;
+        if few.iter().all(|it| is_in(it, BACK_PART)) {
             return Some(Kept);
         }
         let words = || format!("it is over {} m from its planned route", width_m / 2);
-        both.iter().all(|it| !is_in(it, 1.0)).then(|| Broken(both[0], words()))
+        few.iter().all(|it| !is_in(it, 1.0)).then(|| Broken(few[0], words()))
     }
 }

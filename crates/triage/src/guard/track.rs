@@ -1,5 +1,6 @@
 //! Stops, frozen trackers and leaps, which are followed fix by fix. One bad fix makes none of them.
 
+use convoy_core::evidence::{Course, stands_at};
 use convoy_core::{Fix, Millis, Point};
 use serde::{Deserialize, Serialize};
 
@@ -7,13 +8,18 @@ use super::calls::CALL_MS;
 use super::crossing::speed_mps;
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
 use super::rule::in_words;
-use super::scene::Scene;
+use super::scene::{Scene, WILD_MS};
 use crate::last_leg;
+use crate::machine::WATCHED_BEFORE_MS;
 
 pub const STOP_MS_DEFAULT: Millis = 900_000;
 /// A vehicle stands while it stays this near to one place, once it has for [`STANDS_MS`].
 const STANDS_M: f64 = 100.0;
 const STANDS_MS: Millis = 30_000;
+/// One that stands again at once, and within this distance, has only crept on.
+const CREEPS_M: f64 = 3.0 * STANDS_M;
+/// Noise can seem this fast, and carry one that rests at the rim of a place out of it. That is no arrival.
+const RESTS_KMH_MAX: f64 = 3.0;
 const FROZEN_MS: Millis = 60_000;
 /// No vehicle gets further than this, plus what this speed allows.
 const LEAP_M: f64 = 2_000.0;
@@ -26,7 +32,7 @@ const LEAP_MS: Millis = 20_000;
 pub struct Trace {
     /// Where it stands, and since when.
     pub stand: Option<Fix>,
-    /// How much sooner it may have come there, between two fixes.
+    /// How much sooner it may have come near, between two fixes.
     pub unseen_ms: Millis,
     pub has_driven: bool,
     /// Until then, where it was first seen, and whether a second fix bears that out.
@@ -52,6 +58,17 @@ pub fn is_jerk(from: &Fix, to: &Fix) -> bool {
     !is_at(from.point, to) && speed_mps(from, to) > LEAP_MPS
 }
 
+/// Whether the last fix of a track is about where it would be, had the vehicle gone on as before the
+/// gap that it ends. That may be off by a quarter of the way, but the next fix must fit worse.
+fn is_expected(track: &[Fix], next: &Fix) -> bool {
+    let [.., good, fix] = track else { return false };
+    let course = Course::of(&track[..track.len() - 1], Millis::MAX);
+    let s = (fix.time_ms - good.time_ms) as f64 / 1e3;
+    let place = course.map_or(good.point, |it| good.point.moved_m(it.velocity.map(|mps| mps * s)));
+    let most_m = STANDS_M + good.point.distance_m(place) / 4.0;
+    place.distance_m(fix.point) <= most_m.min(place.distance_m(next.point))
+}
+
 /// Whether the last step of a track only returns from a few bad fixes.
 fn is_return(scene: &Scene) -> bool {
     let [earlier @ .., from, to] = scene.track else { return false };
@@ -59,43 +76,67 @@ fn is_return(scene: &Scene) -> bool {
     steps.take_while(|it| from.time_ms - it.1.time_ms < LEAP_MS).any(|(good, bad)| {
         // The first fix after a gap is often far off, and then nothing is near enough to compare.
         let gap_ms = scene.round.settings.gap_ms_max.max(2 * (to.time_ms - from.time_ms));
-        (bad == from && bad.time_ms - good.time_ms > gap_ms)
-            || good.point.distance_m(to.point) < good.point.distance_m(from.point)
+        if bad == from && bad.time_ms - good.time_ms > gap_ms {
+            return !is_jerk(good, to) && !is_expected(&scene.track[..=earlier.len()], to);
+        }
+        good.point.distance_m(to.point) < good.point.distance_m(from.point)
     })
 }
 
 impl Trace {
-    fn note_driving(&mut self, scene: &Scene, both @ [before, last]: [Fix; 2]) {
-        let (origin, is_sure) = self.origin.get_or_insert_with(|| {
-            (scene.track[0].point, is_at(scene.track[0].point, &scene.track[1]))
-        });
-        *is_sure |= is_at(*origin, &last);
-        if both.iter().all(|it| !is_at(*origin, it)) {
-            self.has_driven = *is_sure || !is_at(before.point, &last);
+    fn note_driving(&mut self, scene: &Scene) {
+        let Some(few @ [before, .., last]) = scene.last_few() else { return };
+        let (origin, is_sure) = self.origin.get_or_insert((scene.track[0].point, false));
+        *is_sure |= scene
+            .track
+            .iter()
+            .any(|it| is_at(*origin, it) && it.time_ms - scene.track[0].time_ms >= WILD_MS);
+        if few.iter().all(|it| !is_at(*origin, it)) {
+            self.has_driven = *is_sure || !is_at(before.point, last);
             self.origin = (!self.has_driven).then_some((before.point, true));
         }
     }
 
-    /// Takes a fix. Returns whether the vehicle has left the place where it stood.
-    pub fn follow_stand(&mut self, scene: &Scene) -> bool {
-        let Some(both @ [_, last]) = scene.last_two() else { return false };
-        let left = self.stand.take_if(|stand| both.iter().all(|it| !is_at(stand.point, it)));
+    fn note_standing(&mut self, track: &[Fix], last: &Fix) {
+        let count = track.iter().rev().take_while(|it| is_at(last.point, it)).count();
+        // A slice's evidence may have only two fixes of a slow tracker.
+        let needed_ms = if count == track.len() { 2 * STANDS_MS / 3 } else { STANDS_MS };
+        if let here @ [first, second, ..] = &track[track.len() - count..]
+            && last.time_ms - first.time_ms >= needed_ms
+        {
+            let halt = here.iter().find(|it| stands_at(&[**it], last.point)).unwrap_or(last);
+            self.stand = Some(Fix::new(halt.time_ms, last.point));
+            self.unseen_ms = halt.time_ms - first.time_ms
+                + (3 * (second.time_ms - first.time_ms) / 2).min(STANDS_MS);
+        }
+    }
+
+    /// Takes a fix. Returns whether the vehicle has driven off from the place where it stood.
+    ///
+    /// Creeping on to the next place starts the clock anew, unless the stop `is_raised`.
+    pub fn follow_stand(&mut self, scene: &Scene, is_raised: bool) -> bool {
+        let Some(few @ [away, .., last]) = scene.last_few() else { return false };
+        let left = self.stand.take_if(|stand| few.iter().all(|it| !is_at(stand.point, it)));
         let call = left.filter(|it| last.time_ms - it.time_ms >= CALL_MS || !self.has_driven);
-        self.departure = call.map(|it| Fix::new(both[0].time_ms, it.point)).or(self.departure);
+        self.departure = call.map(|it| Fix::new(away.time_ms, it.point)).or(self.departure);
         self.has_driven |= left.is_some();
+        let old_unseen_ms = self.unseen_ms;
         if self.stand.is_none() {
             if !self.has_driven {
-                self.note_driving(scene, both);
+                self.note_driving(scene);
             }
-            let here = scene.track.iter().rev().take_while(|it| is_at(last.point, it)).count();
-            // A slice's evidence may have only two fixes of a slow tracker.
-            let needed_ms = if here == scene.track.len() { 2 * STANDS_MS / 3 } else { STANDS_MS };
-            if let [first, second, ..] = scene.track[scene.track.len() - here..]
-                && last.time_ms - first.time_ms >= needed_ms
-            {
-                self.stand = Some(Fix::new(first.time_ms, last.point));
-                self.unseen_ms = (3 * (second.time_ms - first.time_ms) / 2).min(STANDS_MS);
-            }
+            self.note_standing(scene.track, last);
+        }
+        if let (Some(old), Some(new)) = (left, &mut self.stand)
+            && old.point.distance_m(new.point) <= CREEPS_M
+        {
+            let rests = Course::of(scene.track, Millis::MAX)
+                .is_some_and(|it| it.speed_kmh() < RESTS_KMH_MAX);
+            let came_ms =
+                if rests { old.time_ms - old_unseen_ms } else { new.time_ms - self.unseen_ms };
+            new.time_ms = if is_raised { old.time_ms } else { new.time_ms.max(away.time_ms) };
+            self.unseen_ms = new.time_ms - came_ms;
+            return false;
         }
         left.is_some()
     }
@@ -112,7 +153,8 @@ impl Trace {
         let finding = if planned_ms.is_some() { Broken } else { IfLonely };
         // A frozen tracker does not tell whether it stands.
         let is_frozen = matches!(self.repeats, Some((_, Some(true))));
-        (!is_frozen && scene.track.last()?.time_ms - stand.time_ms > limit_ms)
+        let last = scene.track.last().filter(|it| is_at(stand.point, it))?;
+        (!is_frozen && last.time_ms - stand.time_ms > limit_ms)
             .then(|| finding(stand, format!("it has stood for over {}", in_words(limit_ms))))
     }
 
@@ -149,7 +191,9 @@ impl Trace {
             self.leap = (leaps && !is_first && !is_return(scene)).then_some((step, false));
             return Some(Kept);
         };
-        let is_back = last.point.distance_m(from.point) < last.point.distance_m(to.point);
+        // In a gap it may have driven to where a wild fix lay.
+        let is_back = last.point.distance_m(from.point) < last.point.distance_m(to.point)
+            || (last.time_ms - before.time_ms > WATCHED_BEFORE_MS && !is_jerk(&from, &last));
         if is_possible(&from, &last) && (has_lasted || is_back) {
             self.leap = None;
             return Some(Kept);

@@ -2,6 +2,7 @@
 //!
 //! `GUARD_SEEDS` is how many trackers each story gets.
 
+mod rough_tracks;
 mod stage;
 
 use convoy_core::Fix;

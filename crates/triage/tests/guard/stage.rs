@@ -196,7 +196,7 @@ impl Story {
     }
 }
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     0..std::env::var("GUARD_SEEDS").map_or(60, |it| it.parse().unwrap())
 }
 

@@ -1,0 +1,137 @@
+//! Gaps, bursts of wild fixes, and crawls.
+
+use convoy_core::{Fix, Settings};
+use convoy_triage::{Corridor, Local};
+
+use super::stage::{Orders, Story, Way, in_words, off, place, seeds, way};
+use super::{forbidding, halting, motorway, planned, securing, watched};
+
+fn stop_after(s: i64) -> Orders {
+    planned(&[], |it| it.stop_ms_max = Some(1_000 * s))
+}
+
+/// The breaches of a truck that reports at just these seconds.
+fn reported(story: Story, seconds: impl IntoIterator<Item = i64>) -> String {
+    let fix = |s: i64| Some((Fix::new(1_000 * s, place(story.ways[0](s as f64)?)), 1_000 * s));
+    let mut local = Local::new(&Settings::default(), -1);
+    local.fixes.add(b"v0", seconds.into_iter().filter_map(fix));
+    in_words(&Vec::from_iter((0..story.length_s / 10).flat_map(|it| story.take(&mut local, it))))
+}
+
+/// It seems so much further east and north in some seconds, and wavers by a few metres in all.
+fn thrown(seconds: std::ops::Range<i64>, by_m: [f64; 2], way: Way) -> Way {
+    Box::new(move |s| {
+        let ([east, north], part) = (way(s)?, f64::from(seconds.contains(&(s as i64))));
+        Some([east + part * by_m[0], north + part * by_m[1] + s % 7.0])
+    })
+}
+
+#[test]
+fn a_leap_is_raised_although_the_fix_before_it_followed_a_gap() {
+    for (phase, north_m) in (0..10).flat_map(|it| [(it, 6_000.0), (it, 30_000.0)]) {
+        let leaps = |s, way| Story::new(480, thrown(s..999, [0.0, north_m], way), watched());
+        let waking = (0..361).step_by(120).chain((380..500).step_by(5)).map(|s| s + phase);
+        let tunnel = (phase..500).step_by(30).filter(|s| !(130..200).contains(s));
+        let found = [
+            reported(leaps(375, way(&[(0, 0, 0)])), waking),
+            reported(leaps(225, motorway()), tunnel),
+        ];
+        assert!(found.iter().all(|it| it.starts_with("leap")), "{found:?} {phase} {north_m}");
+    }
+}
+
+#[test]
+fn a_wild_fix_on_either_side_of_a_gap_is_no_leap() {
+    for every_s in [1, 5, 10, 30] {
+        // The third takes the first fix after the gap back to where the gap began.
+        for by_m in [[2_600.0, 0.0], [5_000.0, 0.0], [-3_300.0, 0.0], [0.0, 5_000.0]] {
+            for s in [180, 330] {
+                let truck = thrown(s..s + 1, by_m, off(181, 330, motorway()));
+                let found = reported(Story::new(600, truck, watched()), (0..700).step_by(every_s));
+                assert_eq!(found, "", "every {every_s} s, {by_m:?} at {s} s");
+            }
+        }
+    }
+}
+
+#[test]
+fn some_seconds_of_wild_fixes_raise_and_end_nothing() {
+    let line = [[0.0, 0.0], [44_000.0, 0.0]].map(place);
+    let routed = planned(&[], |it| it.corridor = Some(Corridor::new(&line, 400)));
+    let parked = || way(&[(0, 0, 0)]);
+    for (every_s, wild) in [(1, 604..606), (1, 607..613), (2, 608..612), (3, 600..606)] {
+        for (truck, orders, owed) in [
+            (halting(), stop_after(900), "stop"),
+            (halting(), stop_after(120), "stop"),
+            (parked(), securing("yard"), ""),
+            (parked(), watched(), ""),
+            (parked(), forbidding([-200, 100, 200, 900]), ""),
+            (parked(), forbidding(super::YARD), "entry"),
+            (motorway(), routed.clone(), ""),
+        ] {
+            let length_s = if owed == "stop" { 1_300 } else { 1_700 };
+            let story = Story::new(length_s, thrown(wild.clone(), [0.0, 300.0], truck), orders);
+            assert_eq!(reported(story, (0..1_800).step_by(every_s)), owed, "{every_s} {wild:?}");
+        }
+    }
+}
+
+#[test]
+fn a_crawl_is_one_stop_at_most() {
+    for crawled_m in [500, 1_000, 2_000, 4_000] {
+        let marks = [(0, 0, 0), (100, 1_500, 0), (1_900, 1_500 + crawled_m, 0), (2_200, 9_900, 0)];
+        let story = Story::new(2_100, way(&marks), stop_after(120));
+        for seed in seeds() {
+            let found = in_words(&story.play(seed, false));
+            assert!(["", "stop /stop"].contains(&&*found), "{crawled_m} m, seed {seed}: {found}");
+        }
+    }
+}
+
+#[test]
+fn a_halt_is_not_lengthened_by_braking_and_setting_off() {
+    let halt = |s: i32| {
+        let braking = [(0, 0, 0), (100, 1_500, 0), (117, 1_600, 0)];
+        let marks = [braking, [(117 + s, 1_600, 0), (134 + s, 1_700, 0), (534 + s, 7_700, 0)]];
+        Story::new(950, way(&marks.concat()), stop_after(600))
+    };
+    halt(570).gives("");
+    halt(665).gives("stop /stop");
+}
+
+#[test]
+fn vans_that_crawl_in_with_a_truck_are_no_company() {
+    for crawl_s in [110, 145, 290] {
+        let crawling = |behind_m: i32| {
+            way(&[(0, 0), (200, 3_000), (200 + crawl_s, 3_400)].map(|(s, x)| (s, x - behind_m, 0)))
+        };
+        let truck = || Story::new(1_900, crawling(0), watched());
+        let shares = truck().with([20, 40, 60].map(crawling)).shares("stop");
+        assert!(shares == truck().shares("stop") && shares[0] >= 0.9, "{crawl_s} s: {shares:?}");
+        truck().with([20, 40, 60].map(|it| way(&[(0, 3_400 + it, 0)]))).gives("");
+    }
+}
+
+#[test]
+fn a_queue_that_crawled_there_before_the_truck_came_is_company() {
+    let queue = [20, 40, 60].map(|it| way(&[(0, 6_240 + it, 0), (330, 6_900 + it, 0)]));
+    Story::new(1_500, halting(), watched()).with(queue).gives("");
+}
+
+#[test]
+fn a_fix_that_is_thrown_just_over_a_fence_is_no_entry() {
+    for (every_s, north_m) in [10, 15, 30].into_iter().flat_map(|it| [(it, 38.0), (it, 55.0)]) {
+        let truck = thrown(150..151, [0.0, north_m], motorway());
+        let story = Story::new(400, truck, forbidding([2_000, 15, 5_000, 400]));
+        assert_eq!(reported(story, (0..500).step_by(every_s)), "", "{every_s} {north_m}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N143")]
+#[allow(non_snake_case)]
+fn open_N143_two_wild_fixes_that_a_truck_could_reach_are_no_entry() {
+    let truck = thrown(600..606, [0.0, 200.0], way(&[(0, 0, 0)]));
+    let story = Story::new(800, truck, forbidding([-200, 100, 200, 900]));
+    assert_eq!(reported(story, (0..900).step_by(3)), "", "N143");
+}
