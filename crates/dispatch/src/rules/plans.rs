@@ -175,6 +175,31 @@ pub async fn list(
     Ok(dispatch.lane.run(render).await)
 }
 
+/// All earlier fixes have their rules: the published slices that triage has yet to take have theirs pinned.
+async fn judged_ms(dispatch: &Shared) -> convoy_service::Result<Millis> {
+    let published = dispatch.service.published().await?;
+    Ok(dispatch.service.charter()?.settings.end_of(published))
+}
+
+/// A plan that has just begun for the same vehicles replaces the one that is deleted.
+pub(super) fn deleting(
+    rules: &Rules,
+    name: &str,
+    judged_ms: Millis,
+    now_ms: Millis,
+) -> Vec<RecordChange> {
+    let old = &rules.plans.by_name[name];
+    let heirs = rules.plans.by_name.iter().filter(|(other, it)| {
+        *other != name
+            && it.has_just_begun(judged_ms, now_ms)
+            && it.may_share_vehicles(old, &rules.tags)
+    });
+    let heir = heirs
+        .max_by_key(|it| it.1.plan.span_ms.start)
+        .map(|(name, it)| store::put(key(name), &it.inheriting(old, judged_ms, now_ms)));
+    [store::remove(key(name))].into_iter().chain(heir).collect()
+}
+
 pub(super) fn saving(
     rules: &Rules,
     name: &str,
@@ -234,9 +259,7 @@ pub async fn put(
     }
     let logged = Change::new(caller.name, now_ms, "plan.saved", &name);
     let logged = logged.with(PlanForm::from(&new).in_words());
-    // The published slices that triage has yet to take have their plans pinned.
-    let judged_ms =
-        dispatch.service.charter()?.settings.end_of(dispatch.service.published().await?);
+    let judged_ms = judged_ms(&dispatch).await?;
     let plan = |rules: &Rules| {
         caller.tenant.iter().try_for_each(|it| check_save(rules, it, &name, &new))?;
         saving(rules, &name, &new, judged_ms, now_ms)
@@ -259,13 +282,13 @@ pub async fn delete(
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
     let name = stored_name(caller.tenant.as_ref(), name)?;
+    let (now_ms, judged_ms) = (dispatch.service.stamp_ms().await?, judged_ms(&dispatch).await?);
     let may_delete = |plan: &Assignment| caller.tenant.iter().all(|it| plan.belongs_to(it));
     let plan = |rules: &Rules| match rules.plans.by_name.get(&name).is_some_and(may_delete) {
-        true => Ok(vec![store::remove(key(&name))]),
+        true => Ok(deleting(rules, &name, judged_ms, now_ms)),
         false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),
     };
-    let logged =
-        Change::new(caller.name, dispatch.service.stamp_ms().await?, "plan.deleted", &name);
+    let logged = Change::new(caller.name, now_ms, "plan.deleted", &name);
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -8,7 +8,7 @@ use convoy_triage::Plan;
 use serde::{Deserialize, Serialize};
 
 use super::plans::Assignment;
-use crate::tags::Tag;
+use crate::tags::{Tag, Tags};
 
 /// Past this many, the oldest that is kept stands for those before it.
 const REPLACED_MAX: usize = 4;
@@ -23,6 +23,32 @@ pub struct Replaced {
 }
 
 impl Assignment {
+    /// Whether fixes from before it are still to be judged.
+    pub fn has_just_begun(&self, judged_ms: Millis, now_ms: Millis) -> bool {
+        self.plan.span_ms.contains(&now_ms) && self.plan.span_ms.start > judged_ms - IN_DOUBT_MS
+    }
+
+    /// Any two tags may.
+    pub fn may_share_vehicles(&self, other: &Self, tags: &Tags) -> bool {
+        let names_one_of = |one: &Self, other: &Self| {
+            one.vehicles.iter().any(|id| {
+                other.vehicles.contains(id) || other.tag.iter().any(|it| tags.of(id).has(it))
+            })
+        };
+        (self.tag.is_some() && other.tag.is_some())
+            || names_one_of(self, other)
+            || names_one_of(other, self)
+    }
+
+    /// With what is left of a plan of another name that it replaces, as far as it has room.
+    pub fn inheriting(&self, old: &Self, judged_ms: Millis, now_ms: Millis) -> Self {
+        let mut heir = self.clone();
+        heir.replaced.extend(old.replaced_by(&self.plan, judged_ms, now_ms).into_iter().rev());
+        heir.replaced.truncate(REPLACED_MAX);
+        heir.replaced.sort_by_key(|it| it.plan.span_ms.start);
+        heir
+    }
+
     /// What is left of it when another plan replaces it, if all fixes before `judged_ms` have their rules.
     pub fn replaced_by(&self, new: &Plan, judged_ms: Millis, now_ms: Millis) -> Vec<Replaced> {
         let Self { vehicles, tag, plan, mut replaced, .. } = self.clone();
@@ -58,14 +84,23 @@ mod tests {
     /// Changes to the rules, at the close of a slice.
     type Edit<'a> = (i64, &'a dyn Fn(&Rules, i64) -> Vec<RecordChange>);
 
-    fn save(mut plan: Value) -> impl Fn(&Rules, i64) -> Vec<RecordChange> {
+    fn save(plan: Value) -> impl Fn(&Rules, i64) -> Vec<RecordChange> {
+        save_as("run", plan)
+    }
+
+    fn save_as(name: &str, mut plan: Value) -> impl Fn(&Rules, i64) -> Vec<RecordChange> {
         plan["vehicles"] = json!(["truck"]);
         move |rules, slice| {
             let (settings, mut form) = (Settings::default(), PlanForm::deserialize(&plan).unwrap());
             let (judged_ms, now_ms) = (settings.start_of(slice), settings.close_of(slice) - 1);
             form.from = Some(stamp(now_ms));
-            plans::saving(rules, "run", &form.try_into().unwrap(), judged_ms, now_ms).unwrap()
+            plans::saving(rules, name, &form.try_into().unwrap(), judged_ms, now_ms).unwrap()
         }
+    }
+
+    fn delete(rules: &Rules, slice: i64) -> Vec<RecordChange> {
+        let settings = Settings::default();
+        plans::deleting(rules, "night", settings.start_of(slice), settings.close_of(slice) - 1)
     }
 
     /// The truck stands in its yard, and drives east at 80 km/h from 100 s on.
@@ -113,6 +148,27 @@ mod tests {
             breaches(&Vec::from_iter((0..90).map(|it| (it / 3, &again as _)))),
             "exit corridor"
         );
+    }
+
+    #[test]
+    fn handing_over_to_a_plan_of_another_name_changes_no_alert() {
+        let [night, day] =
+            ["night", "day"].map(|it| save_as(it, json!({"secure_zones": ["yard"]})));
+        for (saved, later) in (1..20).flat_map(|it| [0, 2, 9].map(|later| (it, later))) {
+            let found = breaches(&[(0, &night), (saved, &day), (saved + later, &delete)]);
+            assert_eq!(found, "exit", "{saved} {later}");
+        }
+        assert_eq!(breaches(&[(0, &night), (30, &delete)]), "exit /exit");
+    }
+
+    #[test]
+    #[should_panic(expected = "N148")]
+    #[allow(non_snake_case)]
+    fn open_N148_a_plan_that_is_deleted_first_holds_for_the_fixes_from_before() {
+        let [night, day] =
+            ["night", "day"].map(|it| save_as(it, json!({"secure_zones": ["yard"]})));
+        let found = breaches(&[(0, &night), (9, &delete), (9, &day)]);
+        assert!(found.starts_with("exit"), "N148");
     }
 
     #[test]
