@@ -1,6 +1,6 @@
 # N143: two wild fixes restart a stop, or raise an exit
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N146: vans that crawl in with a truck hide its stop
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # N148: handing over to a plan of another name leaves a gap
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model).
 
