@@ -15,4 +15,4 @@ After a 401 or 403, a request goes on to the other nodes that live. Behind a lon
 An older test there used a 401 as its final refusal, and so asserted this bug. It uses a 400.
 
 **Cost.** A wrong token is shown to every URL. If a node hangs, a request tells of it 2 s later, and a sender 10 s later.
-A sender whose token is revoked after one of its nodes has died keeps trying, and says why, until that node returns or its time for retries ends.
+A sender whose token is revoked after one of its nodes has died kept trying, which is N154.

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** Seen to fail without the fix: `a_time_that_has_lost_its_seconds_to_an_exponent_is_refused`, in `formats/tests/formats/spellings.rs`.
 
-**Cost.** Without `--time-format`, an exact `1.79944812e+09` is refused, since it cannot be told from a rounded one.
+**Cost.** Exact times that lack their last zeros were refused too. N150 narrows the rule.

@@ -11,7 +11,7 @@ use convoy_core::{Alarms, Fix, Millis, Vehicle, check_vehicle};
 
 use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, Mapping, VAGUE, decimal};
+use crate::row::{Field, Fields, InUtc, Mapping, VAGUE, decimal};
 use crate::text::decoded;
 use crate::text::json::{self, Object, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
@@ -89,8 +89,7 @@ struct Request<'a> {
     /// Those of every level.
     alarms: Alarms,
     speed_unit: Option<SpeedUnit>,
-    /// Whether the time's name gives its zone.
-    is_utc: bool,
+    in_utc: InUtc,
     fault: Option<Fault>,
     /// Two names could be the time. An inner level's time settles that.
     time_fault: Option<Fault>,
@@ -290,7 +289,7 @@ impl<'a> Request<'a> {
         let (outer, inner) = (self.best_ranks(), level.best_ranks());
         if !level.texts[Field::Time as usize].is_empty() {
             (self.texts[Field::Time as usize], self.time_fault) = ("".into(), level.time_fault);
-            self.is_utc = level.is_utc;
+            self.in_utc = level.in_utc;
         }
         for (field, text) in Field::ALL.into_iter().zip(level.texts) {
             self.set(field, text);
@@ -352,7 +351,7 @@ impl<'a> Request<'a> {
                 continue;
             };
             let value = given[at].1.clone();
-            self.is_utc |= field == Field::Time && mapping.is_utc;
+            self.in_utc.time |= field == Field::Time && mapping.in_utc.time;
             self.texts[field as usize] =
                 if field == Field::Time { restore_plus(value) } else { value };
             self.means_position |= matches!(field, Field::Lat | Field::Lon);
@@ -442,7 +441,7 @@ impl<'a> Request<'a> {
     /// `now_ms` is the time of a fix that gives none, where the protocol allows that.
     fn report(&self, now_ms: Option<Millis>, options: &ReadOptions, unit: SpeedUnit) -> Report {
         let mut digits = itoa::Buffer::new();
-        let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes(), self.is_utc);
+        let mut fields = Fields::all(|field| self.texts[field as usize].as_bytes(), self.in_utc);
         if let Some(now_ms) = now_ms.filter(|_| self.texts[Field::Time as usize].is_empty()) {
             fields.set(Field::Time, digits.format(now_ms).as_bytes());
         }

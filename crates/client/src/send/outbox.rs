@@ -86,6 +86,8 @@ enum Welcome {
     Untried,
     NeverReached,
     Given,
+    /// It was given, but the node cannot be dialled.
+    Lapsed,
     Refused(ClientError),
 }
 
@@ -271,6 +273,9 @@ impl Outbox {
 
     fn close(&mut self, id: u64, error: Option<ClientError>, now: Instant) {
         let connection = self.connections.remove(&id).expect("only one that is there is closed");
+        let is_opening = |it: &Connection| it.standing(now) == Standing::Opening;
+        let is_gone = is_opening(&connection)
+            && self.connections.values().filter(|it| it.node == connection.node).all(is_opening);
         connection.frames.into_values().for_each(|frame| self.take_back(frame, now));
         self.actions.push(Action::Close { connection: id });
         let Some(error) = error else { return };
@@ -282,22 +287,27 @@ impl Outbox {
         match &mut self.urls[connection.node].welcome {
             welcome if error.may_be_local() => *welcome = Welcome::Refused(error),
             welcome @ Welcome::Untried => *welcome = Welcome::NeverReached,
+            welcome @ Welcome::Given if is_gone => *welcome = Welcome::Lapsed,
             _ => {}
         }
         self.failure = self.failure.take().or_else(|| self.general_refusal());
     }
 
     /// A node's refusal, if no other gives hope. Behind one URL, an open stream may be another's.
+    /// Nodes that took the token and are gone give hope only while they outnumber those that refuse.
     fn general_refusal(&self) -> Option<ClientError> {
-        let mut refusal = None;
+        let (mut refusals, mut lapsed) = (Vec::new(), 0);
         for url in &self.urls {
             match &url.welcome {
                 Welcome::Untried | Welcome::Given => return None,
                 Welcome::NeverReached => {}
-                Welcome::Refused(error) => refusal = refusal.or(Some(error)),
+                Welcome::Lapsed => lapsed += 1,
+                Welcome::Refused(error) => refusals.push(error),
             }
         }
-        refusal.filter(|_| !self.connections.values().any(Connection::streams)).cloned()
+        let has_hope =
+            lapsed > refusals.len() || self.connections.values().any(Connection::streams);
+        refusals.first().copied().filter(|_| !has_hope).cloned()
     }
 
     fn best_standing(&self, now: Instant) -> Option<Standing> {
@@ -377,3 +387,6 @@ impl Outbox {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -11,14 +11,45 @@ const UNITS: [(&str, i64); 5] = [
     ("ft feet", 304_800),
 ];
 
+/// Spaces and apostrophes that may stand between thousands, in UTF-8 and then in Windows-1252.
+const THOUSANDS_GAPS: [&[u8]; 8] = [
+    b" ",
+    b"'",
+    "\u{a0}".as_bytes(),
+    "\u{2009}".as_bytes(),
+    "\u{202f}".as_bytes(),
+    "’".as_bytes(),
+    b"\xa0",
+    b"\x92",
+];
+
+/// Part of a space, an apostrophe or a sign such as `±`, in any encoding.
+fn is_filler(byte: &u8) -> bool {
+    !byte.is_ascii_graphic() || b"'~>".contains(byte)
+}
+
+/// Leaves the first number and the unit of `5–10 m` or `25 ± 5 m`.
+fn first_length(text: &[u8]) -> Option<Vec<u8>> {
+    let runs = Vec::from_iter(text.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()));
+    let parts_numbers = |&at: &usize| {
+        runs[at].iter().any(is_filler)
+            && !(THOUSANDS_GAPS.contains(&runs[at]) && runs[at + 1].len() == 3)
+    };
+    let Some(gap) = (1..runs.len().saturating_sub(1)).find(parts_numbers) else {
+        return Some(text.into());
+    };
+    let unit = text.rsplit(u8::is_ascii_digit).next()?;
+    runs[gap].iter().all(is_filler).then(|| [&runs[..gap].concat()[..], unit].concat())
+}
+
 /// The row's `lat` shows its decimal mark. A word, such as `high`, says nothing in metres.
 pub(super) fn parse_cm(text: &[u8], lat: &[u8]) -> Option<i64> {
     let may_be_grouped = matches!(text, [.., b'.' | b',', _, _, _]);
     if !may_be_grouped && let Some(cm) = decimal::parse(text, 2) {
         return Some(cm);
     }
-    // This drops spaces and apostrophes between thousands, and a `±`, in any encoding.
-    let kept = text.iter().filter(|it| it.is_ascii_graphic() && !b"'~>".contains(it));
+    let text = first_length(text)?;
+    let kept = text.iter().filter(|it| !is_filler(it));
     let text = String::from_iter(kept.map(|it| char::from(it.to_ascii_lowercase())));
     let text = text.trim_start_matches("+/-");
     if matches!(text.trim_start_matches('+'), "inf" | "infinity") {

@@ -7,29 +7,32 @@ mod names;
 mod stranded;
 pub(crate) mod time;
 
+use std::borrow::Cow;
+
 use convoy_core::{Alarms, Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
 use jiff::tz::TimeZone;
 pub(crate) use key_use::KeyUse;
 pub(crate) use names::{
-    Chosen, Field, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required, simplify,
+    Chosen, Field, InUtc, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required,
+    simplify,
 };
 pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
 
-/// A row's text, by field. An absent field is empty. The flag says that the time is in UTC.
+/// A row's text, by field. An absent field is empty.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT], bool);
+pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT], InUtc);
 
 impl<'a> Fields<'a> {
     /// Takes each field from the column that `mapping` gives it.
     pub fn pick(mapping: &Mapping, column: impl Fn(usize) -> &'a [u8]) -> Self {
-        Self(Field::ALL.map(|field| mapping.column(field).map_or(&[][..], &column)), mapping.is_utc)
+        Self(Field::ALL.map(|field| mapping.column(field).map_or(&[][..], &column)), mapping.in_utc)
     }
 
-    pub fn all(text: impl FnMut(Field) -> &'a [u8], is_utc: bool) -> Self {
-        Self(Field::ALL.map(text), is_utc)
+    pub fn all(text: impl FnMut(Field) -> &'a [u8], in_utc: InUtc) -> Self {
+        Self(Field::ALL.map(text), in_utc)
     }
 
     pub fn set(&mut self, field: Field, text: &'a [u8]) {
@@ -96,8 +99,9 @@ impl<'a> Fields<'a> {
             let [lat, lon] = [Field::Lat, Field::Lon].map(|field| self.0[field as usize]);
             Cause::from(why).at(&[b"lat ", lat, b", lon ", lon].concat())
         })?;
-        let received =
-            self.get(Field::Received).map(|text| instant(Field::Received, text, options));
+        let received = self
+            .get(Field::Received)
+            .map(|text| instant(Field::Received, text, &zoned(options, self.1.received)));
         Ok((fix, received.unwrap_or(Ok(time_ms))?))
     }
 
@@ -143,10 +147,7 @@ impl<'a> Fields<'a> {
     }
 
     pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
-        if self.1 {
-            let in_utc = ReadOptions { time_zone: Some(TimeZone::UTC), ..options.clone() };
-            return Self(self.0, false).fix_time(&in_utc);
-        }
+        let options = &*zoned(options, self.1.time);
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
         let Some(date) = self.get(Field::Date).or_else(|| self.get(Field::SpareDate)) else {
             return instant(Field::Time, text, options);
@@ -247,6 +248,15 @@ pub(crate) fn is_rounded_id(id: &[u8]) -> bool {
 /// 360 degrees is north; a heading outside 0 to 360 means "unknown".
 pub(crate) fn heading_cdeg(value: i64) -> Option<u16> {
     (0..=36_000).contains(&value).then_some((value % 36_000) as u16)
+}
+
+/// The options for one time, whose name may say that it is in UTC.
+#[inline]
+fn zoned(options: &ReadOptions, is_utc: bool) -> Cow<'_, ReadOptions> {
+    match is_utc {
+        true => Cow::Owned(ReadOptions { time_zone: Some(TimeZone::UTC), ..options.clone() }),
+        false => Cow::Borrowed(options),
+    }
 }
 
 fn instant(field: Field, text: &[u8], options: &ReadOptions) -> Result<Millis, Fault> {

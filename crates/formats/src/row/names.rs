@@ -282,11 +282,18 @@ fn ends_with_any(name: &str, ends: &str) -> bool {
     ends.split(' ').any(|end| name.ends_with(end))
 }
 
-/// A plain name such as `utc2time` may have been `UTC+2 time`.
+/// A name that gives an offset, as `Time (-05:00 UTC)` does, is of a local time.
 fn names_utc(plain: &str) -> bool {
-    let follows =
-        |zone| plain.strip_prefix(zone).is_some_and(|it| it.starts_with(char::is_alphabetic));
-    ["utc", "gmt"].into_iter().any(|zone| plain.ends_with(zone) || follows(zone))
+    ["utc", "gmt"].into_iter().any(|zone| plain.starts_with(zone) || plain.ends_with(zone))
+        && !plain.replace("iso8601", "").contains(char::is_numeric)
+        && !["plus", "minus", "offset", "local"].into_iter().any(|word| plain.contains(word))
+}
+
+/// Which of a row's times are in UTC by their names.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct InUtc {
+    pub time: bool,
+    pub received: bool,
 }
 
 fn is_alike(one: &str, other: &str) -> bool {
@@ -336,8 +343,7 @@ pub(crate) struct Mapping {
     /// For each field, the best first.
     pub marks: Vec<Mark>,
     pub speed_unit: SpeedUnit,
-    /// Whether the time's name gives its zone.
-    pub is_utc: bool,
+    pub in_utc: InUtc,
     /// Whether each value stands alone, in its usual unit, as the fast paths need.
     pub is_plain: bool,
 }
@@ -398,13 +404,16 @@ impl Mapping {
         let speed_unit = options.speed_unit.unwrap_or(named_unit);
         let mut qualifiers =
             [Field::Approximate, Field::Kind].into_iter().chain(Field::HEMISPHERES);
-        let is_utc = columns[Field::Time as usize].is_some_and(|at| names_utc(&plain[at]));
+        let is_utc = |field: Field| columns[field as usize].is_some_and(|at| names_utc(&plain[at]));
+        let in_utc = InUtc { time: is_utc(Field::Time), received: is_utc(Field::Received) };
+        let has_two_zones = (in_utc.time || in_utc.received)
+            && options.time_zone.as_ref().is_some_and(|it| *it != TimeZone::UTC);
         let is_plain = speed_unit == SpeedUnit::Mps
-            && !(is_utc && options.time_zone.as_ref().is_some_and(|it| *it != TimeZone::UTC))
+            && !has_two_zones
             && options.time_format.is_none()
             && marks.is_empty()
             && qualifiers.all(|field| columns[field as usize].is_none());
-        Self { columns, rivals, marks, speed_unit, is_utc, is_plain }
+        Self { columns, rivals, marks, speed_unit, in_utc, is_plain }
     }
 
     #[inline]

@@ -27,7 +27,7 @@ const MICROSECONDS_FROM: i64 = 1_000_000_000_000_000;
 const TIMES_OF_DAY_UNTIL: i64 = 240_000_000;
 /// In any unit, a Unix time needs so many digits to tell the second.
 const SECONDS_DIGITS: usize = 10;
-/// Where the user names the unit, so many are taken for an exact time without its last zeros.
+/// So many may be an exact time without its last zeros. `%g` rounds to six, and `%e` to seven.
 const SHORTENED_DIGITS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,7 +76,9 @@ impl TimeFault {
 pub(crate) fn parse(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFault> {
     let time_ms = match &options.time_format {
         None => return parse_usual(text, options),
-        Some(TimeFormat::Unix { .. }) if is_rounded(text, SHORTENED_DIGITS) => {
+        Some(TimeFormat::Unix { .. })
+            if is_rounded(text, SHORTENED_DIGITS) && !may_be_shortest(text) =>
+        {
             return Err(TimeFault::Rounded);
         }
         Some(TimeFormat::Unix { exponent }) => {
@@ -142,6 +144,15 @@ fn is_rounded(text: &[u8], digits_min: usize) -> bool {
     digits < digits_min && decimal::parse(&[*tens, *ones], 0) >= Some(digits as i64)
 }
 
+/// A float's shortest exact form has a small `e`, unlike a spreadsheet's, and no zero before it.
+fn may_be_shortest(text: &[u8]) -> bool {
+    matches!(text, [.., b'1'..=b'9', b'e', _, _, _])
+}
+
+fn digits_needed(text: &[u8]) -> usize {
+    if may_be_shortest(text) { SHORTENED_DIGITS } else { SECONDS_DIGITS }
+}
+
 fn spells_a_date(text: &[u8]) -> bool {
     let fits = |form| DateTime::strptime(form, text).is_ok();
     text.len() == 12
@@ -159,7 +170,7 @@ pub(crate) fn parse_usual(text: &[u8], options: &ReadOptions) -> Result<Millis, 
         Some(DAY_COUNTS_FROM..DAY_COUNTS_UNTIL) if text.len() > "46174.375".len() => {
             return Err(TimeFault::DayCount);
         }
-        Some(_) if is_rounded(text, SECONDS_DIGITS) => {
+        Some(_) if is_rounded(text, digits_needed(text)) => {
             return Err(TimeFault::Rounded);
         }
         Some(time_ms) if time_ms < MILLISECONDS_FROM * 1000 => time_ms,

@@ -67,7 +67,12 @@ impl Header<'_> {
                     (Some(_), _) if field == Field::Speed => {
                         new.speed_unit == self.mapping.speed_unit
                     }
-                    (Some(_), _) if field == Field::Time => new.is_utc == self.mapping.is_utc,
+                    (Some(_), _) if field == Field::Time => {
+                        new.in_utc.time == self.mapping.in_utc.time
+                    }
+                    (Some(_), _) if field == Field::Received => {
+                        new.in_utc.received == self.mapping.in_utc.received
+                    }
                     (Some(at), _) if field == Field::Vehicle => {
                         let (old, new) = (&self.names[at], &names[at]);
                         simplify(old) == simplify(new) || (is_clear(old) && is_clear(new))

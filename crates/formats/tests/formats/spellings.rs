@@ -141,3 +141,73 @@ fn received_times_that_are_ignored_refuse_no_row_even_if_their_column_is_named()
         assert_eq!(read(file, &options).unwrap().0[0].1.time_ms, NOON_MS);
     }
 }
+
+/// How many of so many seconds in a row are read rightly, in the form that Go prints floats in.
+fn shortest_floats_read(seconds: i64, per_second: i64) -> usize {
+    let times = (0..seconds).map(|it| NOON_MS / 1000 + it);
+    let row = |time| {
+        let text = format!("{:e}", time * per_second);
+        let (digits, exponent) = text.split_once('e').unwrap();
+        format!("a,{digits}e+{exponent:0>2},50,8\n")
+    };
+    let text = format!("vehicle,time,lat,lon\n{}", String::from_iter(times.clone().map(row)));
+    let (rows, _) = read(text, &ReadOptions::default()).unwrap();
+    times.filter(|time| rows.iter().any(|it| it.1.time_ms == time * 1000)).count()
+}
+
+#[test]
+fn an_exact_time_may_lack_its_last_two_zeros() {
+    assert_eq!([1, 1000].map(|unit| shortest_floats_read(200, unit)), [200; 2]);
+    assert_eq!(time_of(("time", "1.7803150e+09"), &ReadOptions::default()), None);
+    let seconds = ReadOptions { time_format: "s".parse().ok(), ..Default::default() };
+    assert_eq!(time_of(("time", "1.78e+09"), &seconds), Some(1_780_000_000_000));
+}
+
+#[test]
+#[should_panic(expected = "N150")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N150_an_exact_time_may_lack_any_number_of_zeros() {
+    assert_eq!(shortest_floats_read(1000, 1), 1000, "N150");
+}
+
+#[test]
+fn a_time_whose_name_has_an_offset_from_utc_is_local() {
+    let time_zone = ReadOptions::parse_zone("-05:00").ok();
+    let options = ReadOptions { time_zone, ..Default::default() };
+    let local =
+        "Time (-05:00 UTC)|time -5 GMT|utc_minus_5|UTC time -5h|gmt_minus_five|utc_to_local";
+    for (names, hour) in [(local, "07"), ("time_iso8601_utc|Time (GMT)", "12")] {
+        for name in names.split('|') {
+            let options = ReadOptions { time_column: Some(name.into()), ..options.clone() };
+            let text = format!("vehicle,{name},lat,lon\na,2026-06-01 {hour}:00:00,50,8\n");
+            assert_eq!(read(text, &options).unwrap().0[0].1.time_ms, NOON_MS, "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_received_time_that_is_named_for_utc_is_read_in_no_other_zone() {
+    let options = ReadOptions {
+        time_zone: ReadOptions::parse_zone("+02:00").ok(),
+        received_column: Some("received_utc".into()),
+        ..Default::default()
+    };
+    let received = ("received_utc", "\"2026-06-01 12:00:02\"");
+    for time in [("time_utc", "\"2026-06-01 12:00:00\""), ("time", "\"2026-06-01 14:00:00\"")] {
+        for file in files(&[("vehicle", "7"), time, ("lat", "50"), ("lon", "8"), received]) {
+            let (rows, _) = read(file, &options).unwrap();
+            assert_eq!((rows[0].1.time_ms, rows[0].2), (NOON_MS, NOON_MS + 2_000));
+        }
+    }
+}
+
+#[test]
+fn two_numbers_in_an_accuracy_are_not_joined() {
+    let good = "5–10 m|25 ± 5 m|5~10|100–150|50 ~ 100|5 10|5, 100|5 - 100|300–500 cm";
+    for (texts, expected) in [(good, true), ("500–900 m|1 500 ± 5|1–2 km|1\u{202f}500", false)]
+    {
+        for text in texts.split('|') {
+            assert_eq!(is_saved("50.5", &[("accuracy", text)]), expected, "{text}");
+        }
+    }
+}

@@ -146,7 +146,7 @@ impl Run {
                 (Some(fault), _) => rows.refuse(fault),
                 (None, Some((fix, received_ms))) => rows.add_fix(&texts[0], &fix, received_ms),
                 (None, None) => {
-                    let mut fields = Fields::all(|field| &texts[field as usize], mapping.is_utc);
+                    let mut fields = Fields::all(|field| &texts[field as usize], mapping.in_utc);
                     for (mark, text) in mapping.marks.iter().zip(&texts[Field::COUNT..]) {
                         fields.heed(mark, text, options);
                     }
