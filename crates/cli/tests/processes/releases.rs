@@ -173,11 +173,9 @@ fn the_folder_of_every_release_opens_whole() {
             );
         }
         let charter = status(&ConnectArgs::of_urls([&node.url])).charter;
-        if charter.versions.last().unwrap().from_slice > charter.first_slice + FOUNDING_SLICES {
-            node.check_routes();
-        } else {
-            assert!(release.ends_with(env!("CARGO_PKG_VERSION")), "the version did not rise");
-        }
+        let rise = charter.versions.last().unwrap().from_slice;
+        assert!(rise > charter.first_slice + FOUNDING_SLICES, "the version did not rise");
+        node.check_routes();
         if let Ok(token) = fs::read_to_string(release.join("tenant-token")) {
             for (name, found) in node.newer_contents() {
                 assert_eq!(found, fs::read_to_string(release.join(name)).unwrap(), "{name}");
