@@ -10,9 +10,9 @@ were gone for good, in two runs.
 **Cause.** Making a token sweeps expired ones, and that went by the node's own clock. So did the new token's expiry.
 
 **Fix.** A token is swept only once a published slice has closed after its expiry, and the node's clock agrees. The expiry counts
-from the cluster's stamp.
+from the node's clock: dating it by the cluster's stamp caused N139, and was undone.
 
-**Test.** `api/tests/http/tenants.rs`: `a_node_with_a_fast_clock_neither_deletes_tokens_nor_makes_them_last_longer`, seen to fail.
+**Test.** `api/tests/http/tenants.rs`: `a_node_with_a_fast_clock_deletes_no_token_and_accepts_its_new_ones`, seen to fail.
 
 **Cost.** One more read for each token that is made.
 

@@ -284,7 +284,8 @@ pub(super) async fn make(
     let (now_ms, published) = tokio::try_join!(service.stamp_ms(), service.published())?;
     let charter = service.charter()?;
     let real = |ms| Timestamp::UNIX_EPOCH + SignedDuration::from_millis(charter.real_ms(ms));
-    let expires = expires_in_s.map(|it| real(now_ms) + Duration::from_secs(it.into()));
+    // Nodes judge an expiry by their own clocks, which the cluster's time need not follow.
+    let expires = expires_in_s.map(|it| Timestamp::now() + Duration::from_secs(it.into()));
     let entry = Entry { tenant, expires, issuer, ..entry };
     let made = Token::from(entry.clone());
     let logged = Change::new(by, now_ms, what, &name);
