@@ -13,8 +13,8 @@ stopped at the founding or at the retention's limit, though both go by when a fi
 **Fix.** Before it trusts what it remembers, the node reads the late fixes that the vehicle's shard has kept since the last look.
 If one lies in the gap, it searches anew. That holds whichever node took the backlog. The search goes seven days further back.
 
-**Test.** `dispatch/browser/changes.test.js`: "a backlog corrects where a truck was last seen, also from before the founding". It
-was seen to fail without either half of the fix.
+**Test.** `dispatch/browser/changes.test.js`: "a backlog corrects where a truck was last seen, also from before the founding". Before the fix it failed at its first row.
+The stale memory was also repeated on a node with a fast clock, after a silence of 80 minutes: wrong before, and right after.
 
 **Cost.** One more read of late fixes for each request about a vehicle that has been silent for over an hour. About 28 more reads,
 once, for one that was never seen.

@@ -29,6 +29,17 @@ pub struct TripEvent {
 }
 
 impl TripEvent {
+    /// How a halt's explanation begins. The minutes follow.
+    pub const STOPPED_FOR: &str = "stopped for ";
+
+    /// How long the vehicle had stood, if this is the start of a halt.
+    pub fn stopped_ms(&self) -> Option<crate::Millis> {
+        let (minutes, _) = self.explanation.strip_prefix(Self::STOPPED_FOR)?.split_once(" min")?;
+        Some((minutes.parse::<f64>().ok()? * 60_000.0).round() as crate::Millis)
+    }
+}
+
+impl TripEvent {
     pub fn type_name(&self) -> &'static str {
         match self.event_type {
             TripEventType::RouteStarted => "route.started",

@@ -195,3 +195,10 @@ test("with two nodes dead, the cluster page says so", async () => {
   assert.equal(await page.getByText("Up", { exact: true }).count(), 0);
   assert.deepEqual(faults, []);
 });
+
+test("signing out when the page's own node is dead leads to another node's sign-in", async () => {
+  await click("Sign out");
+  await page.getByLabel("Token").waitFor();
+  assert.equal(new URL(page.url()).port, new URL(cluster.nodes[2].url).port);
+  assert.equal(await page.title(), "Sign in · convoy");
+});

@@ -66,8 +66,10 @@ test("changing one value of a plan keeps the rest, and a colleague's change", as
   await click("Clear route");
   await click("Save plan");
   await page.locator(".plans").getByText("400 m wide").waitFor({ state: "detached" });
-  const cleared = { ...before, stop_s_max: 1200, route: null, width_m: null };
-  assert.deepEqual((await plans())["run-1"], cleared);
+  const cleared = (await plans())["run-1"];
+  const { from } = cleared;
+  assert.deepEqual(cleared, { ...before, from, stop_s_max: 1200, route: null, width_m: null });
+  assert(Date.parse(from) > Date.parse(before.from), "another corridor holds from now");
 });
 
 test("reusing a plan's name does not take it from other trucks", async () => {

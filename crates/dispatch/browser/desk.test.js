@@ -201,6 +201,17 @@ test("on a phone, the actions come into view with a tick far down", async () => 
   await page.setViewportSize({ width: 1366, height: 768 });
 });
 
+test("on a phone, Next shows the first row of the next page", async () => {
+  await page.setViewportSize({ width: 390, height: 750 });
+  await open("");
+  await click("Next");
+  await page.getByText(/^51 to/).waitFor();
+  const [{ y }, bar] = [await boxOf(rows.first()), await boxOf(page.locator(".picking"))];
+  await click("Previous");
+  await page.setViewportSize({ width: 1366, height: 768 });
+  assert(y >= Math.max(0, bar.y + bar.height - 1) && y < 700, `${y}`);
+});
+
 test("a silent vehicle is offered beside those whose IDs hold its own", async () => {
   const reporting = async () => (await read("/v1/vehicles?search=truck-7")).total;
   await eventually("truck-7 no longer reports", async () => (await reporting()) === 1);

@@ -156,6 +156,14 @@ test("a contact is found, and followed in the replay", async () => {
   await page.getByText("Nobody came that near.").waitFor();
 });
 
+test("a tail's export has the follower's track", async () => {
+  const { incidents } = await cluster.ask("GET", "/v1/search?member=tailed");
+  const { id } = incidents.find((/** @type {Summary} */ it) => it.reason === "tail");
+  await page.goto(`${cluster.nodes[0].url}/#/incident/${id}`);
+  await page.getByText(/^Tracks from/).waitFor();
+  assert(/,fix,[^,]*,car,/.test(await handsOn(page).exported("CSV")));
+});
+
 test("the board explains a breach, which ends with its plan", async () => {
   await page.goto(`${cluster.nodes[0].url}/#/`);
   await page.getByText("Off its plan: load").click();

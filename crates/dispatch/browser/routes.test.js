@@ -45,19 +45,26 @@ await cluster.up(
 const { url } = cluster.nodes[0];
 const { browser, page, faults } = await openBrowser();
 
-test("a route alert shows the normal path under the driven one, and its link outlasts the list", async (t) => {
+/** Teaches 30 past trips of each way. @param {Record<string, import("./support.js").Way>} ways */
+async function seed(ways) {
   const lines = ["vehicle,time,lat,lon"];
-  for (let number = 1; number <= 30; number++) {
-    for (let seconds = 0; seconds < 2 * REST_S + DRIVE_S; seconds += 10) {
-      const [lon, lat] = degrees(trip()(seconds) ?? assert.fail());
-      lines.push(
-        `past-${number},${Date.now() - number * 3_600_000 + seconds * 1000},${lat},${lon}`,
-      );
+  for (const [name, way] of Object.entries(ways)) {
+    for (let number = 1; number <= 30; number++) {
+      for (let seconds = 0; seconds < 2 * REST_S + DRIVE_S; seconds += 10) {
+        const [lon, lat] = degrees(way(seconds) ?? assert.fail());
+        lines.push(
+          `${name}-${number},${Date.now() - number * 3_600_000 + seconds * 1000},${lat},${lon}`,
+        );
+      }
     }
   }
   const history = path.join(cluster.folder, "history.csv");
   fs.writeFileSync(history, lines.join("\n"));
   await convoy("seed", history, "--url", url);
+}
+
+test("a route alert shows the normal path under the driven one, and its link outlasts the list", async (t) => {
+  await seed({ past: trip() });
   const fleet = new Fleet(cluster);
   t.after(() => fleet.stop());
   fleet.add(["stray"], trip(true));
@@ -126,4 +133,49 @@ test("a search finds what has left the list, which returns when it is reopened",
   assert.deepEqual(await found(`until=${later.ended}`), [earlier]);
   assert.deepEqual(await found(`from=${later.ended}`), [later]);
   assert.deepEqual(faults, []);
+});
+
+test("the silent feed's banner has the time of the last position, also after a restart", async () => {
+  const lines = await (await fetch(`${url}/v1/export?format=jsonl&from=0`)).text();
+  const received = lines
+    .trim()
+    .split("\n")
+    .map((it) => Math.round(1000 * JSON.parse(it).received));
+  const told = async () => (await cluster.ask("GET", "/console/pulse")).saved_at_ms;
+  await eventually("it is told", async () => (await told()) === Math.max(...received));
+});
+
+test("a vehicle's older alerts follow a colleague's action", async () => {
+  await handsOn(page).visit(`${url}/#/vehicle/Forgotten-0`);
+  const row = page.locator(".incident");
+  const older = page.getByRole("button", { name: "Older" });
+  await row.or(older).first().waitFor();
+  if (await row.isHidden()) await older.click();
+  const id = (await row.getByRole("link").getAttribute("href"))?.split("/").at(-1);
+  // In a large fleet, a search's first answer does not reach back so far.
+  const json = { incidents: [], next: "more", reached: new Date() };
+  await page.route("**/v1/search?*", (route) => route.fulfill({ json }));
+  await cluster.ask("POST", `/v1/incidents/${id}/actions`, { state: "resolved", by: "Bo" });
+  await row.getByText("Resolved by Bo").waitFor();
+});
+
+test("an old detour is not drawn on a normal path that has been learned since", async () => {
+  /** @param {number} side @returns {import("./support.js").Way} */
+  const turning = (side) => (seconds) => {
+    const [east, north] = trip(true)(Math.min(seconds, REST_S + DRIVE_S)) ?? assert.fail();
+    return [east, side * north];
+  };
+  await seed({ north: turning(1), south: turning(-1) });
+  const [{ id }] = (await cluster.ask("GET", "/v1/incidents?kind=route")).incidents;
+  const northmost = await eventually("the new paths are learned", async () => {
+    /** @type {{features: ReplayFeature[]}} */
+    const { features } = await cluster.ask("GET", `/console/replay/${id}`);
+    const paths = features.filter((it) => it.properties.role === "normal_path");
+    const places = paths.flatMap((it) =>
+      it.geometry?.type === "LineString" ? it.geometry.coordinates : [],
+    );
+    const lats = places.map(([, lat]) => lat);
+    return Math.min(...lats) < degrees([0, -4000])[1] ? Math.max(...lats) : null;
+  });
+  assert(northmost < degrees([0, 500])[1], `${northmost}`);
 });

@@ -32,6 +32,8 @@ const fleet = new Fleet(cluster);
 const rivals = [0, 1, 2, 3].map((number) => `a-rival::RIVAL${number}`);
 fleet.add([...rivals, "bee::truck-1", "bee::truck-2"], (seconds) => [15 * seconds, 0]);
 
+let sharedLink = "";
+
 test("a tenant follows, tags and guards its own trucks, and is sent nothing of a rival's", async () => {
   const wanted = { name: "ana", scopes: ["dispatch"], tenant: "bee" };
   const { token } = await cluster.ask("POST", "/v1/tokens", wanted);
@@ -49,6 +51,8 @@ test("a tenant follows, tags and guards its own trucks, and is sent nothing of a
 
   await page.locator('a[href^="#/incident/"]').first().click();
   await page.getByText("and 4 of other fleets").waitFor();
+  await page.getByText(/^Tracks from/).waitFor();
+  sharedLink = page.url();
   await page.getByRole("link", { name: "truck-1", exact: true }).click();
   await page.getByText("Change its tags").click();
   await page.getByLabel("Cargo", { exact: true }).fill("honey");
@@ -83,4 +87,20 @@ test("a tenant's search covers more vehicles than its map shows, and only its ow
     return (await count("truck")) === 45_000;
   });
   assert.equal(await count("large"), 0);
+});
+
+test("the control room can follow a tenant's link, and those in the log", async () => {
+  const desk = await page.context().newPage();
+  const isShown = async () => {
+    await desk.getByText(/^Cannot show|^Tracks from/).waitFor();
+    return desk.getByRole("link", { name: rivals[0], exact: true }).isVisible();
+  };
+  await desk.goto(sharedLink);
+  await desk.getByLabel("Token").fill(admin);
+  await handsOn(desk).click("Sign in");
+  const wasShown = await isShown();
+  await desk.getByRole("link", { name: "Log" }).click();
+  const entries = desk.locator("tr").filter({ hasText: /ana.*incident replayed/ });
+  await entries.getByRole("link").first().click();
+  assert.deepEqual([wasShown, await isShown()], [true, true]);
 });

@@ -171,8 +171,9 @@ export const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 /** @param {string} id */
 export const incidentPath = (id) => `/v1/incidents/${encodeURIComponent(id)}`;
 
-/** @param {string} id */
-export const incidentLink = (id) => `#/incident/${encodeURIComponent(id)}`;
+/** A tenant has IDs of its own, so its links say whose they are. @param {string} id */
+export const incidentLink = (id) =>
+  `#/incident/${encodeURIComponent(id)}${session.tenant ? `?of=${session.tenant}` : ""}`;
 
 /** @param {string} id */
 export const vehicleLink = (id) => `#/vehicle/${encodeURIComponent(id)}`;

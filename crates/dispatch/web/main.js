@@ -1,13 +1,13 @@
 // Signs in, and shows the page that the address names.
 
-import { Refusal, get, json, may, ownName, send, session } from "./api.js";
+import { Refusal, answersAt, get, json, may, nodes, ownName, send, session } from "./api.js";
 import { showCondition } from "./banner.js";
 import { button, byId, causeOf, field, fill, form, h, ignoreRepeats, tick } from "./dom.js";
 import { followPulse } from "./live.js";
 import { loadBaseMap } from "./map/tiles.js";
 import { alertsPage } from "./pages/alerts.js";
 import { clusterPage } from "./pages/cluster.js";
-import { incidentPage } from "./pages/incident.js";
+import { aliasPage, incidentPage } from "./pages/incident.js";
 import { logPage } from "./pages/log.js";
 import { searchPage } from "./pages/search.js";
 import { settingsPage } from "./pages/settings.js";
@@ -32,14 +32,17 @@ let leave = new AbortController();
 function showPage() {
   leave.abort();
   leave = new AbortController();
-  const [, name = "", argument = ""] = /^#\/([a-z]*)\/?(.*)$/.exec(location.hash) ?? [];
+  const [, name = "", argument = "", tenant] =
+    /^#\/([a-z]*)\/?(.*?)(?:\?of=([\w-]+))?$/.exec(location.hash) ?? [];
   const tab = PAGES.has(name) && !["incident", "vehicle"].includes(name) ? name : "";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#/${tab}` ? "page" : null;
   }
   main.replaceChildren();
   try {
-    (PAGES.get(name) ?? alertsPage)(main, leave.signal, decodeURIComponent(argument));
+    const isAlias = name === "incident" && tenant && tenant !== session.tenant;
+    const page = isAlias ? aliasPage(tenant) : (PAGES.get(name) ?? alertsPage);
+    page(main, leave.signal, decodeURIComponent(argument));
   } catch (error) {
     main.replaceChildren(h("p", "empty", `This link cannot be shown: ${causeOf(error)}`));
   }
@@ -94,13 +97,37 @@ const SIGN_OUT_KEY = "signed-out";
 /** Marks a tab whose token was refused while it was open, until somebody signs in there. */
 const REFUSED_KEY = "token-refused";
 
+let isLeaving = false;
+
 /** The next person at this desk must not find the drafts. */
-function forgetTab(isRefused = false) {
+async function forgetTab(isRefused = false) {
+  if (isLeaving) return;
+  isLeaving = true;
+  leave.abort();
+  removeEventListener("hashchange", showPage);
   sessionStorage.clear();
   if (isRefused) sessionStorage.setItem(REFUSED_KEY, "true");
   session.token = null;
-  main.replaceChildren();
-  location.reload();
+  main.replaceChildren(h("p", "empty", "Signed out. Looking for a node…"));
+  for (;;) {
+    if (await answersAt(location.origin)) return location.reload();
+    for (const node of new Set([nodes.current, ...nodes.all])) {
+      if (node === location.origin || !(await answersAt(node))) continue;
+      return location.replace(`${node}/?${isRefused ? REFUSED_KEY : SIGN_OUT_KEY}${location.hash}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+  }
+}
+
+/** Each node's address has a storage of its own, so a tab that has left a dead node says why. */
+function noteArrival() {
+  if (location.search === `?${SIGN_OUT_KEY}`) {
+    tellOfSignOut();
+    sessionStorage.clear();
+    session.token = null;
+  } else if (location.search === `?${REFUSED_KEY}`) sessionStorage.setItem(REFUSED_KEY, "true");
+  else return;
+  history.replaceState(null, "", `/${location.hash}`);
 }
 
 function forgetAll() {
@@ -108,10 +135,14 @@ function forgetAll() {
   forgetTab(true);
 }
 
-async function signOut() {
+function tellOfSignOut() {
   localStorage.removeItem("token");
   localStorage.setItem(SIGN_OUT_KEY, String(Math.random()));
   signOuts.postMessage(null);
+}
+
+async function signOut() {
+  tellOfSignOut();
   await endSession();
   forgetTab();
 }
@@ -202,7 +233,8 @@ function showUser() {
 signOuts.onmessage = () => endSession().then(() => forgetTab());
 // Back may show the page as it was left, without running any of this again.
 addEventListener("pageshow", () => hasMissedSignOut() && forgetTab());
-if (hasMissedSignOut()) forgetTab();
+noteArrival();
+if (hasMissedSignOut()) await forgetTab();
 ignoreRepeats();
 offerSound();
 await signIn();

@@ -153,6 +153,10 @@ impl Service for Node {
         Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, false).await?)
     }
 
+    async fn last_saved_ms(&self) -> Result<Option<Millis>> {
+        Ok(read::last_saved::gather(&self.reads).await?)
+    }
+
     async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Sighting> {
         Ok(read::sight::gather(&self.reads, area, limit, prefix).await?)
     }

@@ -309,6 +309,11 @@ pub trait Service: Send + Sync + 'static {
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>>;
 
+    /// When the latest saved fix was received, if one is retained.
+    async fn last_saved_ms(&self) -> Result<Option<Millis>> {
+        Ok(None)
+    }
+
     /// At most `limit` of the vehicles last seen in an area, of those whose IDs begin with `prefix`.
     async fn sight(&self, area: Area, limit: usize, prefix: &str) -> Result<Sighting>;
 

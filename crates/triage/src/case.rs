@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::look::{self, CREEPING_KMH, Look};
 use crate::machine::{Earlier, Round};
-use crate::motion::are_together;
+use crate::motion::{are_together, move_alike};
 use crate::priority::{self, Signs, Such};
 use crate::standing::CROWD_KMH_MIN;
 use crate::state::State;
 use crate::{
-    Assessment, Concern, Entry, IncidentId, IncidentKind, Intake, Life, Reason, Ruling, Silence,
-    SilenceEnd, Subject, is_end, motion, slices,
+    Assessment, Concern, Entry, IncidentId, IncidentKind, Intake, Life, Motion, Reason, Ruling,
+    Silence, SilenceEnd, Subject, is_end, motion, slices,
 };
 
 /// An open alert is assessed anew at least this often, so a new board soon finds it.
@@ -60,6 +60,20 @@ impl Alert {
             self.left.extend(left.iter().map(|it| (round.slice, it.clone())));
             self.left.drain(..self.left.len().saturating_sub(MISSED_MAX));
         }
+    }
+}
+
+/// A group lingers for a few slices after its members have parted, and how they scatter is not its motion.
+fn as_a_group(round: &Round, members: &[Vehicle], before: Motion, now: Motion) -> Motion {
+    let Round { tracks, settings, .. } = round;
+    let are_together_in =
+        |ms| are_together(tracks, members, round.end_ms() + ms, settings.radius_m);
+    if !move_alike(tracks, members, round.end_ms()) && !are_together_in(settings.slice_ms) {
+        before
+    } else if are_together_in(0) {
+        now
+    } else {
+        Motion { length_m: before.length_m, ..now }
     }
 }
 
@@ -176,15 +190,13 @@ impl Case {
             return None;
         }
         let (kind, sample) = (self.alert.life.kind, look::sample(&self.alert.life.vehicles));
-        let mut now = motion(&round.tracks, &sample, round.end_ms());
-        // A group lingers for a few slices after its members have parted, and that is not its length.
-        if let (Some(now), Some(before)) = (&mut now, self.assessment.motion)
-            && sample.len() == self.alert.life.vehicles.len()
-            && !are_together(&round.tracks, &sample, round.end_ms(), round.settings.radius_m)
-        {
-            now.length_m = before.length_m;
-        }
-        self.assessment.motion = now.or(self.assessment.motion);
+        let now = motion(&round.tracks, &sample, round.end_ms());
+        self.assessment.motion = match (self.assessment.motion, now) {
+            (Some(before), Some(now)) if sample.len() == self.alert.life.vehicles.len() => {
+                Some(as_a_group(round, &sample, before, now))
+            }
+            (before, now) => now.or(before),
+        };
         let stands = kind == IncidentKind::Stationary;
         if let Some(place) = look::latest_place(&round.tracks, &sample, stands) {
             self.move_to(round, place);

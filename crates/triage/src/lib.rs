@@ -34,6 +34,7 @@ pub use assessment::{Assessment, Bygone, Concern, Entry, Ruling, Silence, Silenc
 pub use case::RENEW_SLICES;
 pub use guard::plan::{Corridor, Plan, Plans};
 pub use guard::rule::Rule;
+pub use guard::tail::followers_named;
 pub use incident::{IncidentId, IncidentKind, Subject, change_members, is_end};
 pub use life::Life;
 pub use lines::{Line, lines};

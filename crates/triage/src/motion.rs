@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 
 /// Below this, a heading would be noise.
 const HEADING_KMH_MIN: f64 = 3.0;
+/// Members whose velocities differ by more cannot stay together for long.
+const ALIKE_MPS_MAX: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Motion {
@@ -63,6 +65,13 @@ pub(crate) fn are_together(
         reached.extend(apart.extract_if(.., |it| (it[0] - east).hypot(it[1] - north) <= radius_m));
     }
     apart.is_empty()
+}
+
+/// Whether the members that have a course all go about one way, at about one speed.
+pub(crate) fn move_alike(tracks: &Tracks, members: &[Vehicle], time_ms: Millis) -> bool {
+    let courses = members.iter().filter_map(|member| Course::of(tracks.get(member)?, time_ms));
+    let all = Vec::from_iter(courses.map(|it| it.velocity));
+    all.iter().all(|a| all.iter().all(|b| (a[0] - b[0]).hypot(a[1] - b[1]) <= ALIKE_MPS_MAX))
 }
 
 #[cfg(test)]

@@ -313,8 +313,11 @@ impl Board {
         };
         let assessment = incident.assessment.as_deref();
         let ranking = Ranking::new(&self.settings_at(id.born), id, assessment, incident.raised.0);
+        let stopped_ms = incident.trip.as_ref().and_then(|trip| trip.stopped_ms());
+        let since =
+            stopped_ms.map_or(ranking.since, |ms| stamp(self.settings.end_of(id.born) - ms));
         Summary {
-            ranking: Ranking { priority: incident.priority(), ..ranking },
+            ranking: Ranking { priority: incident.priority(), since, ..ranking },
             owners: words(|it| it.owner),
             cargoes: words(|it| it.cargo),
             id: id.to_string(),

@@ -40,6 +40,7 @@ pub fn routes() -> Router<Arc<Dispatch>> {
         .route("/console/pulse", get(pulse))
         .route("/console/status", get(status))
         .route("/console/replay/{id}", get(incidents::replay::show))
+        .route("/console/alias/{id}", get(incidents::resolve_alias))
         // Without something in front, a browser takes the IDs `.` and `..` for steps in the path.
         .route("/console/vehicle/id-{id}", get(vehicles::get))
         .route("/console/track/id-{id}", get(vehicles::track))

@@ -134,6 +134,35 @@ pub async fn find(
     find_all(dispatch, &ids, viewer).await?.pop().ok_or_else(unknown)
 }
 
+/// The ID by which the service's own dispatchers know an incident, in its one spelling.
+async fn service_id(
+    dispatch: &Dispatch,
+    id: &str,
+    tenant: Option<Tenant>,
+) -> Result<String, ApiError> {
+    let id = match dispatch.viewer(tenant).await? {
+        Some(viewer) => stored_id(dispatch, viewer, id).await?,
+        None => id.parse().map_err(|_| unknown())?,
+    };
+    Ok(id.to_string())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AliasQuery {
+    tenant: Tenant,
+}
+
+/// The service's ID of an incident whose link a tenant has passed on.
+pub async fn resolve_alias(
+    _: Allowed<scope::Read>,
+    dispatch: Shared,
+    Named(id): Named,
+    Params(AliasQuery { tenant }): Params<AliasQuery>,
+) -> Result<Json<String>, ApiError> {
+    service_id(&dispatch, &id, Some(tenant)).await.map(Json)
+}
+
 /// The incident that a tenant knows by an ID. An alias is sought among the groups of the same birth.
 async fn stored_id(dispatch: &Dispatch, viewer: Viewer, id: &str) -> Result<IncidentId, ApiError> {
     let id: IncidentId = id.parse().map_err(|_| unknown())?;

@@ -7,15 +7,15 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Tenant, Time, scope};
 use convoy_core::time::rfc3339;
-use convoy_core::{Fix, Millis, Settings, Vehicle};
+use convoy_core::{Fix, Millis, Point, Settings, Vehicle};
 use serde::Deserialize;
 
 use super::export::Replay;
-use crate::board::query::Detail;
+use crate::board::query::{Detail, Summary};
 use crate::console::replays;
 use crate::input::Named;
 use crate::{Dispatch, Shared};
-use convoy_triage::IncidentKind;
+use convoy_triage::{IncidentKind, followers_named};
 
 const VEHICLES_MAX: usize = 100;
 const SPAN_MS_MAX: Millis = 3_600_000;
@@ -24,6 +24,8 @@ const SPAN_MS_DEFAULT: Millis = 1_800_000;
 const GROUP_LEAD_MS: Millis = 120_000;
 const TRIP_LEAD_MS: Millis = 900_000;
 const TAIL_MS: Millis = 120_000;
+/// A normal path has a point in each cell of 250 m, so one that passes a place has a point this near.
+const ON_PATH_M: f64 = 250.0;
 
 #[derive(Clone, Copy, Default, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -33,7 +35,7 @@ enum TracksFormat {
     Csv,
 }
 
-#[derive(Deserialize, utoipa::IntoParams)]
+#[derive(Default, Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct TracksQuery {
@@ -47,7 +49,7 @@ pub struct TracksQuery {
     until: Option<Time>,
 }
 
-fn window(
+pub fn window(
     query: &TracksQuery,
     detail: &Detail,
     settings: &Settings,
@@ -57,7 +59,13 @@ fn window(
         IncidentKind::Route | IncidentKind::Pace | IncidentKind::Silent | IncidentKind::Guard => {
             TRIP_LEAD_MS
         }
-        _ => settings.duration_ms + GROUP_LEAD_MS,
+        _ => {
+            // One that has been raised anew is shown from its start, unless that is long ago.
+            let Summary { started, raised, .. } = &detail.summary;
+            let age_ms = raised.as_millisecond() - started.as_millisecond();
+            let lead_ms = settings.duration_ms + GROUP_LEAD_MS;
+            if lead_ms + age_ms <= TRIP_LEAD_MS { lead_ms + age_ms } else { lead_ms }
+        }
     };
     let from_ms = query.from.map_or(detail.summary.raised.as_millisecond() - lead_ms, |it| it.0);
     let over_ms = detail.summary.ended.map_or(now_ms, |end| end.as_millisecond() + TAIL_MS);
@@ -77,6 +85,20 @@ fn cast(detail: &Detail) -> Vec<Vehicle> {
     cast
 }
 
+/// Those whom a tail's alert names. A tenant is told of none.
+fn followers(summary: &Summary) -> Vec<Vehicle> {
+    let words = summary.explanation.as_ref().filter(|_| summary.reason.as_deref() == Some("tail"));
+    words.map_or(Vec::new(), |it| followers_named(it))
+}
+
+/// The model is today's. No usual path passed where a detour was raised, so one that does was learned since.
+fn drop_learned_since(paths: &mut Vec<Vec<Point>>, summary: &Summary) {
+    if let (Some("detour"), Some(place)) = (summary.reason.as_deref(), &summary.raised_at) {
+        let place = Point::from_degrees(place.lat, place.lon);
+        paths.retain(|path| path.iter().all(|it| it.distance_m(place) > ON_PATH_M));
+    }
+}
+
 /// Export an incident with the tracks of up to 100 members
 #[utoipa::path(get, path = "/v1/incidents/{id}/tracks", operation_id = "tracks", tag = "incidents",
     params(("id" = String, Path), TracksQuery),
@@ -91,10 +113,9 @@ pub async fn get(
     Named(id): Named,
     Params(query): Params<TracksQuery>,
 ) -> Result<Response, ApiError> {
-    let replay = read(&dispatch, &id, &query, caller.tenant).await?;
+    let replay = read(&dispatch, &id, &query, caller.tenant.clone()).await?;
     let (service, Range { start, end }) = (&*dispatch.service, &replay.window);
-    // An ID can be spelled at any length, with leading zeros.
-    let id = &replay.detail.summary.id;
+    let id = &super::service_id(&dispatch, &id, caller.tenant).await?;
     let logged = Change::new(caller.name, service.stamp_ms().await?, "incident.exported", id);
     let window = format!("from {} until {}", rfc3339(*start), rfc3339(*end));
     service.append(Vec::new(), logged.with(window).append()).await?;
@@ -108,8 +129,9 @@ pub async fn show(
     Named(id): Named,
     Params(query): Params<TracksQuery>,
 ) -> Result<Response, ApiError> {
-    let replay = read(&dispatch, &id, &query, caller.tenant).await?;
-    replays::log(&dispatch, caller.name, "incident.replayed", &replay.detail.summary.id).await;
+    let replay = read(&dispatch, &id, &query, caller.tenant.clone()).await?;
+    let id = super::service_id(&dispatch, &id, caller.tenant).await?;
+    replays::log(&dispatch, caller.name, "incident.replayed", &id).await;
     Ok(render(&dispatch, replay, None).await)
 }
 
@@ -141,12 +163,16 @@ async fn read(
     let charter = service.charter()?;
     let raised = charter.settings.slice_of(detail.summary.raised.as_millisecond() - 1);
     let window = window(query, &detail, &charter.at(raised).settings, service.now_ms());
-    let tracks = tracks(dispatch, cast(&detail), &window, tenant.as_ref()).await?;
+    let cast = cast(&detail);
+    let wanted = [cast.clone(), followers(&detail.summary)].concat();
+    let mut tracks = tracks(dispatch, wanted, &window, tenant.as_ref()).await?;
+    tracks.retain(|(vehicle, fixes)| !fixes.is_empty() || cast.contains(vehicle));
     // They are learned from the whole fleet's trips.
-    let normal_paths = match detail.origin.filter(|_| tenant.is_none()) {
+    let mut normal_paths = match detail.origin.filter(|_| tenant.is_none()) {
         Some(origin) => service.normal_paths(origin).await?,
         None => Vec::new(),
     };
+    drop_learned_since(&mut normal_paths, &detail.summary);
     Ok(Replay { detail, window, tracks, normal_paths })
 }
 

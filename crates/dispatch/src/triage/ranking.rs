@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::input::stamp;
 use convoy_triage::Motion;
-use convoy_triage::{Assessment, Concern};
+use convoy_triage::{Assessment, Concern, Reason};
 use convoy_triage::{IncidentId, Subject};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -52,10 +52,17 @@ impl Ranking {
         let earlier = assessment.iter().flat_map(|it| &it.earlier).map(|(id, raised)| {
             EarlierIncident { id: id.to_string(), raised: stamp(settings.end_of(*raised)) }
         });
+        let told = |why: &Reason| match why {
+            // Its points count from the latest raising, and `since` from the start.
+            Reason::Together { minutes } if raised > id.born => {
+                format!("in its present form for {minutes} min")
+            }
+            _ => why.to_string(),
+        };
         Self {
             priority: assessment.map_or(0, Assessment::priority),
             reasons: reasons
-                .map(|(why, points)| PriorityReason { points: *points, text: why.to_string() })
+                .map(|(why, points)| PriorityReason { points: *points, text: told(why) })
                 .collect(),
             concern: assessment.filter(|it| it.slice >= raised).and_then(|it| it.concern),
             since: stamp(silence.map_or(settings.end_of(id.born) - lead_ms, |it| it.last_fix_ms)),

@@ -128,9 +128,10 @@ export function alertsPage(main, signal) {
   /** @param {Partial<typeof place>} to */
   const go = (to) => {
     if (to.section) rows.unpick();
+    if (to.offset === place.offset) list.scrollTop = 0;
+    else rows.scrollToStart();
     Object.assign(place, to);
     view.save();
-    list.scrollTop = 0;
     refreshNow();
   };
   const refreshNow = () => {

@@ -24,12 +24,13 @@ import {
   symbol,
   toast,
 } from "../dom.js";
-import { closeOf, clusterNow, watch } from "../live.js";
+import { lastedMs, raisedAt, watch } from "../live.js";
 import { hue } from "../map/layers.js";
 import {
   DEEDS,
   KINDS,
   clock,
+  explained,
   facts,
   look,
   number,
@@ -89,7 +90,7 @@ function tell(what) {
     case "absorbed":
       return ["Joined by the group ", link(what.group)];
     case "alarm":
-      return [`Raised again: ${what.explanation}`];
+      return [`Raised again: ${explained(what.explanation)}`];
     case "ended":
       if (what.reason === "silent") return ["Ended: its members went silent"];
       return what.into ? ["Ended: merged into ", link(what.into)] : [`Ended: ${what.reason}`];
@@ -97,16 +98,22 @@ function tell(what) {
 }
 
 /** Newest first. @param {Detail} detail */
-function timeline({ timeline, actions, abridged }) {
-  const events = timeline.map(({ at, what }) => ({ at, tone: "", words: tell(what) }));
+function timeline({ summary, timeline, actions, abridged }) {
+  const events = timeline.map(({ at, what }) => ({
+    at: summary.reason === "alarm" ? raisedAt(summary, at) : Date.parse(at),
+    tone: "",
+    words: tell(what),
+  }));
   const said = actions.filter(({ note, note_only }) => note || !note_only);
   const deeds = said.map(({ at, state, by, note, note_only }) => {
     const deed = note_only ? "Note" : DEEDS[state];
-    return { at, tone: "deed", words: [`${deed} by ${by}`, note && h("blockquote", {}, note)] };
+    return {
+      at: Date.parse(at),
+      tone: "deed",
+      words: [`${deed} by ${by}`, note && h("blockquote", {}, note)],
+    };
   });
-  const entries = [...events, ...deeds]
-    .sort((a, b) => Date.parse(a.at) - Date.parse(b.at))
-    .reverse();
+  const entries = [...events, ...deeds].sort((a, b) => a.at - b.at).reverse();
   return [
     ...entries.map(({ at, tone, words }) =>
       h("li", tone, h("time", {}, clock(at)), h("div", {}, words)),
@@ -128,7 +135,7 @@ function stopped({ summary, timeline }) {
 function heading(detail) {
   const incident = detail.summary;
   const { state, ended, started, decision } = incident;
-  const lasted = span((ended ? Date.parse(ended) : clusterNow()) - Date.parse(started));
+  const lasted = span(lastedMs(incident));
   return [
     h("h1", {}, symbol(look(incident)), title(incident)),
     h(
@@ -140,14 +147,14 @@ function heading(detail) {
       chip(ended ? `Ended after ${lasted}` : `Open for ${lasted}`),
       incident.muted && chip("Muted"),
     ),
-    incident.explanation && h("p", "explanation", incident.explanation),
+    incident.explanation && h("p", "explanation", explained(incident.explanation)),
     definitions([
       ["Priority", incident.alert && h("ul", {}, priority(incident))],
       ["Facts", facts(incident).join(", ")],
       ["Stopped", stopped(detail)],
       incident.alert
-        ? ["Raised", clock(closeOf(incident.raised))]
-        : ["Detected", clock(closeOf(started))],
+        ? ["Raised", clock(raisedAt(incident))]
+        : ["Detected", clock(raisedAt(incident, started))],
       [ended ? "Last place" : "Place", whereabouts(incident)],
       ["Owners", incident.owners.join(", ")],
       ["Cargo", incident.cargoes.join(", ")],
@@ -227,6 +234,14 @@ function sharing(id, replay) {
   );
 }
 
+/** Goes on to the incident that a tenant knows by an ID. @param {string} tenant @returns {Page} */
+export const aliasPage = (tenant) => (main, signal, id) =>
+  get(`/console/alias/${encodeURIComponent(id)}`, { tenant }).then(
+    (found) => signal.aborted || location.replace(incidentLink(found)),
+    (error) =>
+      signal.aborted || main.append(h("p", "empty", `Cannot show ${id}: ${causeOf(error)}.`)),
+  );
+
 /** @type {Page} */
 export function incidentPage(main, signal, id) {
   const replay = new Replay(`/console/replay/${encodeURIComponent(id)}`, signal);
@@ -281,7 +296,15 @@ export function incidentPage(main, signal, id) {
     show();
     if (!replay.until) refreshTracks();
     if (detail?.summary.reason !== "corridor") return;
-    plans = await plansOf(detail.members[0]);
+    const [since, raised] = [detail.summary.since, detail.summary.raised].map(Date.parse);
+    plans = (await plansOf(detail.members[0])).filter(
+      ([, it]) =>
+        it.route && Date.parse(it.from) <= raised && !(Date.parse(it.until ?? "") <= since),
+    );
+    const textContent = plans.length
+      ? `Corridor of ${plans.map(([name]) => name).join(", ")}`
+      : "The corridor that it left has since been changed or deleted";
+    Object.assign(replay.remark, { textContent, hidden: false });
     replay.map.redraw();
   };
   const refresh = watch(signal, (pulse) => pulse.revision, load);

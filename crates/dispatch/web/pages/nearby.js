@@ -1,7 +1,7 @@
-// Who came near a vehicle or a place, in the time that a replay shows.
+// Who came near a vehicle or a place, by default in the time that a replay shows.
 
 import { json, vehicleLink } from "../api.js";
-import { button, field, fill, form, h, table, tableRow } from "../dom.js";
+import { button, field, fill, form, h, refuse, table, tableRow } from "../dom.js";
 import { unproject } from "../map/canvas.js";
 import { colour, disc } from "../map/layers.js";
 import { clock, number, span } from "../words.js";
@@ -20,6 +20,7 @@ export function nearbyPanel(vehicle, replay) {
     value: "100",
     required: true,
   });
+  const ends = [0, 1].map(() => h("input", { type: "datetime-local" }));
   const [hint, results] = [h("p", "hint"), h("div", "stack contacts")];
   /** @param {Pair | null} picked */
   const aim = (picked) => {
@@ -28,7 +29,7 @@ export function nearbyPanel(vehicle, replay) {
       hint,
       place
         ? ["Around the marked place. ", button("Around the vehicle", () => aim(null), "small")]
-        : `Around ${vehicle()}, in the time that the replay shows. Or click a place on the map.`,
+        : `Around ${vehicle()}. Or click a place on the map.`,
     );
     replay.map.redraw();
   };
@@ -45,7 +46,12 @@ export function nearbyPanel(vehicle, replay) {
     ]);
   const search = async () => {
     const [lon, lat] = place ? unproject(place) : [];
-    const [from, until] = [replay.from, replay.until].map(Math.floor);
+    const [from, until] = [replay.from, replay.until].map((shown, index) =>
+      Math.floor(Date.parse(ends[index].value) || shown),
+    );
+    if (from >= until) return refuse(ends[0], `This must be before ${clock(until)}.`);
+    const around = place ? `${lat?.toFixed(4)}, ${lon?.toFixed(4)}` : vehicle();
+    const asked = `Within ${radius.value} m of ${around}, from ${clock(from)} to ${clock(until)}:`;
     const query = {
       vehicle: place ? undefined : vehicle(),
       lat,
@@ -63,6 +69,7 @@ export function nearbyPanel(vehicle, replay) {
     const rows = h("tbody", {}, contacts.slice(0, ROWS_MAX).map(row));
     fill(
       results,
+      h("p", "quiet", asked),
       total
         ? table(["Vehicle", "For", "Nearest", ""], rows)
         : h("p", "quiet", "Nobody came that near."),
@@ -70,7 +77,15 @@ export function nearbyPanel(vehicle, replay) {
         h("p", "quiet", `${number(total - ROWS_MAX)} more were near for less long.`),
     );
   };
-  const fields = form("Find contacts", search, hint, field("Within (m)", radius));
+  const fields = form(
+    "Find contacts",
+    search,
+    hint,
+    field("Within (m)", radius),
+    field("Near from", ends[0]),
+    field("Near until", ends[1]),
+    h("p", "hint", "An empty time is that of the replay's start or end."),
+  );
   const element = h("details", { name: "map tool" }, h("summary", {}, "Who was near"));
   element.ontoggle = () => {
     element.append(fields, results);

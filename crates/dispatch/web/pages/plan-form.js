@@ -3,7 +3,7 @@
 import { get, session } from "../api.js";
 import { button, field, fill, form, h, options } from "../dom.js";
 import { Edit } from "../edit.js";
-import { live } from "../live.js";
+import { clusterNow, live } from "../live.js";
 import { project, unproject } from "../map/canvas.js";
 import { colour, disc, stroke } from "../map/layers.js";
 import { nameInput, tagField } from "./fields.js";
@@ -131,6 +131,9 @@ export function planForm(vehicle, map, listed, onSaved) {
       if (!plan.route && edited.width_m)
         throw new Error("Not saved: a width needs a route. Click it on the map.");
       if (!plan.route) plan.width_m = null;
+      // A new corridor says nothing of where the vehicle has been.
+      const isRedrawn = "route" in edited || "width_m" in edited;
+      if (isRedrawn && !edited.from && Date.parse(plan.from ?? "") < clusterNow()) plan.from = null;
       if (plan.tag !== saved.tag) {
         plan.vehicles = plan.tag ? [] : [vehicle];
         const question = `Take ${id} from ${holders(saved)}, and give it to ${holders(plan)}?`;

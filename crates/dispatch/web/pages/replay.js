@@ -2,7 +2,7 @@
 
 import { json } from "../api.js";
 import { button, fill, h, options, tick } from "../dom.js";
-import { clusterNow, on } from "../live.js";
+import { clusterNow, on, raisedAt } from "../live.js";
 import { MapView, project } from "../map/canvas.js";
 import { colour, disc, drawZones, hue, label, mark, stroke } from "../map/layers.js";
 import { clock } from "../words.js";
@@ -14,10 +14,15 @@ const STEP_MS = 1_800_000;
 const LEAD_MS_MAX = 900_000;
 /** A live replay keeps this much. */
 const SPAN_MS_MAX = 3_600_000;
-/** A vehicle that has been silent for longer is not drawn. */
+/** A vehicle that has been silent for longer is not drawn, and its way is not known. */
 const GAP_MS_MAX = 120_000;
 /** Fixes this old may still arrive. */
 const OVERLAP_MS = 60_000;
+/** A track with a longer pause may yet be filled by a backlog. Trackers report at least every 30 s. */
+const PAUSE_MS_MAX = 40_000;
+/** Pauses are read again after so many times as long as that last took, or after a minute. */
+const REREAD_REST = 10;
+const REREAD_REST_MS_MAX = 60_000;
 const TAIL_MS = 120_000;
 /** The map zooms out when a live vehicle comes this near its edge. */
 const MARGIN_PX = 30;
@@ -46,6 +51,23 @@ function wayUntil({ times, places }, time) {
   return { way, here: time - times[last] <= GAP_MS_MAX ? way.at(-1) : undefined };
 }
 
+/** A way's driven stretches, and the leaps between them. @param {number[]} times @param {Pair[]} way */
+function stretches(times, way) {
+  const cuts = [...way.keys()].filter((at) => times[at] - times[at - 1] > GAP_MS_MAX);
+  return {
+    driven: [0, ...cuts].map((from, index) => way.slice(from, cuts[index])),
+    leaps: cuts.map((at) => way.slice(at - 1, at + 1)),
+  };
+}
+
+/** When the first pause in some tracks begins. @param {Track[]} tracks @param {number} from @param {number} until */
+function firstPause(tracks, from, until) {
+  const starts = tracks.map(({ times }) =>
+    [from, ...times].find((time, at) => (times[at] ?? until) - time > PAUSE_MS_MAX),
+  );
+  return Math.min(...starts.map((it) => it ?? Infinity));
+}
+
 export class Replay {
   /** @type {Track[]} */
   tracks = [];
@@ -66,6 +88,10 @@ export class Replay {
   /** @type {Set<string>} The vehicles that have been added. */
   #added = new Set();
   #frame = 0;
+  /** When the pauses are next read again, by `performance.now()`. */
+  #rereadAt = 0;
+  /** What its page has to add to the legend. */
+  remark = h("span", { hidden: true });
   #slider = h("input", { type: "range", step: "1000", ariaLabel: "Replay time" });
   #flag = h("span", "flag", "Alert");
   #clock = h("time");
@@ -193,21 +219,33 @@ export class Replay {
    */
   async keepUp(lastFix) {
     const isBack = !this.#isLive && this.#lastFix <= this.until && this.until < lastFix;
-    await (isBack || !this.until ? this.#loadUntil(lastFix) : this.extend());
+    const isFound =
+      this.#isLive && lastFix < this.from && this.from <= this.#lastFix && !this.#hasFixes();
+    await (isBack || isFound || !this.until ? this.#loadUntil(lastFix) : this.extend());
     this.#lastFix = lastFix;
   }
 
-  /** Adds what has come since the last load. */
+  /** Adds what has come since the last load, also for times that it has shown as silent. */
   async extend() {
     const ended = this.incident?.ended;
     const isOver = ended && this.until >= Date.parse(ended) + TAIL_MS;
     if (isOver) this.#isLive = false;
-    if (!this.#isLive) return this.#seek(this.time);
     // The tab has slept.
-    if (clusterNow() - this.until > STEP_MS)
+    if (this.#isLive && clusterNow() - this.until > STEP_MS)
       return this.incident ? this.load() : this.#loadUntil(Infinity);
-    const epoch = this.#epoch;
-    const found = await this.#fetch(this.until - OVERLAP_MS, clusterNow());
+    const [epoch, began] = [this.#epoch, performance.now()];
+    const pause =
+      began < this.#rereadAt ? Infinity : firstPause(this.tracks, this.from, this.until);
+    const [from, until] = this.#isLive
+      ? [Math.min(pause, this.until - OVERLAP_MS), clusterNow()]
+      : [pause, this.until];
+    if (from === Infinity) return this.#seek(this.time);
+    const shown = this.tracks;
+    const found = await this.#fetch(Math.max(from, until - SPAN_MS_MAX), until);
+    const restMs = Math.min(REREAD_REST * (performance.now() - began), REREAD_REST_MS_MAX);
+    if (pause < Infinity) this.#rereadAt = performance.now() + restMs;
+    // A window that was asked for before this may have come meanwhile.
+    if (shown !== this.tracks) return;
     if (epoch !== this.#epoch) return;
     for (const { vehicle, times, places, alarms } of found.tracks) {
       const track = this.tracks.find((it) => it.vehicle === vehicle);
@@ -232,6 +270,10 @@ export class Replay {
     this.until = found.until;
     this.#seek(wasAtEnd ? this.until : this.time);
     if (wasSeen && !isSeen() && !this.#follow.checked) this.#showAll();
+  }
+
+  #hasFixes() {
+    return this.tracks.some((track) => track.times.length);
   }
 
   #positions() {
@@ -271,7 +313,10 @@ export class Replay {
     Object.assign(this.#slider, { min: this.from, max: this.until, value: this.time });
     this.#clock.textContent = clock(this.time);
     this.#later.hidden = this.#isLive;
-    const share = (Date.parse(this.incident?.raised ?? "") - this.from) / (this.until - this.from);
+    const { incident } = this;
+    const flagged =
+      incident?.reason === "alarm" ? raisedAt(incident) : Date.parse(incident?.raised ?? "");
+    const share = (flagged - this.from) / (this.until - this.from);
     this.#flag.hidden = !(share >= 0 && share <= 1);
     this.#flag.style.left = `${share * 100}%`;
     this.#flag.textContent = this.incident?.alert ? "Alert" : "Start";
@@ -279,17 +324,24 @@ export class Replay {
     if (this.#follow.checked && positions.length)
       this.map.centre = positions[positions.length >> 1];
     const added = this.tracks.filter((it) => this.#added.has(it.vehicle) && it.times.length);
-    const hasFixes = this.tracks.some((track) => track.times.length);
+    const hasLeaps = this.tracks.some((it) => stretches(it.times, it.places).leaps.length);
     fill(
       this.#legend,
       h(
         "span",
         {},
-        `${hasFixes ? "Tracks" : "No saved positions"} from ${clock(this.from)} to ${this.#isLive ? "now" : clock(this.until)}`,
+        `${this.#hasFixes() ? "Tracks" : "No saved positions"} from ${clock(this.from)} to ${this.#isLive ? "now" : clock(this.until)}`,
       ),
       added.length > 0 && h("span", {}, `With ${added.map((it) => it.vehicle).join(", ")}`),
       this.normalPaths.length > 0 &&
-        h("span", {}, h("span", "symbol normal"), "Normal paths from this origin"),
+        h(
+          "span",
+          {},
+          h("span", "symbol normal"),
+          "Normal paths from this origin, as learned by now",
+        ),
+      hasLeaps && h("span", {}, "Dashed: no positions, so the way is unknown"),
+      this.remark,
     );
     this.map.redraw();
   }
@@ -298,10 +350,17 @@ export class Replay {
     const { map, tracks, incident } = this;
     stroke(map, this.normalPaths, colour("normal"), 9);
     const ways = tracks.map((track) => wayUntil(track, this.time));
-    tracks.forEach((track, index) => stroke(map, [track.places], hue(index), 1.25, 0.25));
-    ways.forEach(({ way }, index) =>
-      stroke(map, [way], hue(index), tracks.length > 1 ? 1.75 : 3, 0.8),
-    );
+    tracks.forEach(({ times, places }, index) => {
+      const { driven, leaps } = stretches(times, places);
+      stroke(map, driven, hue(index), 1.25, 0.25);
+      map.pen.setLineDash([4, 6]);
+      stroke(map, leaps, hue(index), 1.25, 0.6);
+      map.pen.setLineDash([]);
+    });
+    ways.forEach(({ way }, index) => {
+      const { driven } = stretches(tracks[index].times, way);
+      stroke(map, driven, hue(index), tracks.length > 1 ? 1.75 : 3, 0.8);
+    });
     ways.forEach(({ here }, index) => {
       if (!here) return;
       const [x, y] = map.toScreen(here);
@@ -319,12 +378,12 @@ export class Replay {
       }
     }
     if (!incident?.alert || !incident.raised_at) return;
-    const raisedAt = project([incident.raised_at.lon, incident.raised_at.lat]);
+    const place = project([incident.raised_at.lon, incident.raised_at.lat]);
     const kind = incident.kind === "stationary" ? "convoy" : incident.kind;
-    const text = `Alert at ${clock(incident.raised)}`;
-    mark(map, map.toScreen(raisedAt), kind, 10, false);
-    label(map, map.toScreen(raisedAt), text, colour("text"), 17);
-    const [x, y] = map.toScreen(raisedAt);
+    const text = `Alert at ${clock(raisedAt(incident))}`;
+    mark(map, map.toScreen(place), kind, 10, false);
+    label(map, map.toScreen(place), text, colour("text"), 17);
+    const [x, y] = map.toScreen(place);
     map.targets.push({ x, y, label: text });
   }
 }

@@ -2,9 +2,20 @@
 
 import { act, incidentLink, mayAct, ownName, send } from "../api.js";
 import { button, chip, fill, h, slot, symbol, tick, toast } from "../dom.js";
-import { closeOf, clusterNow } from "../live.js";
+import { clusterNow, raisedAt } from "../live.js";
 import { project } from "../map/canvas.js";
-import { DEEDS, clock, facts, look, plural, some, span, title, whereabouts } from "../words.js";
+import {
+  DEEDS,
+  clock,
+  explained,
+  facts,
+  look,
+  plural,
+  some,
+  span,
+  title,
+  whereabouts,
+} from "../words.js";
 
 /** @typedef {import("../map/traffic.js").TrafficMap} TrafficMap */
 
@@ -32,7 +43,7 @@ function description(incident) {
       ended && chip("Ended"),
       earlier.length > 0 && chip("Met before", "warn"),
     ),
-    explanation && h("div", "explanation", explanation),
+    explanation && h("div", "explanation", explained(explanation)),
     incident.size > 1 && h("div", "line", some(incident.vehicles.slice(0, 3), incident.size)),
     why && h("div", "reasons", why),
     h("div", "quiet", motion),
@@ -86,9 +97,10 @@ class Row {
   }
 
   renewAge() {
-    const raised = closeOf(this.incident.raised);
+    const raised = raisedAt(this.incident);
     this.#age.title = clock(raised);
-    fill(this.#age, `${span(Math.max(clusterNow() - raised, 60_000))} ago`);
+    const ageMs = clusterNow() - raised;
+    fill(this.#age, ageMs < 60_000 ? "under 1 min ago" : `${span(ageMs)} ago`);
   }
 }
 
@@ -147,6 +159,12 @@ export class IncidentList {
   scrollBack() {
     const holders = outwards(this.element);
     this.#scrolled.splice(0).forEach((top, index) => holders[index]?.scrollTo({ top }));
+  }
+
+  /** On a small screen it is not the list that scrolls, but what holds it. */
+  scrollToStart() {
+    this.element.scrollTop = 0;
+    this.element.firstElementChild?.scrollIntoView({ block: "nearest" });
   }
 
   renewAges() {

@@ -1,6 +1,6 @@
 // Searches all the alerts that are retained.
 
-import { isSame, json } from "../api.js";
+import { get, isSame, json } from "../api.js";
 import { button, causeOf, draft, draftAll, field, fill, form, h, options } from "../dom.js";
 import { on } from "../live.js";
 import { KINDS, clock, plural } from "../words.js";
@@ -27,6 +27,16 @@ const ask = (query, after) =>
 function joined(first, rest) {
   const ids = new Set(first.map(({ id }) => id));
   return [...first, ...rest.filter(({ id }) => !ids.has(id))];
+}
+
+/** An alert of any age is in the list for an hour after an action on it. @param {Query[string]} vehicle */
+async function listedWith(vehicle) {
+  const sections = ["attention", "acknowledged", "muted", "resolved"];
+  /** @type {{incidents: Summary[]}[]} */
+  const pages = await Promise.all(
+    sections.map((section) => get("/v1/incidents", { section, vehicle, limit: 1000 })),
+  );
+  return new Map(pages.flatMap((page) => page.incidents).map((it) => [it.id, it]));
 }
 
 /** The results of one search, which a node gives bit by bit. */
@@ -71,12 +81,15 @@ export class Results {
     this.#go(Math.max(this.#rows, PAGE_ROWS));
   }
 
-  /** Reads the latest alerts again, and keeps the older ones. */
+  /** Reads the latest alerts again, and those of the older ones that somebody has acted on. */
   async renew() {
     const starts = this.#starts;
     const { incidents } = await ask(this.#query);
+    const hasOlder = joined(incidents, this.#found.incidents).length > incidents.length;
+    const listed = await (hasOlder ? listedWith(this.#query.member) : new Map());
     if (starts !== this.#starts) return;
-    this.#found.incidents = joined(incidents, this.#found.incidents);
+    const older = this.#found.incidents.map((it) => listed.get(it.id) ?? it);
+    this.#found.incidents = joined(incidents, older);
     if (this.#isPaused) this.#pause();
   }
 

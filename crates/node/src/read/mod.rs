@@ -8,6 +8,7 @@ pub mod export;
 pub mod feed;
 pub mod find;
 pub mod groups;
+pub mod last_saved;
 pub mod late;
 pub mod nearby;
 pub mod pages;
@@ -37,6 +38,7 @@ crate::rpc::calls! {
     144 => export::ReadArchive,
     145 => tracks::ReadTracks,
     146 => sight::Sight,
+    157 => last_saved::ReadLastSaved,
     147 => status::ReadStatus,
     148 => published::ReadPublished,
     149 => find::Find,

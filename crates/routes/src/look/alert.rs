@@ -100,7 +100,8 @@ impl Look<'_> {
 
     pub(super) fn raise_halt(&mut self, stopped_s: u16, verdict: Verdict) {
         let (stopped, trips) = (minutes(stopped_s.into()), Self::trips_like_it(verdict));
-        let explanation = format!("stopped for {stopped} min at no usual stop of {trips}");
+        let explanation =
+            format!("{}{stopped} min at no usual stop of {trips}", TripEvent::STOPPED_FOR);
         self.start_pace_alert(flag::HALT_ALERT, "halt", explanation);
     }
 

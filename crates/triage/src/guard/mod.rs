@@ -17,7 +17,7 @@ pub mod plan;
 pub mod rule;
 mod scene;
 pub mod stored;
-mod tail;
+pub mod tail;
 mod track;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -190,9 +190,20 @@ impl Tail {
         let Some(first) = strangers(TURNS_MIN).map(|it| it.1).min_by_key(|it| it.since_ms) else {
             return Some(Finding::Kept);
         };
-        let names = Vec::from_iter(strangers(TURNS_MIN).map(|it| it.0.as_str())).join(" and ");
-        let words = format!("it has been followed through {} turns by {names}", first.turns);
+        let names = Vec::from_iter(strangers(TURNS_MIN).map(|it| it.0.as_str())).join(AND);
+        let words = format!("it has been followed through {}{TURNS_BY}{names}", first.turns);
         let is_few = self.with_turns(TURNS_MIN - 1).count() <= TAILS_MAX;
         is_few.then(|| Finding::Broken(Fix::new(first.since_ms, place), words))
     }
+}
+
+const TURNS_BY: &str = " turns by ";
+const AND: &str = " and ";
+
+/// The one or two followers in an alert's words. An ID may hold an "and", so it gives every reading.
+pub fn followers_named(words: &str) -> Vec<Vehicle> {
+    let Some((_, names)) = words.split_once(TURNS_BY) else { return Vec::new() };
+    let pairs =
+        names.match_indices(AND).flat_map(|(at, _)| [&names[..at], &names[at + AND.len()..]]);
+    pairs.chain([names]).map(Vehicle::from).collect()
 }

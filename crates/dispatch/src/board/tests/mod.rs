@@ -1,3 +1,4 @@
+mod ages;
 mod alarms;
 pub mod memory;
 mod rebuilt;
