@@ -5,8 +5,8 @@
 //! is decided only here.
 
 use convoy_core::{Alarms, Fix, FixBatch, Millis, Verdict};
-use convoy_formats::Stranded;
 use convoy_formats::body::Parsed;
+use convoy_formats::{Stranded, stand_in_ms};
 use convoy_service::{Code, Refusal, RefusalStatus, Service};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -31,8 +31,8 @@ impl Rescue {
         let (mut all, mut batch, now_ms) = (Vec::new(), FixBatch::default(), service.now_ms());
         for (row, vehicle, sent) in stranded(parsed, verdicts, now_ms) {
             let (alarms, mut fate) = (sent.map_or_else(|it| it, |it| it.alarms), Fate::Lost);
-            if let (Some(vehicle), Ok(Fix { time_ms, .. })) = (vehicle, sent) {
-                let fix = Fix::unplaced(Some(if time_ms == 0 { now_ms } else { time_ms }), alarms);
+            if let (Some(vehicle), Ok(sent)) = (vehicle, sent) {
+                let fix = Fix::unplaced(Some(time_to_keep(&sent, now_ms)), alarms);
                 batch.push_any(vehicle, &fix).expect("its vehicle has been checked");
                 fate = Fate::Unknown;
             }
@@ -84,6 +84,20 @@ impl Rescue {
             }
         };
         *refusal = Refusal::new(refusal.index, code, reason);
+    }
+}
+
+/// An alarm is known by this time. A clock that was never set may stand still, and then only the place
+/// tells two presses apart.
+fn time_to_keep(sent: &Fix, now_ms: Millis) -> Millis {
+    let Fix { time_ms, point, .. } = *sent;
+    let is_placed_press = sent.alarms.contains(Alarms::SOS) && !sent.is_unplaced();
+    if is_placed_press && time_ms < now_ms && !Fix::is_credible(time_ms, now_ms) {
+        stand_in_ms(format!("{time_ms},{},{}", point.lat_e7, point.lon_e7).as_bytes())
+    } else if time_ms == 0 {
+        now_ms
+    } else {
+        time_ms
     }
 }
 

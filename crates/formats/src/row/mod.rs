@@ -16,7 +16,7 @@ pub(crate) use names::{
     Chosen, Field, InUtc, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required,
     simplify,
 };
-pub use stranded::{Stranded, UNDATED_UNTIL_MS};
+pub use stranded::{Stranded, UNDATED_UNTIL_MS, stand_in_ms};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};

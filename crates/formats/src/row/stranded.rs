@@ -12,6 +12,11 @@ use crate::refusal::Cause;
 /// An [unplaced](Fix::unplaced) alarm with an earlier time had none that could be read.
 pub const UNDATED_UNTIL_MS: Millis = 30_000_000;
 
+/// The time of an alarm that has no usable one. The same text gives the same, so a repeat is known.
+pub fn stand_in_ms(text: &[u8]) -> Millis {
+    1 + (convoy_core::vehicle_hash(text) % (UNDATED_UNTIL_MS as u64 - 1)) as Millis
+}
+
 /// An [unplaced](Fix::unplaced) fix, or just the alarms if their time needs an option to be read.
 /// Those are not stored: they may be old, and would be stored again once the option is given.
 pub type Stranded = Result<Fix, Alarms>;
@@ -25,11 +30,7 @@ impl Fields<'_> {
             Err((Cause::Time(_, TimeFault::ClockChange), _)) => self.earlier_reading(options),
             // Such as 0000-00-00, which every alarm of that tracker has.
             Err((_, text)) if !text.contains(|it| ('1'..='9').contains(&it)) => None,
-            // The same text gives the same stand-in, so a repeat is known.
-            Err((_, text)) => {
-                let hash = convoy_core::vehicle_hash(text.as_bytes());
-                Some(1 + (hash % (UNDATED_UNTIL_MS as u64 - 1)) as Millis)
-            }
+            Err((_, text)) => Some(stand_in_ms(text.as_bytes())),
         };
         Ok(Fix::unplaced(time_ms, alarms))
     }
