@@ -144,6 +144,7 @@ found it, its cause, the fix and what that cost.
 | [final-check](final-check.md) | Each promise of release 0.4.0, checked at the full load while machines failed. |
 | [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
 | [promises-0.6.0](promises-0.6.0.md) | The promises of release 0.6.0, checked against a record while zones failed and shards moved. |
+| [changed-tests-0.6.1](changed-tests-0.6.1.md) | Each test that changed since release 0.6.0, and whether it is as strict. |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | Each test that changed since release 0.5.0, and whether it is as strict. |
 | [repro-0.6.0](repro-0.6.0.md) | Earlier testers' scripts, guarded loads and the manual, tested before release 0.6.0. |
 | [slowness-in-the-fault-runner](slowness-in-the-fault-runner.md) | Faults that slow a machine without stopping it. |
@@ -167,6 +168,7 @@ These are in the order in which they were taken. [Performance](../docs/performan
 | [interfaces](interfaces.md) | The speed of every other way in and out. |
 | [scaling](scaling.md) | The first runs on many machines. Its figures are **replaced** by scaling-again. |
 | [against-the-baseline](against-the-baseline.md) | Each release, timed against earlier ones. |
+| [against-0.6.0](against-0.6.0.md) | What the first bug fixes after 0.6.0 cost. |
 | [against-0.5.0](against-0.5.0.md) | The work on cost, timed against 0.5.0. |
 | [performance-0.5.0](performance-0.5.0.md) | The figures of releases 0.5.0 and 0.4.0. |
 | [eight-million](eight-million.md) | Eight million vehicles on three small machines. |

@@ -12,4 +12,6 @@ State: fixed
 **Fix.** Distance off the streets counts only if two real fixes are off them. A fix's heading is taken over one leg or two, as for verdicts. The first attempt still failed once the wild fix was the track's first,
 since the second then has no other heading. So those two may have any heading. It holds from cluster version 4.
 
+`evaluate corpus` gives the same scores as before.
+
 **Test.** That test, unchanged. [N94](N94-spike-raises-route-alert.md) is another way from one wild fix to an alert, and stays open.

@@ -1,0 +1,49 @@
+# The bug fixes, timed against 0.6.0
+
+With the fixes, the slowest alert came 38 ms later, and the largest node's peak memory was 13 MiB higher. CPU a point and acknowledgements stayed within 0.6.0's range. The fleet held in all six runs.
+
+## What was run
+
+Release 0.6.0 (`2c4ad47c`) and the fixes (`4d70227e`) ran three times each, in turn, with no run discarded:
+
+    cargo build --release -p convoy
+    scripts/bench-capacity.py cost target/release/convoy --seed 5 \
+        --warm-up-s 120 --healthy-s 40 --down-s 30 --back-s 40
+
+Two million vehicles send 251,000 points/s to three nodes, each with TLS, fsync and two pinned cores. The coordinator is killed 50 ms before a close, and started again 30 s later. A run takes 250 s.
+
+The machine was a 32-core AMD EPYC virtual machine with 125 GiB of memory. It ran nothing else, but its host is shared. The nodes share a disk and talk over loopback.
+
+## Medians and ranges
+
+A difference counts only if the fixes' median is outside 0.6.0's range.
+
+| | 0.6.0 | `4d70227e` | difference |
+|---|---|---|---|
+| CPU a point, healthy | 3,138 ns (3,043 to 3,691) | 3,336 ns (3,097 to 3,500) | within the range |
+| acknowledgement, median | 31 ms (30 to 32) | 31 ms (30 to 31) | within the range |
+| acknowledgement, p99 | 82 ms (79 to 82) | 80 ms (76 to 85) | within the range |
+| slowest alert | 197 ms (196 to 232) | 235 ms (232 to 267) | **38 ms more** |
+| largest node's memory, healthy | 1,071 MiB (1,062 to 1,072) | 1,066 MiB (1,063 to 1,084) | within the range |
+| largest node's memory, after the kill | 1,131 MiB (1,129 to 1,133) | 1,144 MiB (1,142 to 1,146) | **13 MiB more** (1.1%) |
+| returning node is ready | 4.6 s (4.6 to 5.4) | 4.4 s (4.4 to 4.6) | 0.2 s less, but it is polled only every 0.25 s |
+
+In every run, the slowest alert was that of the close just after the kill. The evidence for its cost is weak: the median is 3 ms above 0.6.0's range, and the two ranges touch. The limit is 2 s.
+
+## Every run, in order
+
+| build | CPU a point, ns | ack median, ms | ack p99, ms | ack max, ms | slowest alert, ms | memory healthy, MiB | memory after the kill, MiB | ready, s | retries | late fixes | verdict |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.6.0 | 3,691 | 32 | 82 | 188 | 197 | 1,071 | 1,129 | 5.4 | 10,094 | 0 | holds |
+| `4d70227e` | 3,097 | 30 | 76 | 156 | 267 | 1,063 | 1,144 | 4.6 | 0 | 0 | holds |
+| 0.6.0 | 3,138 | 30 | 82 | 134 | 196 | 1,062 | 1,131 | 4.6 | 0 | 0 | holds |
+| `4d70227e` | 3,500 | 31 | 80 | 209 | 235 | 1,066 | 1,142 | 4.4 | 5,220 | 0 | holds |
+| 0.6.0 | 3,043 | 31 | 79 | 145 | 232 | 1,072 | 1,133 | 4.6 | 5,030 | 0 | holds |
+| `4d70227e` | 3,336 | 31 | 85 | 156 | 232 | 1,084 | 1,146 | 4.4 | 0 | 0 | holds |
+
+## What these runs do not show
+
+- **A small cost in CPU.** The fixes' median is 6% higher, and they used more in two of the three pairs. The top of 0.6.0's range is its first run, in which the host was busier: the cores waited 0.8 s for it, against 0.1 to 0.3 s in the others. Three samples of 40 s neither show nor rule out a cost of that size.
+- **The cost of a long run.** The route model was still empty at the end. Four minutes say nothing of merged history, retention or slow growth in memory. The phases are shorter than those behind `docs/performance.md`, so the figures are not comparable with that page's.
+- **The cost of fixes that this load does not reach,** such as those to restores, erasures, plans, searches and Kafka. Nor were backlogs, larger fleets, a real network or any fault but one kill measured.
+- **That every event is right.** The runs had no `--verify`, so their events were not compared with the reference's.
