@@ -2,7 +2,7 @@
 
 State: open. None has been reproduced, unless it says so.
 
-- An SOS without GPS that 0.6.0 stored may be raised again if it is sent again after the upgrade. One in a backlog from before that alarm may be taken for told.
+- Seen once, behind TCP relays that may be at fault: after a cut that moved, the fixed build saved 0 of 200 positions, and 0.6.0 saved 128. Both stalled if a survivor restarted within 4 s of a death.
 - An erased alarm without a position, which a fast clock dated after the order, is kept if it is sent again.
 - An SOS whose clock is ahead loses its valid coordinates.
 - `read/tracks.rs` has no bound on the fixes of one read. Other routes have not been audited for memory.

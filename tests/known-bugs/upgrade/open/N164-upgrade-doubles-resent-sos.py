@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""An SOS without GPS that 0.6.0 has told is raised anew if its row is sent again after the upgrade. With --control the new release is only restarted."""
+
+from suspects_kit import *
+
+cluster = Cluster(20100, speed=15, flags=["--memory", "1GiB"])
+cluster.binary = CONVOY if CONTROL else os.environ["CONVOY_060"]
+cluster.boot(0, 1, 2)
+receiver = Receiver(cluster)
+call(cluster, "POST", "/v1/tags", [{"vehicle": it, "watched": True} for it in "abcdef"])
+wait = lambda count: need(pass_slices(cluster, count), "no slice is published")
+told = lambda vehicle, kind="guard.started": [
+    it for it in receiver.taken if it["type"] == kind and it.get("reason") == "alarm" and it["vehicle"] == vehicle
+]
+
+
+def sos(vehicle, at, place="0,0"):
+    send = lambda: cluster.request(
+        cluster.live()[0], "POST", "/v1/positions", f"vehicle,time,lat,lon,alarm\n{vehicle},{at},{place},sos\n", "text/csv"
+    )
+    log(vehicle, until(20, lambda: (it := send())[0] not in (0, 429, 503) and b'"status":"retry"' not in it[1] and it))
+
+
+wait(7)
+save_one(cluster, "a")
+wait(2)
+at = cluster.now()
+sos("a", at)
+wait(3)
+need(told("a"), "the SOS raises nothing")
+cluster.stop(0, 1, 2)
+cluster.binary = CONVOY
+cluster.boot(0, 1, 2)
+wait(3)
+sos("a", at)
+wait(6)
+count = len({it["webhook_id"] for it in told("a")})
+verdict(count > 1, f"one SOS was told {count} times: {told('a')[-1]['explanation']}")
