@@ -21,12 +21,18 @@ const SPAN_MS_MIN: Millis = 4_000;
 const SQUARE_BITS: u32 = 18;
 
 /// How far behind a follower can seem: 50 to 500 m, and what slow trackers add at a corner.
-const BEHIND_M: Range<f64> = 20.0..600.0;
+const BEHIND_M: f64 = 600.0;
 /// A late follower's last fix can be so much further off, after 30 s.
 const STALE_M: f64 = 750.0;
 const PATH_STEP_MS: Millis = 10_000;
-/// Only so many are named behind a vehicle or around a site, the first by ID.
+/// How far from a lead's path a vehicle on its street can seem, whatever its tracker.
+const ASIDE_M: f64 = 75.0;
+/// Noise decides the heading of a shorter step.
+const HEADING_M_MIN: f64 = 20.0;
+/// Only so many are named around a site, the first by ID.
 const NAMED_MAX: usize = 32;
+/// So many are named behind a vehicle, the nearest to its path.
+const BEHIND_MAX: usize = 64;
 
 /// How far noise and shunting take the fixes of a vehicle that stands.
 const STANDS_M: f64 = 50.0;
@@ -78,38 +84,50 @@ pub fn stands_at(track: &[Fix], place: Point) -> bool {
 pub struct Lead {
     pub time_ms: Millis,
     pub place: Point,
-    from: Point,
     /// Its places at even steps, with that instant in the middle.
     path: [Point; 9],
+    /// How far it may have been from that path, between two fixes.
+    slack_m: f64,
 }
 
 impl Lead {
-    pub fn new(track: &[Fix], time_ms: Millis, from: Point) -> Option<Self> {
+    pub fn new(track: &[Fix], time_ms: Millis) -> Option<Self> {
         let place = place_at(track, time_ms)?;
         let path = Self::steps(time_ms).map(|it| place_at(track, it).unwrap_or(place));
-        Some(Self { time_ms, place, from, path })
+        let legs = track.windows(2).filter(|it| it[0].time_ms < time_ms);
+        let slack_m = legs.map(|it| it[0].point.distance_m(it[1].point) / 2.0).fold(0.0, f64::max);
+        Some(Self { time_ms, place, path, slack_m })
     }
 
     fn steps(time_ms: Millis) -> [Millis; 9] {
         std::array::from_fn(|step| time_ms + (step as Millis - 4) * PATH_STEP_MS)
     }
 
-    /// One that has no fix on each side of the instant is compared at the time of its nearest.
-    fn is_ahead_of(&self, track: &[Fix]) -> Option<bool> {
-        let time_ms = self.time_ms.clamp(track.first()?.time_ms, track.last()?.time_ms);
-        let (place, back) = if time_ms == self.time_ms {
-            (self.place, [self.place, self.from])
-        } else {
-            ((time_ms - self.time_ms).abs() <= 3 * PATH_STEP_MS).then_some(())?;
-            let steps = Self::steps(self.time_ms);
-            let path: [_; 9] = std::array::from_fn(|it| Fix::new(steps[it], self.path[it]));
-            let at = |step| place_at(&path, time_ms + step * PATH_STEP_MS);
-            (at(0)?, [at(1)?, at(-1)?])
-        };
-        let [east, north] = place.offset_m(place_at(track, time_ms)?);
-        let [back_east, back_north] = back[0].offset_m(back[1]);
-        let is_near = BEHIND_M.contains(&(east * east + north * north).sqrt());
-        Some(is_near && east * back_east + north * back_north > 0.0)
+    /// How far a vehicle is from the way that the lead has come, if it may be following.
+    ///
+    /// They are compared at the time of its nearest fix.
+    fn misfit_m(&self, track: &[Fix]) -> Option<u16> {
+        let Fix { time_ms, point, .. } = track[nearest(track, self.time_ms)?];
+        ((time_ms - self.time_ms).abs() <= 3 * PATH_STEP_MS).then_some(())?;
+        let steps = Self::steps(self.time_ms);
+        let path: [_; 9] = std::array::from_fn(|it| Fix::new(steps[it], self.path[it]));
+        let place = place_at(&path, time_ms)?;
+        (place.distance_m(point) < BEHIND_M).then_some(())?;
+        let agree = |[a, b]: [f64; 2], [c, d]: [f64; 2]| a * c + b * d >= 0.0;
+        let (from, to) = (place_at(track, time_ms - 4_000)?, place_at(track, time_ms + 4_000)?);
+        let heads = |way| from.distance_m(to) < HEADING_M_MIN || agree(from.offset_m(to), way);
+        let (mut oldest, mut known_m, mut off_m) = (place, 0.0, BEHIND_M);
+        for earlier in path.iter().rev().filter(|it| it.time_ms < time_ms) {
+            if earlier.point != oldest && heads(earlier.point.offset_m(oldest)) {
+                off_m = off_m.min(point.distance_to_leg_m(earlier.point, oldest));
+            }
+            known_m += oldest.distance_m(earlier.point);
+            oldest = earlier.point;
+        }
+        let beyond_m = oldest.distance_m(point);
+        let is_further_back = beyond_m < BEHIND_M - known_m && heads(point.offset_m(oldest));
+        (off_m <= ASIDE_M.max(self.slack_m) || is_further_back)
+            .then_some(off_m.min(beyond_m) as u16)
     }
 }
 
@@ -142,8 +160,8 @@ pub struct Evidence {
     pub around: Vec<Around>,
     /// For each site, the vehicles that stand or crawl around it, in order.
     pub company: Vec<Vec<Vehicle>>,
-    /// For each lead, the vehicles that drive behind it, in order.
-    pub behind: Vec<Vec<Vehicle>>,
+    /// For each lead, the vehicles that may drive behind it, by their metres from its path.
+    pub behind: Vec<Vec<(u16, Vehicle)>>,
     pub census: Census,
     /// Whether any fix was saved between the close before and this slice's.
     pub has_saved: bool,
@@ -187,9 +205,9 @@ impl Ask {
     }
 }
 
-fn add_name(all: &mut Vec<Vehicle>, vehicle: Vehicle) {
-    all.insert(all.partition_point(|it| *it < vehicle), vehicle);
-    all.truncate(NAMED_MAX);
+fn add_name<T: Ord>(all: &mut Vec<T>, name: T, most: usize) {
+    all.insert(all.partition_point(|it| *it < name), name);
+    all.truncate(most);
 }
 
 impl Evidence {
@@ -211,13 +229,11 @@ impl Evidence {
         for (around, more) in self.around.iter_mut().zip(other.around) {
             (around.all, around.slow) = (around.all + more.all, around.slow + more.slow);
         }
-        for (all, more) in self
-            .behind
-            .iter_mut()
-            .zip(other.behind)
-            .chain(self.company.iter_mut().zip(other.company))
-        {
-            more.into_iter().for_each(|vehicle| add_name(all, vehicle));
+        for (all, more) in self.behind.iter_mut().zip(other.behind) {
+            more.into_iter().for_each(|it| add_name(all, it, BEHIND_MAX));
+        }
+        for (all, more) in self.company.iter_mut().zip(other.company) {
+            more.into_iter().for_each(|it| add_name(all, it, NAMED_MAX));
         }
         self.census.fleet += other.census.fleet;
         self.census.standing.extend(other.census.standing);
@@ -299,7 +315,7 @@ impl Collector {
         let mut leads = HashMap::<_, Vec<_>>::new();
         for (index, Lead { place, .. }) in ask.leads.iter().enumerate() {
             let [[south, west], [north, east]] =
-                [-1.0, 1.0].map(|it| square(place.moved_m([it * (BEHIND_M.end + STALE_M); 2])));
+                [-1.0, 1.0].map(|it| square(place.moved_m([it * (BEHIND_M + STALE_M); 2])));
             let columns = BTreeSet::from_iter((west..east).chain([west, square(*place)[1], east]));
             for near in (south..=north).flat_map(|row| columns.iter().map(move |it| [row, *it])) {
                 leads.entry(near).or_default().push((place.lat_e7, index));
@@ -338,11 +354,11 @@ impl Collector {
             && (track.len() == 1 || !stands_at(track, place))
         {
             let [south, north] =
-                [-1.0, 1.0].map(|it| place.moved_m([0.0, it * (BEHIND_M.end + STALE_M)]).lat_e7);
+                [-1.0, 1.0].map(|it| place.moved_m([0.0, it * (BEHIND_M + STALE_M)]).lat_e7);
             let near = leads[leads.partition_point(|it| it.0 < south)..].iter();
             for &(_, index) in near.take_while(|it| it.0 <= north) {
-                if self.ask.leads[index].is_ahead_of(track) == Some(true) {
-                    add_name(&mut self.evidence.behind[index], vehicle());
+                if let Some(off_m) = self.ask.leads[index].misfit_m(track) {
+                    add_name(&mut self.evidence.behind[index], (off_m, vehicle()), BEHIND_MAX);
                 }
             }
         }
@@ -356,7 +372,7 @@ impl Collector {
             let mut around = Around::default();
             around.count(self.ask.sites[site], track, self.end_ms);
             if around.slow > 0 {
-                add_name(&mut self.evidence.company[site], vehicle());
+                add_name(&mut self.evidence.company[site], vehicle(), NAMED_MAX);
             }
         }
     }

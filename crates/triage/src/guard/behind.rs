@@ -3,23 +3,31 @@
 use std::sync::Arc;
 
 use convoy_core::evidence::{Ask, Tracks};
-use convoy_core::{Fix, Point, Vehicle};
+use convoy_core::{Fix, Millis, Point, Vehicle};
 
 use super::inquiry::{INQUIRIES_MAX, Inquiry};
-use super::rule::Finding::{Broken, Kept};
 use super::rule::Rule;
-use super::{Guard, tail};
-use crate::Subject;
+use super::{Guard, LOOK_BACK_MS, tail};
 use crate::machine::{Round, VIEW_MS, WATCHED_BEFORE_MS};
 use crate::state::State;
+use crate::{IncidentId, SilenceEnd, Subject};
+
+/// A slice reads about this much of all vehicles' ways together. The likeliest tails go first.
+const WAYS_MS_MAX: Millis = 128 * 3_600_000;
+const TAIL: Subject = Subject::Guard(Rule::Tail);
 
 impl State {
+    fn named_by(&self, id: &IncidentId) -> Vec<Vehicle> {
+        self.alerts[id].breach.as_deref().map(tail::followers_named).unwrap_or_default()
+    }
+
     /// Those that open alerts call tails.
     pub fn followers(&self) -> impl Iterator<Item = Vehicle> {
-        let followed = self.alerts.keys().filter(|it| it.subject == Subject::Guard(Rule::Tail));
-        followed
-            .filter_map(|it| self.guards.get(&it.vehicle))
-            .flat_map(|it| it.tail.followers().cloned())
+        self.alerts.keys().filter(|it| it.subject == TAIL).flat_map(|it| self.named_by(it))
+    }
+
+    fn followers_of(&self, round: &Round, vehicle: &Vehicle) -> Vec<Vehicle> {
+        round.patrol.open(vehicle, TAIL).flat_map(|it| self.named_by(it)).collect()
     }
 
     /// Asks who is behind a vehicle that has turned, or sees whether its tail has left it standing.
@@ -30,28 +38,39 @@ impl State {
         vehicle: &Vehicle,
         guard: &mut Guard,
     ) {
-        let end_ms = round.end_ms();
+        let (end_ms, named) = (round.end_ms(), self.followers_of(round, vehicle));
         let mut track = Vec::from_iter(guard.before_turn.take());
         track.retain(|kept| seen.first().is_some_and(|it| kept.time_ms < it.time_ms));
         track.extend(seen);
         if let Some(now_ms) = tail::instant(&track, end_ms) {
-            let glance = (now_ms >= end_ms - VIEW_MS).then(|| guard.tail.glance(&track, now_ms));
+            let glance = (now_ms >= end_ms - VIEW_MS)
+                .then(|| guard.tail.glance(&track, now_ms, !named.is_empty()));
             round.patrol.glances.extend(glance.flatten().map(|it| (vehicle.clone(), it)));
             let needed_ms = now_ms..end_ms - WATCHED_BEFORE_MS;
             guard.before_turn = track.iter().rfind(|it| needed_ms.contains(&it.time_ms)).copied();
         }
         let parked =
             guard.contact.last.last().filter(|_| seen.is_empty() && !guard.contact.was_driving);
-        if let Some(stand) = guard.trace.stand.or(parked.copied())
-            && guard.tail.release(stand.point, tracks, end_ms)
-            && let Some(Kept) = guard.tail.finding(stand.point)
-        {
-            self.clear(round, vehicle, Rule::Tail, None);
+        if let Some(stand) = guard.trace.stand.or(parked.copied()) {
+            guard.tail.release(&named, stand.point, tracks, end_ms);
+            self.end_tails(round, vehicle, guard);
+        }
+        round.patrol.suspicious.extend(guard.tail.due(end_ms).map(|it| (it, vehicle.clone())));
+    }
+
+    /// Ends the alerts whose followers have all gone.
+    fn end_tails(&self, round: &mut Round, vehicle: &Vehicle, guard: &Guard) {
+        let Some(open) = round.patrol.open.get_mut(vehicle) else { return };
+        let is_over = |id: &mut IncidentId| {
+            id.subject == TAIL && !self.named_by(id).iter().any(|it| guard.tail.suspects(it))
+        };
+        for id in Vec::from_iter(open.extract_if(.., is_over)) {
+            self.end_breach(round, &id, SilenceEnd::Kept(Rule::Tail), None);
         }
     }
 
     /// Takes the vehicles behind each one that has turned. Those on one plan by name are its escorts.
-    pub fn follow_tails(&mut self, round: &mut Round, behind: Vec<Vec<Vehicle>>) {
+    pub fn follow_tails(&mut self, round: &mut Round, behind: Vec<Vec<(u16, Vehicle)>>) {
         let (plans, now_ms) = (round.rules.plans(), round.end_ms());
         let teams = |it: &Vehicle| {
             plans
@@ -60,49 +79,84 @@ impl State {
                 .flatten()
                 .filter(|it| it.is_team && it.span_ms.contains(&now_ms))
         };
-        for ((vehicle, glance), mut behind) in
+        for ((vehicle, glance), behind) in
             std::mem::take(&mut round.patrol.glances).into_iter().zip(behind)
         {
-            behind
-                .retain(|other| !teams(other).any(|a| teams(&vehicle).any(|b| Arc::ptr_eq(a, b))));
+            let is_escort =
+                |it: &Vehicle| teams(it).any(|a| teams(&vehicle).any(|b| Arc::ptr_eq(a, b)));
+            let others =
+                behind.into_iter().map(|it| it.1).filter(|it| *it != vehicle && !is_escort(it));
             let mut guard = self.guards[&vehicle].clone();
-            guard.tail.take(glance, &behind, guard.trace.departure);
-            // The rest wait for their next turn.
-            let (place, room) = (glance.0.place, INQUIRIES_MAX - round.patrol.inquiries.len());
-            for (follower, departure) in guard.tail.unexamined().take(room) {
-                let (times_ms, vehicles) = (tail::before(&departure), [follower.clone()].into());
-                let ask = Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() };
-                let (vehicle, follower) = (vehicle.clone(), follower.clone());
-                round
-                    .patrol
-                    .inquiries
-                    .push((Inquiry::Departure { vehicle, place, departure, follower }, ask));
-            }
+            guard.tail.take(glance, &Vec::from_iter(others), guard.trace.departure);
+            self.end_tails(round, &vehicle, &guard);
             self.guards.put(vehicle.clone(), guard);
-            self.judge_tail(round, vehicle, place);
+            self.inquire_into_departure(round, &vehicle, glance.0.place);
+            self.judge_tail(round, vehicle, glance.0.place);
+        }
+        self.inquire_into_ways(round);
+    }
+
+    /// One question serves them all, since the archive keeps many vehicles in a block.
+    fn inquire_into_ways(&self, round: &mut Round) {
+        let (mut due, end_ms) = (std::mem::take(&mut round.patrol.suspicious), round.end_ms());
+        due.sort();
+        let mut ask = Ask { slice: round.slice, times_ms: end_ms..end_ms, ..Ask::default() };
+        let mut leaders = Vec::new();
+        for (_, vehicle) in due.into_iter().rev() {
+            if (end_ms - ask.times_ms.start) * ask.vehicles.len() as Millis >= WAYS_MS_MAX {
+                break;
+            }
+            for (suspect, from_ms) in self.guards[&vehicle].tail.in_doubt(end_ms) {
+                ask.times_ms.start = from_ms.clamp(end_ms - LOOK_BACK_MS, ask.times_ms.start);
+                ask.vehicles.extend([suspect.clone(), vehicle.clone()]);
+            }
+            leaders.push(vehicle);
+        }
+        round.patrol.inquiries.extend((!ask.is_empty()).then_some((Inquiry::Ways(leaders), ask)));
+    }
+
+    pub(super) fn take_ways(&mut self, round: &mut Round, vehicle: Vehicle, tracks: &Tracks) {
+        let Some(guard) = self.guards.edit(&vehicle) else { return };
+        let own = tracks.get(&vehicle).map_or(&[][..], |it| it);
+        guard.tail.compare(own, tracks, round.end_ms());
+        if let Some(last) = own.last() {
+            self.inquire_into_departure(round, &vehicle, last.point);
+            self.judge_tail(round, vehicle, last.point);
+        }
+    }
+
+    /// Those for which this slice has no room wait for the next turn.
+    fn inquire_into_departure(&self, round: &mut Round, vehicle: &Vehicle, place: Point) {
+        let room = INQUIRIES_MAX.saturating_sub(round.patrol.inquiries.len());
+        for (follower, departure) in self.guards[vehicle].tail.unexamined().take(room) {
+            let (times_ms, vehicles) = (tail::before(&departure), [follower.clone()].into());
+            let ask = Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() };
+            let (vehicle, follower) = (vehicle.clone(), follower.clone());
+            let inquiry = Inquiry::Departure { vehicle, place, departure, follower };
+            round.patrol.inquiries.push((inquiry, ask));
         }
     }
 
     /// Takes a follower's fixes from before a vehicle set off.
     pub(super) fn take_departure(
         &mut self,
-        round: &Round,
-        vehicle: &Vehicle,
+        round: &mut Round,
+        (vehicle, place): (&Vehicle, Point),
         departure: Fix,
         (follower, track): (&Vehicle, &[Fix]),
     ) {
         let bay = tail::parked_near(track, departure.point);
         let was_parked = bay.is_some_and(|it| self.is_known_place(round, it, follower));
         if let Some(guard) = self.guards.edit(vehicle) {
-            guard.tail.examine(follower, track, was_parked);
+            guard.tail.examine(follower, departure, was_parked);
         }
+        self.inquire_into_departure(round, vehicle, place);
     }
 
     pub(super) fn judge_tail(&self, round: &mut Round, vehicle: Vehicle, place: Point) {
-        match self.guards[&vehicle].tail.finding(place) {
-            Some(Broken(fix, words)) => round.raise_once((vehicle, Rule::Tail, fix, words)),
-            Some(Kept) => self.clear(round, &vehicle, Rule::Tail, None),
-            _ => {}
+        let named = self.followers_of(round, &vehicle);
+        if let Some((since_ms, words)) = self.guards[&vehicle].tail.finding(&named) {
+            super::raise(round, (vehicle, Rule::Tail, Fix::new(since_ms, place), words));
         }
     }
 }

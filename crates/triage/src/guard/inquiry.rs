@@ -25,6 +25,8 @@ const BEFORE_REPEATS_MS: Millis = 100_000;
 pub enum Inquiry {
     /// A followed vehicle, where it is, where it set off, and a follower that may have set off with it.
     Departure { vehicle: Vehicle, place: Point, departure: Fix, follower: Vehicle },
+    /// The ways of some vehicles and of those that may follow them.
+    Ways(Vec<Vehicle>),
     /// What is raised unless those around it were there first.
     Company(Breach),
     /// How some trackers came to repeat a position.
@@ -51,8 +53,16 @@ impl State {
         let track_of = |vehicle| tracks.get(vehicle).map_or(&[][..], |it| it);
         match inquiry {
             Inquiry::Departure { vehicle, place, departure, ref follower } => {
-                self.take_departure(round, &vehicle, departure, (follower, track_of(follower)));
+                self.take_departure(
+                    round,
+                    (&vehicle, place),
+                    departure,
+                    (follower, track_of(follower)),
+                );
                 self.judge_tail(round, vehicle, place);
+            }
+            Inquiry::Ways(vehicles) => {
+                vehicles.into_iter().for_each(|it| self.take_ways(round, it, tracks))
             }
             Inquiry::Company(breach) => self.take_company(round, breach, tracks),
             Inquiry::Repeats => {

@@ -15,6 +15,7 @@ mod inquiry;
 mod lonely;
 pub mod plan;
 pub mod rule;
+mod same_way;
 mod scene;
 pub mod stored;
 pub mod tail;
@@ -74,6 +75,8 @@ pub struct Patrol {
     pub doubts: Vec<Breach>,
     waits: usize,
     pub glances: Vec<(Vehicle, tail::Glance)>,
+    /// Those whose ways are to be compared with their suspects', each with the turns at stake.
+    suspicious: Vec<(usize, Vehicle)>,
     pub inquiries: Vec<(Inquiry, Ask)>,
     /// Those that have been dark since their guard began, each with that slice.
     unheard: Vec<(Slice, Vehicle)>,

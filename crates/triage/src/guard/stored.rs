@@ -1,6 +1,8 @@
 //! A guarded vehicle's row as release 0.6.0 stored it.
 
-use convoy_core::{Fix, Millis, Slice};
+use std::collections::BTreeMap;
+
+use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::dark::Contact;
@@ -22,7 +24,34 @@ pub struct FirstGuard {
     frozen: Option<Fix>,
     leap: Option<[Fix; 2]>,
     alarms: alarms::Heard,
-    tail: tail::Tail,
+    tail: FirstTail,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct FirstTail {
+    suspects: BTreeMap<Vehicle, FirstSuspect>,
+    looked_at: Option<Point>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct FirstSuspect {
+    since_ms: Millis,
+    turns: u8,
+    trip_turns: u8,
+    was_missed: bool,
+    trip: Option<Fix>,
+    is_companion: Option<bool>,
+}
+
+/// That release counted every turn at which a vehicle was seen behind.
+impl From<FirstTail> for tail::Tail {
+    fn from(old: FirstTail) -> Self {
+        let mut tail = Self::default();
+        for (vehicle, it) in old.suspects {
+            tail.suspect(vehicle, it.since_ms, it.turns, (it.trip, it.is_companion));
+        }
+        tail
+    }
 }
 
 impl From<FirstGuard> for Guard {
@@ -40,8 +69,15 @@ impl From<FirstGuard> for Guard {
             (old.frozen.map(|it| (it, Some(true))), old.leap.map(|it| (it, true)));
         let trace = Trace { stand, has_driven, departure, repeats, leap, ..Trace::default() };
         let secured = Secured(old.secured_in.map(|zone| Stay { zone, place: None }));
-        let mut guard =
-            Self { unheard_since, contact, secured, trace, alarms, tail, ..Self::default() };
+        let mut guard = Self {
+            unheard_since,
+            contact,
+            secured,
+            trace,
+            alarms,
+            tail: tail.into(),
+            ..Self::default()
+        };
         let parked = guard.arrival().zip(last).filter(|_| old.is_parked);
         guard.site = parked.map(|(arrival, last)| Site::parked(arrival, last));
         guard

@@ -1,9 +1,10 @@
 //! Finds the one or two vehicles that stay behind a guarded one, turn after turn.
 //!
 //! The shards are asked who is behind only when it turns, so a shared motorway counts for nothing.
+//! That only makes suspects. The archive then tells which turns each has [taken too](super::same_way).
 //! One that was parked in the same yard before the vehicle set off is a companion for that trip, and
 //! is given more turns: trucks that leave one depot together often have one customer.
-//! `journal/guarding-a-load.md` has the scores.
+//! `journal/tails-by-their-way.md` has the scores.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,14 +15,15 @@ use serde::{Deserialize, Serialize};
 
 use super::LOOK_BACK_MS;
 use super::calls::CALL_MS;
-use super::rule::Finding;
+use super::same_way::add_shared_turns;
 
 /// Waiting while the vehicle calls somewhere counts as a turn.
-const TURNS_MIN: u8 = 5;
+const TURNS_MIN: usize = 5;
 /// Those must all be of one trip.
-const COMPANION_TURNS_MIN: u8 = 2 * TURNS_MIN;
-/// More than this many are a column, as on a lorry route.
+const COMPANION_TURNS_MIN: usize = 2 * TURNS_MIN;
+/// More than this many with so many turns are a column, as on a lorry route.
 const TAILS_MAX: usize = 2;
+const COLUMN_TURNS_MIN: usize = TURNS_MIN - 2;
 /// The cosine of the least change of heading that is a turn: 30 degrees.
 const TURN_COSINE: f64 = 0.866;
 /// The headings are those of legs of this length, before and after a slice's end.
@@ -37,19 +39,72 @@ const BEFORE_MS: Millis = 600_000;
 const WAITS_M: f64 = 1_000.0;
 /// A turn shows once the fixes of this long after it have arrived.
 const SHOWS_MS: Millis = 20_000;
+/// A look behind misses some turns, so ways are compared once a suspect may have taken so many.
+const SUSPECTED_TURNS_MIN: usize = 3;
+/// Those with so many are compared too, since they may make a column with it.
+const COMPARED_TURNS_MIN: usize = 2;
+/// They are compared this often, until the suspect has had so long to take the last turn and report it.
+const COMPARISONS_APART_MS: Millis = 40_000;
+const TAKEN_MS: Millis = 120_000;
+/// A comparison begins this long before the suspect was seen. Once it spans so long, it begins anew.
+const LEAD_IN_MS: Millis = 180_000;
+const SPAN_MS: Millis = 1_200_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Suspect {
-    since_ms: Millis,
-    turns: u8,
-    /// Those since the vehicle last set off.
-    trip_turns: u8,
-    /// Whether it was missing at the last look, as after a red light.
-    was_missed: bool,
+    /// The times of the latest turns that it is known to have taken.
+    turns_ms: Vec<Millis>,
+    /// Those before this are final.
+    from_ms: Millis,
+    /// At how many turns it has been seen since the ways were compared, and when at the last.
+    sightings: u8,
+    seen_ms: Millis,
+    /// At how many looks in a row it has been missing. It may be at one, as after a red light.
+    misses: u8,
     /// The departure of the last trip on which it has followed.
     trip: Option<Fix>,
+    /// That of the trip on which it began to, if it has followed the vehicle into a yard since.
+    origin: Option<Fix>,
     /// Whether it was parked there, once that is known.
     is_companion: Option<bool>,
+}
+
+impl Suspect {
+    fn trip_turns(&self) -> usize {
+        self.turns_ms.iter().filter(|ms| self.trip.is_none_or(|it| it.time_ms <= **ms)).count()
+    }
+
+    fn turns(&self) -> usize {
+        let has_waited = (1..self.turns_ms.len()).contains(&self.trip_turns());
+        self.turns_ms.len() + usize::from(has_waited)
+    }
+
+    fn may_be_in_column(&self) -> bool {
+        let may_wait = self.trip_turns() < self.turns_ms.len();
+        self.turns_ms.len() + usize::from(may_wait) >= COLUMN_TURNS_MIN
+    }
+
+    fn has_followed(&self) -> bool {
+        match self.is_companion {
+            Some(true) => self.trip_turns() >= COMPANION_TURNS_MIN,
+            _ => self.turns() >= TURNS_MIN,
+        }
+    }
+
+    /// Whether comparing the ways again may show that it has followed, or is soon no longer possible.
+    fn is_due(&self, compared_ms: Millis, now_ms: Millis) -> bool {
+        let has_news = self.sightings > 0 || compared_ms < self.seen_ms + TAKEN_MS;
+        has_news && self.is_in_doubt(SUSPECTED_TURNS_MIN, now_ms)
+    }
+
+    fn turns_max(&self) -> usize {
+        self.turns() + usize::from(self.sightings)
+    }
+
+    fn is_in_doubt(&self, turns_min: usize, now_ms: Millis) -> bool {
+        !self.has_followed()
+            && (self.turns_max() >= turns_min || self.from_ms < now_ms - 2 * SPAN_MS)
+    }
 }
 
 /// It is empty while nobody is behind.
@@ -57,6 +112,7 @@ struct Suspect {
 pub struct Tail {
     suspects: BTreeMap<Vehicle, Suspect>,
     looked_at: Option<Point>,
+    compared_ms: Millis,
 }
 
 /// A look behind, and whether it is at a turn.
@@ -83,8 +139,8 @@ pub fn instant(track: &[Fix], end_ms: Millis) -> Option<Millis> {
     Some(track.iter().rfind(|it| it.time_ms <= latest_ms)?.time_ms.min(end_ms))
 }
 
-/// Where a vehicle has come from and is at an instant, and whether it turns there.
-fn bend(track: &[Fix], now_ms: Millis) -> Option<([Point; 2], bool)> {
+/// Where a vehicle is at an instant, and whether it turns there.
+fn bend(track: &[Fix], now_ms: Millis) -> Option<(Point, bool)> {
     let place = place_at(track, now_ms)?;
     let leg_end = |step_ms: Millis| {
         let mut places = (1..=10).filter_map(|it| place_at(track, now_ms + it * step_ms));
@@ -94,106 +150,169 @@ fn bend(track: &[Fix], now_ms: Millis) -> Option<([Point; 2], bool)> {
     let ([a, b], [c, d]) = (from.offset_m(place), place.offset_m(to));
     let (before_m, after_m) = (from.distance_m(place), place.distance_m(to));
     let is_turn = a * c + b * d < TURN_COSINE * before_m * after_m;
-    Some(([from, place], is_turn))
+    Some((place, is_turn))
 }
 
 impl Tail {
-    fn with_turns(&self, least: u8) -> impl Iterator<Item = (&Vehicle, &Suspect)> {
-        self.suspects.iter().filter(move |it| it.1.turns >= least)
+    /// Notes a vehicle that has been seen behind at some turns since an instant.
+    pub fn suspect(
+        &mut self,
+        vehicle: Vehicle,
+        from_ms: Millis,
+        sightings: u8,
+        trip: (Option<Fix>, Option<bool>),
+    ) {
+        let (trip, is_companion) = trip;
+        let suspect =
+            Suspect { from_ms, sightings, trip, origin: trip, is_companion, ..Suspect::default() };
+        self.suspects.insert(vehicle, suspect);
+    }
+
+    pub fn suspects(&self, vehicle: &Vehicle) -> bool {
+        self.suspects.contains_key(vehicle)
     }
 
     /// Whether to look behind a vehicle at an instant.
-    pub fn glance(&self, track: &[Fix], now_ms: Millis) -> Option<Glance> {
+    pub fn glance(&self, track: &[Fix], now_ms: Millis, is_raised: bool) -> Option<Glance> {
         if stands_at(track, track.first()?.point) {
             return None;
         }
-        let ([from, place], is_turn) = bend(track, now_ms)?;
+        let (place, is_turn) = bend(track, now_ms)?;
         let is_turn = is_turn || bend(track, now_ms - 5_000).is_some_and(|it| it.1);
         let is_past = |apart_m| self.looked_at.is_none_or(|it| it.distance_m(place) >= apart_m);
         let is_check = || {
-            self.with_turns(TURNS_MIN).next().is_some()
+            (is_raised || self.suspects.values().any(Suspect::has_followed))
                 && is_past(CHECKS_APART_M)
                 && Course::of(track, now_ms).is_some_and(|it| it.speed_kmh() >= CRAWLING_KMH_MAX)
         };
         ((is_turn && is_past(TURNS_APART_M)) || is_check()).then_some(())?;
-        Some((Lead::new(track, now_ms, from)?, is_turn))
+        Some((Lead::new(track, now_ms)?, is_turn))
     }
 
-    /// Those that have followed it far enough for an alert.
-    pub fn followers(&self) -> impl Iterator<Item = &Vehicle> {
-        self.with_turns(TURNS_MIN).map(|it| it.0)
-    }
-
-    /// Forgets the followers that have gone far from where it stands. Returns whether there were any.
-    pub fn release(&mut self, place: Point, tracks: &Tracks, now_ms: Millis) -> bool {
+    /// Forgets those of some followers that have gone far from where it stands.
+    pub fn release(
+        &mut self,
+        followers: &[Vehicle],
+        place: Point,
+        tracks: &Tracks,
+        now_ms: Millis,
+    ) {
         let has_gone = |track: &Vec<Fix>| {
             let past = &track[..track.partition_point(|it| it.time_ms < now_ms)];
             let is_far = |it: &Fix| it.point.distance_m(place) > WAITS_M;
             past.last_chunk::<2>().is_some_and(|both| both.iter().all(is_far))
         };
-        let before = self.suspects.len();
         self.suspects
-            .retain(|id, it| it.turns < TURNS_MIN || !tracks.get(id).is_some_and(has_gone));
-        self.suspects.len() < before
+            .retain(|id, _| !(followers.contains(id) && tracks.get(id).is_some_and(has_gone)));
     }
 
-    /// Takes those that are behind, in order, on a trip that began with this departure.
+    /// Takes those that are behind, on a trip that began with this departure.
     pub fn take(&mut self, (lead, is_turn): Glance, behind: &[Vehicle], departure: Option<Fix>) {
         let now_ms = lead.time_ms;
         self.suspects.retain(|vehicle, it| {
-            let is_missed = behind.binary_search(vehicle).is_err();
-            !(std::mem::replace(&mut it.was_missed, is_missed) && is_missed)
+            it.misses = if behind.contains(vehicle) { 0 } else { it.misses + 1 };
+            it.misses < 2
         });
         for vehicle in behind.iter().filter(|_| is_turn) {
-            let new = Suspect { since_ms: now_ms, ..Suspect::default() };
+            let new = Suspect { from_ms: now_ms - LEAD_IN_MS, ..Suspect::default() };
             let suspect = self.suspects.entry(vehicle.clone()).or_insert(new);
-            let is_new_trip = std::mem::replace(&mut suspect.trip, departure) != departure;
-            let has_waited = is_new_trip && suspect.turns > 0;
-            suspect.turns = suspect.turns.saturating_add(1 + u8::from(has_waited));
-            if is_new_trip {
-                // A tail does not become a companion by parking in a yard.
-                suspect.is_companion.take_if(|it| *it);
-                suspect.trip_turns = 0;
+            if suspect.from_ms < now_ms - SPAN_MS
+                && (suspect.sightings == 0 || suspect.has_followed())
+            {
+                let last_ms = suspect.turns_ms.last();
+                suspect.from_ms = last_ms.map_or(now_ms - LEAD_IN_MS, |it| it + SHOWS_MS);
             }
-            suspect.trip_turns = suspect.trip_turns.saturating_add(1);
+            (suspect.sightings, suspect.seen_ms) = (suspect.sightings.saturating_add(1), now_ms);
+            if std::mem::replace(&mut suspect.trip, departure) != departure {
+                // A tail does not become a companion by parking in a yard.
+                let was_companion = suspect.is_companion.take_if(|it| *it).is_some();
+                if was_companion || suspect.turns_ms.len() < SUSPECTED_TURNS_MIN {
+                    suspect.origin = departure;
+                }
+            }
         }
-        if departure.is_some_and(|it| before(&it).start < now_ms - LOOK_BACK_MS) {
-            self.suspects.values_mut().for_each(|it| _ = it.is_companion.get_or_insert(false));
+        self.forget_departure(now_ms);
+        self.looked_at = Some(lead.place);
+        if self.suspects.is_empty() {
+            *self = Self::default();
         }
-        self.looked_at = (!self.suspects.is_empty()).then_some(lead.place);
+    }
+
+    /// Nobody is a companion by a departure that is too long ago to be looked up.
+    fn forget_departure(&mut self, now_ms: Millis) {
+        let is_lost =
+            |it: Option<Fix>| it.is_some_and(|it| before(&it).start < now_ms - LOOK_BACK_MS);
+        for suspect in self.suspects.values_mut() {
+            if is_lost(suspect.trip) {
+                suspect.is_companion.get_or_insert(false);
+            } else if is_lost(suspect.origin) {
+                suspect.origin = suspect.trip;
+            }
+        }
+    }
+
+    /// If the ways are to be compared now, how many turns a suspect may have taken.
+    pub fn due(&self, now_ms: Millis) -> Option<usize> {
+        (now_ms - self.compared_ms >= COMPARISONS_APART_MS).then_some(())?;
+        let due = self.suspects.values().filter(|it| it.is_due(self.compared_ms, now_ms));
+        due.map(Suspect::turns_max).max()
+    }
+
+    /// Those whose ways are compared with the vehicle's, each from an instant on.
+    pub fn in_doubt(&self, now_ms: Millis) -> impl Iterator<Item = (&Vehicle, Millis)> {
+        self.suspects
+            .iter()
+            .filter(move |it| it.1.is_in_doubt(COMPARED_TURNS_MIN, now_ms))
+            .map(|(id, it)| (id, it.from_ms))
+    }
+
+    /// Takes their fixes and the vehicle's, up to an instant.
+    pub fn compare(&mut self, own: &[Fix], tracks: &Tracks, now_ms: Millis) {
+        self.compared_ms = now_ms;
+        self.forget_departure(now_ms);
+        for (id, it) in
+            self.suspects.iter_mut().filter(|it| it.1.is_in_doubt(COMPARED_TURNS_MIN, now_ms))
+        {
+            let [own, other] = [own, tracks.get(id).map_or(&[][..], |it| it)]
+                .map(|track| &track[track.partition_point(|fix| fix.time_ms < it.from_ms)..]);
+            it.turns_ms.retain(|ms| *ms < it.from_ms);
+            add_shared_turns(&mut it.turns_ms, own, other);
+            it.turns_ms.retain(|ms| *ms < it.seen_ms + TAKEN_MS);
+            it.turns_ms.drain(..it.turns_ms.len().saturating_sub(2 * COMPANION_TURNS_MIN));
+            it.sightings = 0;
+            if it.turns_ms.is_empty() {
+                it.from_ms = now_ms - LEAD_IN_MS;
+            }
+        }
     }
 
     /// The followers that have yet to be looked for where their trip began.
     pub fn unexamined(&self) -> impl Iterator<Item = (&Vehicle, Fix)> {
-        let followers = self.with_turns(TURNS_MIN).filter(|it| it.1.is_companion.is_none());
-        followers.filter_map(|(id, it)| Some((id, it.trip?)))
+        let followers = self.suspects.iter().filter(|it| it.1.has_followed());
+        followers
+            .filter(|it| it.1.is_companion.is_none())
+            .filter_map(|(id, it)| Some((id, it.origin?)))
     }
 
-    /// Takes a follower's fixes from [`before`] this trip. If it was far off, it has not waited.
-    pub fn examine(&mut self, follower: &Vehicle, track: &[Fix], was_parked: bool) {
+    /// Takes whether a follower was parked in the yard [`before`] the vehicle set off.
+    /// A companion was, both where it began to follow and where this trip began.
+    pub fn examine(&mut self, follower: &Vehicle, departure: Fix, was_parked: bool) {
         let Some(it) = self.suspects.get_mut(follower) else { return };
-        it.is_companion = Some(was_parked);
-        if track.last().zip(it.trip).is_some_and(|(a, b)| a.point.distance_m(b.point) > WAITS_M) {
-            it.turns = it.trip_turns;
+        if was_parked && it.trip != Some(departure) {
+            it.origin = it.trip;
+        } else {
+            it.is_companion.get_or_insert(was_parked);
         }
     }
 
-    pub fn finding(&self, place: Point) -> Option<Finding> {
-        if self.unexamined().next().is_some() {
-            return None;
-        }
-        let strangers = |turns| {
-            self.with_turns(turns).filter(|it| {
-                it.1.is_companion != Some(true) || it.1.trip_turns >= COMPANION_TURNS_MIN
-            })
-        };
-        let Some(first) = strangers(TURNS_MIN).map(|it| it.1).min_by_key(|it| it.since_ms) else {
-            return Some(Finding::Kept);
-        };
-        let names = Vec::from_iter(strangers(TURNS_MIN).map(|it| it.0.as_str())).join(AND);
-        let words = format!("it has been followed through {}{TURNS_BY}{names}", first.turns);
-        let is_few = self.with_turns(TURNS_MIN - 1).count() <= TAILS_MAX;
-        is_few.then(|| Finding::Broken(Fix::new(first.since_ms, place), words))
+    /// Since when it has been followed by tails that no alert has `named`, and the words for that.
+    pub fn finding(&self, named: &[Vehicle]) -> Option<(Millis, String)> {
+        let column = self.suspects.values().filter(|it| it.may_be_in_column());
+        (self.unexamined().next().is_none() && column.count() <= TAILS_MAX).then_some(())?;
+        let tails = self.suspects.iter().filter(|it| it.1.has_followed() && !named.contains(it.0));
+        let (since_ms, turns) = tails.clone().map(|it| (it.1.turns_ms[0], it.1.turns())).min()?;
+        let names = Vec::from_iter(tails.map(|it| it.0.as_str())).join(AND);
+        Some((since_ms, format!("it has been followed through {turns}{TURNS_BY}{names}")))
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod rough_tracks;
 mod stage;
+mod towns;
 
 use convoy_core::Fix;
 use convoy_triage::{Corridor, Plan};

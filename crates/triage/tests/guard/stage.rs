@@ -32,6 +32,8 @@ pub fn off(from_s: i32, until_s: i32, way: Way) -> Way {
 #[derive(Clone, Default)]
 pub struct Orders {
     pub is_watched: bool,
+    /// Other vehicles that are watched.
+    pub colleagues: Vec<Vehicle>,
     pub plan: Option<Plan>,
     /// Each with its western, southern, eastern and northern edge, by name.
     pub zones: Vec<(&'static str, [i32; 4])>,
@@ -44,11 +46,11 @@ impl Rules for Orders {
     }
 
     fn watched(&self) -> Vec<Vehicle> {
-        Vec::from_iter(self.is_watched.then(|| "v0".into()))
+        self.colleagues.iter().cloned().chain(self.is_watched.then(|| "v0".into())).collect()
     }
 
     fn is_watched(&self, vehicle: &str) -> bool {
-        self.is_watched && vehicle == "v0"
+        (self.is_watched && vehicle == "v0") || self.colleagues.iter().any(|it| it == vehicle)
     }
 
     fn plans(&self) -> Arc<Plans> {

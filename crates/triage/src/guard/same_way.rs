@@ -1,0 +1,200 @@
+//! Which turns one vehicle has taken behind another, by the fixes of both.
+//!
+//! Each fix is held against the other's way. A slow tracker's way cuts corners, so a fix can lie on
+//! it, lie where it may have led, or lie off it. Turns count between fixes of the first kind.
+
+use std::ops::Range;
+
+use convoy_core::evidence::place_at;
+use convoy_core::{Fix, Millis, Point};
+
+/// Nearer fixes give no heading.
+const STEP_M: f64 = 50.0;
+/// What noise and lanes put between two vehicles on one street.
+const STREET_M: f64 = 30.0;
+/// A red light can leave a follower this far behind.
+const GAP_M_MAX: f64 = 1_000.0;
+/// One that is behind by more time is waiting, and may shunt about.
+const LAG_MS_MAX: Millis = 150_000;
+/// A turn is a change of heading between legs of at least this length.
+const LEG_M: f64 = 100.0;
+/// The cosine of the least: 35 degrees.
+const TURN_COSINE: f64 = 0.82;
+/// A leg that cuts a corner shows it as two bends. Those are one turn up to 125 degrees.
+const CORNER_COSINE: f64 = -0.57;
+/// Under 17 degrees, a bend may be noise.
+const BEND_COSINE: f64 = 0.955;
+/// Whoever leaves out so many turns in a row has not been following.
+const MISSED_MIN: usize = 2;
+
+/// The cosine and the sine of the angle from one leg to another.
+fn angle([a, b]: [Point; 2], [c, d]: [Point; 2]) -> [f64; 2] {
+    let ([x, y], [east, north]) = (a.offset_m(b), c.offset_m(d));
+    let lengths = (a.distance_m(b) * c.distance_m(d)).max(1.0);
+    [(x * east + y * north) / lengths, (x * north - y * east) / lengths]
+}
+
+/// The way between two fixes.
+struct Leg {
+    from: Fix,
+    to: Fix,
+    /// How far the vehicle had come before.
+    along_m: f64,
+    /// How far aside it may have driven, to judge by the bends at both ends.
+    slack_m: f64,
+}
+
+impl Leg {
+    fn ends(&self) -> [Point; 2] {
+        [self.from.point, self.to.point]
+    }
+
+    fn length_m(&self) -> f64 {
+        self.from.point.distance_m(self.to.point)
+    }
+
+    /// When it came nearest to a place.
+    fn passes_ms(&self, place: Point) -> Millis {
+        let [cosine, _] = angle(self.ends(), [self.from.point, place]);
+        let part = (cosine * self.from.point.distance_m(place) / self.length_m()).clamp(0.0, 1.0);
+        self.from.time_ms + (part * (self.to.time_ms - self.from.time_ms) as f64) as Millis
+    }
+
+    /// The corners of all right angles from one end to the other lie on a circle.
+    fn may_pass(&self, place: Point) -> bool {
+        let [from, to] = self.ends();
+        let middle = from.moved_m(from.offset_m(to).map(|m| m / 2.0));
+        place.distance_to_leg_m(from, to) <= STREET_M + self.slack_m
+            && place.distance_m(middle) <= STREET_M + self.length_m() / 2.0
+    }
+}
+
+fn legs(track: &[Fix], least_m: f64) -> Vec<Leg> {
+    let mut marks = track.to_vec();
+    marks.dedup_by(|next, kept| kept.point.distance_m(next.point) < least_m);
+    let mut along_m = 0.0;
+    let leg = |at: usize| {
+        let (from, to) = (marks[at - 1], marks[at]);
+        let bend = |first: Option<usize>| match first.and_then(|it| marks.get(it..it + 2)) {
+            Some([a, b]) => match angle([a.point, b.point], [from.point, to.point]) {
+                [cosine, sine] if cosine > 0.0 => sine.abs(),
+                _ => 1.0,
+            },
+            _ => 1.0,
+        };
+        let length_m = from.point.distance_m(to.point);
+        let slack_m = length_m * bend(at.checked_sub(2)).max(bend(Some(at)));
+        // It may have stood at the first place.
+        let left_ms = track[track.partition_point(|it| it.time_ms < to.time_ms).max(1) - 1].time_ms;
+        along_m += length_m;
+        Leg { from: Fix::new(left_ms, from.point), to, along_m: along_m - length_m, slack_m }
+    };
+    (1..marks.len()).map(leg).collect()
+}
+
+/// When a vehicle has turned between two instants, by no more than the angle with this cosine.
+fn turns(track: &[Fix], [from_ms, until_ms]: [Millis; 2], sharpest: f64) -> Vec<Millis> {
+    let end = |time_ms| Some(Fix::new(time_ms, place_at(track, time_ms)?));
+    let between = track.iter().filter(|it| from_ms < it.time_ms && it.time_ms < until_ms).copied();
+    let part = end(from_ms).into_iter().chain(between).chain(end(until_ms.max(from_ms)));
+    let (legs, mut turns) = (legs(&Vec::from_iter(part), LEG_M), Vec::new());
+    let mut rest = &legs[..];
+    while let [before, after, later @ ..] = rest {
+        let [cosine, sine] = angle(before.ends(), after.ends());
+        let whole = later.first().and_then(|next| {
+            let [whole, side] = angle(before.ends(), next.ends());
+            (side * sine > 0.0 && (CORNER_COSINE..cosine).contains(&whole)).then_some(whole)
+        });
+        let is_turn =
+            (sharpest..BEND_COSINE).contains(&cosine) && whole.unwrap_or(cosine) < TURN_COSINE;
+        turns.extend(is_turn.then_some(before.to.time_ms));
+        rest = &rest[1 + usize::from(is_turn && whole.is_some())..];
+    }
+    turns
+}
+
+enum Fit {
+    /// With the time at which the other vehicle was there.
+    On(Millis),
+    Unsure,
+    Off,
+}
+
+/// Holds a fix against the way that another vehicle has just come, or is about to go.
+fn fit(fix: &Fix, way: &[Leg], is_behind: bool) -> Fit {
+    let now = way.partition_point(|it| it.to.time_ms < fix.time_ms);
+    let Some(current) = way.get(now).or(way.last()) else { return Fit::Unsure };
+    let near = if is_behind {
+        let first = way.partition_point(|it| it.along_m < current.along_m - GAP_M_MAX);
+        &way[first.saturating_sub(1)..way.len().min(now + 1)]
+    } else {
+        let reach_m = current.along_m + current.length_m() + GAP_M_MAX;
+        let end = way.partition_point(|it| it.along_m < reach_m);
+        &way[now..end]
+    };
+    let off_m = |leg: &Leg| fix.point.distance_to_leg_m(leg.from.point, leg.to.point);
+    match near.iter().min_by(|a, b| off_m(a).total_cmp(&off_m(b))) {
+        Some(leg) if off_m(leg) <= STREET_M => Fit::On(leg.passes_ms(fix.point)),
+        _ if near.iter().any(|it| it.may_pass(fix.point)) => Fit::Unsure,
+        _ => Fit::Off,
+    }
+}
+
+/// The stretches that both have driven. Each has some places, by the leader's and the follower's time there.
+fn stretches(tracks: [&[Fix]; 2]) -> Vec<Vec<[Millis; 2]>> {
+    let ways = tracks.map(|it| legs(it, STEP_M));
+    let (mut shared, mut off_ms) = (Vec::new(), [Vec::new(), Vec::new()]);
+    for (own, other) in [(0, 1), (1, 0)] {
+        for Leg { to: fix, .. } in &ways[own] {
+            match fit(fix, &ways[other], own == 1) {
+                Fit::On(time_ms) if own == 0 => shared.push([fix.time_ms, time_ms]),
+                Fit::On(time_ms) => shared.push([time_ms, fix.time_ms]),
+                Fit::Unsure => {}
+                Fit::Off => off_ms[own].push(fix.time_ms),
+            }
+        }
+    }
+    shared.sort_unstable();
+    let partings =
+        |at: &[Millis; 2]| [0, 1].map(|it| off_ms[it].partition_point(|ms| *ms < at[it]));
+    let is_behind =
+        |all: &&[[Millis; 2]]| 4 * all.iter().filter(|it| it[0] < it[1]).count() > 3 * all.len();
+    shared.chunk_by(|a, b| partings(a) == partings(b)).filter(is_behind).map(Vec::from).collect()
+}
+
+fn were_apart(leader: &[Fix], follower: &[Fix], times_ms: Range<Millis>) -> bool {
+    let is_far = |it: &Fix| {
+        times_ms.contains(&it.time_ms)
+            && place_at(leader, it.time_ms).is_some_and(|at| at.distance_m(it.point) > GAP_M_MAX)
+    };
+    follower.windows(2).any(|both| both.iter().all(is_far))
+}
+
+/// Adds the leader's times of the turns that the follower has taken after it. Those before a parting are dropped.
+pub fn add_shared_turns(turns_ms: &mut Vec<Millis>, leader: &[Fix], follower: &[Fix]) {
+    let Some(mut parted_ms) = leader.first().map(|it| it.time_ms) else { return };
+    for stretch in stretches([leader, follower]) {
+        let (first, last) = (stretch[0], stretch[stretch.len() - 1]);
+        // The faster tracker shows more of them, but a follower that reverses may only be shunting.
+        let of_follower =
+            turns(follower, [first[1], last[1]], CORNER_COSINE).into_iter().map(|time_ms| {
+                let near =
+                    stretch.iter().min_by_key(|it| it[1].abs_diff(time_ms)).unwrap_or(&first);
+                time_ms - near[1] + near[0]
+            });
+        let mut both = [of_follower.collect(), turns(leader, [first[0], last[0]], f64::MIN)];
+        if stretch.iter().any(|it| it[1] - it[0] > LAG_MS_MAX) {
+            both[0].clear();
+        }
+        let Some(taken) = both.into_iter().filter(|it| !it.is_empty()).max_by_key(Vec::len) else {
+            continue;
+        };
+        if turns(leader, [parted_ms, first[0]], f64::MIN).len() >= MISSED_MIN
+            || were_apart(leader, follower, parted_ms..first[0])
+        {
+            turns_ms.clear();
+        }
+        turns_ms.extend(taken);
+        parted_ms = last[0];
+    }
+}
