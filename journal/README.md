@@ -116,6 +116,7 @@ found it, its cause, the fix and what that cost.
 | [triage](triage.md) | Priorities, tags, and alerts on groups that are not convoys. |
 | [triage-as-a-function](triage-as-a-function.md) | Triage as a state machine over the sealed input, and the corpus that scores its rules. |
 | [guarding-a-load](guarding-a-load.md) | Plans, alarms, tails and `nearby`. |
+| [tails-by-their-way](tails-by-their-way.md) | Telling a tail from a town's other traffic. |
 | [tenants](tenants.md) | One door for tenants, tokens and sign-in. |
 | [testing-tenants-kafka-sign-in](testing-tenants-kafka-sign-in.md) | Those three jobs, done from the manual alone. |
 | [changes-in-the-log](changes-in-the-log.md) | Logging every change with what it replaced, two lost saves of tags, and nine faults in the console. |

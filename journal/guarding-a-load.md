@@ -2,7 +2,7 @@
 
 A model tried release 0.5.0 as a security service would. Nine of its thirteen staged thefts of watched trucks raised nothing, and finding a tail took an export of the whole fleet.
 
-[Judging every fix](judging-every-fix.md) and [W5](bugs/W5-vans-hide-a-stop.md) tell how the rules have changed since.
+[Judging every fix](judging-every-fix.md), [tails by their way](tails-by-their-way.md) and [W5](bugs/W5-vans-hide-a-stop.md) tell how the rules have changed since.
 
 ## Where the rules run
 
