@@ -55,7 +55,7 @@ impl Look<'_> {
     }
 
     pub(super) fn raise_route(&mut self, verdict: Verdict, is_switch: bool) {
-        let off = length(self.state.fork().0.distance_m(verdict.at) as f32);
+        let off = length(self.fork().0.distance_m(verdict.at) as f32);
         let road =
             if verdict.is_known { "that other trips use" } else { "that the fleet does not use" };
         let trips = Self::trips_like_it(verdict);

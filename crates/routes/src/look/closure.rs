@@ -38,14 +38,14 @@ impl Look<'_> {
 
     /// Testifies that it has not driven the road past its fork.
     pub(super) fn testify_avoided(&mut self) {
-        for stretch in self.stretches(self.state.fork().0, 1.0) {
+        for stretch in self.stretches(self.fork().0, 1.0) {
             self.vote(stretch, Votes::of(Trouble::Avoided, 1));
         }
     }
 
     /// Lets those who avoid the same road know that it has been reported.
     pub(super) fn vote_avoidance_reported(&mut self) {
-        for stretch in self.stretches(self.state.fork().0, 1.0) {
+        for stretch in self.stretches(self.fork().0, 1.0) {
             self.vote_report(stretch, Trouble::Avoided);
         }
     }
@@ -86,7 +86,7 @@ impl Look<'_> {
     /// Whether a suspect is only going round a closure, so far.
     pub(super) fn is_excused(&mut self, has_voted: bool) -> bool {
         let (conditions, now_ms, avoided) =
-            (self.scene.conditions, self.scene.now_ms, self.stretches(self.state.fork().0, 1.0));
+            (self.scene.conditions, self.scene.now_ms, self.stretches(self.fork().0, 1.0));
         // Traffic may clip a stretch without being seen on it, so one alone does not close a road.
         let others =
             |stretch| conditions.avoiders(stretch, now_ms).saturating_sub(has_voted.into());

@@ -107,6 +107,11 @@ impl<'a> Scene<'a> {
         }
     }
 
+    /// Whether the slice is of a cluster version up to 3, whose rules a replay must keep to.
+    fn has_former_rules(&self) -> bool {
+        self.fleet.cleaning() == track::Cleaning::LoneFixes
+    }
+
     fn view(&self, at: usize) -> Vec<Fix> {
         self.read(self.fleet.view(at))
     }

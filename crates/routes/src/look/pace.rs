@@ -5,6 +5,8 @@
 //! a long trip as early in a short one. The run's usual range widens with the spread that the fleet has
 //! had on those very stretches, so that traffic lights need no rule. Beyond it, the run is an alert.
 
+use convoy_core::Fix;
+
 use super::alert::Ending;
 use super::{Look, MOVE_M, Move};
 use crate::conditions::tide::{self, LATE_FACTOR};
@@ -57,6 +59,13 @@ impl Run {
             bytemuck::cast::<_, [u16; 4]>(self).map(|sum| add(0, f32::from(sum) * share)),
         )
     }
+}
+
+/// The speed along some fixes, or 0 if they are fewer than two.
+fn mean_mps(fixes: &[Fix]) -> f64 {
+    let [first, .., last] = fixes else { return 0.0 };
+    let length_m: f64 = fixes.windows(2).map(|two| two[0].point.distance_m(two[1].point)).sum();
+    1e3 * length_m / (last.time_ms - first.time_ms) as f64
 }
 
 fn add(sum: u16, more: f32) -> u16 {
@@ -158,13 +167,30 @@ impl Look<'_> {
         } else if let [least_s, most_s] = run.range_s()
             && !(least_s..=most_s).contains(&f32::from(run.took_s))
         {
-            if self.has_really_moved(step) {
+            if !self.has_really_moved(step) {
+                self.state.run = Run::default();
+            } else if is_slow || self.scene.has_former_rules() || self.really_hurries(step, usual) {
                 self.vote_report(step.stretches[1], trouble);
                 self.raise_pace(is_slow, usual.trips);
-            } else {
-                self.state.run = Run::default();
             }
         }
+    }
+
+    /// The way to a wild fix and back looks like speed, and a run keeps that gain for minutes. So this
+    /// very move must be quick, in a run that outlasts two legs, or as its fixes show without any one.
+    fn really_hurries(&self, step: &Move, usual: Usual) -> bool {
+        let (fixes, usual_s) = (self.fixes(), usual.mean_s * step.length_m / STRETCH_M);
+        let leg_ms = fixes.windows(2).map(|two| two[1].time_ms - two[0].time_ms).max().unwrap_or(0);
+        let spoiled_s = 2 * leg_ms / 1_000 + i64::from(self.scene.look_s);
+        let Run { took_s, usual_s: run_usual_s, .. } = self.state.run;
+        let factor =
+            (usual_s / f32::from(step.span_s)).max(f32::from(run_usual_s) / f32::from(took_s));
+        // Its fixes must show half of the gain.
+        let least_mps = f64::from(step.length_m / usual_s * (1.0 + factor) / 2.0);
+        let holds_without =
+            |at: usize| mean_mps(&[&fixes[..at], &fixes[at + 1..]].concat()) >= least_mps;
+        f32::from(step.span_s) * DRIVER_FACTOR < usual_s
+            && (i64::from(took_s) > spoiled_s || (0..fixes.len()).all(holds_without))
     }
 
     /// Reckoning from a standing tracker's noise looks like crawling. But the fixes of a vehicle that

@@ -5,20 +5,20 @@
 //! vehicle is a *suspect*, and is reported once real fixes bear that out with enough evidence.
 
 use convoy_core::{Fix, Millis, Point};
-use convoy_detect::track::Cleaning;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::alert::Ending;
 use super::company::{Company, Verdict, Way};
 use super::pace::DRIVER_FACTOR;
+use super::tracker::JITTER_M;
 use super::{Look, Move, PAUSE_S};
 use crate::conditions::{Stretch, Votes};
 use crate::model::{
-    CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, STRETCH_M, Usual, headings, kind, opposite,
+    CELL_M, FLOWS_MAX, Flow, HABIT_TRIPS, STRETCH_M, Usual, YARD_M, headings, kind, opposite,
 };
 use crate::novelty::Novelty;
 use crate::plane;
-use crate::trips::state::{flag, note};
+use crate::trips::state::{flag, note, onto_the_map};
 
 /// The evidence that raises an alert, in a fleet of middling novelty: a chance of about 1 in 90.
 const NEWS_BITS: f32 = 6.5;
@@ -117,7 +117,7 @@ impl<'a> Look<'a> {
             let here = Company::of(self.scene.model, way).judge(step.to, step.headings[1]);
             verdict = if here.is_bound { here } else { verdict };
         }
-        let (fork, fork_headings) = self.state.fork();
+        let (fork, fork_headings) = self.fork();
         let has_gone_its_way = self.state.excused == 0
             && fork.distance_m(step.to) > SUSPECT_M_MAX
             && self.state.streak >= SUSPECT_LOOKS_MIN;
@@ -153,11 +153,9 @@ impl<'a> Look<'a> {
 
     /// Its way since the fork, by real fixes once it has been a suspect for a look.
     fn path_from_fork(&self, step: &Move) -> Vec<Point> {
-        let mut path = vec![self.state.fork().0];
+        let mut path = vec![self.fork().0];
         if self.state.streak > 0 {
-            let (scene, looks) = (self.scene, i64::from(self.state.streak));
-            let since_ms = scene.now_ms - looks * i64::from(scene.look_s) * 1_000;
-            path.extend(track_since(self.fixes_so_far(), since_ms, LEG_M));
+            path.extend(track_since(self.fixes_so_far(), self.left_by_ms(), LEG_M));
         }
         path.push(step.to);
         path
@@ -188,7 +186,10 @@ impl<'a> Look<'a> {
         let (scene, mut share) = (self.scene, 0.0);
         if self.has_company() && !scene.model.is_street(step.to, step.headings[1]) {
             let since_ms = scene.now_ms - i64::from(scene.look_s) * 1_000;
-            let track = track_since(self.fixes_so_far(), since_ms, LEG_M / 2.0);
+            // A slow tracker's only leg in view may end after the slice.
+            let has_leg = self.fixes_so_far().len() > 1 || scene.has_former_rules();
+            let fixes = if has_leg { self.fixes_so_far() } else { self.fixes() };
+            let track = track_since(fixes, since_ms, LEG_M / 2.0);
             let is_off = |leg: &&[Point]| {
                 !scene.model.is_street(leg[1], headings(plane::spot(leg[0], leg[1])))
             };
@@ -225,14 +226,27 @@ impl<'a> Look<'a> {
 
     /// Notes that it has come to a point by a usual road.
     fn pass(&mut self, point: Point) {
-        if self.state.passed()[0].distance_m2(point) > PASSED_M * PASSED_M {
+        if self.passed()[0].distance_m2(point) > PASSED_M * PASSED_M {
             self.state.pass(point);
         }
     }
 
+    pub(super) fn fork(&self) -> (Point, u8) {
+        let (point, headings) = self.state.fork();
+        (self.placed(point), headings)
+    }
+
+    pub(super) fn passed(&self) -> [Point; 2] {
+        self.state.passed().map(|point| self.placed(point))
+    }
+
+    fn placed(&self, point: Point) -> Point {
+        if self.scene.has_former_rules() { point } else { onto_the_map(point) }
+    }
+
     fn way(&self) -> Way {
-        let (origin, passed) = (self.state.origin, self.state.passed()[1]);
-        let (fork, was_under_way) = (self.state.fork(), self.state.is(note::UNDER_WAY));
+        let (origin, passed) = (self.state.origin, self.passed()[1]);
+        let (fork, was_under_way) = (self.fork(), self.state.is(note::UNDER_WAY));
         Way { origin, was_under_way, passed, fork, destination: self.destination }
     }
 
@@ -253,10 +267,34 @@ impl<'a> Look<'a> {
         self.pass(step.to);
     }
 
+    /// The latest time at which it can have been at its fork.
+    fn left_by_ms(&self) -> Millis {
+        self.scene.now_ms - i64::from(self.state.streak) * i64::from(self.scene.look_s) * 1_000
+    }
+
     /// Its real fixes since it left its company.
     fn suspect_track(&self) -> Vec<Point> {
-        let (scene, looks) = (self.scene, i64::from(self.state.streak));
-        track_since(self.fixes(), scene.now_ms - looks * i64::from(scene.look_s) * 1_000, LEG_M)
+        track_since(self.fixes(), self.left_by_ms(), LEG_M)
+    }
+
+    /// Those that may count against it, each with headings that no other fix, if wild, can have made odd.
+    fn evidence(&self) -> Vec<(Point, u8)> {
+        let (track, fork) = (self.suspect_track(), self.fork().0);
+        // A slow or late tracker never has more in view, so the fork stands in for a third.
+        if let ([first, _], &[from, to]) = (self.fixes(), &track[..])
+            && !self.scene.has_former_rules()
+            && !self.is_in_yard(from)
+        {
+            let way = [fork, from, to];
+            let is_past_fork = first.time_ms >= self.left_by_ms();
+            let headings = |at| if is_past_fork { headings_at(&way, at) } else { kind::DRIVING };
+            return vec![(from, headings(1)), (to, headings(2))];
+        }
+        (1..track.len()).map(|at| (track[at], headings_at(&track, at))).collect()
+    }
+
+    fn is_in_yard(&self, point: Point) -> bool {
+        point.distance_m(self.state.origin) <= YARD_M.into()
     }
 
     /// Whether it has gone far on no known street. One fix alone may be wild, and does not show that.
@@ -270,21 +308,29 @@ impl<'a> Look<'a> {
             (0..track.len()).filter(is_off).count() >= 2
         };
         self.state.uncharted_m >= UNCHARTED_M[1]
-            && (self.scene.fleet.cleaning() == Cleaning::LoneFixes || is_seen_twice())
+            && (self.scene.has_former_rules() || is_seen_twice())
     }
 
     /// The most surprise that real fixes have borne out since it left its company, at every one of
     /// them over some distance. They run on past the slice's end.
     fn borne_out(&self, company: &mut Company) -> Option<Verdict> {
-        let track = self.suspect_track();
-        let judge = |at: usize| company.judge_fix(track[at], headings_at(&track, at));
-        let verdicts = Vec::from_iter((1..track.len()).map(judge));
+        let judge = |(point, headings)| (point, company.judge_fix(point, headings));
+        let (track, verdicts): (Vec<Point>, Vec<_>) =
+            self.evidence().into_iter().map(judge).unzip();
         let by_bits = |a: &Verdict, b: &Verdict| a.bits.total_cmp(&b.bits);
+        // A vehicle that stands at its fork has gone nowhere, though a yard is on no street.
+        let fork = self.fork().0;
+        let has_left = |from: Point, to: Point| {
+            self.scene.has_former_rules()
+                || from.distance_m(fork) >= JITTER_M
+                    && to.distance_m(fork) >= LEG_M
+                    && !self.is_in_yard(to)
+        };
         let least_from = |from: usize| {
-            let is_far = |&to: &usize| track[from + 1].distance_m(track[to + 1]) >= OFF_M;
+            let is_far = |&to: &usize| track[from].distance_m(track[to]) >= OFF_M;
             let to = (from..verdicts.len()).find(is_far)?;
             let least = verdicts[from..=to].iter().copied().min_by(by_bits)?;
-            Some(Verdict { at: track[to + 1], ..least })
+            has_left(track[from], track[to]).then_some(Verdict { at: track[to], ..least })
         };
         (0..verdicts.len()).filter_map(least_from).max_by(by_bits)
     }
@@ -316,7 +362,7 @@ impl<'a> Look<'a> {
 
     /// Whether it gains on a declared destination that its company does not reach, and so had to leave it.
     fn is_bound_onward(&self, verdict: Verdict) -> bool {
-        let (fork, at) = (self.state.fork().0, verdict.at);
+        let (fork, at) = (self.fork().0, verdict.at);
         let gains_on = |to: Point| fork.distance_m(to) > at.distance_m(to);
         !verdict.is_bound && self.destination.is_some_and(gains_on)
     }
@@ -348,7 +394,7 @@ impl<'a> Look<'a> {
         }
         let is_switch =
             self.state.uncharted_m == 0 && !company.judge_fix(verdict.at, kind::DRIVING).is_odd();
-        if is_switch && self.state.fork().0.distance_m(verdict.at) < BACKING_M {
+        if is_switch && self.fork().0.distance_m(verdict.at) < BACKING_M {
             return;
         }
         if !self.is_excused(has_strayed) {

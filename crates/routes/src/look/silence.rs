@@ -137,7 +137,7 @@ impl Look<'_> {
         if drive_s.is_some_and(|drive_s| !is_long_for(drive_s)) {
             return Held::Drive;
         }
-        let roads = [self.state.fork().0, gap.from, gap.to].into_iter();
+        let roads = [self.fork().0, gap.from, gap.to].into_iter();
         let usual_mps = roads.filter_map(|at| self.usual_mps(at)).fold(0.0, f64::max);
         let may_have_stayed = usual_mps == 0.0 || is_long_for(length_m / usual_mps);
         let calls = || model.calls(origin);

@@ -13,7 +13,7 @@ use crate::plane;
 use crate::trips::state::flag;
 
 /// A standing vehicle's segment is shorter than this, unless its tracker is very noisy.
-const JITTER_M: f64 = 25.0;
+pub(super) const JITTER_M: f64 = 25.0;
 /// A vehicle that has stood this long on live fixes is standing, whatever its tracker does next.
 const STANDING_S: u16 = 120;
 /// No vehicle leaves its yard at this speed.

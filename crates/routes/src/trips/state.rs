@@ -1,6 +1,7 @@
 //! What is kept of each vehicle, and the few bytes that tell a copy how it changed.
 
 use bytemuck::{Pod, Zeroable};
+use convoy_core::geo::{LON_E7_MAX, wrap_lon};
 use convoy_core::{Millis, Point};
 
 use crate::model::{FLOW_BITS, Flow, HABIT_TRIPS, Model};
@@ -122,6 +123,17 @@ fn nearby(point: Point) -> Nearby {
     [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT) as u16)
 }
 
+/// The point that a [`Nearby`] stands for. The globe is no whole number of a lane's periods round, so
+/// one across the antimeridian is read as further off by the remainder.
+pub(crate) fn onto_the_map(point: Point) -> Point {
+    const REMAINDER_E7: i64 = (-2 * LON_E7_MAX as i64).rem_euclid(1 << (16 + ANCHOR_SHIFT));
+    let read_e7 = i64::from(point.lon_e7);
+    if read_e7.abs() < i64::from(LON_E7_MAX) + REMAINDER_E7 / 2 {
+        return point;
+    }
+    Point { lon_e7: wrap_lon(read_e7 - read_e7.signum() * REMAINDER_E7) as i32, ..point }
+}
+
 impl State {
     pub fn parked_at(anchor: Point) -> Self {
         let mut state = Self { version: CURRENT, ..Self::zeroed() };
@@ -183,7 +195,7 @@ impl State {
         self.high = [point.lat_e7, point.lon_e7].map(|e7| (e7 >> ANCHOR_SHIFT >> 16) as u16);
     }
 
-    /// Across the antimeridian it is wrong, which costs a vehicle its company for a few kilometres.
+    /// One that is across the antimeridian comes out off the map: see [`onto_the_map`].
     fn point(&self, nearby: Nearby) -> Point {
         let by_e7 =
             |at: usize| i32::from(nearby[at].wrapping_sub(self.low[at]) as i16) << ANCHOR_SHIFT;

@@ -11,6 +11,7 @@ mod returns;
 mod run;
 mod silence;
 mod stories;
+mod trackers;
 mod upgrade;
 mod wild;
 mod world;

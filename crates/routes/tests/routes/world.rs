@@ -69,6 +69,8 @@ pub struct World {
     /// How far the whole world is turned, in radians.
     pub turn: f64,
     pub interval_s: f64,
+    /// How long every fix takes to arrive.
+    pub delay_ms: Millis,
     /// When the next truck leaves.
     pub now_s: f64,
     pub tracks: Vec<(String, Vec<Fix>)>,
@@ -82,6 +84,7 @@ impl World {
             zero: Point::from_degrees(48.0, 11.0),
             turn: 0.0,
             interval_s: 5.0,
+            delay_ms: 0,
             now_s: 0.0,
             tracks: Vec::new(),
             scorer: Scorer::new(Settings::default(), 1),
@@ -154,6 +157,10 @@ impl World {
     pub fn events(&mut self) -> Vec<(Slice, TripEvent)> {
         let batches =
             run::in_order(self.tracks.iter().map(|(name, fixes)| (&name[..], &fixes[..])));
+        let batches = batches.map(|mut batch| {
+            batch.received_ms[0] += self.delay_ms;
+            batch
+        });
         run::replay(batches, &mut self.scorer, |scorer, slice, fleets| scorer.score(slice, fleets))
     }
 

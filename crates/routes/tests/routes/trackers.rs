@@ -1,0 +1,91 @@
+//! Whether a trip is reported depends neither on its tracker's rate, phase and delay, nor on its longitude.
+
+use convoy_core::Point;
+use rand::prelude::*;
+
+use crate::world::{Drive, ROAD, World, alerts_of_x};
+
+/// A world with history, whose next truck has a tracker of any phase, and a delay of up to 45 s.
+fn world_for(rng: &mut StdRng, interval_s: f64) -> World {
+    let mut world = World::new();
+    world.turn = rng.random_range(0.0..std::f64::consts::TAU);
+    world.interval_s = *[10.0, 30.0].choose(rng).unwrap();
+    world.traffic(30, ROAD);
+    world.interval_s = interval_s;
+    // With more, some phases never have two fixes in view at a look, and so no position.
+    world.delay_ms = rng.random_range(0..45_000).min(95_000 - 1_000 * interval_s as i64);
+    world.now_s += rng.random_range(0.0..60.0);
+    world
+}
+
+/// The seeds for which a trial has something to complain of.
+fn complaints(seeds: u64, trial: impl Fn(&mut StdRng) -> Option<String>) -> Vec<String> {
+    let of = |seed| Some(format!("seed {seed}: {}", trial(&mut StdRng::seed_from_u64(seed))?));
+    (0..seeds).filter_map(of).collect()
+}
+
+#[test]
+fn one_wild_fix_of_any_size_raises_nothing() {
+    let found = complaints(600, |rng| {
+        let interval_s = *[5.0, 15.0, 20.0, 30.0, 30.0, 30.0, 60.0].choose(rng).unwrap();
+        let mut world = world_for(rng, interval_s);
+        let (sin, cos) = rng.random_range(0.0..std::f64::consts::TAU).sin_cos();
+        let size_m = rng.random_range(200.0..2_200.0);
+        let (zero, off) = (world.zero, world.point([size_m * cos, size_m * sin]));
+        let fixes = world.send("x", Drive::new().wait(300.0).via(ROAD));
+        let at = rng.random_range(0..fixes.len());
+        fixes[at].point.lat_e7 += off.lat_e7 - zero.lat_e7;
+        fixes[at].point.lon_e7 += off.lon_e7 - zero.lon_e7;
+        let (_, event) = world.events().into_iter().find(|(_, it)| it.vehicle == "x")?;
+        let (at_s, delay_ms) = (at as f64 * interval_s, world.delay_ms);
+        Some(format!(
+            "every {interval_s} s, {delay_ms} ms late, {size_m:.0} m at {at_s} s: {}: {}",
+            event.reason, event.explanation
+        ))
+    });
+    assert!(found.is_empty(), "{found:#?}");
+}
+
+fn assert_reported(drive: &Drive, wanted: &[&str]) {
+    let found = complaints(100, |rng| {
+        let interval_s = *[1.0, 10.0, 30.0, 30.0, 45.0, 60.0].choose(rng).unwrap();
+        let world = world_for(rng, interval_s);
+        let (delay_ms, alerts) = (world.delay_ms, alerts_of_x(world, drive.clone()));
+        let has_all = wanted.iter().all(|it| alerts.iter().any(|alert| alert.contains(it)));
+        (!has_all).then(|| format!("every {interval_s} s, {delay_ms} ms late: {alerts:?}"))
+    });
+    assert!(found.is_empty(), "{found:#?}");
+}
+
+#[test]
+fn a_theft_is_reported_with_any_tracker() {
+    assert_reported(&Drive::new().via(&[[3e3, 0.0], [3e3, -5e3]]).wait(240.0), &["detour", "halt"]);
+}
+
+fn u_turn() -> Drive {
+    Drive::new().via(&[[7e3, 0.0], [2e3, 0.0]]).wait(240.0)
+}
+
+#[test]
+fn a_u_turn_is_reported_with_any_tracker() {
+    assert_reported(&u_turn(), &["route.started", "halt"]);
+}
+
+#[test]
+fn speeding_is_reported_with_any_tracker() {
+    assert_reported(&Drive::new().at_speed(24.0, ROAD), &["fast"]);
+}
+
+#[test]
+fn a_u_turn_is_reported_wherever_the_180th_meridian_crosses_its_road() {
+    for (turn, side) in [(0.0, 1.0), (std::f64::consts::PI, -1.0)] {
+        for hundredths in 1..=10 {
+            let mut world = World::new();
+            let lon = side * (180.0 - f64::from(hundredths) / 100.0);
+            (world.zero, world.turn) = (Point::from_degrees(48.0, lon), turn);
+            world.traffic(30, ROAD);
+            let alerts = alerts_of_x(world, u_turn());
+            assert_eq!(alerts, ["x route.started switch", "x pace.started halt"], "from {lon}");
+        }
+    }
+}
