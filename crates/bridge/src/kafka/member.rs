@@ -10,9 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use krafka::Kafka;
 use krafka::consumer::{Consumer, ConsumerRecord};
-use krafka::error::KrafkaError;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -119,13 +119,13 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Asking also renews what the consumer's client knows.
+    /// Asking also renews what the consumer's client knows. The client makes one request of all that are
+    /// asked for at once. A topic that has been deleted has no partitions.
     pub async fn ask(consumer: &Consumer, topics: &[String]) -> krafka::Result<Self> {
         let mut layout = Self::default();
-        for topic in topics {
-            let mut found = consumer.fetch_metadata(Some(topic)).await?;
-            let info = found.topics.pop().ok_or_else(|| KrafkaError::unknown_topic(topic))?;
-            let partitions = info.partitions_iter();
+        let answers = try_join_all(topics.iter().map(|it| consumer.fetch_metadata(Some(it))));
+        for (topic, found) in topics.iter().zip(answers.await?) {
+            let partitions = found.topics.iter().flat_map(|it| it.partitions_iter());
             layout.leaders.extend(partitions.map(|it| ((topic.clone(), it.partition), it.leader)));
             layout.brokers = found.brokers.iter().map(|it| it.id()).collect();
         }

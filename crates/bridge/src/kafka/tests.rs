@@ -15,6 +15,7 @@ const SECOND: Duration = Duration::from_secs(1);
 struct Scene {
     brokers: FakeBroker,
     member: Member,
+    topics: Vec<String>,
     read: RefCell<BTreeSet<(i32, i64)>>,
 }
 
@@ -28,11 +29,11 @@ impl Scene {
         brokers.set_group_coordinator(GROUP, 0);
         let kafka = connect(brokers.kafka(), &[]).await.unwrap();
         let member = Member::new(kafka, GROUP.into()).await.unwrap();
-        Self { brokers, member, read: RefCell::default() }
+        Self { brokers, member, topics: vec![TOPIC.into()], read: RefCell::default() }
     }
 
     async fn play(&self, story: impl Future<Output = ()>) {
-        let (topics, mut patience) = ([TOPIC.to_owned()], Patience::default());
+        let mut patience = Patience::default();
         let read = async {
             loop {
                 let polled = self.member.poll(positions::POLL_WAIT).await;
@@ -42,7 +43,7 @@ impl Scene {
         };
         tokio::select! {
             biased;
-            Err(error) = self.member.attend(&topics) => panic!("{error}"),
+            Err(error) = self.member.attend(&self.topics) => panic!("{error}"),
             () = read => {}
             ended = timeout(600 * SECOND, story) => ended.unwrap(),
         }
@@ -170,5 +171,30 @@ async fn alerts_and_dead_letters_reach_a_new_leader() {
         tokio::join!(timeout(limit, publish(&writer, &records[1..])), elect).0.unwrap().unwrap();
         let written = scene.brokers.all_records(TOPIC).unwrap();
         assert!(written.iter().filter_map(|it| it.value_str()).eq(["a", "b", "c"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_topics_hide_no_new_leader_whether_many_or_deleted() {
+    for (others, is_deleted) in [(1, true), (200, false)] {
+        let mut scene = Scene::new().await;
+        for number in 0..others {
+            scene.topics.insert(0, format!("other{number}"));
+            scene.brokers.create_topic(&scene.topics[0], 1);
+        }
+        let story = async {
+            scene.reads_within(3, 5).await;
+            if is_deleted {
+                scene.brokers.with_state(|it| it.topics.remove("other0").unwrap());
+            }
+            sleep(5 * SECOND).await;
+            scene.brokers.crash(2);
+            sleep(2 * SECOND).await;
+            scene.replace(2);
+            scene.reads_within(3, 6).await;
+            scene.brokers.add_partitions(TOPIC, 4);
+            scene.reads_within(4, 5).await;
+        };
+        scene.play(story).await;
     }
 }
