@@ -160,6 +160,21 @@ impl Search {
         })
     }
 
+    /// Looks at a leg at the times of the centre's own fixes, which may be all that is known of that.
+    fn at_centres_fixes(&self, from: Fix, to: Fix) -> impl Iterator<Item = Contact> {
+        let Nearby { centre, radius_m, times_ms, .. } = &self.question;
+        let track = if let Centre::Vehicle(_, track) = centre { &track[..] } else { &[] };
+        let [first, end] =
+            [from, to].map(|end| track.partition_point(|it| it.time_ms < end.time_ms));
+        track[first..end].iter().filter_map(move |&Fix { time_ms, point, .. }| {
+            let nearest = Fix::new(time_ms, place_at(&[from, to], time_ms)?);
+            let nearest_m = point.distance_m(nearest.point);
+            let contact =
+                Contact { first_ms: time_ms, last_ms: time_ms, together_ms: 0, nearest_m, nearest };
+            (times_ms.contains(&time_ms) && nearest_m <= *radius_m).then_some(contact)
+        })
+    }
+
     /// The contacts among the fixes that it keeps. Of a vehicle's fixes with one time, the first counts.
     pub fn contacts(&self, mut kept: Tracks) -> Contacts {
         kept.retain(|id, _| !self.is_centre(id.as_bytes()));
@@ -170,7 +185,8 @@ impl Search {
                 let next = track
                     .get(at + 1)
                     .filter(|it| it.time_ms - from.time_ms <= self.question.gap_ms_max);
-                self.along(*from, *next.unwrap_or(from))
+                let to = *next.unwrap_or(from);
+                self.along(*from, to).chain(self.at_centres_fixes(*from, to))
             };
             Some((vehicle, track.iter().enumerate().flat_map(leg).reduce(Contact::join)?))
         };
@@ -223,6 +239,14 @@ mod tests {
         assert_eq!(around(thinned), around(fast));
         let slow = track(1, |s| [20.0 * s, 0.0]);
         assert_eq!(thin(&slow), slow);
+    }
+
+    #[test]
+    fn a_centre_that_seldom_reports_has_contacts_at_its_own_fixes() {
+        let fix =
+            |ms| Fix::new(ms, Point::from_degrees(50.0, 8.0).moved_m([ms as f64 / 50.0, 0.0]));
+        let seldom = (1_250..600_000).step_by(120_000).map(fix).collect();
+        assert_eq!(search(Centre::Vehicle("truck".into(), seldom)), [("tail".into(), 0, 40)]);
     }
 
     #[test]
