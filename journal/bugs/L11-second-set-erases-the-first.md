@@ -1,11 +1,15 @@
-# L11: second set erases the first
+# L11: a second `admin set` erases the first
 
-State: open. No fix has been tried.
+State: fixed
 
-**Shown by** an independent tester (a model), on 0.6.0.
+**Found by** an independent tester (a model), on 0.6.0.
 
-**How it shows.** After the clocks step back, an `admin set` can undo the one just before it.
+**How it showed.** After the clocks stepped back by 5 s, setting `group_size` undid the `radius_m` that had just been confirmed.
 
-**Cause, by reading.** The second order gets an earlier slice, and an order replaces all later changes.
+**Cause.** The second order got an earlier slice, and an order replaced all later changes. It did the same to one that was scheduled on purpose.
 
-**Expected failure.** `tests/known-bugs/open/L11-second-set-erases-the-first.py`.
+**Fix.** An order without a slice keeps later changes, and sets its values in them too. So no clock decides what survives.
+
+**Test.** `a_setting_that_is_due_later_is_kept_by_an_order_without_a_slice`, in `node/tests/simulation/orders.rs`, seen to fail. Two simulations of the step itself did not show the fault, and were dropped. The script passes.
+
+**Cost.** To withdraw a scheduled change, an order must now name its setting, or a slice.

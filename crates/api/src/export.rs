@@ -136,7 +136,10 @@ async fn read(
     if by == By::Time {
         let settings = service.charter()?.settings;
         from_ms = (from_ms - settings.ahead_ms_max).max(0);
-        until_ms = (until_ms + settings.slice_ms + settings.lateness_ms).min(TIME_END_MS);
+        until_ms += settings.slice_ms + settings.lateness_ms;
+        if until_ms > service.now_ms() {
+            until_ms = TIME_END_MS;
+        }
         late_until_ms = TIME_END_MS;
     }
     let mut batches = match vehicle.clone() {

@@ -113,6 +113,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        self.reads.require_undisputed(until_ms)?;
         Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, None, Kind::Fixes).await?)
     }
 
@@ -122,6 +123,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        self.reads.require_undisputed(until_ms)?;
         Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, Some(vehicle), Kind::Fixes)
             .await?)
     }
@@ -132,6 +134,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        self.reads.require_undisputed(until_ms)?;
         Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, vehicle, Kind::Late).await?)
     }
 

@@ -92,6 +92,29 @@ impl BaseNode {
         Some(self.anchor()?.believe(clocks_ms))
     }
 
+    /// Fails for an instant that the clocks have reached, and the cluster's time is not about to.
+    /// Whoever names it takes it for past, but fixes will still be dated before it.
+    pub(crate) fn require_undisputed(&self, instant_ms: Millis) -> Result<()> {
+        let charter = self.known_charter()?;
+        let clocks_ms = self.agreed_clocks_ms().unwrap_or_else(|| self.wall_ms());
+        let [own_ms, theirs_ms] =
+            [self.guessed_wall_ms(), clocks_ms].map(|it| charter.clock_ms(it + TOLERANCE_MS));
+        let is_followed = clocks_ms - self.guessed_wall_ms() <= TOLERANCE_MS;
+        if is_followed || !(own_ms..=theirs_ms).contains(&instant_ms) {
+            return Ok(());
+        }
+        let [instant, now] = [instant_ms, self.guessed_ms()].map(rfc3339);
+        Err(unavailable(format!(
+            "{instant} has passed by the clocks, but they have jumped, and the cluster's time is {now}; {ADVICE}"
+        )))
+    }
+
+    /// The latest time that most clocks of any of this node's teams have reached.
+    fn agreed_clocks_ms(&self) -> Option<Millis> {
+        let agreed = teams(self).into_iter().filter_map(|voters| self.clocks_ms(&voters));
+        agreed.map(|clocks_ms| *clocks_ms.start()).max()
+    }
+
     /// Takes the operator's word that these voters' clocks are right. It returns once a majority of
     /// them keep that, so that any later coordinator hears of it.
     pub(crate) async fn trust_clocks(&self, voters: &Members) -> Result<()> {
@@ -129,8 +152,7 @@ impl BaseNode {
 
     /// Lets the anchor approach the clocks. Returns by how much they are ahead, if they are not followed.
     fn approach_clocks(&self) -> Option<Millis> {
-        let agreed = teams(self).into_iter().filter_map(|voters| self.clocks_ms(&voters));
-        let clocks_ms = agreed.map(|clocks_ms| *clocks_ms.start()).max()?;
+        let clocks_ms = self.agreed_clocks_ms()?;
         let (holdover, boot_ms) = (&mut *self.holdover.lock(), self.env.clock.boot_ms());
         let then_ms = std::mem::replace(&mut holdover.approached_ms, boot_ms);
         let anchor = holdover.anchor.as_mut()?;

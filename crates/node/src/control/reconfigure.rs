@@ -48,7 +48,8 @@ pub fn set_shards(topology: &mut Topology, count: Option<usize>) -> convoy_servi
     Ok(())
 }
 
-/// Carries out an order to set some values.
+/// Carries out an order to set some values. If it names no slice, the changes that are due later stay,
+/// and take those values too: the clocks may have dated an earlier order after this one.
 pub fn set(
     (node, control): (&ControlNode, &ControlCopy),
     topology: &mut Topology,
@@ -57,6 +58,7 @@ pub fn set(
 ) -> Result<()> {
     let (charter, free) = (node.known_charter()?, control.machine.state.lock().first_free_slice());
     let free = free.max(charter.settings.closed_at(node.readers_ms()) + 2);
+    let keeps_later = from_slice.is_none();
     // One more leaves time for the order to be committed.
     let from_slice = from_slice.unwrap_or(free + 1);
     let allowed = free..TIME_END_MS / charter.settings.slice_ms;
@@ -68,10 +70,15 @@ pub fn set(
         );
         return Err(ServiceError::Rejected(why).into());
     }
-    let settings = charter.at(from_slice).settings.with_values(values);
-    let settings = settings.map_err(|error| ServiceError::Rejected(error.to_string()))?;
+    let mut changes =
+        vec![SettingsChange { from_slice, settings: charter.at(from_slice).settings }];
+    changes.extend(charter.changes.iter().filter(|it| keeps_later && it.from_slice > from_slice));
     let charter = topology.charter.insert(charter);
-    schedule(Arc::make_mut(charter), SettingsChange { from_slice, settings })?;
+    for change in changes {
+        let settings = change.settings.with_values(values);
+        let settings = settings.map_err(|error| ServiceError::Rejected(error.to_string()))?;
+        schedule(Arc::make_mut(charter), SettingsChange { settings, ..change })?;
+    }
     let key = xxh3_64_with_seed(&from_slice.to_le_bytes(), node.env.secret);
     topology.change_keys.entry(from_slice).or_insert(key);
     // A shard that is behind may still need the key of a change that has begun.

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_core::time::TIME_END_MS;
 use convoy_core::{Millis, Verdict};
-use convoy_service::{Order, Service};
+use convoy_service::{Order, Service, ServiceError};
 use tokio::time::sleep;
 
 use crate::clocks::{DAY_MS, doubts_the_clocks, keep_reporting, report, restart, set_clocks};
@@ -68,6 +69,22 @@ fn a_restart_of_the_processes_under_fast_clocks_is_measured() {
         sleep(seconds(10.0)).await;
         assert_eq!(report(&cluster, 0).await, Verdict::Saved);
         assert_it_holds(&cluster).await;
+    });
+}
+
+#[test]
+fn no_window_is_exported_as_final_whose_end_only_the_clocks_have_passed() {
+    run_all(0..3, async |seed| {
+        let cluster = wary_cluster(seed).await;
+        let node = cluster.node(seed as usize).unwrap();
+        set_clocks(&cluster, 0..2, HOUR_MS);
+        cluster.until("it tells the operator", doubts_the_clocks).await;
+        let now_ms = cluster.now_ms();
+        let refused = node.export(0, now_ms + HOUR_MS / 2).await.err();
+        assert!(matches!(refused, Some(ServiceError::Unavailable(_))), "{refused:?}");
+        for until_ms in [now_ms, TIME_END_MS] {
+            assert!(node.export(0, until_ms).await.is_ok());
+        }
     });
 }
 

@@ -173,6 +173,25 @@ fn a_setting_is_kept_by_the_next_order_although_the_time_steps_back() {
     });
 }
 
+/// The first order's slice is one that it gets by itself if the clocks then step back.
+#[test]
+fn a_setting_that_is_due_later_is_kept_by_an_order_without_a_slice() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let node = cluster.node(0).unwrap();
+        let set = async |values: &[(&str, f64)], from_slice| {
+            let values = values.iter().map(|&(name, value)| (name.into(), value)).collect();
+            node.order(Order::Set { values, from_slice }).await.unwrap();
+        };
+        let later = cluster.charter().settings.closed_at(cluster.now_ms()) + 10;
+        set(&[("radius_m", 80.0), ("group_size", 6.0)], Some(later)).await;
+        set(&[("group_size", 7.0)], None).await;
+        let charter = cluster.heal().await.charter;
+        let held = [later - 1, later].map(|slice| charter.at(slice).settings);
+        assert_eq!(held.map(|it| (it.radius_m, it.group_size)), [(60.0, 7), (80.0, 7)]);
+    });
+}
+
 #[test]
 fn a_coordinator_that_has_just_started_does_not_date_a_setting_by_its_own_clock() {
     run_all(0..6, async |seed| {
