@@ -11,7 +11,7 @@ scrape_configs:
   - job_name: convoy
     static_configs:
       - targets: ["127.0.0.1:7700", "127.0.0.1:7701", "127.0.0.1:7702"]
-    # Beyond loopback, nodes use TLS and ask for a token with the read scope:
+    # Beyond loopback, nodes use TLS and ask for a token with the metrics scope:
     # scheme: https
     # tls_config: {ca_file: /etc/prometheus/convoy-ca.pem}
     # authorization: {credentials_file: /etc/prometheus/convoy.token}
