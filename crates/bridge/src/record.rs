@@ -51,7 +51,8 @@ struct Place {
 
 /// A row whose alarm was passed on has been recorded already. It is again only if the alarm is lost.
 pub(crate) fn is_news(fix: &Fix, refused: &Refused) -> bool {
-    !fix.is_unplaced() || refused.code == Code::AlarmLost
+    let has_stand_in = !fix.alarms.is_empty() && fix.time_ms < convoy_formats::UNDATED_UNTIL_MS;
+    !(fix.is_unplaced() || has_stand_in) || refused.code == Code::AlarmLost
 }
 
 fn shown(bytes: &[u8]) -> Cow<'_, str> {

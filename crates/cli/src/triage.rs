@@ -75,10 +75,12 @@ impl Triage {
         self.local.fixes.add(vehicle, [(fix, received_ms)]);
     }
 
-    /// Takes the alarms of rows, whether those are timely or not.
+    /// Takes the alarms of rows, whether those are timely or not, and the late fixes that may place one.
     pub fn add_alarms(&mut self, batches: &[ReceivedBatch]) {
         for (vehicle, fix, received_ms) in batches.iter().flat_map(ReceivedBatch::iter) {
-            self.local.fixes.add_kept(vehicle, fix, received_ms);
+            if !fix.alarms.is_empty() || fix.time_ms < received_ms - self.settings.lateness_ms {
+                self.local.fixes.add_kept(vehicle, fix, received_ms);
+            }
         }
     }
 

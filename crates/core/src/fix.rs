@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::geo::{LAT_E7_MAX, LON_E7_MAX};
-use crate::time::TIME_END_MS;
+use crate::time::{LATE_AGE_MS_MAX, TIME_END_MS};
 use crate::{Alarms, Millis, Point};
 
 /// A vehicle's ID: opaque text, ordered by its bytes.
@@ -56,6 +56,10 @@ pub fn check_vehicle(vehicle: &[u8]) -> Result<(), Invalid> {
 }
 
 impl Fix {
+    /// A clock that was never set may stand still, so that a new alarm has the bytes of an old one.
+    /// Such a row is a copy only if it arrives so soon after the last.
+    pub const RESENT_WITHIN_MS: Millis = 120_000;
+
     #[inline]
     pub fn new(time_ms: Millis, point: Point) -> Self {
         Self { time_ms, point, speed_cms: None, heading_cdeg: None, alarms: Alarms::NONE }
@@ -77,16 +81,36 @@ impl Fix {
         (0..10 * 365 * 86_400_000).contains(&(latest_ms - time_ms))
     }
 
-    /// Its time, or that of its arrival if it is an alarm from a tracker whose clock is wrong.
-    pub fn likely_ms(&self, received_ms: Millis) -> Millis {
-        let is_wrong = self.is_unplaced() && !Self::is_credible(self.time_ms, received_ms);
-        if is_wrong { received_ms } else { self.time_ms }
+    /// Whether it is an alarm from a clock that is decades behind, or further ahead than a slip puts it.
+    pub fn has_unset_clock(&self, received_ms: Millis) -> bool {
+        self.is_misdated(received_ms, LATE_AGE_MS_MAX)
+    }
+
+    /// Whether it is an alarm whose time cannot be right.
+    pub fn is_misdated(&self, received_ms: Millis, ahead_ms_max: Millis) -> bool {
+        !self.alarms.is_empty()
+            && !Self::is_credible(self.time_ms, received_ms.saturating_add(ahead_ms_max))
+    }
+
+    /// What a track has of a stored row. Of a misdated one, that is only its alarms, at their arrival.
+    pub fn on_track(self, received_ms: Millis, ahead_ms_max: Millis) -> Self {
+        match self.is_misdated(received_ms, ahead_ms_max) {
+            true => Self::unplaced(Some(received_ms), self.alarms),
+            false => self,
+        }
     }
 
     /// Whether this fix tells nothing of its vehicle that a stored one has not told.
     pub fn repeats(&self, stored: &Self) -> bool {
         (self.time_ms, self.point) == (stored.time_ms, stored.point)
             && stored.alarms.contains(self.alarms)
+    }
+
+    /// Whether this row is one that was received earlier, and has been sent again.
+    pub fn is_copy(&self, received_ms: Millis, (earlier, earlier_ms): &(Self, Millis)) -> bool {
+        self.repeats(earlier)
+            && (!self.has_unset_clock(received_ms)
+                || received_ms - earlier_ms <= Self::RESENT_WITHIN_MS)
     }
 
     /// [`Self::check`], which [unplaced](Self::unplaced) alarms pass too.

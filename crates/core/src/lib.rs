@@ -3,6 +3,7 @@
 //! Nothing here reads a clock, a file or a socket. `docs/definition.md` defines the terms.
 
 mod alarm;
+pub mod arrivals;
 mod batch;
 mod event;
 pub mod evidence;

@@ -25,4 +25,4 @@ pub use error::{Error, Result};
 pub use options::{DateOrder, ReadOptions, SpeedUnit, TimeFormat};
 pub use refusal::{Tally, explain};
 pub use replay::{Epoch, Epochs, Replay};
-pub use row::{Stranded, UNDATED_UNTIL_MS, stand_in_ms};
+pub use row::{Stranded, UNDATED_UNTIL_MS};

@@ -46,17 +46,17 @@ impl Tombstones {
 }
 
 /// Sorts one vehicle's fixes. Of those with one time and place the first stays, and any later one
-/// that has a new alarm.
+/// that has a new alarm. All from an unset clock stay, since each tells whether the next is a copy.
 pub(crate) fn drop_repeats(track: &mut Vec<(Fix, Millis)>) {
     track.sort_by_key(|(fix, received_ms)| (fix.time_ms, fix.point, *received_ms));
     let mut known: Option<Fix> = None;
-    track.retain(|(fix, _)| {
+    track.retain(|(fix, received_ms)| {
         let alike = known.filter(|it| (it.time_ms, it.point) == (fix.time_ms, fix.point));
         known = Some(Fix {
             alarms: alike.map_or(fix.alarms, |it| it.alarms.union(fix.alarms)),
             ..*fix
         });
-        alike.is_none_or(|earlier| !fix.repeats(&earlier))
+        fix.has_unset_clock(*received_ms) || alike.is_none_or(|earlier| !fix.repeats(&earlier))
     });
 }
 
@@ -76,6 +76,8 @@ pub type BlockId = (usize, u64);
 struct Candidate {
     fix: Fix,
     rank: (Millis, BlockId),
+    /// Whether it came before any timely fix of its time could.
+    is_ahead: bool,
     is_repeat: bool,
 }
 
@@ -97,13 +99,14 @@ impl Sieve {
     }
 
     /// Adds rows of one block, in which each vehicle's lie together.
-    pub fn add(&mut self, rows: &ReceivedBatch, block: BlockId) {
+    pub fn add(&mut self, rows: &ReceivedBatch, block: BlockId, ahead_ms_max: Millis) {
         self.len += rows.fixes.len();
         for track in Vec::from_iter(rows.iter()).chunk_by(|a, b| a.0 == b.0) {
             let candidates = self.tracks.entry(Vehicle::from_utf8_lossy(track[0].0)).or_default();
             let candidate = |&(_, fix, received_ms): &(_, Fix, Millis)| Candidate {
                 fix,
                 rank: (received_ms, block),
+                is_ahead: fix.time_ms > received_ms + ahead_ms_max,
                 is_repeat: false,
             };
             candidates.extend(track.iter().map(candidate));
@@ -111,29 +114,32 @@ impl Sieve {
         }
     }
 
-    /// The vehicles that have a fix with one of these times.
-    pub fn vehicles_in(&self, times_ms: &RangeInclusive<Millis>) -> Vec<Vehicle> {
+    /// The vehicles that have a fix with one of these times. For a late file also those with one that
+    /// came ahead of its time, since any such file may have its like.
+    pub fn vehicles_in(&self, times_ms: &RangeInclusive<Millis>, is_late: bool) -> Vec<Vehicle> {
         let has_any = |track: &[Candidate]| {
             let first = track.partition_point(|it| it.fix.time_ms < *times_ms.start());
             track.get(first).is_some_and(|it| times_ms.contains(&it.fix.time_ms))
+                || (is_late && track.iter().any(|it| it.is_ahead))
         };
         self.tracks.iter().filter(|(_, track)| has_any(track)).map(|(id, _)| id.clone()).collect()
     }
 
     /// Strikes out what repeats the fixes of a block, but for those that the filter leaves out. Timely
-    /// ones have no `block`, and always win.
+    /// ones have no `block`, and count as the earlier.
     pub fn strike(&mut self, stored: &Tracks, filter: &Filter, block: Option<BlockId>) {
         for (vehicle, rows) in stored.iter() {
             let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle)) else {
                 continue;
             };
             let floor_ms = filter.floor_ms(vehicle);
-            for (fix, received_ms) in rows.iter().filter(|row| row.1 >= floor_ms) {
+            for row @ (fix, received_ms) in rows.iter().filter(|row| row.1 >= floor_ms) {
                 let (key, rank) = ((fix.time_ms, fix.point), block.map(|it| (*received_ms, it)));
                 let first = track.partition_point(|it| (it.fix.time_ms, it.fix.point) < key);
                 let alike = track[first..].iter_mut();
                 for it in alike.take_while(|it| (it.fix.time_ms, it.fix.point) == key) {
-                    it.is_repeat |= rank < Some(it.rank) && it.fix.repeats(fix);
+                    let is_later = rank.map_or(!it.is_ahead, |rank| rank < it.rank);
+                    it.is_repeat |= is_later && it.fix.is_copy(it.rank.0, row);
                 }
             }
         }
@@ -193,12 +199,38 @@ mod tests {
         let all = &Filter { keep_from_ms: 0, erasures: Vec::new() };
         let passed = |number: usize| {
             let mut sieve = Sieve::default();
-            sieve.add(&archive::decode(&late[number]).unwrap(), (number, 0));
+            sieve.add(&archive::decode(&late[number]).unwrap(), (number, 0), 30_000);
             sieve.strike(&tracks(&timely), all, None);
             (0..2).for_each(|other| sieve.strike(&tracks(&late[other]), all, Some((other, 0))));
             rows(&sieve.into_batches()[0])
         };
         assert_eq!([0, 1].map(passed), [vec![(fix(2), 50), (fix(3), 50)], vec![(fix(4), 60)]]);
+    }
+
+    #[test]
+    fn an_alarm_of_a_stuck_clock_is_new_after_a_pause_however_it_is_filed() {
+        const NOW_MS: Millis = 1_780_000_000_000;
+        let arrivals_ms = [0, 100_000, 200_000, 400_000, 401_000].map(|it| NOW_MS + it);
+        for (time_ms, new) in [(1, &[0, 3][..]), (2 * NOW_MS, &[0, 3]), (NOW_MS + 7_200_000, &[0])]
+        {
+            let sent = arrivals_ms.map(|ms| (Fix { alarms: Alarms::SOS, ..fix(time_ms) }, ms));
+            for rows_a_file in 1..=sent.len() {
+                let (files, mut passed) =
+                    (Vec::from_iter(sent.chunks(rows_a_file).map(file)), vec![]);
+                for (number, own) in files.iter().enumerate() {
+                    let mut sieve = Sieve::default();
+                    sieve.add(&archive::decode(own).unwrap(), (number, 0), 30_000);
+                    assert_eq!(sieve.vehicles_in(&(0..=NOW_MS), true), ["a"]);
+                    for (other, file) in files.iter().enumerate() {
+                        let stored = archive::decode_tracks(file, 0).unwrap().next().unwrap();
+                        let all = &Filter { keep_from_ms: 0, erasures: Vec::new() };
+                        sieve.strike(&stored.unwrap(), all, Some((other, 0)));
+                    }
+                    passed.extend(sieve.into_batches().iter().flat_map(rows));
+                }
+                assert_eq!(passed, Vec::from_iter(new.iter().map(|it| sent[*it])));
+            }
+        }
     }
 
     #[test]

@@ -21,7 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::evidence::{Ask, Evidence, Tracks};
+use convoy_core::arrivals::Arrivals;
+use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, Slice, SliceEvents};
 use convoy_core::{RouteInput, Vehicle, Verdict};
 use futures::stream::BoxStream;
@@ -336,8 +337,8 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// Those of some vehicles' [`Evidence::alarms`] that are already stored, before the slice has closed.
-    async fn alarms(&self, _: Slice, _: Vec<Vehicle>) -> Result<Tracks> {
-        Ok(Tracks::new())
+    async fn alarms(&self, _: Slice, _: Vec<Vehicle>) -> Result<Arrivals> {
+        Ok(Arrivals::default())
     }
 
     /// What the saved fixes say of a slice that has closed. The answer never changes, unless

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{
     Alarms, Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster,
@@ -223,7 +224,7 @@ impl Machine {
         &self,
         settings: Settings,
         rules: Arc<dyn Rules>,
-        alarms: &Tracks,
+        alarms: &Arrivals,
         tracks: &Tracks,
     ) -> Vec<Assessment> {
         let mut round = Round::new(self.slice() + 1, settings, rules, Intake::Open);

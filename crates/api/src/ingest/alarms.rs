@@ -1,12 +1,11 @@
 //! Saves the alarms whose own rows cannot be stored, as those of a jammed tracker or of a wrong clock.
 //!
-//! Each is kept as a row of its own, with the time that its tracker gave and no position, so the same
-//! row always gives the same one. Senders that read rows themselves pass such an alarm on, so its fate
-//! is decided only here.
+//! Each is kept as a row of its own, with the time that its tracker gave, and its position if that is
+//! valid. Senders that read rows themselves pass such an alarm on, so its fate is decided only here.
 
-use convoy_core::{Alarms, Fix, FixBatch, Millis, Verdict};
+use convoy_core::{Alarms, Fix, FixBatch, Verdict};
+use convoy_formats::Stranded;
 use convoy_formats::body::Parsed;
-use convoy_formats::{Stranded, stand_in_ms};
 use convoy_service::{Code, Refusal, RefusalStatus, Service};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,10 +28,11 @@ impl Rescue {
     /// `verdicts` are those of the body's fixes.
     pub async fn run(service: &dyn Service, parsed: &Parsed, verdicts: &[Verdict]) -> Self {
         let (mut all, mut batch, now_ms) = (Vec::new(), FixBatch::default(), service.now_ms());
-        for (row, vehicle, sent) in stranded(parsed, verdicts, now_ms) {
+        for (row, vehicle, sent) in stranded(parsed, verdicts) {
             let (alarms, mut fate) = (sent.map_or_else(|it| it, |it| it.alarms), Fate::Lost);
             if let (Some(vehicle), Ok(sent)) = (vehicle, sent) {
-                let fix = Fix::unplaced(Some(time_to_keep(&sent, now_ms)), alarms);
+                let time_ms = if sent.time_ms == 0 { now_ms } else { sent.time_ms };
+                let fix = Fix { time_ms, ..sent };
                 batch.push_any(vehicle, &fix).expect("its vehicle has been checked");
                 fate = Fate::Unknown;
             }
@@ -69,7 +69,7 @@ impl Rescue {
         let (alarms, why) = (self.0[at].alarms, &refusal.reason);
         let (code, reason) = match self.0[at].fate {
             Fate::Stored => {
-                (refusal.code, format!("{why}; the alarm {alarms} is stored without a position"))
+                (refusal.code, format!("{why}; the alarm {alarms} is stored all the same"))
             }
             Fate::Lost => (
                 if refusal.status == RefusalStatus::Invalid {
@@ -87,26 +87,11 @@ impl Rescue {
     }
 }
 
-/// An alarm is known by this time. A clock that was never set may stand still, and then only the place
-/// tells two presses apart.
-fn time_to_keep(sent: &Fix, now_ms: Millis) -> Millis {
-    let Fix { time_ms, point, .. } = *sent;
-    let is_placed_press = sent.alarms.contains(Alarms::SOS) && !sent.is_unplaced();
-    if is_placed_press && time_ms < now_ms && !Fix::is_credible(time_ms, now_ms) {
-        stand_in_ms(format!("{time_ms},{},{}", point.lat_e7, point.lon_e7).as_bytes())
-    } else if time_ms == 0 {
-        now_ms
-    } else {
-        time_ms
-    }
-}
-
 /// The alarms of the rows that could not be read, or that are refused for their time, each with its
 /// row and its vehicle.
 fn stranded<'a>(
     parsed: &'a Parsed,
     verdicts: &[Verdict],
-    now_ms: Millis,
 ) -> Vec<(usize, Option<&'a [u8]>, Stranded)> {
     let unread = parsed.unplaced().map(|(row, id, sent)| (row, id.map(|it| it.as_bytes()), sent));
     let mut all = Vec::from_iter(unread);
@@ -114,11 +99,8 @@ fn stranded<'a>(
     if verdicts.iter().any(is_mistimed) {
         for (((id, fix), &row), verdict) in parsed.fixes.iter().zip(&parsed.indexes).zip(verdicts) {
             if is_mistimed(verdict) && !fix.alarms.is_empty() {
-                // An erased fix may be a little ahead of the clock.
-                let latest_ms =
-                    if *verdict == Verdict::Erased { now_ms.max(fix.time_ms) } else { now_ms };
-                let is_old = *verdict != Verdict::Ahead && Fix::is_credible(fix.time_ms, latest_ms);
-                all.push((row as usize, Some(id), if is_old { Err(fix.alarms) } else { Ok(fix) }));
+                let sent = if *verdict == Verdict::Ahead { Ok(fix) } else { Err(fix.alarms) };
+                all.push((row as usize, Some(id), sent));
             }
         }
     }
@@ -136,7 +118,7 @@ mod tests {
         let fix = Fix { alarms: Alarms::SOS, ..Fix::new(50_000, Point::from_degrees(50.0, 8.0)) };
         let mut parsed = Parsed { indexes: vec![0], ..Parsed::default() };
         parsed.fixes.push(b"truck", &fix).unwrap();
-        let is_rescued = |verdict| stranded(&parsed, &[verdict], 40_000)[0].2.is_ok();
+        let is_rescued = |verdict| stranded(&parsed, &[verdict])[0].2.is_ok();
         assert_eq!([Verdict::Erased, Verdict::Ahead].map(is_rescued), [false, true]);
     }
 }

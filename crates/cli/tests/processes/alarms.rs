@@ -82,7 +82,26 @@ fn a_row_with_a_wrong_clock_is_stored_once() {
     }
     let export = site.run(&format!("export --url {url} --late"));
     assert_eq!(export.matches(",powerCut").count(), 3, "{export}");
-    assert!(export.contains("t,315964819.000,0.0000000,0.0000000,"), "{export}");
+    assert!(export.contains("t,315964819.000,1.0000000,1.0000000,"), "{export}");
+}
+
+#[test]
+fn a_live_alarm_whose_time_lacks_its_zone_is_raised_at_its_place() {
+    let (site, (hook, messages)) = (Site::new(), receiver());
+    let url = &site.up("--nodes 1 --clock-speed 10")[0].url;
+    call(url, Method::PUT, "/v1/webhooks/pager", json!({"url": hook}));
+    call(url, Method::POST, "/v1/tags", json!([{"vehicle": "t", "watched": true}]));
+    let now_ms = status(&ConnectArgs::of_urls([url])).now_ms;
+    let local =
+        |hours: i64| convoy_core::time::rfc3339(now_ms + hours * 3_600_000).replace('Z', "");
+    for (vehicle, hours) in [("t", -8), ("t", -8), ("east", 9)] {
+        let row =
+            json!({"vehicle": vehicle, "time": local(hours), "lat": 48, "lon": 11, "alarm": "sos"});
+        assert_eq!(call(url, Method::POST, "/v1/positions", row)["refused"][0]["code"], "invalid");
+    }
+    assert_eq!(site.run(&format!("export --url {url} --late")).matches(",sos").count(), 2);
+    let (_, data) = messages.recv_timeout(Duration::from_secs(50)).expect("the webhook is told");
+    assert_eq!(data["lat"], 48.0, "{data}");
 }
 
 #[test]

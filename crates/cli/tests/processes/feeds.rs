@@ -119,15 +119,16 @@ fn an_alarm_outlives_its_refused_row_on_every_way_in() {
     };
     send(json!({"vehicle": "parked", "alarm": "sos"}), "the alarm sos is stored");
     send(json!({"vehicle": "unknown", "alarm": "sos"}), "the alarm sos is stored");
-    for (time_ms, alarm) in [(now_ms + DAY_MS, "door"), (now_ms - 1024 * 7 * DAY_MS, "shock")] {
-        let row = json!({"vehicle": "parked", "time": time_ms, "lat": 1, "lon": 1, "alarm": alarm});
-        send(row, "is stored without a position");
-    }
+    let row = |time_ms: i64, alarm: &str| json!({"vehicle": "parked", "time": time_ms, "lat": 1, "lon": 1, "alarm": alarm});
+    send(row(now_ms + DAY_MS, "door"), "the alarm door is stored");
+    std::fs::write(site.path("a.jsonl"), row(now_ms - 1024 * 7 * DAY_MS, "shock").to_string())
+        .unwrap();
+    site.run(&format!("send a.jsonl --url {url}"));
     let export = site.run(&format!("export --url {url} --late --format jsonl"));
     let rows = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let rows =
         rows.filter_map(|it| Some(format!("{} {}", it["alarm"].as_str()?, it["lat"].as_f64()?)));
     let mut rows = Vec::from_iter(rows);
     rows.sort();
-    assert_eq!(rows, ["door 0", "jamming 0", "shock 0", "sos 0", "sos 0", "tow 0"]);
+    assert_eq!(rows, ["door 1", "jamming 0", "shock 1", "sos 0", "sos 0", "tow 0"]);
 }

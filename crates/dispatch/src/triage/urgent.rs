@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
-use convoy_core::{Alarms, Fix, Millis, Settings, Slice, Vehicle};
+use convoy_core::{Alarms, Millis, Settings, Slice, Vehicle};
 use convoy_service::{Result, Service};
 use convoy_triage::{Assessment, Machine};
 use tokio::time::{sleep, timeout};
@@ -104,9 +105,9 @@ async fn recent_tracks(
     service: &dyn Service,
     settings: &Settings,
     slice: Slice,
-    alarms: &Tracks,
+    alarms: &Arrivals,
 ) -> Option<Tracks> {
-    let unplaced = alarms.iter().filter(|it| it.1.iter().any(Fix::is_unplaced));
+    let unplaced = alarms.0.iter().filter(|it| it.1.alarms.iter().any(|it| it.0.is_unplaced()));
     let vehicles =
         Some(Vec::from_iter(unplaced.map(|it| it.0.clone()))).filter(|it| !it.is_empty())?;
     let from_ms = settings.end_of(slice) - settings.look_back_ms;

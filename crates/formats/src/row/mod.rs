@@ -16,7 +16,7 @@ pub(crate) use names::{
     Chosen, Field, InUtc, Mapping, Mark, VAGUE, is_wanted, leads_to_wanted, looks_required,
     simplify,
 };
-pub use stranded::{Stranded, UNDATED_UNTIL_MS, stand_in_ms};
+pub use stranded::{Stranded, UNDATED_UNTIL_MS};
 
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
@@ -76,18 +76,7 @@ impl<'a> Fields<'a> {
     pub fn read(&self, options: &ReadOptions, unit: SpeedUnit) -> Result<(Fix, Millis), Fault> {
         self.check_quality(options)?;
         let time_ms = self.fix_time(options)?;
-        let point = Point {
-            lat_e7: self.signed(
-                self.degrees(Field::Lat, options)?,
-                Field::NorthSouth,
-                ["north", "south"],
-            )?,
-            lon_e7: self.signed(
-                self.degrees(Field::Lon, options)?,
-                Field::EastWest,
-                ["east", "west"],
-            )?,
-        };
+        let point = self.point(options)?;
         let fix = Fix {
             time_ms,
             point,
@@ -103,6 +92,22 @@ impl<'a> Fields<'a> {
             .get(Field::Received)
             .map(|text| instant(Field::Received, text, &zoned(options, self.1.received)));
         Ok((fix, received.unwrap_or(Ok(time_ms))?))
+    }
+
+    #[inline]
+    fn point(&self, options: &ReadOptions) -> Result<Point, Fault> {
+        Ok(Point {
+            lat_e7: self.signed(
+                self.degrees(Field::Lat, options)?,
+                Field::NorthSouth,
+                ["north", "south"],
+            )?,
+            lon_e7: self.signed(
+                self.degrees(Field::Lon, options)?,
+                Field::EastWest,
+                ["east", "west"],
+            )?,
+        })
     }
 
     pub fn check_quality(&self, options: &ReadOptions) -> Result<(), Fault> {

@@ -224,8 +224,12 @@ async fn commit(
     };
     let (mut verdicts, mut kept) = (Vec::new(), FixBatch::default());
     for (vehicle, fix) in rows {
-        verdicts.push(screen.judge(vehicle, &Fix { time_ms: fix.likely_ms(received_ms), ..fix }));
+        let dated = fix.on_track(received_ms, screen.ahead_ms_max);
+        verdicts.push(screen.judge(vehicle, &dated));
         if verdicts.last() == Some(&Verdict::Kept) {
+            // A misdated row may be one that was erased, whose place must not come back.
+            let is_doubtful = dated != fix && screen.tombstones.covers(vehicle, long_ago_ms);
+            let fix = if is_doubtful { Fix::unplaced(Some(fix.time_ms), fix.alarms) } else { fix };
             kept.push_any(vehicle, &fix).expect("it was in a batch");
         }
     }

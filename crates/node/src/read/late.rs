@@ -182,6 +182,7 @@ impl LateReader {
 
     async fn fill(&mut self) -> Result<Sieve> {
         let mut sieve = Sieve::default();
+        let ahead_ms_max = self.node.known_charter()?.settings.ahead_ms_max;
         while sieve.len() < SIEVE_ROWS
             && let Some((number, entry)) = self.unread.pop_front()
         {
@@ -189,7 +190,8 @@ impl LateReader {
             let block = self.files[&number].read(std::slice::from_ref(&entry)).await?.remove(0);
             let (query, erasures) = (self.query.clone(), self.erasures.clone());
             let add = move || {
-                sieve.add(&query.decode(&block, &erasures)?, (number, entry.bytes.start));
+                let rows = query.decode(&block, &erasures)?;
+                sieve.add(&rows, (number, entry.bytes.start), ahead_ms_max);
                 Result::Ok(sieve)
             };
             sieve = self.node.env.background.run(add).await?;
@@ -203,8 +205,8 @@ impl LateReader {
         let (first_ms, last_ms) = self.series[series].spans_ms[number];
         let delay_ms_max =
             if is_late { first_ms } else { settings.slice_ms + settings.lateness_ms };
-        let vehicles =
-            sieve.vehicles_in(&(first_ms - delay_ms_max..=last_ms + settings.ahead_ms_max));
+        let times_ms = first_ms - delay_ms_max..=last_ms + settings.ahead_ms_max;
+        let vehicles = sieve.vehicles_in(&times_ms, is_late);
         if vehicles.is_empty() {
             return Ok(());
         }

@@ -114,7 +114,12 @@ async fn contacts(node: &ReadNode, search: &Arc<Search>, kept: Tracks) -> Contac
     contacts
 }
 
-fn sift(search: &Search, filter: &Filter, blocks: &[Bytes]) -> Result<Tracks> {
+fn sift(
+    search: &Search,
+    filter: &Filter,
+    ahead_ms_max: Millis,
+    blocks: &[Bytes],
+) -> Result<Tracks> {
     let mut kept = Tracks::new();
     for block in blocks {
         for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {
@@ -122,6 +127,7 @@ fn sift(search: &Search, filter: &Filter, blocks: &[Bytes]) -> Result<Tracks> {
                 continue;
             }
             let near = rows.iter().filter(|it| search.keeps(&it.0) && it.1 >= filter.floor_ms(id));
+            let near = near.filter(|it| !it.0.is_misdated(it.1, ahead_ms_max));
             let mut near = near.map(|it| it.0).peekable();
             if near.peek().is_some() {
                 kept.entry(Vehicle::from_utf8_lossy(id)).or_default().extend(near);
@@ -166,11 +172,15 @@ impl Sieve<'_> {
         filter: &Arc<Filter>,
         blocks: Vec<Bytes>,
     ) -> Result<()> {
+        let ahead_ms_max = node.known_charter()?.settings.ahead_ms_max;
         for blocks in blocks.chunks(STEP_BLOCKS) {
             node.give_way_to_alerts().await;
             let (search, filter, blocks) = (self.search.clone(), filter.clone(), blocks.to_vec());
-            for (id, fixes) in
-                node.env.background.run(move || sift(&search, &filter, &blocks)).await?
+            for (id, fixes) in node
+                .env
+                .background
+                .run(move || sift(&search, &filter, ahead_ms_max, &blocks))
+                .await?
             {
                 if self.only.as_ref().is_some_and(|it| !it.contains(&id)) {
                     continue;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::{Fix, Millis, Settings, Vehicle, vehicle_hash};
+use convoy_core::{Alarms, Fix, Millis, Point, Settings, Vehicle, vehicle_hash};
 
 use convoy_history::{Erasure, Filter, Kind, LATE_AGE_MS_MAX};
 use convoy_service::ServiceError;
@@ -57,17 +57,32 @@ struct Found {
     origin: Origin,
     window: Range<Millis>,
     erasures: Vec<Erasure>,
+    ahead_ms_max: Millis,
+    /// When each misdated row was last received.
+    misdated: BTreeMap<(Vehicle, Millis, Point, Alarms), Millis>,
 }
 
 impl Found {
     fn add<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], Fix, Millis)>) {
         let filter = Filter { keep_from_ms: Millis::MIN, erasures: self.erasures.clone() };
-        let rows =
-            rows.map(|(id, fix, at_ms)| (id, Fix { time_ms: fix.likely_ms(at_ms), ..fix }, at_ms));
-        for (vehicle, fix, received_ms) in rows.filter(|row| self.window.contains(&row.1.time_ms)) {
-            if let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle))
-                && received_ms >= filter.floor_ms(vehicle)
-            {
+        for (vehicle, sent, received_ms) in rows {
+            let Some(track) = self.tracks.get_mut(&*String::from_utf8_lossy(vehicle)) else {
+                continue;
+            };
+            let fix = if self.origin == Origin::Late {
+                sent.on_track(received_ms, self.ahead_ms_max)
+            } else {
+                sent
+            };
+            if fix != sent {
+                let key =
+                    (Vehicle::from_utf8_lossy(vehicle), sent.time_ms, sent.point, sent.alarms);
+                let last_ms = self.misdated.insert(key, received_ms);
+                if last_ms.is_some_and(|it| sent.is_copy(received_ms, &(sent, it))) {
+                    continue;
+                }
+            }
+            if self.window.contains(&fix.time_ms) && received_ms >= filter.floor_ms(vehicle) {
                 track.push((self.origin, fix));
             }
         }
@@ -105,7 +120,7 @@ impl Found {
 }
 
 /// Puts a track in order. Of fixes with one time the best stays, with the alarms of all. An alarm
-/// without a position goes with the fix before it, or else with the first.
+/// without a position goes with the fix before it, if there is one.
 fn one_at_a_time(mut found: Vec<(Origin, Fix)>) -> Vec<Fix> {
     found.sort_by_key(|(origin, fix)| (fix.time_ms, *origin));
     let (unplaced, mut track): (Vec<_>, Vec<_>) =
@@ -117,8 +132,8 @@ fn one_at_a_time(mut found: Vec<(Origin, Fix)>) -> Vec<Fix> {
         later.time_ms == first.time_ms
     });
     for alarm in unplaced {
-        let before = track.partition_point(|it| it.time_ms <= alarm.time_ms).saturating_sub(1);
-        if let Some(fix) = track.get_mut(before) {
+        let before = track.partition_point(|it| it.time_ms <= alarm.time_ms);
+        if let Some(fix) = track[..before].last_mut() {
             fix.alarms = fix.alarms.union(alarm.alarms);
         }
     }
@@ -182,7 +197,8 @@ impl Call for ReadTracks {
         });
         let Some((recent, sources, rest, erasures)) = look.await else { return Ok(None) };
         let tracks = self.vehicles.iter().map(|vehicle| (vehicle.clone(), Vec::new())).collect();
-        let mut found = Found { tracks, window: window.clone(), erasures, origin: Origin::File };
+        let (window, ahead_ms_max) = (window.clone(), settings.ahead_ms_max);
+        let mut found = Found { tracks, window, erasures, ahead_ms_max, ..Found::default() };
         found.read(node, query, sources).await?;
         found.origin = Origin::Memory;
         for (vehicle, track) in recent {
@@ -246,9 +262,18 @@ pub async fn gather(
 
 #[cfg(test)]
 mod tests {
-    use convoy_core::Point;
-
     use super::*;
+
+    #[test]
+    fn an_alarm_without_a_position_is_not_marked_on_a_later_fix() {
+        let fix = |ms| Fix::new(ms, Point::from_degrees(50.0, 8.0));
+        let marks = |sos_ms| {
+            let found = [fix(10), fix(20), Fix::unplaced(Some(sos_ms), Alarms::SOS)];
+            let track = one_at_a_time(found.map(|it| (Origin::File, it)).into());
+            Vec::from_iter(track.iter().filter(|it| !it.alarms.is_empty()).map(|it| it.time_ms))
+        };
+        assert_eq!([9, 10, 19, 21].map(marks), [vec![], vec![10], vec![10], vec![20]]);
+    }
 
     #[test]
     fn an_erasure_hides_only_the_fixes_that_may_have_come_before_it() {

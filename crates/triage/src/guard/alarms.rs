@@ -1,14 +1,16 @@
 //! A tracker's own alarms. They count in the slice that closes next after they arrive, whatever their time.
 //!
-//! An alarm is known by its vehicle, its name and the time that its tracker gave. A new one raises the
-//! vehicle's open alert anew, or else starts one.
+//! An alarm is known by its vehicle, its name and the time that its tracker gave. That of an unset
+//! clock is known by its place and its arrival too: see [`Fix::is_copy`]. A new one raises the vehicle's
+//! open alert anew, or else starts one.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
 use convoy_core::time::rfc3339;
-use convoy_core::{Alarms, Fix, Millis, Vehicle};
+use convoy_core::{Alarms, Fix, Millis, Point, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::rule::Rule;
@@ -33,6 +35,8 @@ const QUIET_MS: Millis = 600_000;
 const MEMORY_MS: Millis = 8 * DAY_MS;
 /// For each name. Beyond it the two nearest become one, so a repeat is never taken for news.
 const SPANS_MAX: usize = 256;
+/// Beyond so many rows of an unset clock in two minutes, a copy may be taken for news.
+const UNSET_ROWS_MAX: usize = 1_024;
 const SUBJECT: Subject = Subject::Guard(Rule::Alarm);
 
 /// A guard's part.
@@ -54,16 +58,59 @@ pub struct AlarmLog {
     named: Alarms,
     /// The close by which the last row arrived that was no repeat.
     arrived_ms: Millis,
+    /// The rows of an unset clock that may still be sent again, and when each was last received.
+    unset: BTreeMap<(Millis, Point, Alarms), Millis>,
+    /// Its latest late position, while it is guarded.
+    last_kept: Option<Fix>,
+    /// Release 0.6.0 knew an alarm without a position by the time of the fix before it. For the last
+    /// of each name that it raised, the times between which the row's own then lies.
+    borrowed_ms: BTreeMap<Alarms, [Millis; 2]>,
 }
 
+/// One alarm of a row, the row, and when that was received.
+type Sent = (Alarms, Fix, Millis);
+
 impl AlarmLog {
-    fn has_within(&self, reach_ms: Millis, (alarm, fix): &(Alarms, Fix)) -> bool {
+    /// Those of a row's alarms that have not been heard before. Rows come in the order of their arrival.
+    fn sift(&mut self, (fix, at_ms): (Fix, Millis), heeded: Alarms) -> Vec<Sent> {
+        let all = fix.alarms.each().filter(|it| heeded.contains(*it));
+        let mut all = Vec::from_iter(all.map(|it| (it, fix, at_ms)));
+        if !fix.has_unset_clock(at_ms) {
+            all.retain(|it| !self.has_within(0, it) && !self.was_borrowed(*it));
+        } else if !all.is_empty() {
+            let key = (fix.time_ms, fix.point, fix.alarms);
+            let mut alike =
+                self.unset.range(key..).take_while(|it| (it.0.0, it.0.1) == (key.0, key.1));
+            if alike.any(|(it, ms)| fix.is_copy(at_ms, &(Fix { alarms: it.2, ..fix }, *ms))) {
+                all.clear();
+            }
+            self.unset.retain(|_, ms| at_ms - *ms <= Fix::RESENT_WITHIN_MS);
+            self.unset.insert(key, at_ms);
+            if self.unset.len() > UNSET_ROWS_MAX {
+                self.unset.pop_first();
+            }
+        }
+        all
+    }
+
+    /// Whether release 0.6.0 has raised it under another time. Only one row can be that one.
+    fn was_borrowed(&mut self, sent @ (alarm, fix, _): Sent) -> bool {
+        let fits = |it: &[Millis; 2]| (it[0]..=it[1]).contains(&fix.time_ms);
+        let is_it = fix.is_unplaced() && self.borrowed_ms.get(&alarm).is_some_and(fits);
+        if is_it {
+            self.borrowed_ms.remove(&alarm);
+            self.add(sent);
+        }
+        is_it
+    }
+
+    fn has_within(&self, reach_ms: Millis, (alarm, fix, _): &Sent) -> bool {
         let spans = self.spans_ms.get(alarm).map_or(&[][..], |it| it);
         let next = spans.partition_point(|it| it[1] < fix.time_ms - reach_ms);
         spans.get(next).is_some_and(|it| it[0] <= fix.time_ms + reach_ms)
     }
 
-    fn add(&mut self, (alarm, fix): (Alarms, Fix)) {
+    fn add(&mut self, (alarm, fix, _): Sent) {
         let (spans, now_ms) = (self.spans_ms.entry(alarm).or_default(), self.arrived_ms);
         spans.retain(|it| now_ms - it[1] < MEMORY_MS || !Fix::is_credible(it[1], now_ms));
         spans.insert(spans.partition_point(|it| it[0] < fix.time_ms), [fix.time_ms; 2]);
@@ -77,15 +124,20 @@ impl AlarmLog {
 }
 
 /// When and where an alarm was, as far as that is known, and how it is known.
-fn locate(round: &Round, sent: Fix, track: impl Iterator<Item = Fix>) -> (Fix, String) {
+fn locate(
+    round: &Round,
+    (_, sent, at_ms): Sent,
+    track: impl Iterator<Item = Fix>,
+) -> (Fix, String) {
+    let since_ms = sent.on_track(at_ms, round.settings.ahead_ms_max).time_ms;
     if !sent.is_unplaced() {
-        return (sent, format!("with its position of {}", rfc3339(sent.time_ms)));
+        let whence = match since_ms == sent.time_ms {
+            true => format!("with its position of {}", rfc3339(since_ms)),
+            false => "with a position, but without a usable time".into(),
+        };
+        return (Fix { time_ms: since_ms, ..sent }, whence);
     }
-    let [from_ms, until_ms] = [round.slice - 1, round.slice].map(|it| round.settings.close_of(it));
-    let is_credible = Fix::is_credible(sent.time_ms, until_ms + round.settings.ahead_ms_max);
-    let (since_ms, by_ms) =
-        if is_credible { (sent.time_ms, sent.time_ms) } else { (from_ms, until_ms) };
-    match track.min_by_key(|it| (it.time_ms > by_ms, it.time_ms.abs_diff(by_ms))) {
+    match track.min_by_key(|it| (it.time_ms > since_ms, it.time_ms.abs_diff(since_ms))) {
         Some(near) => (
             Fix::new(since_ms, near.point),
             format!("without a position; this place is that of {}", rfc3339(near.time_ms)),
@@ -101,7 +153,7 @@ impl State {
         let (log, fix) = (self.alarm_logs.get(vehicle), Fix::unplaced(Some(now_ms), alarms));
         alarms.each().filter(|it| GRAVE.union(guard.alarms.planned).contains(*it)).any(|alarm| {
             PRESSED.contains(alarm)
-                || log.is_none_or(|it| !it.has_within(LASTING_MS, &(alarm, fix)))
+                || log.is_none_or(|it| !it.has_within(LASTING_MS, &(alarm, fix, now_ms)))
         })
     }
 
@@ -110,13 +162,13 @@ impl State {
     pub fn raise_alarms(
         &self,
         round: &mut Round,
-        alarms: &Tracks,
+        alarms: &Arrivals,
         tracks: &Tracks,
     ) -> Vec<(Vehicle, AlarmLog)> {
         let open = self.alerts.iter().filter(|it| it.0.subject == SUBJECT);
         let open = BTreeMap::from_iter(open.map(|it| (&it.0.vehicle, it)));
         let mut logs = Vec::new();
-        for (vehicle, fixes) in alarms {
+        for (vehicle, arrived) in &alarms.0 {
             // It may have been told before its guard ended.
             let (guard, plans) = (self.guards.get(vehicle), round.patrol.vehicles.get(vehicle));
             if guard.is_none() && plans.is_none() {
@@ -126,30 +178,34 @@ impl State {
             let heeded =
                 planned.chain(guard.map(|it| it.alarms.planned)).fold(*GRAVE, Alarms::union);
             let mut log = self.alarm_logs.get(vehicle).cloned().unwrap_or_default();
-            let all = fixes.iter().flat_map(|fix| fix.alarms.each().map(|alarm| (alarm, *fix)));
-            let fresh = all.filter(|it| heeded.contains(it.0) && !log.has_within(0, it));
-            let mut fresh = Vec::from_iter(fresh);
+            let mut fresh =
+                Vec::from_iter(arrived.alarms.iter().flat_map(|it| log.sift(*it, heeded)));
+            let kept = log.last_kept.into_iter().chain(arrived.kept.iter().copied());
+            log.last_kept = kept.clone().max_by_key(|it| (it.time_ms, it.point));
             if fresh.is_empty() {
+                logs.extend((log != AlarmLog::default()).then(|| (vehicle.clone(), log)));
                 continue;
             }
             let alert = open.get(vehicle).copied();
             log.named = alert.map_or(Alarms::NONE, |_| log.named);
             log.arrived_ms = round.settings.close_of(round.slice);
 
-            fresh.sort_by_key(|(alarm, fix)| (*alarm, fix.time_ms, fix.is_unplaced()));
-            let lasts = |it: &(Alarms, Fix)| {
+            fresh.sort_by_key(|(alarm, fix, _)| (*alarm, fix.time_ms, fix.is_unplaced()));
+            let lasts = |it: &Sent| {
                 !PRESSED.contains(it.0)
                     && log.named.contains(it.0)
                     && log.has_within(LASTING_MS + round.settings.slice_ms, it)
             };
             let mut news = Vec::from_iter(fresh.iter().copied().filter(|it| !lasts(it)));
-            news.dedup_by_key(|(alarm, fix)| {
-                (*alarm, PRESSED.contains(*alarm).then_some(fix.time_ms))
+            news.dedup_by(|(alarm, fix, at_ms), first| {
+                let is_same = fix.time_ms == first.1.time_ms && !fix.has_unset_clock(*at_ms);
+                *alarm == first.0 && (is_same || !PRESSED.contains(*alarm))
             });
-            if let Some(&(_, sent)) = news.iter().max_by_key(|it| it.1.time_ms) {
+            let likely_ms = |it: &&Sent| it.1.on_track(it.2, round.settings.ahead_ms_max).time_ms;
+            if let Some(&sent) = news.iter().max_by_key(likely_ms) {
                 let track = tracks.get(vehicle).into_iter().flatten().copied();
                 let last = guard.and_then(|it| it.contact.last.last().copied());
-                let (fix, whence) = locate(round, sent, track.chain(last));
+                let (fix, whence) = locate(round, sent, track.chain(last).chain(kept));
                 let new =
                     IncidentId { born: round.slice, vehicle: vehicle.clone(), subject: SUBJECT };
                 let id = alert.map_or(new, |it| it.0.clone());
@@ -172,9 +228,12 @@ impl State {
     }
 
     /// Takes a slice's alarms, and ends the alerts that have been quiet.
-    pub fn hear_alarms(&mut self, round: &mut Round, alarms: &Tracks, tracks: &Tracks) {
+    pub fn hear_alarms(&mut self, round: &mut Round, alarms: &Arrivals, tracks: &Tracks) {
         for (vehicle, log) in self.raise_alarms(round, alarms, tracks) {
             self.alarm_logs.put(vehicle, log);
+        }
+        for vehicle in &round.patrol.released {
+            self.alarm_logs.edit(vehicle).into_iter().for_each(|it| it.last_kept = None);
         }
         let now_ms = round.settings.close_of(round.slice);
         for id in self.alerts.keys().filter(|it| it.subject == SUBJECT) {
@@ -187,19 +246,25 @@ impl State {
     }
 
     pub fn forget_alarms(&mut self, now_ms: Millis) {
-        self.alarm_logs.retain(|_, it| now_ms - it.arrived_ms < MEMORY_MS);
+        self.alarm_logs
+            .retain(|_, it| now_ms - it.arrived_ms < MEMORY_MS || it.last_kept.is_some());
     }
 
-    /// Makes logs of what release 0.6.0 saved. It took every time up to an alarm's latest for told.
+    /// Makes logs of what release 0.6.0 saved. It has only each name's latest time, and an earlier
+    /// one may be that of a press which it never saw.
     pub fn adopt_old_alarms(&mut self) {
         let old = self.guards.iter().filter(|it| !it.1.alarms.latest_ms.is_empty());
         for vehicle in Vec::from_iter(old.map(|it| it.0.clone())) {
             let Some(guard) = self.guards.edit(&vehicle) else { continue };
             let latest_ms = std::mem::take(&mut guard.alarms.latest_ms);
+            let open = guard.alarms.open.take();
             let ended = (Alarms::NONE, latest_ms.values().copied().fold(0, Millis::max));
-            let (named, arrived_ms) = guard.alarms.open.take().unwrap_or(ended);
-            let spans = latest_ms.into_iter().map(|(it, ms)| (it, vec![[ms - MEMORY_MS, ms]]));
-            self.alarm_logs.put(vehicle, AlarmLog { spans_ms: spans.collect(), named, arrived_ms });
+            let (named, arrived_ms) = open.unwrap_or(ended);
+            let told = latest_ms.iter().filter(|it| named.contains(*it.0));
+            let borrowed_ms = told.map(|(it, ms)| (*it, [*ms, arrived_ms])).collect();
+            let spans_ms = latest_ms.into_iter().map(|(it, ms)| (it, vec![[ms; 2]])).collect();
+            let log = AlarmLog { spans_ms, named, arrived_ms, borrowed_ms, ..AlarmLog::default() };
+            self.alarm_logs.put(vehicle, log);
         }
     }
 }

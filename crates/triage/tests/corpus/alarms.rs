@@ -68,8 +68,44 @@ fn no_repeat_is_raised_however_many_came_between() {
     let presses = |at_s| (0..600).map(move |s| (at_s, placed(s - 600, "sos")));
     assert_eq!(heard([100, 200, 2_000].into_iter().flat_map(presses)), "A.");
     let in_1980 = Fix { time_ms: 315_964_819_000, ..unplaced(0, "powerCut") };
-    assert_eq!(heard([100, 200, 2_000].map(|s| (s, in_1980))), "A.");
+    assert_eq!(heard((100..2_000).step_by(100).map(|s| (s, in_1980))), "A.");
     assert_eq!(heard([(100, unplaced(160, "sos")), (200, placed(160, "sos"))]), "A.");
+}
+
+#[test]
+fn a_press_of_a_stuck_clock_is_known_by_its_place_and_its_arrival() {
+    for time_ms in [946_684_800_000, 4_070_908_800_000] {
+        let blind = Fix { time_ms, ..unplaced(0, "sos") };
+        assert_eq!(heard([100, 101, 160, 400, 410, 2_000].map(|s| (s, blind))), "A+.A.");
+        let from = |s| Fix { time_ms, ..placed(s, "general") };
+        assert_eq!(heard([(100, from(100)), (120, from(120)), (140, from(100))]), "A+.");
+        let cut = |s| (s, Fix { time_ms, ..placed(s, "powerCut") });
+        assert_eq!(heard((100..400).step_by(10).chain([2_000]).map(cut)), "A.A.");
+    }
+}
+
+#[test]
+fn a_press_of_a_clock_that_is_ahead_is_raised_once_at_its_own_place() {
+    let sos = Fix { time_ms: fix_at(7_300).time_ms, ..placed(100, "sos") };
+    let entries = run(&mut truck(50, [(100, sos), (2_000, sos)]), 3_000, true);
+    let first = &entries[0].assessment;
+    assert_eq!((&*course(&entries), first.raised_at), ("A.", Some(sos.point)));
+    assert_eq!(first.silence.unwrap().last_fix_ms, fix_at(100).time_ms);
+}
+
+#[test]
+fn a_press_without_gps_is_raised_at_a_place_that_came_late() {
+    for (gps_s, (at_s, sos_s), place_s) in [
+        (0, (400, 400), 300),
+        (100, (2_000, 2_000), 300),
+        (100, (400, 255), 250),
+        (500, (600, 600), 495),
+    ] {
+        let backlog = (200..=300).step_by(10).map(|s| (400, fix_at(s)));
+        let rows = backlog.chain([(900, fix_at(150)), (at_s, unplaced(sos_s, "sos"))]);
+        let entries = run(&mut truck(gps_s, rows), 3_000, true);
+        assert_eq!(entries[0].assessment.raised_at, Some(fix_at(place_s).point), "{sos_s}");
+    }
 }
 
 #[test]
@@ -98,14 +134,32 @@ fn an_alert_ends_and_no_repeat_is_raised_though_its_truck_was_unguarded_at_one_c
     assert_eq!(parts.map(|(s, is)| course(&run(&mut local, s, is))), ["", "A", "", "."]);
 }
 
+/// A truck whose SOS of 100 s release 0.6.0 has told, by that release's state at 200 s.
+fn upgraded(alarms: impl IntoIterator<Item = (i64, Fix)>) -> Local {
+    let mut local = truck(3_100, alarms);
+    // Stored values are read as if zeros followed.
+    let saved = [&include_bytes!("alarm-0.6.0.state")[..], &[0; 8]].concat();
+    *local.machine() = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+    local
+}
+
 #[test]
 fn what_release_0_6_0_has_told_stays_told() {
     let sos = |at_s, s| (at_s, placed(s, "sos"));
-    let mut local = truck(3_100, [sos(300, 100), sos(400, 400)]);
-    // Its state at 200 s, after the SOS of 100 s. Stored values are read as if zeros followed.
-    let saved = [&include_bytes!("alarm-0.6.0.state")[..], &[0; 8]].concat();
-    *local.machine() = Machine::load([postcard::from_bytes(&saved).unwrap()], Default::default());
+    let mut local = upgraded([sos(300, 100), sos(400, 400)]);
     assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
+}
+
+#[test]
+fn a_press_that_release_0_6_0_has_told_by_a_borrowed_fix_stays_told() {
+    let sos = |at_s, s| (at_s, unplaced(s, "sos"));
+    let mut local = upgraded([sos(300, 102), sos(350, 102), sos(400, 103)]);
+    assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
+}
+
+#[test]
+fn a_press_from_before_one_that_release_0_6_0_has_told_is_raised() {
+    assert_eq!(course(&run(&mut upgraded([(300, placed(50, "sos"))]), 3_000, true)), "+.");
 }
 
 #[test]

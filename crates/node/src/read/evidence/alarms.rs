@@ -1,12 +1,14 @@
-//! The alarms that reached a shard between two closes, for triage.
+//! The alarms and the late fixes that reached a shard between two closes, for triage.
 //!
 //! A shard keeps no list of them. Its open file has them apart, and a filed block says whether it has any.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use convoy_core::evidence::{Ask, Evidence, Tracks};
+use convoy_core::arrivals::Arrivals;
+use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, Millis, Slice, Vehicle};
 use convoy_formats::archive::{decode_block, has_alarms};
 use convoy_history::{Filter, Kind};
@@ -40,7 +42,7 @@ impl Call for ReadAlarms {
 }
 
 /// Those that are stored so far of a slice which need not have closed, from the shards that answer.
-pub async fn so_far(node: &ReadNode, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Tracks> {
+pub async fn so_far(node: &ReadNode, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Arrivals> {
     let (settings, guess) = (node.known_charter()?.settings, Guess::first(node, PATIENCE)?);
     let (times_ms, vehicles) =
         (settings.start_of(slice)..Millis::MAX, vehicles.into_iter().collect());
@@ -88,27 +90,30 @@ pub async fn add(
             match query.blocks(node, source).await {
                 // No copy has the file, and waiting for it would stop triage for good.
                 Err(Fault::Service(ServiceError::Rejected(_))) => {}
-                found => blocks.extend(found?),
+                found => blocks.extend(found?.into_iter().map(|it| (it, query.kind == Kind::Late))),
             }
         }
     }
     let work = move || {
         let filter = Filter { keep_from_ms: epoch.start, erasures };
-        let mut take = |(id, fix, received_ms): (&[u8], Fix, Millis)| {
-            if !fix.alarms.is_empty() && (filter.floor_ms(id)..epoch.end).contains(&received_ms) {
-                let vehicle = Vehicle::from_utf8_lossy(id);
-                if ask.vehicles.contains(&vehicle) {
-                    evidence.add_alarm(vehicle, fix);
-                }
+        let asked = HashSet::<&[u8]>::from_iter(ask.vehicles.iter().map(|it| it.as_bytes()));
+        let mut take = |row @ (id, fix, received_ms): (&[u8], Fix, Millis), is_kept: bool| {
+            if (is_kept || !fix.alarms.is_empty())
+                && asked.contains(id)
+                && (filter.floor_ms(id)..epoch.end).contains(&received_ms)
+            {
+                evidence.alarms.add(&settings, row, is_kept);
             }
         };
-        unfiled.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms)));
-        unfiled_late.rows_in(&epoch).for_each(&mut take);
-        for block in blocks.iter().filter(|it| has_alarms(it).unwrap_or(true)) {
+        unfiled.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms), false));
+        unfiled_late.rows_in(&epoch).for_each(|row| take(row, true));
+        for (block, is_kept) in blocks.iter().filter(|it| it.1 || has_alarms(&it.0).unwrap_or(true))
+        {
             for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {
-                rows.iter().for_each(|&(fix, received_ms)| take((id, fix, received_ms)));
+                rows.iter().for_each(|&(fix, received_ms)| take((id, fix, received_ms), *is_kept));
             }
         }
+        evidence.alarms.finish();
         Ok(Evidence { empty_through, ..evidence })
     };
     node.env.background.run(work).await

@@ -195,6 +195,23 @@ fn an_erased_fix_from_a_fast_clock_stays_erased_though_it_has_an_alarm() {
 }
 
 #[test]
+fn an_erased_alarm_of_an_unset_clock_does_not_bring_its_place_back() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, sos) = (cluster.node(1).unwrap(), Fix { alarms: Alarms::SOS, ..fix_at(1) });
+        for place in [sos.point, Point::default()] {
+            keep(&cluster, &[sos]).await;
+            let export = node.export_late(None, 0, TIME_END_MS).await.unwrap();
+            let batches: Vec<_> = export.try_collect().await.unwrap();
+            let stored = batches.iter().flat_map(|it| it.iter().map(|row| row.1.point));
+            assert_eq!(Vec::from_iter(stored), [place]);
+            node.order(Order::Erase { vehicle: "truck".into() }).await.unwrap();
+            sleep(seconds(5.0)).await;
+        }
+    });
+}
+
+#[test]
 fn an_erasure_goes_by_the_time_of_its_order_on_a_quiet_or_empty_shard() {
     run_all(0..2, async |seed| {
         let cluster = Cluster::found(seed, 3).await;
