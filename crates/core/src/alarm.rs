@@ -80,6 +80,11 @@ impl Alarms {
         text.split(|byte| b",;|".contains(byte)).map(one).fold(Self::NONE, Self::union)
     }
 
+    /// The same for a text that may be something else, so that only known names count.
+    pub fn named_in(text: &[u8]) -> Self {
+        Self(Self::parse(text).0 & !Self::OTHER.0)
+    }
+
     #[inline]
     pub fn from_bits(bits: u64) -> Option<Self> {
         (bits >> Self::BITS == 0).then_some(Self(bits))

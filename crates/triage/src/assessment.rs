@@ -129,6 +129,8 @@ pub struct Entry {
     pub raised: Option<Vec<Vehicle>>,
     /// Whether its priority differs from that of the entry before.
     pub is_reranked: bool,
+    /// Whether the alert is over, and has not only lapsed. Release 0.6.0 did not record that.
+    pub has_ended: bool,
 }
 
 /// What the mutes, tags and zones said of an alert when it was assessed. They change, so whoever

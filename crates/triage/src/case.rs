@@ -318,7 +318,7 @@ impl Case {
         if !self.is_news() {
             return (self.alert, None);
         }
-        let Self { mut alert, mut assessment, .. } = self;
+        let Self { mut alert, mut assessment, has_ended, .. } = self;
         let (Assessment { incident, raised, .. }, members) = (&assessment, &alert.life.vehicles);
         if alert.last.is_none() && incident.subject == Subject::Group {
             assessment.earlier = earlier(incident, *raised, members);
@@ -328,6 +328,7 @@ impl Case {
         let entry = Entry {
             kind: alert.life.kind,
             raised: is_raised.then(|| alert.life.vehicles.clone()),
+            has_ended,
             is_reranked: last.is_some_and(|it| it.priority() != assessment.priority()),
             assessment,
         };

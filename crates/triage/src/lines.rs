@@ -81,6 +81,7 @@ pub fn lines<'a>(settings: &Settings, entries: &'a [Entry], after: usize) -> Vec
         let (rule, began) = (incident.subject.rule(), silence.map(|it| rfc3339(it.last_fix_ms)));
         let place = entry.assessment.raised_at.filter(|_| name == "alert.raised");
         let place = place.unwrap_or(entry.assessment.place);
+        let is_end = entry.has_ended && types(entry).last() == Some(name);
         let reason = |(why, points): &(crate::Reason, u32)| Reason {
             points: *points,
             text: why.to_string(),
@@ -103,7 +104,7 @@ pub fn lines<'a>(settings: &Settings, entries: &'a [Entry], after: usize) -> Vec
             lat: place.lat(),
             lon: place.lon(),
             zones: ruling.as_ref().map_or(&[], |it| &it.zones),
-            priority: entry.assessment.priority(),
+            priority: entry.assessment.priority() / if is_end { 2 } else { 1 },
             reasons: entry.assessment.reasons.iter().map(reason).collect(),
             motion: *motion,
             muted: ruling.as_ref().is_some_and(|it| it.muted),

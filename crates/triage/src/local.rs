@@ -58,7 +58,12 @@ impl Local {
         let mut found = BTreeMap::new();
         while self.machine().slice() < events.slice - 1 && !self.machine().is_idle(&settings) {
             let slice = self.machine().slice() + 1;
-            found.insert(slice, self.take_under(settings, conditions(slice), &[]));
+            let stopped =
+                (slice..events.slice).take_while(|it| conditions(*it).intake == Intake::Stopped);
+            match stopped.last() {
+                Some(last) => self.machine().pass_over(&settings, last),
+                None => _ = found.insert(slice, self.take_under(settings, conditions(slice), &[])),
+            }
         }
         if self.machine().slice() < events.slice - 1 {
             self.machine().skip_to(&settings, events.slice - 1, Default::default());
@@ -89,6 +94,11 @@ impl Local {
         Conditions { rules, intake, unreached }: Conditions,
         events: &[Event],
     ) -> Vec<Entry> {
+        if intake == Intake::Stopped {
+            let slice = self.machine().slice() + 1;
+            self.machine().pass_over(&settings, slice);
+            return Vec::new();
+        }
         let input = Input { events, settings, rules, intake };
         let machine = self.machine.take().expect("it is back after each slice");
         let (machine, entries) = machine.run(input, |ask| Evidence {

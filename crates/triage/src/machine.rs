@@ -176,6 +176,20 @@ impl Machine {
             && self.roster.groups.is_empty()
     }
 
+    /// Whether it has heard nothing in its last slice, and no group or call is left to look at.
+    pub fn may_pass_over(&self) -> bool {
+        self.state.head.deaf_slice == Some(self.slice())
+            && self.state.standing.is_empty()
+            && self.roster.groups.is_empty()
+    }
+
+    /// Goes on after a slice until which the cluster was [stopped](Intake::Stopped). That time is
+    /// nobody's silence. What else it does to the open alerts, the next slice finds.
+    pub fn pass_over(&mut self, settings: &Settings, last: Slice) {
+        self.state.miss_through(settings, last);
+        self.state.head.slice = last;
+    }
+
     pub(crate) fn is_in_first_day(&self, now_ms: Millis) -> bool {
         self.state.is_in_first_day(now_ms)
     }

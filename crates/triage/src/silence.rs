@@ -34,6 +34,8 @@ pub enum Intake {
     Unknown,
     /// Some were refused, then or just before.
     Refusing,
+    /// Nobody saw that time, and nothing had come for long. Triage [passes over](crate::Machine::pass_over) it.
+    Stopped,
 }
 
 /// What is known of one watched vehicle.

@@ -220,7 +220,13 @@ mod tests {
             bygone: None,
         };
         let raised = Some(vec!["a::1".into()]);
-        let entry = Entry { assessment, kind: IncidentKind::Guard, raised, is_reranked: false };
+        let entry = Entry {
+            assessment,
+            kind: IncidentKind::Guard,
+            raised,
+            is_reranked: false,
+            has_ended: false,
+        };
         let events = SliceEvents { slice: 9, events: Vec::new() };
         let shares =
             Dealer::deal((&Settings::default(), b""), &events, &[entry], &mut Roster::default());

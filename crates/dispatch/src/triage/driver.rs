@@ -30,6 +30,8 @@ const MEETINGS_WAIT: Duration = Duration::from_millis(250);
 const COMMIT_GAP: Duration = Duration::from_millis(500);
 /// New triage begins this far back, so that it has the slice in which it was first wanted.
 const HEAD_START_MS: Millis = 180_000;
+/// So much of a stop is taken slice by slice, which ends its groups and its alerts of alarms.
+const STOP_TAKEN_MS: Millis = 660_000;
 
 pub struct Driver {
     dispatch: Arc<Dispatch>,
@@ -42,6 +44,8 @@ pub struct Driver {
     met: Arc<Mutex<Vec<LedgerEntry>>>,
     /// No slice up to this one has any fix in its evidence.
     empty_through: Option<Slice>,
+    /// For how long the latest slices have been empty, with nobody there to see them.
+    stopped_ms: Millis,
     teller: urgent::Teller,
 }
 
@@ -95,6 +99,7 @@ impl Driver {
             _recalling,
             met,
             empty_through,
+            stopped_ms: 0,
             teller: urgent::Teller::default(),
         };
         if saves.is_empty() {
@@ -149,11 +154,22 @@ impl Driver {
             let empty = if watches { self.empty_through.min(Some(empty)) } else { Some(empty) };
             // New rules may begin the guard of a vehicle that is dark, so their first slice is taken.
             let empty = empty.filter(|_| machine.slice() > after);
-            if let Some(last) =
-                empty.filter(|it| *it > machine.slice() + 1 && machine.is_idle(&charter.settings))
-            {
-                machine.skip_to(&charter.at(last).settings, last, Roster::default());
-                continue;
+            match empty.filter(|it| *it > machine.slice() + 1) {
+                Some(last) if machine.is_idle(&charter.settings) => {
+                    machine.skip_to(&charter.at(last).settings, last, Roster::default());
+                    continue;
+                }
+                Some(last)
+                    if self.stopped_ms >= STOP_TAKEN_MS
+                        && machine.may_pass_over()
+                        && self.is_stopped(last) =>
+                {
+                    let hearing = (Intake::Stopped, BTreeSet::new());
+                    self.inputs.intake(&charter.settings, machine.slice() + 1, hearing);
+                    machine.pass_over(&charter.settings, last);
+                    continue;
+                }
+                _ => {}
             }
             let slice = machine.slice() + 1;
             let events = slices.next_if(|it| it.slice == slice).unwrap_or_default();
@@ -177,6 +193,11 @@ impl Driver {
         let machine = self.commit(machine, found, changes).await?;
         tracing::debug!(slice, slices = slice - after, entries, took = ?began.elapsed(), "triaged");
         Ok(machine)
+    }
+
+    /// Whether the cluster has saved nothing from the last slice taken through this one, and nobody saw that time.
+    fn is_stopped(&self, slice: Slice) -> bool {
+        Some(slice) <= self.empty_through && self.witness.has_missed(slice)
     }
 
     /// The rules of a slice, which it notes for the ledger of inputs.
@@ -211,6 +232,8 @@ impl Driver {
         let begin = move || machine.take(Input { events: &events.events, settings, rules, intake });
         let mut turn = Box::new(self.dispatch.ranking.run(begin).await);
         let mut evidence = self.evidence(turn.ask()).await?;
+        self.stopped_ms =
+            if self.is_stopped(slice) { self.stopped_ms + settings.slice_ms } else { 0 };
         // Which shard a vehicle was on is not in the saved fixes, and counts only in this case.
         evidence.unreached.retain(|_| intake == Intake::Refusing && evidence.has_saved);
         self.inputs.intake(&settings, slice, (intake, evidence.unreached.clone()));

@@ -17,12 +17,19 @@ pub struct Entered {
     passed: Slice,
     /// The rest of its [`Entry`], which earlier releases did not record.
     news: Option<(IncidentKind, Option<Vec<Vehicle>>, bool)>,
+    has_ended: bool,
 }
 
 impl Entered {
     pub fn entry(self) -> Option<Entry> {
         let (kind, raised, is_reranked) = self.news?;
-        Some(Entry { assessment: self.assessment, kind, raised, is_reranked })
+        Some(Entry {
+            assessment: self.assessment,
+            kind,
+            raised,
+            is_reranked,
+            has_ended: self.has_ended,
+        })
     }
 
     /// The slice in which webhooks take it.
@@ -32,10 +39,10 @@ impl Entered {
 }
 
 pub fn encode(settings: &Settings, entry: Entry) -> LedgerEntry {
-    let Entry { assessment, kind, raised, is_reranked } = entry;
+    let Entry { assessment, kind, raised, is_reranked, has_ended } = entry;
     let (hour, key) = (hour_of(settings, assessment.slice), assessment.incident.to_string());
     let news = Some((kind, raised, is_reranked));
-    ledger::entry(hour, key, &Entered { assessment, passed: 0, news })
+    ledger::entry(hour, key, &Entered { assessment, passed: 0, news, has_ended })
 }
 
 /// The assessments after a number that lie in some hours, of some incidents or of all.

@@ -42,6 +42,10 @@ impl Witness {
         }
     }
 
+    pub fn has_missed(&self, slice: Slice) -> bool {
+        Some(slice) <= self.unseen_through
+    }
+
     /// Takes the slices in order.
     pub fn intake(&mut self, slice: Slice) -> Intake {
         // What has closed by now stays unseen, however soon triage catches up with it.
@@ -50,7 +54,7 @@ impl Witness {
         }
         if Some(slice) <= self.refusing_through {
             Intake::Refusing
-        } else if Some(slice) <= self.unseen_through {
+        } else if self.has_missed(slice) {
             Intake::Unknown
         } else {
             Intake::Open

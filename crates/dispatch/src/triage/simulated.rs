@@ -145,7 +145,7 @@ fn the_same_alerts_are_raised_with_and_without_failovers() {
 }
 
 /// K38. Nothing but `lone` drives, so only the ledger of inputs tells the stop from its silence.
-async fn stop_and_mute(seed: u64) {
+async fn stop_and_mute(seed: u64, stop_s: i64) {
     let cluster = Cluster::found(seed, 3).await;
     let node = || cluster.node(0).unwrap();
     node().change_records(Tags::from_csv(TAGS).records()).await.unwrap();
@@ -163,7 +163,7 @@ async fn stop_and_mute(seed: u64) {
     drive(120).await;
     drop(duties);
     (0..3).for_each(|index| cluster.crash(index));
-    pass(&cluster, 200).await;
+    pass(&cluster, stop_s).await;
     futures::future::join_all((0..3).map(|index| cluster.start(index))).await;
     let _duties = start();
     drive(120).await;
@@ -180,6 +180,10 @@ async fn stop_and_mute(seed: u64) {
     let muted = raised.map(|it| it.assessment.ruling.as_ref().unwrap().muted);
     assert_eq!(Vec::from_iter(muted), [true]);
     assert_eq!(found, replay(&*node(), last).await);
+    let mut told = TriageInputs::default();
+    while told.add(&inputs::page(&*node(), told.after()).await.unwrap()).unwrap() {}
+    let taken = (first..=last).filter(|it| told.of(*it).intake != convoy_triage::Intake::Stopped);
+    assert!(taken.count() < 200, "a long stop is taken slice by slice");
 }
 
 async fn pass(cluster: &Cluster, span_s: i64) {
@@ -191,7 +195,12 @@ async fn pass(cluster: &Cluster, span_s: i64) {
 
 #[test]
 fn a_replay_finds_the_same_after_a_stop_of_all_nodes_and_with_a_mute() {
-    runner::run_all(0..2, stop_and_mute);
+    runner::run_all(0..2, async |seed| stop_and_mute(seed, 200).await);
+}
+
+#[test]
+fn a_long_stop_is_passed_over_with_a_watched_truck_and_a_replay_finds_the_same() {
+    runner::run_all(0..1, async |seed| stop_and_mute(seed, 7_200).await);
 }
 
 #[test]

@@ -314,6 +314,11 @@ impl Rows {
         self.refuse_with(b"", fault, None);
     }
 
+    /// Refuses a row whose alarms cannot be stored, for want of its vehicle or its age.
+    pub fn refuse_losing(&mut self, alarms: Alarms, fault: Fault) {
+        self.refuse_with(b"", fault, (!alarms.is_empty()).then_some(Err(alarms)));
+    }
+
     pub fn refuse_of(&mut self, fields: &Fields, options: &ReadOptions, fault: Fault) {
         let alarms = Some(fields.alarms()).filter(|it| !it.is_empty());
         self.refuse_with(fields.vehicle(), fault, alarms.map(|it| fields.strand(it, options)));

@@ -2,13 +2,13 @@
 
 use std::borrow::Cow;
 
-use convoy_core::{Millis, VEHICLE_BYTES_MAX};
+use convoy_core::{Alarms, Millis, VEHICLE_BYTES_MAX};
 
 use super::later_header::{Header, Line};
 use super::plain::PlainRows;
 use super::record::{self, Record};
 use super::{ROW_BYTES_MAX, after_marks, split_line, whole_lines};
-use crate::refusal::Cause;
+use crate::refusal::{Cause, Fault};
 use crate::row::time::is_beyond_a_day;
 use crate::row::{Field, Fields, Mapping, Rows, decimal, is_nothing, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
@@ -280,7 +280,10 @@ impl Layout {
             } else if record.len() == record::COLUMNS_MAX {
                 rows.refuse(Cause::LongRow.at(source));
             } else {
-                rows.refuse(Cause::Quote.at(source.trim_ascii_end()));
+                let line = source.trim_ascii_end();
+                let bare = Vec::from_iter(line.iter().copied().filter(|it| *it != b'"'));
+                let cells = bare.split(|it| *it == self.delimiter).map(|it| it.trim_ascii().into());
+                self.refuse_misshapen(&cells.collect(), Cause::Quote.at(line), options, &mut rows);
             }
             rows.place += length;
         }
@@ -311,13 +314,43 @@ impl Layout {
         }
     }
 
+    /// Refuses a row whose fields do not line up with the header. Its alarm is sought from both ends.
+    /// Its vehicle is known if a time follows in its own column, since nothing up to there has then moved.
+    fn refuse_misshapen(
+        &self,
+        record: &Record,
+        fault: Fault,
+        options: &ReadOptions,
+        rows: &mut Rows,
+    ) {
+        /// In 2001. Any small number reads as an earlier time.
+        const SURE_FROM_MS: Millis = 1_000_000_000_000;
+        let cell = |at: usize| record.get(at).map_or(&[][..], |it| it);
+        let column = |field| self.mapping.column(field);
+        let places = |at: usize| [at, (at + record.len()).wrapping_sub(self.names.len())];
+        let mut cells = column(Field::Alarm).into_iter().flat_map(places).map(cell);
+        let Some(alarm) = cells.find(|it| !Alarms::named_in(it).is_empty()) else {
+            return rows.refuse(fault);
+        };
+        let mut fields = Fields::pick(&self.mapping, cell);
+        fields.set(Field::Alarm, alarm);
+        let is_known = column(Field::Vehicle) < column(Field::Time)
+            && !is_nothing(fields.vehicle())
+            && !is_rounded_id(fields.vehicle())
+            && fields.fix_time(options).is_ok_and(|it| it >= SURE_FROM_MS);
+        match is_known {
+            true => rows.refuse_of(&fields, options, fault),
+            false => rows.refuse_losing(fields.alarms(), fault),
+        }
+    }
+
     fn add(&self, record: &Record, source: &[u8], options: &ReadOptions, rows: &mut Rows) {
         let is_header = || record.iter().map(|f| &**f).eq(self.names.iter().map(String::as_bytes));
         if record.iter().all(|field| field.is_empty()) || is_header() {
             return;
         }
         let Some(surplus) = record.get(self.names.len()..) else {
-            return rows.refuse(Cause::ShortRow.at(source));
+            return self.refuse_misshapen(record, Cause::ShortRow.at(source), options, rows);
         };
         let mut fields = Fields::pick(&self.mapping, |column| &record[column]);
         for mark in &self.mapping.marks {
@@ -334,8 +367,8 @@ impl Layout {
                 !is_whole(field) && fields.get(field).and_then(|it| decimal::parse(it, 0)).is_some()
             };
             let comma = self.delimiter == b',' && (is_cut(Field::Lat) || is_cut(Field::Lon));
-            return rows
-                .refuse(if comma { Cause::DecimalComma } else { Cause::LongRow }.at(source));
+            let cause = if comma { Cause::DecimalComma } else { Cause::LongRow };
+            return self.refuse_misshapen(record, cause.at(source), options, rows);
         }
         // An apostrophe in front marks it as text, as in an export.
         let id = fields.vehicle();
@@ -344,7 +377,7 @@ impl Layout {
             fields.set(Field::Vehicle, b"");
         }
         if is_rounded_id(id) && !is_text() {
-            return rows.refuse(Cause::RoundedId.at(id));
+            return rows.refuse_losing(fields.alarms(), Cause::RoundedId.at(id));
         }
         rows.add(&fields, options, self.mapping.speed_unit);
     }

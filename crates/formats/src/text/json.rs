@@ -253,7 +253,7 @@ impl<'a> Parser<'a> {
         {
             match fault.cause {
                 Cause::NotObject | Cause::TooLong => refuse_unparsed(&mut self.rows, text, fault),
-                _ => self.rows.refuse(fault),
+                _ => self.rows.refuse_losing(alarms_in(text), fault),
             }
         }
         self.rows.place += 1;
@@ -315,6 +315,15 @@ impl<'a> Parser<'a> {
     }
 }
 
+/// Those that a text seems to name, which could not be read as a row.
+fn alarms_in(text: &[u8]) -> convoy_core::Alarms {
+    let is_key =
+        |it: &[u8]| it.eq_ignore_ascii_case(b"alarm") || it.eq_ignore_ascii_case(b"alarms");
+    let mut parts = text.split(|it| *it == b'"').skip_while(|it| !is_key(it)).skip(1);
+    let is_text = parts.next().is_some_and(|it| it.iter().all(|it| b": [\t".contains(it)));
+    convoy_core::Alarms::named_in(parts.next().filter(|_| is_text).unwrap_or_default())
+}
+
 /// Refuses each of the objects on a line, or else the line.
 fn refuse_line(rows: &mut Rows, line: &[u8], fault: Fault) {
     let (mut rest, mut objects) = (line, Vec::new());
@@ -331,8 +340,10 @@ fn refuse_line(rows: &mut Rows, line: &[u8], fault: Fault) {
     }
     objects.extend(Some(rest).filter(|rest| rest.contains(&b'{')));
     match objects[..] {
-        [] | [_] => rows.refuse(fault),
-        _ => objects.iter().for_each(|object| rows.refuse(Cause::SharedLine.at(object))),
+        [] | [_] => rows.refuse_losing(alarms_in(line), fault),
+        _ => objects
+            .iter()
+            .for_each(|object| rows.refuse_losing(alarms_in(object), Cause::SharedLine.at(object))),
     }
 }
 
@@ -344,7 +355,7 @@ fn refuse_element(rows: &mut Rows, text: &[u8], fault: Fault) {
         (1, 1) if text.ends_with(b"}") => true,
         _ => !text.starts_with(b"[") && serde_json::from_slice::<IgnoredAny>(text).is_ok(),
     };
-    rows.refuse(if is_alone { fault } else { Cause::Tangled.at(text) });
+    rows.refuse_losing(alarms_in(text), if is_alone { fault } else { Cause::Tangled.at(text) });
 }
 
 /// Whether the start of a file is one object that holds the rest, not the first of JSON Lines.

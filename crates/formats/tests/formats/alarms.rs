@@ -94,6 +94,32 @@ fn a_parquet_column_may_be_a_list_of_them() {
 }
 
 #[test]
+fn the_alarm_of_a_misshapen_row_is_kept_if_its_vehicle_is_sure_and_else_said_to_be_lost() {
+    use convoy_formats::body::{BodyFormat, parse};
+    let fate = |format, body: &str| {
+        let parsed = parse(format, body.as_bytes(), &ReadOptions::default()).unwrap();
+        assert_eq!(parsed.refused.len(), 1, "{body}");
+        parsed.unplaced().next().map(|(_, id, sent)| (id.cloned(), sent))
+    };
+    let csv = |row: &str| {
+        let row = row.replace('T', &NOON_MS.to_string());
+        fate(BodyFormat::Csv, &format!("vehicle,time,lat,lon,alarm,note\n{row}\n"))
+    };
+    let kept = Some((Some("a".into()), Ok(convoy_core::Fix::unplaced(Some(NOON_MS), Alarms::SOS))));
+    for row in ["a,T,1,2,sos", "a,T,sos,", "a,T,1,5,2,5,sos,", "a,T,1,2,sos,x,y", "a,T,1,2,sos,\"x"]
+    {
+        assert_eq!(csv(row), kept, "{row}");
+    }
+    let lost = Some((None, Err(Alarms::SOS)));
+    for row in ["a,7,T,1,2,sos,", "T,1,2,sos,"] {
+        assert_eq!(csv(row), lost, "{row}");
+    }
+    assert_eq!(csv("a,T,1,5,2,5,,"), None);
+    assert_eq!(fate(BodyFormat::JsonLines, r#"{"vehicle":"a","alarm": "sos","lat":}"#), lost);
+    assert_eq!(fate(BodyFormat::JsonLines, r#"{"alarm":null,"door":}"#), None);
+}
+
+#[test]
 fn a_spreadsheets_false_is_read_in_its_language() {
     let flags = ["WAHR,FALSCH", "FALSCH,FALSCH", "PRAWDA,Fałsz", "VRAI,VRAI"];
     let rows = flags.map(|it| format!("a,1780315200,1,2,{it}\n")).concat();

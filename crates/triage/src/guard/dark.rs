@@ -1,6 +1,6 @@
 //! When a guarded vehicle was last heard, and whether that is too long ago.
 
-use convoy_core::{Fix, Millis};
+use convoy_core::{Fix, Millis, Settings, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::rule::Finding::{self, Broken, IfLonely, Kept};
@@ -8,6 +8,7 @@ use super::rule::in_words;
 use super::scene::Scene;
 use crate::last_leg::{self, LEG_MS};
 use crate::machine::{Round, WATCHED_BEFORE_MS};
+use crate::state::State;
 
 pub const DARK_MS_DEFAULT: Millis = 300_000;
 
@@ -21,6 +22,23 @@ pub struct Contact {
     pub deaf: Option<(Millis, Millis)>,
     /// Whether this gap is left to the watch for silences.
     pub is_silence: bool,
+}
+
+impl State {
+    /// Has the outage in which the last slice ended go on through a later one.
+    pub fn miss_through(&mut self, settings: &Settings, last: Slice) {
+        let [from_ms, until_ms] = [self.head.slice, last].map(|it| settings.close_of(it));
+        let missed =
+            self.guards.iter().filter(|it| it.1.contact.deaf.is_some_and(|it| it.1 > from_ms));
+        for vehicle in Vec::from_iter(missed.map(|it| it.0.clone())) {
+            let Some(contact) = self.guards.edit(&vehicle).map(|it| &mut it.contact) else {
+                continue;
+            };
+            contact.deaf =
+                Some((contact.deaf_ms() + until_ms - from_ms, until_ms + settings.slice_ms));
+        }
+        self.head.deaf_slice = Some(last);
+    }
 }
 
 impl Contact {

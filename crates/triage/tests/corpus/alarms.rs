@@ -163,12 +163,10 @@ fn a_press_from_before_one_that_release_0_6_0_has_told_is_raised() {
 }
 
 #[test]
-#[should_panic(expected = "N62")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N62_an_end_in_the_feed_has_half_the_priority() {
+fn an_end_in_the_feed_has_half_the_priority() {
     let entries = run(&mut truck(3_100, [(100, placed(100, "sos"))]), 3_000, true);
     let end = &entries[entries.len() - 1..];
     let line = serde_json::json!(convoy_triage::lines(&Settings::default(), end, 0)[0]);
     assert_eq!(line["type"], "guard.ended");
-    assert_eq!(line["priority"], end[0].assessment.priority() / 2, "N62");
+    assert_eq!(line["priority"], end[0].assessment.priority() / 2);
 }

@@ -143,15 +143,15 @@ impl Run {
                 cells.iter().for_each(|cells| cells.write(at, text));
             }
             match (self.rounded(at), typed) {
-                (Some(fault), _) => rows.refuse(fault),
+                (Some(fault), Some((fix, _))) => rows.refuse_losing(fix.alarms, fault),
                 (None, Some((fix, received_ms))) => rows.add_fix(&texts[0], &fix, received_ms),
-                (None, None) => {
+                (rounded, None) => {
                     let mut fields = Fields::all(|field| &texts[field as usize], mapping.in_utc);
                     for (mark, text) in mapping.marks.iter().zip(&texts[Field::COUNT..]) {
                         fields.heed(mark, text, options);
                     }
-                    match self.rounded_date(at, &fields, options) {
-                        Some(fault) => rows.refuse(fault),
+                    match rounded.or_else(|| self.rounded_date(at, &fields, options)) {
+                        Some(fault) => rows.refuse_losing(fields.alarms(), fault),
                         None => rows.add(&fields, options, unit),
                     }
                 }

@@ -590,6 +590,25 @@ fn no_log_that_begins_after_a_takeover_is_a_drill() {
 }
 
 #[test]
+fn a_restores_dead_store_delays_no_alarm_without_a_position() {
+    use convoy_core::{Alarms, Fix, FixBatch};
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let cluster = story.restore_elsewhere(2, true).await;
+        until_it_says(&cluster, "looking for erasures").await;
+        sleep(seconds(20.0)).await;
+        let (node, now_ms) = (cluster.node(0).unwrap(), cluster.now_ms());
+        let mut alarms = FixBatch::default();
+        for time_ms in [now_ms, now_ms - 600_000] {
+            alarms.push_any(b"t", &Fix::unplaced(Some(time_ms), Alarms::SOS)).unwrap();
+        }
+        assert_eq!(node.keep_alarms(alarms).await.verdicts, [Verdict::Kept, Verdict::Deferred]);
+    });
+}
+
+#[test]
 #[should_panic(expected = "N133")]
 #[allow(non_snake_case)]
 fn open_N133_a_restores_dead_store_delays_no_late_position() {
