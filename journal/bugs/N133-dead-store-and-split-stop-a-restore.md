@@ -14,3 +14,6 @@ State: partly fixed
 
 **Cost.** One call for each receiver. Two waits for a dead store remain: that of a handover which was pending in the backup, and that of late positions,
 which cannot be held against erasures that are unknown. `open_N133_a_restores_dead_store_delays_no_late_position` shows the second.
+
+An alarm of the last 45 s that has no position no longer waits with them, since a timely fix does not either: `a_restores_dead_store_delays_no_alarm_without_a_position`.
+Older rows get `retry`. To keep them could undo an erasure.

@@ -1,6 +1,6 @@
 # N161: a clock that stands still hides a second SOS
 
-State: open, and partly fixed. It came with the fix of [N56](N56-repeated-alarm-row-moves.md).
+State: fixed, as far as the bytes allow. It came with the fix of [N56](N56-repeated-alarm-row-moves.md).
 
 **Found by** an independent tester (a model), by reading that fix. A script then showed it. 0.6.0 passes that script.
 
@@ -8,11 +8,16 @@ State: open, and partly fixed. It came with the fix of [N56](N56-repeated-alarm-
 
 **Cause.** An alarm is known by its vehicle, its name and the time that was sent. 0.6.0 used the arrival, and so stored and raised each repeat.
 
-**Tried.** A hash of the time and the place, as the stand-in for any time that is decades old. `a_row_with_a_wrong_clock_is_stored_once` rightly failed, since the export then lacks the time that was sent.
-We kept it only for an SOS, where a lost press is worse than a lost wrong date. `tests/known-bugs/cluster/fixed/N161-*.py` failed before that, and passes.
+**Tried first.** A hash of the time and the place as a stand-in for the time, only for an SOS. The export then lacked the time that was sent, and presses without GPS were still lost. It is deleted.
 
-**What is left.** Other alarms, and presses without GPS. Those presses are the same bytes as a repeat, so they must either be lost or sometimes doubled. Doubling is the lesser harm:
-a row with an unset clock could count anew once its alert has ended. That needs an identity in the stored row, since reading drops repeats.
-N56's mechanism stays, since it also ended the losses N51 and L4.
+**Fix.** The stored row has all that can tell two alarms apart: the time and the position that were sent, and its arrival. One rule, `Fix::is_copy`, serves triage, exports and replays.
+For a clock that is over ten years behind or seven days ahead, a row is a copy only if the same came within the two minutes before. Files keep every such row, so the answer does not depend on how they are cut.
+An SOS from any wrong clock is thereby raised at its own coordinates, which settles a lead. Tracks and `nearby` do not take those for positions.
 
-**Expected failure.** `tests/known-bugs/open/N161-*.py`.
+Fixed periods of arrival would need no earlier rows, but would double a retry that crosses a boundary. Ten minutes, the life of an alert, would swallow a driver who presses every five.
+
+**Tests.** `a_press_of_a_stuck_clock_*` and `a_press_of_a_clock_that_is_ahead_*` in `triage/tests/corpus/alarms.rs`, `an_alarm_of_a_stuck_clock_*` in `history/src/late.rs`, and
+`an_erased_alarm_of_an_unset_clock_*` in the simulation. The script that first showed it fails without the fix, and passes with it.
+
+**Cost.** Such a row is raised twice if it is sent again after over two minutes. Two presses with the same bytes within two minutes count once, and no fix is possible: they are the same input as a retry. `open_N161_*` shows that.
+For a week after a vehicle's erasure these rows lose their position, since they may be erased ones.

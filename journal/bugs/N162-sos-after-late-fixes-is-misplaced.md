@@ -1,11 +1,18 @@
 # N162: SOS after late fixes is misplaced
 
-State: open. No fix has been tried.
+State: partly fixed
 
 **Found by** an independent tester (a model), on the fix that gave alarms an identity.
 
 **How it shows.** An SOS without GPS is told at an older place, or at none, if its truck's latest positions were late.
 
-**Cause, by reading.** `locate` in `triage/src/guard/alarms.rs` sees only timely fixes. 0.6.0 searched history while the sender waited, and gave the right place. That search lost alarms (N51), so it stays deleted.
+**Cause.** `locate` in `triage/src/guard/alarms.rs` sees only timely fixes. 0.6.0 searched history while the sender waited, and gave the right place. That search lost alarms (N51), so it stays deleted.
 
-**Expected failure.** `tests/known-bugs/open/N162-sos-after-late-fixes-is-misplaced.py`.
+**Fix.** A slice's evidence already went through the late rows for alarms. It now gives each guarded vehicle's latest late position too, and the last before each alarm. Triage remembers the latest while the guard lasts. No history is read.
+
+**Test.** `a_press_without_gps_is_raised_at_a_place_that_came_late`, in `triage/tests/corpus/alarms.rs`. The script that first showed it fails without the fix, and passes with it.
+
+**Cost.** A hash look-up for each late row, while any vehicle is guarded.
+
+**What is left.** Late fixes from before the guard began do not count. An alarm that comes minutes late by itself gets the nearest place that triage still has, and its words give that place's time. `open_N162_*` shows the second.
+Both need a read of history, for which every alert would wait. By reading, `verify --triage` can differ in such a place if a backlog came twice, since the export has only its first copy.

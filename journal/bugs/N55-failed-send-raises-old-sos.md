@@ -14,4 +14,4 @@ A `send` that fails to read a log passes on none of its undated alarms.
 
 **Test.** `a_log_whose_times_cannot_be_read_stores_no_alarm`, in `cli/tests/processes/alarms.rs`. It was seen to fail without the fix.
 
-**Cost.** A live feed that lacks its `time_zone` has its alarms refused with `alarm_lost`, along with all its positions.
+**Cost.** A live feed that lacked its `time_zone` lost its alarms. That is [N205](N205-live-alarm-without-a-zone.md).

@@ -1,6 +1,6 @@
 # N57: after a restore or a long stop, an SOS waits behind empty slices
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model), on release 0.6.0.
 
@@ -10,9 +10,9 @@ days, it took 35 s.
 **Cause.** By reading, triage skips empty slices only while its machine is idle, which it is not while any watch or guard exists.
 It walks about 37 a second with 10,000 watched.
 
-**Fix.** None has been tried. The machine should jump over a run of empty slices in which the cluster heard nothing, and carry its
-watches and guards along.
+**Fix.** Triage takes the first eleven minutes of a stop, which end its groups and its alerts of alarms. It passes over the rest in one step, and adds that time to what each guard could not have heard.
+The ledger of inputs marks those slices `Stopped`, so `verify --triage` takes the same step.
 
-**Test.** Only the tester's script shows it: `old-backup-holds-up-every-sos.py`.
+**Test.** `a_long_stop_is_passed_over_*`, in `dispatch/src/triage/simulated.rs`. The script that first showed it fails without the fix, and passes with it.
 
-**Cost.** None yet.
+**Cost.** An alert whose time runs out within the stop ends at the first slice after it.

@@ -1,6 +1,6 @@
 # N62: the feed's ends have twice the priority that webhooks and the board give
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model), on 0.6.0.
 
@@ -8,7 +8,8 @@ State: open
 
 **Cause.** `triage/src/lines.rs` does not halve it.
 
-**Fix.** None has been tried. Lines are written when they are read, so halving there would change slices that are already published.
-The writer must be told each slice's cluster version, and whether a group's alert has ended or only lapsed.
+**Fix.** An entry records whether its alert has ended, and the feed halves by that. Entries of 0.6.0 read as not ended, so published slices do not change, and the writer needs no cluster version.
 
-**Test.** `open_N62_an_end_in_the_feed_has_half_the_priority`, in `triage/tests/corpus/alarms.rs`, is expected to fail.
+**Test.** `an_end_in_the_feed_has_half_the_priority`, in `triage/tests/corpus/alarms.rs`, which was the expected failure.
+
+**Cost.** A byte for each entry.

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::arrivals::Arrivals;
 use crate::{Fix, Millis, Point, Settings, Slice, Vehicle, vehicle_hash};
 
 /// How far from a place the vehicles around it may be.
@@ -153,9 +154,8 @@ pub struct Around {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub tracks: Tracks,
-    /// If they are asked for, the vehicles' fixes with alarms that arrived between the close before
-    /// and this slice's, timely or kept. A row that was sent twice may be there twice.
-    pub alarms: Tracks,
+    /// If alarms are asked for, the vehicles' own since the close before this slice's.
+    pub alarms: Arrivals,
     /// One for each place.
     pub around: Vec<Around>,
     /// For each site, the vehicles that stand or crawl around it, in order.
@@ -167,6 +167,9 @@ pub struct Evidence {
     pub has_saved: bool,
     /// The vehicles asked for whose shards saved none in that time.
     pub unreached: BTreeSet<Vehicle>,
+    /// The vehicles asked for whose fixes may be in a file that every copy has lost, and until when
+    /// it received them.
+    pub lost_ms: BTreeMap<Vehicle, Millis>,
     /// If it is known, the last slice whose answer has no fix of these times or later ones.
     pub empty_through: Option<Slice>,
 }
@@ -211,20 +214,11 @@ fn add_name<T: Ord>(all: &mut Vec<T>, name: T, most: usize) {
 }
 
 impl Evidence {
-    /// The order in which they are added does not matter.
-    pub fn add_alarm(&mut self, vehicle: Vehicle, fix: Fix) {
-        let (all, key) =
-            (self.alarms.entry(vehicle).or_default(), |it: &Fix| (it.time_ms, it.point, it.alarms));
-        let fix = Fix { alarms: fix.alarms, ..Fix::new(fix.time_ms, fix.point) };
-        all.insert(all.partition_point(|it| key(it) <= key(&fix)), fix);
-    }
-
     /// Adds another shard's answer.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.tracks.append(&mut other.tracks);
-        for (vehicle, fixes) in other.alarms {
-            fixes.into_iter().for_each(|fix| self.add_alarm(vehicle.clone(), fix));
-        }
+        self.alarms.merge(other.alarms);
+        self.lost_ms.append(&mut other.lost_ms);
         self.unreached.append(&mut other.unreached);
         for (around, more) in self.around.iter_mut().zip(other.around) {
             (around.all, around.slow) = (around.all + more.all, around.slow + more.slow);
@@ -387,8 +381,8 @@ impl Collector {
 #[derive(Clone, Default)]
 pub struct Recording(HashMap<Vehicle, Vec<(Fix, Millis)>>, Alarmed);
 
-/// The fixes that have alarms, by when they were received.
-type Alarmed = BTreeMap<Millis, Vec<(Vehicle, Fix)>>;
+/// The fixes that have alarms or were kept, by when they were received, and whether they were kept.
+type Alarmed = BTreeMap<Millis, Vec<(Vehicle, Fix, bool)>>;
 
 impl Recording {
     /// Takes timely fixes of a vehicle, in any order.
@@ -397,16 +391,18 @@ impl Recording {
         for row in rows {
             track.insert(track.partition_point(|it| it.0.time_ms < row.0.time_ms), row);
             if !row.0.alarms.is_empty() {
-                self.1.entry(row.1).or_default().push((Vehicle::from_utf8_lossy(vehicle), row.0));
+                self.1.entry(row.1).or_default().push((
+                    Vehicle::from_utf8_lossy(vehicle),
+                    row.0,
+                    false,
+                ));
             }
         }
     }
 
-    /// Takes a fix that was kept apart from the timely ones. Only its alarms count.
+    /// Takes a fix that was kept apart from the timely ones. It counts only for alarms.
     pub fn add_kept(&mut self, vehicle: &[u8], fix: Fix, received_ms: Millis) {
-        if !fix.alarms.is_empty() {
-            self.1.entry(received_ms).or_default().push((Vehicle::from_utf8_lossy(vehicle), fix));
-        }
+        self.1.entry(received_ms).or_default().push((Vehicle::from_utf8_lossy(vehicle), fix, true));
     }
 
     pub fn forget_before(&mut self, time_ms: Millis) {
@@ -435,11 +431,12 @@ impl Recording {
         let has_saved =
             self.0.values().any(|rows| rows.iter().rev().any(|it| epoch.contains(&it.1)));
         let mut evidence = collector.finish(has_saved);
-        for (vehicle, fix) in self.1.range(epoch).flat_map(|it| it.1) {
-            if ask.with_alarms && ask.vehicles.contains(vehicle) {
-                evidence.add_alarm(vehicle.clone(), *fix);
+        for (at_ms, rows) in self.1.range(epoch).filter(|_| ask.with_alarms) {
+            for (id, fix, is_kept) in rows.iter().filter(|it| ask.vehicles.contains(&it.0)) {
+                evidence.alarms.add(settings, (id.as_bytes(), *fix, *at_ms), *is_kept);
             }
         }
+        evidence.alarms.finish();
         evidence
     }
 }

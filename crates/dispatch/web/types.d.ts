@@ -195,7 +195,13 @@ interface ReplayFeature {
   properties:
     | { role: "incident"; from: string; until: string }
     | { role: "normal_path" }
-    | { role: "track"; vehicle: string; times_ms: number[]; alarms: TrackAlarm[] };
+    | {
+        role: "track";
+        vehicle: string;
+        times_ms: number[];
+        alarms: TrackAlarm[];
+        late_file_lost?: true;
+      };
   geometry:
     { type: "Point"; coordinates: Pair } | { type: "LineString"; coordinates: Pair[] } | null;
 }

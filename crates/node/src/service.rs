@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use convoy_core::evidence::{Ask, Evidence, Tracks};
+use convoy_core::arrivals::Arrivals;
+use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{
     Fix, FixBatch, Millis, Point, ReceivedBatch, Roster, RouteInput, Slice, Vehicle,
 };
@@ -143,7 +144,7 @@ impl Service for Node {
         vehicles: Vec<Vehicle>,
         from_ms: Millis,
         until_ms: Millis,
-    ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
+    ) -> Result<convoy_service::WholeTracks> {
         Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, true).await?)
     }
 
@@ -153,7 +154,7 @@ impl Service for Node {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, false).await?)
+        Ok(read::tracks::gather(&self.reads, vehicles, from_ms..until_ms, false).await?.tracks)
     }
 
     async fn last_saved_ms(&self) -> Result<Option<Millis>> {
@@ -175,7 +176,7 @@ impl Service for Node {
         read::bell::hear(&self.reads).await
     }
 
-    async fn alarms(&self, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Tracks> {
+    async fn alarms(&self, slice: Slice, vehicles: Vec<Vehicle>) -> Result<Arrivals> {
         Ok(read::evidence::alarms::so_far(&self.reads, slice, vehicles).await?)
     }
 

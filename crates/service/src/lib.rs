@@ -70,6 +70,12 @@ pub enum ServiceError {
 
 pub type Result<T> = std::result::Result<T, ServiceError>;
 
+pub struct WholeTracks {
+    pub tracks: Vec<(Vehicle, Vec<Fix>)>,
+    /// Whether every copy has lost a file that may have held some of their late fixes.
+    pub may_lack_late: bool,
+}
+
 /// The fate of a batch.
 #[derive(Clone, Debug, Default)]
 pub struct Ingested {
@@ -298,8 +304,11 @@ pub trait Service: Send + Sync + 'static {
         vehicles: Vec<Vehicle>,
         from_ms: Millis,
         until_ms: Millis,
-    ) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
-        self.tracks(vehicles, from_ms, until_ms).await
+    ) -> Result<WholeTracks> {
+        Ok(WholeTracks {
+            tracks: self.tracks(vehicles, from_ms, until_ms).await?,
+            may_lack_late: false,
+        })
     }
 
     /// The saved fixes of some vehicles with times in `from_ms..until_ms`, each track in order.

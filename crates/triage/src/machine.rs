@@ -357,7 +357,7 @@ impl Turn {
                 state.inquire(round)
             }
             Stage::LastFixes => {
-                state.take_last_fixes(ask, &evidence.tracks);
+                state.take_last_fixes(ask, &evidence);
                 (Stage::Speeds, state.ask_for_speeds(round))
             }
             Stage::Speeds => {

@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use convoy_core::time::rfc3339;
-use convoy_core::{Fix, Millis, Point, Vehicle};
+use convoy_core::{Fix, Millis, Point};
+use convoy_service::WholeTracks;
 use serde_json::{Value, json};
 
 use crate::board::incident::{Happening, Names};
@@ -13,7 +14,7 @@ use crate::board::query::{Detail, TimelineEntry};
 pub struct Replay {
     pub detail: Detail,
     pub window: Range<Millis>,
-    pub tracks: Vec<(Vehicle, Vec<Fix>)>,
+    pub whole: WholeTracks,
     pub normal_paths: Vec<Vec<Point>>,
 }
 
@@ -28,13 +29,16 @@ fn feature(points: impl Iterator<Item = Point>, properties: Value) -> Value {
     json!({ "type": "Feature", "properties": properties, "geometry": geometry })
 }
 
-pub fn track_features(tracks: &[(Vehicle, Vec<Fix>)]) -> impl Iterator<Item = Value> {
-    tracks.iter().map(|(vehicle, fixes)| {
+pub fn track_features(whole: &WholeTracks) -> impl Iterator<Item = Value> {
+    whole.tracks.iter().map(|(vehicle, fixes)| {
         let times: Vec<Millis> = fixes.iter().map(|fix| fix.time_ms).collect();
         let mut about = json!({ "role": "track", "vehicle": vehicle, "times_ms": times });
         let alarmed = fixes.iter().filter(|fix| !fix.alarms.is_empty());
         let alarm = |fix: &Fix| json!({ "time_ms": fix.time_ms, "alarm": fix.alarms.to_string() });
         about["alarms"] = alarmed.map(alarm).collect();
+        if whole.may_lack_late {
+            about["late_file_lost"] = true.into();
+        }
         feature(fixes.iter().map(|fix| fix.point), about)
     })
 }
@@ -80,7 +84,7 @@ impl Replay {
         let incident = feature([Point::from_degrees(summary.lat, summary.lon)].into_iter(), about);
         let paths = (self.normal_paths.iter())
             .map(|path| feature(path.iter().copied(), json!({ "role": "normal_path" })));
-        let tracks = track_features(&self.tracks);
+        let tracks = track_features(&self.whole);
         let features: Vec<Value> = [incident].into_iter().chain(paths).chain(tracks).collect();
         json!({ "type": "FeatureCollection", "features": features }).to_string().into_bytes()
     }
@@ -144,7 +148,11 @@ impl Replay {
                 &inert(&action.note),
             ]);
         }
-        for (vehicle, fixes) in &self.tracks {
+        if self.whole.may_lack_late {
+            let note = "late positions and alarms may be missing";
+            write([&id, "warning", "", "", "", "", "late_file_lost", "", note]);
+        }
+        for (vehicle, fixes) in &self.whole.tracks {
             let vehicle = inert(vehicle);
             for Fix { time_ms, point, alarms, .. } in fixes {
                 let [lat, lon] = [point.lat(), point.lon()].map(|degrees| degrees.to_string());

@@ -7,7 +7,8 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use convoy_api::{Allowed, ApiError, Change, ErrorBody, Params, Tenant, Time, scope};
 use convoy_core::time::rfc3339;
-use convoy_core::{Fix, Millis, Point, Settings, Vehicle};
+use convoy_core::{Millis, Point, Settings, Vehicle};
+use convoy_service::WholeTracks;
 use serde::Deserialize;
 
 use super::export::Replay;
@@ -140,7 +141,7 @@ pub async fn tracks(
     mut vehicles: Vec<Vehicle>,
     window: &Range<Millis>,
     tenant: Option<&Tenant>,
-) -> Result<Vec<(Vehicle, Vec<Fix>)>, ApiError> {
+) -> Result<WholeTracks, ApiError> {
     if !(0..=SPAN_MS_MAX).contains(&window.end.saturating_sub(window.start)) {
         return Err(ApiError::bad_request("`until` must lie within the hour after `from`"));
     }
@@ -148,9 +149,9 @@ pub async fn tracks(
         vehicles = vehicles.iter().map(|it| tenant.stored(it)).collect::<Result<_, _>>()?;
     }
     let read = dispatch.service.whole_tracks(vehicles, window.start, window.end);
-    let tracks = dispatch.history.in_turn(read).await?;
-    let Some(tenant) = tenant else { return Ok(tracks) };
-    Ok(tenant.rows(tracks))
+    let whole = dispatch.history.in_turn(read).await?;
+    let Some(tenant) = tenant else { return Ok(whole) };
+    Ok(WholeTracks { tracks: tenant.rows(whole.tracks), ..whole })
 }
 
 async fn read(
@@ -165,15 +166,15 @@ async fn read(
     let window = window(query, &detail, &charter.at(raised).settings, service.now_ms());
     let cast = cast(&detail);
     let wanted = [cast.clone(), followers(&detail.summary)].concat();
-    let mut tracks = tracks(dispatch, wanted, &window, tenant.as_ref()).await?;
-    tracks.retain(|(vehicle, fixes)| !fixes.is_empty() || cast.contains(vehicle));
+    let mut whole = tracks(dispatch, wanted, &window, tenant.as_ref()).await?;
+    whole.tracks.retain(|(vehicle, fixes)| !fixes.is_empty() || cast.contains(vehicle));
     // They are learned from the whole fleet's trips.
     let mut normal_paths = match detail.origin.filter(|_| tenant.is_none()) {
         Some(origin) => service.normal_paths(origin).await?,
         None => Vec::new(),
     };
     drop_learned_since(&mut normal_paths, &detail.summary);
-    Ok(Replay { detail, window, tracks, normal_paths })
+    Ok(Replay { detail, window, whole, normal_paths })
 }
 
 async fn render(dispatch: &Dispatch, replay: Replay, format: Option<TracksFormat>) -> Response {

@@ -74,7 +74,7 @@ pub async fn find(dispatch: &Dispatch, vehicle: &Vehicle) -> Result<LastSeen, Ap
     let (now_ms, charter, began) = (service.now_ms(), service.charter()?, Instant::now());
     let read = async |from_ms, until_ms| {
         let read = service.whole_tracks(vec![vehicle.clone()], from_ms, until_ms);
-        let mut tracks = Tracks::from_iter(dispatch.history.in_turn(read).await?);
+        let mut tracks = Tracks::from_iter(dispatch.history.in_turn(read).await?.tracks);
         tracks.retain(|_, fixes| !fixes.is_empty());
         Ok::<_, ApiError>(tracks)
     };

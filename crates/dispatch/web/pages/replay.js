@@ -27,7 +27,7 @@ const TAIL_MS = 120_000;
 /** The map zooms out when a live vehicle comes this near its edge. */
 const MARGIN_PX = 30;
 
-/** @typedef {{vehicle: string, times: number[], places: Pair[], alarms: TrackAlarm[]}} Track */
+/** @typedef {{vehicle: string, times: number[], places: Pair[], alarms: TrackAlarm[], mayLack?: true}} Track */
 
 /** @param {ReplayFeature} feature */
 function placesOf({ geometry }) {
@@ -160,8 +160,8 @@ export class Replay {
     for (const feature of features) {
       const [about, places] = [feature.properties, placesOf(feature)];
       if (about.role === "track") {
-        const { vehicle, times_ms: times, alarms } = about;
-        found.tracks.push({ vehicle, times, places, alarms });
+        const { vehicle, times_ms: times, alarms, late_file_lost: mayLack } = about;
+        found.tracks.push({ vehicle, times, places, alarms, mayLack });
       } else if (about.role === "normal_path") found.normalPaths.push(places);
       else [found.from, found.until] = [Date.parse(about.from), Date.parse(about.until)];
     }
@@ -332,6 +332,8 @@ export class Replay {
         {},
         `${this.#hasFixes() ? "Tracks" : "No saved positions"} from ${clock(this.from)} to ${this.#isLive ? "now" : clock(this.until)}`,
       ),
+      this.tracks.some((it) => it.mayLack) &&
+        h("span", {}, "A file is lost, so late positions and alarms may be missing"),
       added.length > 0 && h("span", {}, `With ${added.map((it) => it.vehicle).join(", ")}`),
       this.normalPaths.length > 0 &&
         h(

@@ -103,11 +103,14 @@ impl ReadEvidence {
         };
         let (((sources, mut erasures), empty_through), unfiled) =
             node.shards.peek_with_unfiled(&copy.machine, &query.window, None, look).await;
-        let mut blocks = Vec::new();
+        let (mut blocks, mut lost_ms) = (Vec::new(), None);
         for source in sources {
+            let (_, last_ms) = source.span_ms();
             match query.blocks(node, source).await {
                 // No copy has the file, and waiting for it would stop triage for good.
-                Err(Fault::Service(ServiceError::Rejected(_))) => {}
+                Err(Fault::Service(ServiceError::Rejected(_))) => {
+                    lost_ms = lost_ms.max(Some(last_ms))
+                }
                 found => blocks.extend(found?),
             }
         }
@@ -127,6 +130,8 @@ impl ReadEvidence {
             let mut recording = Recording::default();
             let has_saved = record(&question, &blocks, &mut recording)?;
             let mut evidence = recording.answer(&settings, &question.1);
+            let asked = question.1.vehicles.iter();
+            evidence.lost_ms = asked.filter_map(|it| lost_ms.map(|ms| (it.clone(), ms))).collect();
             evidence.unreached.retain(|_| !has_saved);
             Ok(Evidence { has_saved, empty_through: Some(empty_through), ..evidence })
         };

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use convoy_core::{Alarms, Fix, Millis, Point, Settings, Vehicle, vehicle_hash};
 
 use convoy_history::{Erasure, Filter, Kind, LATE_AGE_MS_MAX};
-use convoy_service::ServiceError;
+use convoy_service::{ServiceError, WholeTracks};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,7 @@ struct Found {
     window: Range<Millis>,
     erasures: Vec<Erasure>,
     ahead_ms_max: Millis,
+    may_lack_late: bool,
     /// When each misdated row was last received.
     misdated: BTreeMap<(Vehicle, Millis, Point, Alarms), Millis>,
 }
@@ -105,7 +106,10 @@ impl Found {
         for source in sources {
             let blocks = match query.blocks(node, source).await {
                 // One lost file would otherwise block the tracks of the whole week before it.
-                Err(Fault::Service(ServiceError::Rejected(_))) if is_late => continue,
+                Err(Fault::Service(ServiceError::Rejected(_))) if is_late => {
+                    self.may_lack_late = true;
+                    continue;
+                }
                 blocks => blocks?,
             };
             for block in blocks {
@@ -142,8 +146,8 @@ fn one_at_a_time(mut found: Vec<(Origin, Fix)>) -> Vec<Fix> {
 
 impl Call for ReadTracks {
     const LANE: convoy_net::Lane = convoy_net::Lane::Bulk;
-    /// `None` if the premise is wrong.
-    type Reply = Option<BTreeMap<Vehicle, Vec<(Origin, Fix)>>>;
+    /// With [`WholeTracks::may_lack_late`]. `None` if the premise is wrong.
+    type Reply = Option<(BTreeMap<Vehicle, Vec<(Origin, Fix)>>, bool)>;
 
     async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Self::Reply> {
         let copy = node.shards.copy(self.shard)?;
@@ -214,7 +218,7 @@ impl Call for ReadTracks {
             found.read(node, late, late_sources).await?;
             found.with(node, move |it| it.add(late_unfiled.rows_in(&received))).await;
         }
-        Ok(Some(found.tracks))
+        Ok(Some((found.tracks, found.may_lack_late)))
     }
 }
 
@@ -223,7 +227,7 @@ pub async fn gather(
     vehicles: Vec<Vehicle>,
     window: Range<Millis>,
     is_whole: bool,
-) -> Result<Vec<(Vehicle, Vec<Fix>)>> {
+) -> Result<WholeTracks> {
     if vehicles.len() > VEHICLES_MAX || window.end.saturating_sub(window.start) > WINDOW_MS_MAX {
         let limits = format!(
             "ask for at most {VEHICLES_MAX} vehicles and {} hours",
@@ -251,10 +255,12 @@ pub async fn gather(
         });
         if let Some(parts) = Option::<Vec<_>>::from_iter(try_join_all(calls).await?) {
             let mut tracks = BTreeMap::<_, Vec<_>>::new();
-            for (vehicle, found) in parts.into_iter().flatten() {
+            let may_lack_late = parts.iter().any(|it| it.1);
+            for (vehicle, found) in parts.into_iter().flat_map(|it| it.0) {
                 tracks.entry(vehicle).or_default().extend(found);
             }
-            return Ok(tracks.into_iter().map(|(id, found)| (id, one_at_a_time(found))).collect());
+            let tracks = tracks.into_iter().map(|(id, found)| (id, one_at_a_time(found))).collect();
+            return Ok(WholeTracks { tracks, may_lack_late });
         }
         guess.revise(node).await?;
     }

@@ -55,8 +55,12 @@ fn a_copy_that_is_behind_shows_no_vehicle_as_silent() {
         cluster.net.cut(address(behind), address(leader));
         cluster.net.cut(address(behind), address(other));
         let node = cluster.node(behind).unwrap();
-        let read = if seed < 4 { Service::tracks } else { Service::whole_tracks };
-        match read(node.as_ref(), vec!["a".into()], time_ms - 1_000, time_ms + 1).await {
+        let (vehicles, from_ms) = (vec!["a".into()], time_ms - 1_000);
+        let read = match seed < 4 {
+            true => node.tracks(vehicles, from_ms, time_ms + 1).await,
+            false => node.whole_tracks(vehicles, from_ms, time_ms + 1).await.map(|it| it.tracks),
+        };
+        match read {
             Ok(tracks) => assert_eq!(tracks[0].1.len(), 1, "the saved fix is left out"),
             Err(error) => assert!(matches!(error, ServiceError::Unavailable(_)), "{error}"),
         }

@@ -22,6 +22,8 @@ pub struct Contact {
     pub deaf: Option<(Millis, Millis)>,
     /// Whether this gap is left to the watch for silences.
     pub is_silence: bool,
+    /// Until when a file that is lost may have had fixes from before its guard.
+    pub lost_ms: Option<Millis>,
 }
 
 impl State {
@@ -60,7 +62,7 @@ impl Contact {
         let rest =
             |(span_ms, until_ms): (Millis, _)| (span_ms.min(until_ms - fix.time_ms), until_ms);
         self.deaf = self.deaf.map(rest).filter(|it| it.0 > 0);
-        self.is_silence = false;
+        (self.is_silence, self.lost_ms) = (false, None);
     }
 
     /// Keeps the end of a track, unless the next fix has come, and soon enough to be seen with it.
@@ -79,7 +81,9 @@ impl Contact {
 
     /// Judges the time from the last fix of a scene to its instant.
     pub fn dark(&self, scene: &Scene) -> Option<Finding> {
-        let last = *scene.track.last()?;
+        let known = scene.track.last().copied();
+        let lost_ms = self.lost_ms.filter(|ms| known.is_none_or(|it| it.time_ms < *ms));
+        let last = lost_ms.map(|ms| Fix::new(ms, known.unwrap_or_default().point)).or(known)?;
         let planned_ms = scene.plans().filter_map(|it| it.dark_ms_max).min();
         let limit_ms = planned_ms.unwrap_or(DARK_MS_DEFAULT.max(scene.round.settings.gap_ms_max));
         if scene.now_ms - last.time_ms <= limit_ms {
@@ -92,6 +96,11 @@ impl Contact {
             return None;
         }
         let finding = if planned_ms.is_some() || self.was_driving { Broken } else { IfLonely };
-        Some(finding(last, format!("it has sent nothing for over {}", in_words(limit_ms))))
+        let doubt = match (lost_ms, known) {
+            (None, _) => "",
+            (_, None) => "; a file is lost, so its place is unknown",
+            _ => "; a file is lost, so this place may not be its last",
+        };
+        Some(finding(last, format!("it has sent nothing for over {}{doubt}", in_words(limit_ms))))
     }
 }

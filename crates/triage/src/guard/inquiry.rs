@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use convoy_core::evidence::{Ask, Tracks};
+use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
 
 use super::rule::Finding::Broken;
@@ -89,11 +89,12 @@ impl State {
         Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() }
     }
 
-    pub fn take_last_fixes(&mut self, ask: &Ask, tracks: &Tracks) {
+    pub fn take_last_fixes(&mut self, ask: &Ask, evidence: &Evidence) {
         for vehicle in &ask.vehicles {
             let Some(guard) = self.guards.edit(vehicle) else { continue };
             guard.unheard_since = None;
-            if let Some(track) = tracks.get(vehicle) {
+            guard.contact.lost_ms = evidence.lost_ms.get(vehicle).copied();
+            if let Some(track) = evidence.tracks.get(vehicle) {
                 guard.has_past |= track.len() > 1;
                 guard.contact.last.clear();
                 guard.contact.remember(track, None);

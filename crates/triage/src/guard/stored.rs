@@ -64,6 +64,7 @@ impl From<FirstGuard> for Guard {
             deaf: (old.deaf_ms > 0).then_some((old.deaf_ms, 0)),
             // Its next slice finds out, unless the gap is over.
             is_silence: last.is_some(),
+            lost_ms: None,
         };
         let (repeats, leap) =
             (old.frozen.map(|it| (it, Some(true))), old.leap.map(|it| (it, true)));

@@ -170,3 +170,20 @@ fn an_end_in_the_feed_has_half_the_priority() {
     assert_eq!(line["type"], "guard.ended");
     assert_eq!(line["priority"], end[0].assessment.priority() / 2);
 }
+
+#[test]
+#[should_panic(expected = "N162")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N162_an_old_press_without_gps_is_raised_where_the_truck_was_then() {
+    let entries = run(&mut truck(3_100, [(1_000, unplaced(100, "sos"))]), 1_100, true);
+    assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point), "N162");
+}
+
+/// The two are the same to the cluster as one press and its retry.
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_two_presses_of_a_stuck_clock_within_a_minute_both_count() {
+    let blind = Fix { time_ms: 946_684_800_000, ..unplaced(0, "sos") };
+    assert_eq!(heard([(100, blind), (160, blind)]), "A+.", "N161");
+}

@@ -59,6 +59,7 @@ async fn track(cluster: &Cluster, from_ms: Millis) -> Vec<Fix> {
     node.whole_tracks(vec!["truck".into()], from_ms, cluster.now_ms() + 1)
         .await
         .unwrap()
+        .tracks
         .remove(0)
         .1
 }
@@ -314,6 +315,11 @@ fn a_damaged_file_of_late_fixes_is_repaired_and_a_lost_one_spoils_no_plain_expor
         cluster.until("it is named", |status| !status.lost_files().is_empty()).await;
         export(&cluster).await.unwrap();
         assert_eq!(track(&cluster, sent[0].time_ms).await, []);
+        let (node, now_ms) = (cluster.node(0).unwrap(), cluster.now_ms());
+        for (from_ms, may_lack) in [(sent[0].time_ms, true), (now_ms - 1_000, false)] {
+            let whole = node.whole_tracks(vec!["truck".into()], from_ms, now_ms).await.unwrap();
+            assert_eq!(whole.may_lack_late, may_lack);
+        }
     });
 }
 

@@ -175,7 +175,7 @@ async fn counts(cluster: &Arc<Cluster>, vehicle: &Vehicle) -> [usize; 3] {
     ];
     let [timely, late] = exports.map(|it| it.try_fold(0, async |sum, it| Ok(sum + it.fixes.len())));
     let track = node.whole_tracks(vec![vehicle.clone()], now_ms - 3_600_000, now_ms + 1).await;
-    [timely.await.unwrap(), late.await.unwrap(), track.unwrap()[0].1.len()]
+    [timely.await.unwrap(), late.await.unwrap(), track.unwrap().tracks[0].1.len()]
 }
 
 #[test]
