@@ -12,6 +12,7 @@ It walks about 37 a second with 10,000 watched.
 
 **Fix.** Triage takes the first eleven minutes of a stop, which end its groups and its alerts of alarms. It passes over the rest in one step, and adds that time to what each guard could not have heard.
 The ledger of inputs marks those slices `Stopped`, so `verify --triage` takes the same step.
+That alone failed the test: a file that had fixes from both sides of the stop hid that the slices between were empty. The evidence now goes by such a file's rows, and not by its span.
 
 **Test.** `a_long_stop_is_passed_over_*`, in `dispatch/src/triage/simulated.rs`. The script that first showed it fails without the fix, and passes with it.
 

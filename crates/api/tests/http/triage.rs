@@ -185,7 +185,7 @@ async fn the_feed_has_the_events_of_triage_only_for_those_who_ask() {
     assert_eq!(all[..3], ["0.0 group.started null", "0.1 alert.raised 21", "1.0 alert.ranked 101"]);
     assert_eq!(read("triage=true&limit=1").await, all);
     assert_eq!(read("").await, all[..1]);
-    let silence = ["9.0 silence.started 100", "11.0 silence.ended 70"];
+    let silence = ["9.0 silence.started 100", "11.0 silence.ended 35"];
     assert_eq!(read("triage=true&vehicle=truck").await, silence);
 
     // A reader who asks gets a slice only whole.

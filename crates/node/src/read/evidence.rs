@@ -59,18 +59,19 @@ async fn recall(copy: &ShardCopy, ask: &Ask) -> Option<Evidence> {
 }
 
 /// Adds what a question needs of some blocks. Returns whether they have a fix that was received
-/// since the close before its slice's.
+/// since the close before its slice's, and when the first came that is not too early for the question.
 fn record(
     (settings, ask, filter, ranges): &(Settings, Ask, Filter, RangeSet),
     blocks: &[Bytes],
     recording: &mut Recording,
-) -> Result<bool> {
+) -> Result<(bool, Option<Millis>)> {
     let epoch = settings.close_of(ask.slice - 1)..settings.close_of(ask.slice);
     let asked = BTreeSet::from_iter(ask.vehicles.iter().map(|it| it.as_bytes()));
-    let mut has_saved = false;
+    let (mut has_saved, mut next_ms, from_ms) = (false, None, ask.received_ms(settings).start);
     for block in blocks {
         for (vehicle, rows) in decode_block(block).map_err(unavailable)?.iter() {
             has_saved = has_saved || rows.iter().any(|it| epoch.contains(&it.1));
+            next_ms = rows.iter().map(|it| it.1).filter(|it| *it >= from_ms).chain(next_ms).min();
             if (ask.needs_all() || asked.contains(vehicle)) && ranges.has(vehicle) {
                 let received_ms = filter.floor_ms(vehicle)..epoch.end;
                 let counts = |(fix, at_ms): &&(convoy_core::Fix, Millis)| {
@@ -80,7 +81,7 @@ fn record(
             }
         }
     }
-    Ok(has_saved)
+    Ok((has_saved, next_ms))
 }
 
 impl ReadEvidence {
@@ -92,21 +93,26 @@ impl ReadEvidence {
         let query =
             Query { shard, kind: Kind::Fixes, window: ask.received_ms(&settings), vehicles };
         let history = node.histories.of(node.log_of(shard)?)?;
+        // A file may span a long stop, and only its later rows tell when that ended.
+        let onward = Query { window: query.window.start..Millis::MAX, ..query.clone() };
+        let read = if is_past { &query } else { &onward };
+        let is_unfiled = copy.machine.glance(|it| it.archive.has_unfiled_in(&query.window)).await;
+        let unfiled_ms = if is_unfiled { &read.window } else { &query.window };
         let look = |state: &crate::shard::State| {
-            let (archive, later) = (&state.archive, query.window.start..Millis::MAX);
+            let (archive, later) = (&state.archive, &onward.window);
             let catalog = history.catalog();
             let filed = catalog.segments.iter().filter(|it| it.kind == Kind::Fixes);
             let spans = filed.map(|it| it.span_ms).chain(archive.spans());
-            let next_ms = spans.filter(|it| later.contains(&it.1)).map(|it| it.0).min();
+            let next_ms = spans.map(|it| it.0).filter(|it| later.contains(it)).min();
             let empty = next_ms.map_or(i64::MAX, |it| settings.closed_at(it));
             (query.sources(state, &history), empty.min(state.shard.sealed()))
         };
         let (((sources, mut erasures), empty_through), unfiled) =
-            node.shards.peek_with_unfiled(&copy.machine, &query.window, None, look).await;
+            node.shards.peek_with_unfiled(&copy.machine, unfiled_ms, None, look).await;
         let (mut blocks, mut lost_ms) = (Vec::new(), None);
         for source in sources {
             let (_, last_ms) = source.span_ms();
-            match query.blocks(node, source).await {
+            match read.blocks(node, source).await {
                 // No copy has the file, and waiting for it would stop triage for good.
                 Err(Fault::Service(ServiceError::Rejected(_))) => {
                     lost_ms = lost_ms.max(Some(last_ms))
@@ -128,12 +134,18 @@ impl ReadEvidence {
             let question =
                 (settings, ask, Filter { keep_from_ms: Millis::MIN, erasures }, premise.ranges);
             let mut recording = Recording::default();
-            let has_saved = record(&question, &blocks, &mut recording)?;
+            let (has_saved, next_ms) = record(&question, &blocks, &mut recording)?;
+            let empty_through =
+                next_ms.map_or(empty_through, |it| empty_through.min(settings.closed_at(it)));
             let mut evidence = recording.answer(&settings, &question.1);
             let asked = question.1.vehicles.iter();
             evidence.lost_ms = asked.filter_map(|it| lost_ms.map(|ms| (it.clone(), ms))).collect();
             evidence.unreached.retain(|_| !has_saved);
-            Ok(Evidence { has_saved, empty_through: Some(empty_through), ..evidence })
+            Ok(Evidence {
+                has_saved,
+                empty_through: (!is_past).then_some(empty_through),
+                ..evidence
+            })
         };
         node.env.background.run(work).await
     }

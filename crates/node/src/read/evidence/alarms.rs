@@ -77,7 +77,7 @@ pub async fn add(
         let empty_through = evidence.empty_through.map(|through| {
             let later = query(Kind::Late, epoch.start..Millis::MAX).sources(state, &history).0;
             let spans = later.iter().map(|it| it.span_ms()).chain(state.archive.late().span());
-            let spans = spans.filter(|it| it.1 >= epoch.start);
+            let spans = spans.filter(|it| it.0 >= epoch.start);
             spans.map(|it| settings.closed_at(it.0)).fold(through, Ord::min)
         });
         let unfiled = (state.shard.unfiled_alarms(), state.archive.late().clone());
@@ -86,6 +86,9 @@ pub async fn add(
     let ([(timely, erasures), (late, _)], (unfiled, unfiled_late), empty_through) = look.await;
     let mut blocks = Vec::new();
     for (query, sources) in queries.iter().zip([timely, late]) {
+        // A late file may span a long stop, and only its later rows tell when that ended.
+        let until_ms = if query.kind == Kind::Late { Millis::MAX } else { epoch.end };
+        let query = Query { window: epoch.start..until_ms, ..query.clone() };
         for source in sources {
             match query.blocks(node, source).await {
                 // No copy has the file, and waiting for it would stop triage for good.
@@ -97,16 +100,21 @@ pub async fn add(
     let work = move || {
         let filter = Filter { keep_from_ms: epoch.start, erasures };
         let asked = HashSet::<&[u8]>::from_iter(ask.vehicles.iter().map(|it| it.as_bytes()));
+        let mut empty_through = empty_through;
         let mut take = |row @ (id, fix, received_ms): (&[u8], Fix, Millis), is_kept: bool| {
+            if is_kept && received_ms >= epoch.start {
+                empty_through = empty_through.map(|it| it.min(settings.closed_at(received_ms)));
+            }
             if (is_kept || !fix.alarms.is_empty())
+                && received_ms < epoch.end
                 && asked.contains(id)
-                && (filter.floor_ms(id)..epoch.end).contains(&received_ms)
+                && received_ms >= filter.floor_ms(id)
             {
                 evidence.alarms.add(&settings, row, is_kept);
             }
         };
         unfiled.iter().for_each(|(id, fix, at_ms)| take((id.as_bytes(), *fix, *at_ms), false));
-        unfiled_late.rows_in(&epoch).for_each(|row| take(row, true));
+        unfiled_late.rows_in(&(epoch.start..Millis::MAX)).for_each(|row| take(row, true));
         for (block, is_kept) in blocks.iter().filter(|it| it.1 || has_alarms(&it.0).unwrap_or(true))
         {
             for (id, rows) in decode_block(block).map_err(unavailable)?.iter() {

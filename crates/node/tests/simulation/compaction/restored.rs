@@ -599,7 +599,8 @@ fn a_restores_dead_store_delays_no_alarm_without_a_position() {
         let cluster = story.restore_elsewhere(2, true).await;
         until_it_says(&cluster, "looking for erasures").await;
         sleep(seconds(20.0)).await;
-        let (node, now_ms) = (cluster.node(0).unwrap(), cluster.now_ms());
+        let node = cluster.node(0).unwrap();
+        let now_ms = node.now_ms();
         let mut alarms = FixBatch::default();
         for time_ms in [now_ms, now_ms - 600_000] {
             alarms.push_any(b"t", &Fix::unplaced(Some(time_ms), Alarms::SOS)).unwrap();
