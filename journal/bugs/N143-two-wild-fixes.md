@@ -1,6 +1,6 @@
 # N143: two wild fixes restart a stop, or raise an exit
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model).
 
@@ -14,4 +14,5 @@ State: partly fixed
 
 **Cost.** With a fast tracker these alerts come about 8 s later, and a shorter excursion raises no `exit` or `corridor`.
 
-**Left.** Two wild fixes in a forbidden zone still raise `entry` if the step to them is under 100 m or 250 km/h. `open_N143_two_wild_fixes_that_a_truck_could_reach_are_no_entry` shows it.
+**The rest.** Wild fixes in a forbidden zone still raised `entry` if the step to them was under 100 m or 250 km/h. A jerk aside is now also any step that takes over 5 m/s², and lasts until the track is back where its last good leg leads.
+`wild_fixes_that_a_truck_could_reach_only_at_full_speed_are_no_entry` and `wild_fixes_just_before_a_crossing_do_not_hide_it` were both seen to fail. Fixes that a truck really could have driven to cannot be told from true ones.

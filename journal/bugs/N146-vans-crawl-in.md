@@ -16,4 +16,7 @@ State: partly fixed
 
 **Tried and failed.** That rule alone raised 58 of 60 trucks at 13 km/h (8 before). The other two had halted at the rim of a stand, which noise then ended, so that they seemed to arrive after the vans. A truck that leaves a stand at under 3 km/h therefore keeps its time of arrival.
 
-**Left.** All 60 are raised, but with `GUARD_SEEDS=400` it is 396. The four were not looked into. By reading, vans that come at under about 2.5 km/h pass for standing.
+**Slow trackers.** Four of 400 were still missed: the truck's last leg before its arrival had begun at full speed, and the vans' legs later. A van that came half as far as the truck in the same time is now no company either.
+`a_slow_trackers_last_fast_leg_does_not_outpace_the_vans_that_came_with_it` has those four seeds, which were seen to fail.
+
+**Left.** Vans that come at under about 2.5 km/h can pass for standing. At 1.4 km/h, one stop in ten is missed: `open_N146_vans_that_creep_in_with_a_truck_at_walking_pace_are_no_company`.

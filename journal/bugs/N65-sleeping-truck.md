@@ -1,6 +1,6 @@
 # N65: a truck that gets its plan while its tracker is off raises no `exit`
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -15,3 +15,4 @@ State: fixed
 **Cost.** Two more fixes in a dark truck's row.
 
 **Left.** A truck that was neither guarded nor heard in the hour before its plan has no known place, as the manual's limits say. Sixteen are looked up in a slice.
+`open_N65_a_truck_that_has_slept_for_over_an_hour_before_its_plan_may_not_leave` shows it. No fix has been tried: `scan` and `verify` keep only an hour of fixes, and would have to find the same last one as a cluster.

@@ -13,7 +13,9 @@ When the stop is due, the shards name those that stand around it, and the archiv
 
 **Test.** `only_those_that_stood_there_first_are_company`, in `triage/tests/guard`. It was seen to fail on 0.6.0's rules.
 
-**Cost.** One question to the archive for each stop in company at an unknown place. A fleet of up to 20,000 is sampled whole each minute, not by fifths. Four or more later vehicles delay the stop to 30 minutes, and over 15 are still taken for a jam.
+**Cost.** One question to the archive for each stop in company at an unknown place. A fleet of up to 20,000 is sampled whole each minute, not by fifths. Four or more later vehicles delay the stop to 30 minutes.
+
+**Over 15** were at first taken for a jam whenever they had come. Now they must have been crawling there as the truck arrived. The same test, with 16 vans, was seen to fail, and `a_jam_that_crawls_to_a_halt_with_a_truck_is_company` holds the other side. The first three trucks of a sudden jam are now raised after 30 minutes.
 
 **Tried and failed.** Some honest truck is the first at every customer, and its colleagues then park within 100 m like any gang. These are the stops of 100 honest watched trucks on a cluster's first day (`a_day_of_honest_trips`):
 

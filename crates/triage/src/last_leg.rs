@@ -57,11 +57,20 @@ pub fn is_frozen(track: &[Fix]) -> bool {
     let Some(last) = track.last() else { return false };
     let moving = track.iter().rposition(|it| it.point != last.point).map_or(0, |it| it + 2);
     let steps @ [b, .., halt] = leg(&track[..moving]) else { return false };
-    let [a, .., _] = leg(&track[..=moving - steps.len()]) else { return false };
-    let speed_mps = 1e3 * distance_m(a, b) / (b.time_ms - a.time_ms) as f64;
+    let speed_until =
+        |to: &Fix| match leg(&track[..track.partition_point(|it| it.time_ms <= to.time_ms)]) {
+            [from, .., _] => {
+                Some((from, 1e3 * distance_m(from, to) / (to.time_ms - from.time_ms) as f64))
+            }
+            _ => None,
+        };
+    let Some((a, speed_mps)) = speed_until(b) else { return false };
+    // Setting off shortens a leg just as braking does.
+    let cruised =
+        speed_mps >= CRUISING_MPS_MIN && speed_until(a).is_none_or(|it| 2.0 * it.1 >= speed_mps);
     let lost_m = speed_mps * (halt.time_ms - b.time_ms) as f64 / 1e3 - distance_m(b, halt);
     let braking_m = speed_mps * speed_mps / (2.0 * BRAKING_USUAL_MAX);
-    says_it_drives(last) || (speed_mps >= CRUISING_MPS_MIN && lost_m.abs() < braking_m - NOISE_M)
+    says_it_drives(last) || (cruised && lost_m.abs() < braking_m - NOISE_M)
 }
 
 fn leg(track: &[Fix]) -> &[Fix] {

@@ -20,6 +20,8 @@ const REACH: f64 = 1.25;
 /// Between two fixes a vehicle may drive this much faster than on any leg nearby, or at 60 km/h.
 const HASTE: f64 = 1.1;
 const TOWN_MPS: f64 = 16.7;
+/// No truck speeds up, brakes or swerves harder, in metres a second each second.
+const SWERVE_MAX: f64 = 5.0;
 /// How many ways round are tried.
 const DETOURS: u32 = 32;
 
@@ -58,22 +60,42 @@ fn is_borne_out(scene: &Scene, zone: &str, track: &[Fix], at: usize) -> bool {
     [[-1, 1], [-2, -1], [2, 1]].into_iter().any(|it| is_on(it) == Some(true))
 }
 
+/// How far a fix is from where a leg leads, and whether a vehicle can have got there.
+fn swerve([from, to]: [&Fix; 2], fix: &Fix) -> (f64, bool) {
+    let (before_s, s) = (seconds(from, to), seconds(to, fix));
+    let off_m = beyond(from, to, s / REACH).distance_m(fix.point);
+    let most_m = 2.0 * NOISE_M + SWERVE_MAX * s * (before_s + s) / 2.0;
+    (off_m, !is_jerk(to, fix) && (from == to || off_m <= most_m))
+}
+
 /// Whether a track has jerked aside just before a fix, and not yet back. Such fixes bear each other out.
 fn is_astray(track: &[Fix], fix: &Fix) -> bool {
-    let steps = track.windows(2).take_while(|it| it[1].time_ms <= fix.time_ms);
-    let aside_ms =
-        steps.filter(|it| is_jerk(&it[0], &it[1])).fold(None::<Millis>, |aside_ms, step| {
-            let is_back = aside_ms.is_some_and(|it| step[0].time_ms - it < WILD_MS);
-            (!is_back).then_some(step[1].time_ms)
-        });
-    aside_ms.is_some_and(|it| fix.time_ms - it < WILD_MS)
+    let (mut good, mut aside) = ([&track[0]; 2], None::<(Millis, f64)>);
+    for next in track[1..].iter().take_while(|it| it.time_ms <= fix.time_ms) {
+        let (off_m, is_possible) = swerve(good, next);
+        match aside {
+            None if !is_possible => aside = Some((next.time_ms, off_m)),
+            Some((since_ms, thrown_m)) if off_m > thrown_m / 2.0 => {
+                if next.time_ms - since_ms >= WILD_MS {
+                    (good, aside) = ([next; 2], None);
+                }
+            }
+            _ => (good, aside) = ([good[1], next], None),
+        }
+    }
+    aside.is_some()
 }
 
 /// The first place on a leg that is deep in a zone, and what part of the leg lies before it.
 fn meets(scene: &Scene, zone: &str, from: Point, to: Point) -> Option<(Point, f64)> {
     let steps = (from.distance_m(to) / DEEP_M).ceil().max(1.0);
-    let parts = (0..=steps as u32).map(|it| f64::from(it) / steps);
-    let mut places = parts.map(|part| (from.moved_m(from.offset_m(to).map(|m| m * part)), part));
+    let at = |step: f64| {
+        let part = (step / steps).clamp(0.0, 1.0);
+        (from.moved_m(from.offset_m(to).map(|m| m * part)), part)
+    };
+    let inside = (0..=steps as u32).map(f64::from).filter(|it| scene.holds(zone, at(*it).0));
+    // The deep part of a thin zone may lie between two steps.
+    let mut places = inside.flat_map(|step| [-0.5, -0.25, 0.0, 0.25].map(|it| at(step + it)));
     places.find(|it| scene.holds_deep(zone, it.0))
 }
 
@@ -113,7 +135,7 @@ pub fn crossing(scene: &Scene, zone: &str) -> Option<Fix> {
         let to = track.get(at + 1).filter(|to| is_leg(scene, from, to))?;
         let (place, part) = meets(scene, zone, from.point, to.point)?;
         let is_sure = is_borne_out(scene, zone, track, at + 1)
-            && !is_astray(scene.track, from)
+            && [from, to].iter().all(|it| !is_astray(scene.track, it))
             && !has_way_round(scene, zone, [from.point, to.point], most_mps * seconds(from, to));
         is_sure.then(|| Fix::new(from.time_ms + (part * seconds(from, to) * 1e3) as i64, place))
     })

@@ -6,14 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::evidence::{AROUND_M, Ask, CRAWLING_KMH_MAX, Course, Tracks, stands_at};
+use convoy_core::evidence::{AROUND_M, Ask, CRAWLING_KMH_MAX, Course, Tracks, place_at, stands_at};
 use convoy_core::{Fix, Millis, Point, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::calls::{CALL_MS, digest};
 use super::inquiry::{INQUIRIES_MAX, Inquiry};
 use super::rule::Rule;
-use super::track::STOP_MS_DEFAULT;
+use super::track::{RESTS_KMH_MAX, STOP_MS_DEFAULT};
 use super::{Breach, Guard, LOOK_BACK_MS};
 use crate::machine::Round;
 use crate::standing::COMPANY_MIN;
@@ -23,7 +23,7 @@ use crate::state::State;
 const FOUND_MS: Millis = CALL_MS - 60_000;
 /// The others' fixes of this long before an arrival are looked at: two of any tracker.
 const BEFORE_MS: Millis = 70_000;
-/// More vehicles than this are a jam or a depot, whenever they came.
+/// More vehicles than this that crawl along together are a jam.
 const GANG_MAX: usize = 15;
 
 /// Where a vehicle has stood or been dark for some minutes.
@@ -141,8 +141,6 @@ impl State {
             );
             if others.len() < COMPANY_MIN as usize {
                 self.settle(round, breach, false);
-            } else if others.len() > GANG_MAX {
-                self.settle(round, breach, true);
             } else if let Some(had_company) = site.had_company {
                 self.settle(round, breach, had_company);
             } else if round.patrol.inquiries.len() < INQUIRIES_MAX {
@@ -160,14 +158,29 @@ impl State {
     ///
     /// One that crawled there counts only if it was far slower than the vehicle, and so did not come with it.
     pub(super) fn take_company(&mut self, round: &mut Round, breach: Breach, tracks: &Tracks) {
-        let own = tracks.get(&breach.0).and_then(|it| Course::of(it, Millis::MAX));
-        let most_kmh = own.map_or(f64::MAX, |it| it.speed_kmh() / 2.0).min(CRAWLING_KMH_MAX);
-        let slow = tracks.iter().filter(|it| *it.0 != breach.0).filter_map(|(_, track)| {
-            Course::of(track, Millis::MAX)
-                .filter(|it| it.speed_kmh() < most_kmh || stands_at(track, it.fix.point))
-        });
-        let there = slow.filter(|it| it.fix.point.distance_m(breach.2.point) <= AROUND_M).count();
-        self.settle(round, breach, there >= COMPANY_MIN as usize);
+        let own = tracks.get(&breach.0).map_or(&[][..], |it| it);
+        let kept_pace = |track: &[Fix]| {
+            let (from, to) = (own.first()?, own.last()?);
+            let way_m = place_at(track, from.time_ms)?.distance_m(place_at(track, to.time_ms)?);
+            let [kmh, own_kmh] =
+                [track, own].map(|it| Course::of(it, Millis::MAX).map(Course::speed_kmh));
+            let came_along = kmh? > RESTS_KMH_MAX && 2.0 * way_m >= from.point.distance_m(to.point);
+            Some(2.0 * kmh? >= own_kmh? || came_along)
+        };
+        let (mut crawling, mut first) = (0, 0);
+        for (_, track) in tracks.iter().filter(|it| *it.0 != breach.0) {
+            let course = Course::of(track, Millis::MAX);
+            if let Some(it) =
+                course.filter(|it| it.fix.point.distance_m(breach.2.point) <= AROUND_M)
+            {
+                let crawls = it.speed_kmh() < CRAWLING_KMH_MAX;
+                crawling += usize::from(crawls);
+                first += u32::from(
+                    (crawls && kept_pace(track) != Some(true)) || stands_at(track, it.fix.point),
+                );
+            }
+        }
+        self.settle(round, breach, first >= COMPANY_MIN || crawling > GANG_MAX);
     }
 
     fn settle(&mut self, round: &mut Round, breach: Breach, has_company: bool) {

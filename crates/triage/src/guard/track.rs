@@ -19,7 +19,7 @@ const STANDS_MS: Millis = 30_000;
 /// One that stands again at once, and within this distance, has only crept on.
 const CREEPS_M: f64 = 3.0 * STANDS_M;
 /// Noise can seem this fast, and carry one that rests at the rim of a place out of it. That is no arrival.
-const RESTS_KMH_MAX: f64 = 3.0;
+pub const RESTS_KMH_MAX: f64 = 3.0;
 const FROZEN_MS: Millis = 60_000;
 /// No vehicle gets further than this, plus what this speed allows.
 const LEAP_M: f64 = 2_000.0;

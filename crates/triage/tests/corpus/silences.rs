@@ -83,6 +83,15 @@ fn trucks_whose_shard_refuses_while_others_save_get_time_to_report_again() {
 }
 
 #[test]
+#[should_panic(expected = "W12")]
+#[allow(non_snake_case)]
+fn open_W12_a_refused_truck_is_not_silent_although_its_shard_saves_others() {
+    let (refused, steady) = (|it: Slice| !(15..40).contains(&it), |_| true);
+    let shard = vec![("refused".into(), &refused as _), ("steady".into(), &steady as _)];
+    assert_eq!(raised(&play(&[shard], during(10..42, Intake::Refusing))), [], "W12");
+}
+
+#[test]
 fn endless_refusals_hide_a_quiet_shards_silence_for_minutes_at_most() {
     let (gone, steady) = (|it: Slice| it <= 10, |_| true);
     let shards = [vec![("gone".into(), &gone as _)], vec![("steady".into(), &steady as _)]];

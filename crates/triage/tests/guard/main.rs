@@ -55,7 +55,7 @@ fn vans(count: i32, from_s: i32, until_s: i32) -> impl Iterator<Item = Way> {
 
 #[test]
 fn crossing_a_forbidden_zone_is_an_entry_with_or_without_a_fix_inside() {
-    for width_m in [80, 150, 1_000] {
+    for width_m in [50, 80, 150, 1_000] {
         let orders = forbidding([3_000, -300, 3_000 + width_m, 300]);
         Story::new(400, motorway(), orders).gives("entry /entry");
     }
@@ -142,6 +142,7 @@ fn only_those_that_stood_there_first_are_company() {
         dark(vans(count, from_s, NEVER)).gives("dark");
     }
     Story { length_s: 2_250, ..stop(vans(8, 345, NEVER)) }.gives("stop");
+    Story { length_s: 2_250, ..stop(vans(16, 345, NEVER)) }.gives("stop");
     let one_by_one = [100, 500, 800].into_iter().flat_map(|it| vans(1, it, NEVER));
     Story::new(1_400, halting(), watched()).with(one_by_one).gives("stop");
     stop(vans(3, 360, 1_100)).gives("stop");
@@ -221,6 +222,25 @@ fn a_tracker_that_freezes_at_speed_is_told_from_one_that_repeats_where_it_has_pa
         let entries = Vec::from_iter((0..60).flat_map(|it| story.take(&mut local, it)));
         assert_eq!(in_words(&entries), "frozen", "every {every_s} s");
     }
+}
+
+#[test]
+#[should_panic(expected = "N65")]
+#[allow(non_snake_case)]
+fn open_N65_a_truck_that_has_slept_for_over_an_hour_before_its_plan_may_not_leave() {
+    let stolen = off(100, 4_640, way(&[(4_600, 0, 0), (5_600, 10_000, 0)]));
+    let story = Story::new(4_800, stolen, Orders::default()).then(4_000, securing("yard"));
+    assert_eq!(in_words(&story.play(0, false)), "exit", "N65");
+}
+
+#[test]
+#[should_panic(expected = "N211")]
+#[allow(non_snake_case)]
+fn open_N211_lateness_does_not_decide_whether_a_gap_is_a_silence() {
+    let story = Story::new(400, off(100, 180, motorway()), watched());
+    let counts =
+        [false, true].map(|late| (0..20).filter(|it| story.play(*it, late).is_empty()).count());
+    assert_eq!(counts[0], counts[1], "N211");
 }
 
 #[test]

@@ -99,12 +99,15 @@ fn a_halt_is_not_lengthened_by_braking_and_setting_off() {
     halt(665).gives("stop /stop");
 }
 
+/// It takes so long for its last 400 m.
+fn crawling(crawl_s: i32, behind_m: i32) -> Way {
+    way(&[(0, 0), (200, 3_000), (200 + crawl_s, 3_400)].map(|(s, x)| (s, x - behind_m, 0)))
+}
+
 #[test]
 fn vans_that_crawl_in_with_a_truck_are_no_company() {
     for crawl_s in [110, 145, 290] {
-        let crawling = |behind_m: i32| {
-            way(&[(0, 0), (200, 3_000), (200 + crawl_s, 3_400)].map(|(s, x)| (s, x - behind_m, 0)))
-        };
+        let crawling = |behind_m| crawling(crawl_s, behind_m);
         let truck = || Story::new(1_900, crawling(0), watched());
         let shares = truck().with([20, 40, 60].map(crawling)).shares("stop");
         assert!(shares == truck().shares("stop") && shares[0] >= 0.9, "{crawl_s} s: {shares:?}");
@@ -128,10 +131,70 @@ fn a_fix_that_is_thrown_just_over_a_fence_is_no_entry() {
 }
 
 #[test]
-#[should_panic(expected = "N143")]
+fn wild_fixes_that_a_truck_could_reach_only_at_full_speed_are_no_entry() {
+    for (every_s, north_m) in [(1, 90.0), (2, 130.0), (3, 200.0), (5, 250.0)] {
+        for truck in [way(&[(0, 0, 0)]), motorway()] {
+            let truck = thrown(600..606, [0.0, north_m], truck);
+            let story = Story::new(800, truck, forbidding([-200, 50, 20_000, 900]));
+            assert_eq!(reported(story, (0..900).step_by(every_s)), "", "every {every_s} s");
+        }
+    }
+}
+
+#[test]
+fn wild_fixes_just_before_a_crossing_do_not_hide_it() {
+    for (every_s, wild) in [(1, 146..147), (1, 142..148), (2, 144..148), (3, 141..147)] {
+        let truck = thrown(wild, [0.0, 200.0], motorway());
+        let story = Story::new(400, truck, forbidding([3_300, -300, 3_400, 300]));
+        assert_eq!(reported(story, (0..500).step_by(every_s)), "entry /entry", "{every_s}");
+    }
+}
+
+#[test]
+fn a_slow_trackers_last_fast_leg_does_not_outpace_the_vans_that_came_with_it() {
+    let story = Story::new(1_900, crawling(110, 0), watched());
+    let story = story.with([20, 40, 60].map(|it| crawling(110, it)));
+    for seed in [174, 236, 262, 287] {
+        assert_eq!(in_words(&story.play(seed, false)), "stop", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_jam_that_crawls_to_a_halt_with_a_truck_is_company() {
+    let story = Story::new(2_400, crawling(200, 0), watched());
+    let story = story.with((1..25).map(|it| crawling(200, 8 * it - 150)));
+    (0..10).for_each(|seed| assert_eq!(in_words(&story.play(seed, false)), "", "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "N146")]
 #[allow(non_snake_case)]
-fn open_N143_two_wild_fixes_that_a_truck_could_reach_are_no_entry() {
-    let truck = thrown(600..606, [0.0, 200.0], way(&[(0, 0, 0)]));
-    let story = Story::new(800, truck, forbidding([-200, 100, 200, 900]));
-    assert_eq!(reported(story, (0..900).step_by(3)), "", "N143");
+fn open_N146_vans_that_creep_in_with_a_truck_at_walking_pace_are_no_company() {
+    let truck = || Story::new(2_900, crawling(1_000, 0), watched());
+    let joined = truck().with([20, 40, 60].map(|it| crawling(1_000, it)));
+    let stops = |story: Story| (0..10).filter(|it| !story.play(*it, false).is_empty()).count();
+    assert_eq!(stops(joined), stops(truck()), "N146");
+}
+
+#[test]
+#[should_panic(expected = "W11")]
+#[allow(non_snake_case)]
+fn open_W11_a_truck_that_is_cut_off_one_fix_after_setting_off_is_silent() {
+    let story = Story::new(500, off(331, 999, way(&[(300, 0, 0), (400, 1_400, 0)])), watched());
+    assert!((0..20).all(|seed| !story.play(seed, false).is_empty()), "W11");
+}
+
+#[test]
+fn a_hop_between_two_halts_is_not_taken_for_full_speed() {
+    // It gains and loses two metres a second in each second, and repeats its position once it stands.
+    let hop = |cruise_s: f64| -> Way {
+        Box::new(move |s| {
+            let gone_m = |s: f64| s.clamp(0.0, 10.0).powi(2) + 20.0 * (s - 10.0).max(0.0);
+            Some([gone_m(s - 100.0) - gone_m(s - 110.0 - cruise_s), 0.0])
+        })
+    };
+    for (cruise_s, phase) in (2..10).flat_map(|it| (0..30).map(move |s| (5.0 * f64::from(it), s))) {
+        let found = reported(Story::new(450, hop(cruise_s), watched()), (phase..500).step_by(30));
+        assert_eq!(found, "", "{cruise_s} s, phase {phase}");
+    }
 }
