@@ -1,6 +1,6 @@
 # W6: a slow tracker that freezes is raised only as a `stop`
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -14,5 +14,8 @@ State: open
 
 **Cost.** One question to the archive in each slice in which a guarded tracker's repeats reach a minute.
 
-**Still open.** A tracker that freezes between two fixes and gives no speed has a short last leg, just as if it had braked. Of trackers at 1 to 30 s, about half are raised then, and the rest as a `stop`.
-`open_W6_a_slow_tracker_without_speeds_that_freezes_between_two_fixes_is_raised` shows it. Learning which trackers never repeat while parked has not been tried.
+**Trackers that waver.** One whose position went on changing when it last stood does not repeat because it has parked. Its repeats after full speed are frozen, whatever the last leg.
+`a_tracker_that_wavers_while_parked_is_frozen_whenever_it_repeats_after_full_speed` was seen to fail.
+
+**Still open.** Any other tracker that freezes between two fixes and gives no speed has a short last leg, just as if it had braked. Of trackers at 1 to 30 s, about half are raised then, and the rest as a `stop`.
+`open_W6_a_slow_tracker_without_speeds_that_freezes_between_two_fixes_is_raised` shows it. It sends the very fixes of one that has braked and parked, so no fix is possible for it.

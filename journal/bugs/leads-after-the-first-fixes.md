@@ -7,8 +7,7 @@ State: open. None has been reproduced, unless it says so.
 - `read/tracks.rs` has no bound on the fixes of one read. Other routes have not been audited for memory.
 - A tenant can replace a destination that the service declared. Tenants together can use up the plans or tags. A plan that a dispatcher edits vanishes for its tenant.
 - An error in Kafka's OffsetFetch reads as no offset, so `--alerts-from-now` could skip alerts.
-- An open `leap` hides a second one. A gap of 65 to 110 s raises `silent` only for a late tracker.
-- Seen: 4 of 20 crossings of a 60 m zone are missed, a 30 s tracker now and then raises a false `frozen`, and a column that fills a ring road raises nothing.
+- Seen: a column that fills a ring road raises nothing.
 - Seen once each: `alerts --after` with Unix seconds prints nothing; a Parquet decimal ID gets an exponent; OsmAnd reads a query's speed as m/s if the body is `{}`; publishing stalled for 7.8 s as a cut healed.
 - On a machine at a load of over 200, 13 fault scenarios did not recover within 90 s. No other promise but those of time was reported broken, but those 13 ended before their records were compared. The same binary passed all 13 on cores of its own. That fits [K45](late-peers-are-taken-for-dead.md).
 - N131 has no test in the project, since its script needs release 0.5.0.

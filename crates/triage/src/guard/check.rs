@@ -107,7 +107,7 @@ impl Guard {
         {
             found.note(end, rule, finding.filter(|it| matches!(it, Kept)));
         }
-        found.note(end, Rule::Leap, self.trace.leap.is_none().then_some(Kept));
+        found.note(end, Rule::Leap, self.trace.leaps.is_empty().then_some(Kept));
         found.note(end, Rule::Frozen, track.last().and_then(|it| self.trace.frozen(it)));
         found.note(end, Rule::Stop, self.trace.stop(end));
         found.note(end, Rule::Dark, self.contact.dark(end));
@@ -163,6 +163,10 @@ impl State {
                     .chain(track.last().map(|it| it.point));
                 places.for_each(|it| guard.visits.adopt(&end, id.born, it));
             }
+        }
+        if guard.trace.leaps.is_empty() && round.patrol.broken(vehicle).contains(&Rule::Leap) {
+            // Release 0.6.0 did not store whether a step had been raised.
+            guard.trace.leaps.extend(guard.trace.step.take().map(|it| it[0]));
         }
         let mut found = Findings { open: round.patrol.broken(vehicle), ..Findings::default() };
         guard.take_slice(&end, &mut found);

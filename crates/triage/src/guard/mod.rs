@@ -109,7 +109,7 @@ impl Patrol {
 
     /// Whether an open alert tells of any breach of a rule.
     fn is_told(&self, vehicle: &Vehicle, rule: Rule) -> bool {
-        rule != Rule::Entry && self.broken(vehicle).contains(&rule)
+        !matches!(rule, Rule::Entry | Rule::Leap) && self.broken(vehicle).contains(&rule)
     }
 
     /// Counts a stop or a dark tracker.

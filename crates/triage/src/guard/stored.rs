@@ -66,9 +66,8 @@ impl From<FirstGuard> for Guard {
             is_silence: last.is_some(),
             lost_ms: None,
         };
-        let (repeats, leap) =
-            (old.frozen.map(|it| (it, Some(true))), old.leap.map(|it| (it, true)));
-        let trace = Trace { stand, has_driven, departure, repeats, leap, ..Trace::default() };
+        let (repeats, step) = (old.frozen.map(|it| (it, Some(true))), old.leap);
+        let trace = Trace { stand, has_driven, departure, repeats, step, ..Trace::default() };
         let secured = Secured(old.secured_in.map(|zone| Stay { zone, place: None }));
         let mut guard = Self {
             unheard_since,

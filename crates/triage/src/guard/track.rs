@@ -26,6 +26,8 @@ const LEAP_M: f64 = 2_000.0;
 const LEAP_MPS: f64 = 70.0;
 /// A leap that is undone sooner was a few bad fixes.
 const LEAP_MS: Millis = 20_000;
+/// A tracker that leaps on and on gets no more open alerts than this.
+const LEAPS_MAX: usize = 8;
 
 /// What these rules remember. None of it changes while a vehicle drives as it should.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,12 +43,20 @@ pub struct Trace {
     pub departure: Option<Fix>,
     /// The first of the fixes that repeat one place, and whether they are frozen, once that is known.
     pub repeats: Option<(Fix, Option<bool>)>,
-    /// The fixes on both sides of a step that no vehicle makes, and whether it has lasted.
-    pub leap: Option<([Fix; 2], bool)>,
+    /// Whether its position went on changing when it last stood.
+    pub wavers: bool,
+    /// The fixes on both sides of a step that no vehicle makes, until it has lasted.
+    pub step: Option<[Fix; 2]>,
+    /// The fixes before the leaps that have, while it cannot have driven from them to where it is.
+    pub leaps: Vec<Fix>,
 }
 
 fn is_at(place: Point, fix: &Fix) -> bool {
     place.distance_m(fix.point) <= STANDS_M
+}
+
+fn rests(scene: &Scene) -> bool {
+    Course::of(scene.track, Millis::MAX).is_some_and(|it| it.speed_kmh() < RESTS_KMH_MAX)
 }
 
 fn is_possible(from: &Fix, to: &Fix) -> bool {
@@ -130,10 +140,11 @@ impl Trace {
         if let (Some(old), Some(new)) = (left, &mut self.stand)
             && old.point.distance_m(new.point) <= CREEPS_M
         {
-            let rests = Course::of(scene.track, Millis::MAX)
-                .is_some_and(|it| it.speed_kmh() < RESTS_KMH_MAX);
-            let came_ms =
-                if rests { old.time_ms - old_unseen_ms } else { new.time_ms - self.unseen_ms };
+            let came_ms = if rests(scene) {
+                old.time_ms - old_unseen_ms
+            } else {
+                new.time_ms - self.unseen_ms
+            };
             new.time_ms = if is_raised { old.time_ms } else { new.time_ms.max(away.time_ms) };
             self.unseen_ms = new.time_ms - came_ms;
             return false;
@@ -161,12 +172,19 @@ impl Trace {
     /// Takes a fix.
     pub fn follow_repeats(&mut self, scene: &Scene) {
         let Some([before, last]) = scene.last_two() else { return };
-        self.repeats.take_if(|(it, _)| it.time_ms < last.time_ms && it.point != last.point);
+        let ended =
+            self.repeats.take_if(|(it, _)| it.time_ms < last.time_ms && it.point != last.point);
         if self.repeats.is_none() && before.point == last.point {
             let was_parked = !self.has_driven
                 || self.stand.is_some_and(|it| before.time_ms - it.time_ms > STANDS_MS);
             let frozen = last_leg::frozen_since(scene.track).map(|it| (it, Some(true)));
             self.repeats = frozen.or(Some((before, was_parked.then_some(false))));
+        }
+        let stood_ms = self.stand.map_or(0, |it| last.time_ms - it.time_ms);
+        let may_be_frozen = matches!(self.repeats, Some((_, None | Some(true))));
+        if (FROZEN_MS..2 * FROZEN_MS).contains(&stood_ms) && !may_be_frozen && rests(scene) {
+            self.wavers =
+                ended.is_none() && scene.track.windows(2).all(|it| it[0].point != it[1].point);
         }
     }
 
@@ -184,23 +202,30 @@ impl Trace {
     /// Takes a fix. `is_first` says that the one before it is the first that is known, and may be wrong.
     pub fn leap(&mut self, scene: &Scene, is_first: bool) -> Option<Finding> {
         let step @ [before, last] = scene.last_two()?;
-        let Some(([from, to], has_lasted)) = self.leap else {
+        let Some([from, to]) = self.step else {
             // A vehicle drives on while its tracker is frozen.
             let frozen = self.repeats.filter(|it| it.0.point == before.point && it.1 == Some(true));
             let leaps = !is_possible(&frozen.map_or(before, |it| it.0), &last);
-            self.leap = (leaps && !is_first && !is_return(scene)).then_some((step, false));
-            return Some(Kept);
+            match self.leaps.iter().position(|it| is_possible(it, &last)) {
+                Some(undone) if leaps => self.leaps.truncate(undone),
+                _ => self.step = (leaps && !is_first && !is_return(scene)).then_some(step),
+            }
+            if self.leaps.iter().all(|it| is_possible(it, &last)) {
+                self.leaps.clear();
+            }
+            return self.leaps.is_empty().then_some(Kept);
         };
         // In a gap it may have driven to where a wild fix lay.
         let is_back = last.point.distance_m(from.point) < last.point.distance_m(to.point)
             || (last.time_ms - before.time_ms > WATCHED_BEFORE_MS && !is_jerk(&from, &last));
-        if is_possible(&from, &last) && (has_lasted || is_back) {
-            self.leap = None;
-            return Some(Kept);
+        if is_possible(&from, &last) && is_back {
+            self.step = None;
+            return None;
         } else if last.time_ms - to.time_ms < LEAP_MS {
             return None;
         }
-        self.leap = Some(([from, to], true));
+        self.step = None;
+        (self.leaps.len() < LEAPS_MAX).then(|| self.leaps.push(from))?;
         let (km, s) = (from.point.distance_m(to.point) / 1e3, (to.time_ms - from.time_ms) / 1_000);
         Some(Broken(from, format!("its position has leapt {km:.0} km in {s} s")))
     }

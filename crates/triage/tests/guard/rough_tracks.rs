@@ -41,6 +41,18 @@ fn a_leap_is_raised_although_the_fix_before_it_followed_a_gap() {
 }
 
 #[test]
+fn an_open_leap_hides_no_second_one_and_the_leap_back_is_none() {
+    let first = |until_s| thrown(100..until_s, [0.0, 90_000.0], motorway());
+    for (second_s, until_s, owed) in [
+        (300..999, 999, "leap leap"),
+        (300..500, 500, "leap leap /leap /leap"),
+        (300..305, 999, "leap"),
+    ] {
+        Story::new(700, thrown(second_s, [60_000.0, 0.0], first(until_s)), watched()).gives(owed);
+    }
+}
+
+#[test]
 fn a_wild_fix_on_either_side_of_a_gap_is_no_leap() {
     for every_s in [1, 5, 10, 30] {
         // The third takes the first fix after the gap back to where the gap began.
