@@ -134,7 +134,15 @@ impl TryFrom<PlanForm> for Assignment {
             alarms,
             is_team: tag.is_none(),
         };
-        Ok(Self { vehicles, tag, note, plan, author: Author::Service, replaced: Vec::new() })
+        Ok(Self {
+            vehicles,
+            tag,
+            note,
+            plan,
+            author: Author::Service,
+            replaced: Vec::new(),
+            is_deleted: false,
+        })
     }
 }
 

@@ -40,10 +40,16 @@ pub struct Assignment {
     pub author: Author,
     /// Oldest first.
     pub replaced: Vec<Replaced>,
+    /// If so, only those hold, and nobody sees it.
+    pub is_deleted: bool,
 }
 
 fn zones_of(plan: &Plan) -> impl Iterator<Item = &String> {
     [&plan.stop_zones, &plan.secure_zones, &plan.forbidden_zones].into_iter().flatten()
+}
+
+fn points_of(plan: &Plan) -> usize {
+    plan.corridor.as_ref().map_or(0, |it| it.line().len())
 }
 
 impl Assignment {
@@ -52,27 +58,33 @@ impl Assignment {
     }
 
     pub fn points(&self) -> usize {
-        self.plan.corridor.as_ref().map_or(0, |it| it.line().len())
+        points_of(&self.plan)
     }
 }
 
 #[derive(Default)]
 pub struct Assignments {
     pub by_name: BTreeMap<String, Assignment>,
+    deleted: BTreeMap<String, Assignment>,
     /// It takes a pass over all tags, so it is kept for as long as those are.
     by_vehicle: Mutex<(Weak<Tags>, Arc<Plans>)>,
 }
 
 impl Assignments {
-    pub fn new(by_name: BTreeMap<String, Assignment>) -> Arc<Self> {
-        Arc::new(Self { by_name, ..Self::default() })
+    pub fn new(all: BTreeMap<String, Assignment>) -> Arc<Self> {
+        let (deleted, by_name) = all.into_iter().partition(|it| it.1.is_deleted);
+        Arc::new(Self { by_name, deleted, ..Self::default() })
+    }
+
+    fn stored(&self) -> impl Iterator<Item = (&String, &Assignment)> {
+        self.by_name.iter().chain(&self.deleted)
     }
 
     pub fn by_vehicle(&self, tags: &Arc<Tags>) -> Arc<Plans> {
         let mut kept = self.by_vehicle.lock();
         if kept.0.as_ptr() != Arc::as_ptr(tags) {
             let (mut plans, mut of_tags) = (Plans::new(), Vec::new());
-            let replaced = self.by_name.values().flat_map(|it| &it.replaced);
+            let replaced = self.stored().flat_map(|it| &it.1.replaced);
             let current = self.by_name.values().map(|it| (&it.vehicles, &it.tag, &it.plan));
             for (vehicles, tag, plan) in
                 current.chain(replaced.map(|it| (&it.vehicles, &it.tag, &it.plan)))
@@ -97,8 +109,7 @@ impl Assignments {
     fn users_of(&self, zone: &str) -> impl Iterator<Item = (&String, Assignment)> {
         let names = move |plan| zones_of(plan).any(|it| it == zone);
         let users = self
-            .by_name
-            .iter()
+            .stored()
             .filter(move |(_, it)| names(&it.plan) || it.replaced.iter().any(|it| names(&it.plan)));
         users.map(|(name, it)| (name, it.clone()))
     }
@@ -181,23 +192,28 @@ async fn judged_ms(dispatch: &Shared) -> convoy_service::Result<Millis> {
     Ok(dispatch.service.charter()?.settings.end_of(published))
 }
 
-/// A plan that has just begun for the same vehicles replaces the one that is deleted.
+/// What is left of it is kept, unless as much has just been deleted as a cluster can hold.
 pub(super) fn deleting(
     rules: &Rules,
     name: &str,
     judged_ms: Millis,
     now_ms: Millis,
 ) -> Vec<RecordChange> {
-    let old = &rules.plans.by_name[name];
-    let heirs = rules.plans.by_name.iter().filter(|(other, it)| {
-        *other != name
-            && it.has_just_begun(judged_ms, now_ms)
-            && it.may_share_vehicles(old, &rules.tags)
-    });
-    let heir = heirs
-        .max_by_key(|it| it.1.plan.span_ms.start)
-        .map(|(name, it)| store::put(key(name), &it.inheriting(old, judged_ms, now_ms)));
-    [store::remove(key(name))].into_iter().chain(heir).collect()
+    let rest = rules.plans.by_name[name].deleted(judged_ms, now_ms);
+    let others = rules.plans.deleted.values().filter(|it| !it.is_spent(judged_ms));
+    let plans = others.chain([&rest]).flat_map(|it| &it.replaced).map(|it| points_of(&it.plan));
+    let has_room = plans.clone().count() <= PLANS_MAX && plans.sum::<usize>() <= POINTS_IN_ALL_MAX;
+    let change = match has_room && !rest.is_spent(judged_ms) {
+        true => store::put(key(name), &rest),
+        false => store::remove(key(name)),
+    };
+    sweeping(rules, name, judged_ms).into_iter().chain([change]).collect()
+}
+
+/// Removes some deleted plans of other names, whose fixes have all been judged.
+fn sweeping(rules: &Rules, name: &str, judged_ms: Millis) -> Vec<RecordChange> {
+    let spent = rules.plans.deleted.iter().filter(|it| it.0 != name && it.1.is_spent(judged_ms));
+    spent.take(SWEPT_MAX).map(|it| store::remove(key(it.0))).collect()
 }
 
 pub(super) fn saving(
@@ -220,8 +236,9 @@ pub(super) fn saving(
         format!("a cluster holds {PLANS_MAX} plans with {POINTS_IN_ALL_MAX} positions in all")
     } else {
         let removals = swept.into_iter().map(|name| store::remove(key(name)));
-        let old = rules.plans.by_name.get(name);
-        let replaced = old.map(|it| it.replaced_by(&new.plan, judged_ms, now_ms));
+        let removals = removals.chain(sweeping(rules, name, judged_ms)).take(SWEPT_MAX);
+        let old = rules.plans.by_name.get(name).or(rules.plans.deleted.get(name));
+        let replaced = old.map(|it| it.rest(judged_ms, now_ms.min(new.plan.span_ms.start)));
         let new = Assignment { replaced: replaced.unwrap_or_default(), ..new.clone() };
         return Ok(removals.chain([store::put(key(name), &new)]).collect());
     };

@@ -1,4 +1,4 @@
-//! A plan that is replaced goes on holding for the fixes from before that.
+//! A plan that is replaced or deleted goes on holding for the fixes from before that.
 //!
 //! Those are judged up to a minute later. Without it, they would have no plan, and its alerts would
 //! end. The new plan will not do for them either: a new route begins where the vehicle is now.
@@ -8,7 +8,7 @@ use convoy_triage::Plan;
 use serde::{Deserialize, Serialize};
 
 use super::plans::Assignment;
-use crate::tags::{Tag, Tags};
+use crate::tags::Tag;
 
 /// Past this many, the oldest that is kept stands for those before it.
 const REPLACED_MAX: usize = 4;
@@ -23,39 +23,24 @@ pub struct Replaced {
 }
 
 impl Assignment {
-    /// Whether fixes from before it are still to be judged.
-    pub fn has_just_begun(&self, judged_ms: Millis, now_ms: Millis) -> bool {
-        self.plan.span_ms.contains(&now_ms) && self.plan.span_ms.start > judged_ms - IN_DOUBT_MS
+    pub fn deleted(&self, judged_ms: Millis, now_ms: Millis) -> Self {
+        let (vehicles, tag, note, plan) = Default::default();
+        let replaced = self.rest(judged_ms, now_ms);
+        Self { vehicles, tag, note, plan, replaced, is_deleted: true, ..self.clone() }
     }
 
-    /// Any two tags may.
-    pub fn may_share_vehicles(&self, other: &Self, tags: &Tags) -> bool {
-        let names_one_of = |one: &Self, other: &Self| {
-            one.vehicles.iter().any(|id| {
-                other.vehicles.contains(id) || other.tag.iter().any(|it| tags.of(id).has(it))
-            })
-        };
-        (self.tag.is_some() && other.tag.is_some())
-            || names_one_of(self, other)
-            || names_one_of(other, self)
+    /// Whether no fix is left to be judged by the plans that it has replaced.
+    pub fn is_spent(&self, judged_ms: Millis) -> bool {
+        self.replaced.iter().all(|it| it.plan.span_ms.end <= judged_ms - IN_DOUBT_MS)
     }
 
-    /// With what is left of a plan of another name that it replaces, as far as it has room.
-    pub fn inheriting(&self, old: &Self, judged_ms: Millis, now_ms: Millis) -> Self {
-        let mut heir = self.clone();
-        heir.replaced.extend(old.replaced_by(&self.plan, judged_ms, now_ms).into_iter().rev());
-        heir.replaced.truncate(REPLACED_MAX);
-        heir.replaced.sort_by_key(|it| it.plan.span_ms.start);
-        heir
-    }
-
-    /// What is left of it when another plan replaces it, if all fixes before `judged_ms` have their rules.
-    pub fn replaced_by(&self, new: &Plan, judged_ms: Millis, now_ms: Millis) -> Vec<Replaced> {
+    /// What is left of it when it ends early, if all fixes before `judged_ms` have their rules.
+    pub fn rest(&self, judged_ms: Millis, end_ms: Millis) -> Vec<Replaced> {
         let Self { vehicles, tag, plan, mut replaced, .. } = self.clone();
         // Alarms count when they arrive, whatever their time.
         replaced.push(Replaced { vehicles, tag, plan: Plan { alarms: Alarms::NONE, ..plan } });
         replaced.retain_mut(|Replaced { plan: Plan { span_ms, .. }, .. }| {
-            span_ms.end = span_ms.end.min(now_ms).min(new.span_ms.start);
+            span_ms.end = span_ms.end.min(end_ms);
             span_ms.end > span_ms.start.max(judged_ms - IN_DOUBT_MS)
         });
         if replaced.len() > REPLACED_MAX {
@@ -162,13 +147,28 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N148")]
-    #[allow(non_snake_case)]
-    fn open_N148_a_plan_that_is_deleted_first_holds_for_the_fixes_from_before() {
+    fn a_plan_that_is_deleted_first_holds_for_the_fixes_from_before() {
         let [night, day] =
             ["night", "day"].map(|it| save_as(it, json!({"secure_zones": ["yard"]})));
-        let found = breaches(&[(0, &night), (9, &delete), (9, &day)]);
-        assert!(found.starts_with("exit"), "N148");
+        for (slice, next) in (1..20).flat_map(|it| [(it, &day), (it, &night)]) {
+            assert_eq!(
+                breaches(&[(0, &night), (slice, &delete), (slice, next)]),
+                "exit",
+                "{slice}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_deleted_plan_is_not_listed_and_a_later_change_removes_its_record() {
+        let after = |rules: &Rules, changes: Vec<RecordChange>| {
+            rules.changed(changes.into_iter().map(|it| (it.key, it.value)))
+        };
+        let [night, day] = ["night", "day"].map(|it| save_as(it, json!({"stop_s_max": 600})));
+        let rules = after(&Rules::default(), night(&Rules::default(), 0));
+        let rules = after(&rules, delete(&rules, 5));
+        assert_eq!((rules.plans.by_name.len(), rules.records.len()), (0, 1));
+        assert_eq!(Vec::from_iter(after(&rules, day(&rules, 30)).records.keys()), ["plan/day"]);
     }
 
     #[test]
