@@ -1,6 +1,6 @@
 # N3: two lost disks end the cluster
 
-State: fixed, unless the control log has no copy left or only a stale one
+State: fixed, unless the control log has no copy left
 
 **Found by** an independent tester (a model). The third copy was whole, but no order let it go on. The export hung, and a backup was refused without naming a shard.
 
@@ -11,4 +11,4 @@ look for each log's leader, and name those that have none.
 
 **Test.** `replica/tests/cluster/survivors.rs`, `simulation/lost_logs.rs`, and `tests/known-bugs/cluster/fixed/N3-lost-disks.py`.
 
-**What is left.** A shard that has missed slices forgets its groups, so those may start again or never end. An export that is under way when a shard loses its leader still waits 60 s, and then breaks off.
+**What is left.** A shard that has missed slices forgets its groups, so those may start again or never end.

@@ -49,7 +49,20 @@ Only a shard can end an episode, and no log kept a list of them.
 The control log folds the trip events whenever it files them (`control/episodes.rs`). An `Advance` that drops the groups carries the shard's share. The shard opens what it lacks and drops what the feed has ended, and later looks end the rest.
 The tests above now require that every episode's events follow, and that all end. That check has not been seen to fail without the fix.
 
+## A lost partition's groups
+
+Their starts are gone, so no log can end them. Webhooks and boards kept them open for good.
+
+| option | fault |
+|---|---|
+| Keep every group in the control log too | Partitions exist to keep those events from the coordinator. |
+| Put ends in the feed | A new reader would get ends without starts, and without members. |
+| **The control log lists the restarts, and triage ends what each leaves open** | A reader of the plain feed must heed `groups_restarted`. |
+
+Triage knows the members of every alert. It records those that it ends so (`triage/lost_groups.rs`), and webhooks and tenants' feeds make `group.ended` from that. Boards are built anew.
+
+**Tests.** `dispatch/src/lost_log_tests.rs`, and [W3's script](W3-lost-partition-leaves-ghost-groups.md), which was seen to fail without the fix.
+
 ## What remains
 
-- A lost partition takes its groups' starts with it. The stored feed is whole without them, but a reader that saw them live gets no end for them.
-- By reading: a control log that goes on from a copy which is slices older than the shards finds no shard ready.
+A lost standing group or crowd that was never an alert gets no `group.ended` at a webhook or in a tenant's feed. No log that is left has its members.

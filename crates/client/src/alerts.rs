@@ -64,6 +64,8 @@ pub struct AlertPage {
     /// The latest slice published.
     pub published: convoy_core::Slice,
     pub published_slice_end: String,
+    /// As [`Progress::groups_restarted`].
+    pub groups_restarted: Option<convoy_core::Slice>,
 }
 
 impl AlertPage {
@@ -73,14 +75,21 @@ impl AlertPage {
         const EVENT: &str = r#"{"slice_end":"#;
         let body = String::from_utf8(body).ok().filter(|body| body.starts_with(OPENING))?;
         let end = body.rfind(CLOSING)?;
-        let Progress { next, published, published_slice_end } =
+        let Progress { next, published, published_slice_end, groups_restarted } =
             serde_json::from_str(&format!("{{{}", &body[end + "],".len()..])).ok()?;
         let starts = memchr::memmem::find_iter(&body.as_bytes()[..end], EVENT);
         let mut breaks: Vec<_> = starts.map(|start| start - 1).collect();
         let is_sound = breaks.first().map_or(end, |bracket| bracket + 1) == OPENING.len()
             && breaks.iter().skip(1).all(|&comma| body.as_bytes()[comma] == b',');
         breaks.push(end);
-        is_sound.then_some(Self { body, breaks, next, published, published_slice_end })
+        is_sound.then_some(Self {
+            body,
+            breaks,
+            next,
+            published,
+            published_slice_end,
+            groups_restarted,
+        })
     }
 
     /// Gives up if no bytes come for `stall_max`.

@@ -70,7 +70,7 @@ impl GroupFold {
         let broken = |why: String| std::io::Error::new(std::io::ErrorKind::InvalidData, why);
         for json in page.events() {
             let line: Line = serde_json::from_str(json)?;
-            self.complete(line.slice - 1, &mut each)?;
+            self.complete(line.slice - 1, page.groups_restarted, &mut each)?;
             let event = line.into_event().map_err(|why| broken(format!("{why}: {json}")))?;
             let Some(event) = event else { continue };
             let starts = matches!(event.change, GroupChange::Started { .. });
@@ -79,14 +79,24 @@ impl GroupFold {
             }
             self.roster.apply(&[Event::Group(event)]);
         }
-        self.complete(page.next.through(), &mut each)
+        self.complete(page.next.through(), page.groups_restarted, &mut each)
     }
 
     fn complete(
         &mut self,
         through: Slice,
+        restarted: Option<Slice>,
         each: &mut impl FnMut(Slice, &Roster) -> std::io::Result<()>,
     ) -> std::io::Result<()> {
+        if let Some(restart) = restarted.filter(|it| (self.through + 1..=through).contains(it)) {
+            self.complete(restart - 1, None, each)?;
+        }
+        if let Some(restart) = restarted.filter(|it| *it <= through) {
+            let groups = &mut self.roster.groups;
+            while let Some(ended) = groups.first_entry().filter(|it| it.key().born < restart) {
+                ended.remove();
+            }
+        }
         if !self.roster.groups.is_empty() {
             (self.through + 1..=through).try_for_each(|slice| each(slice, &self.roster))?;
         }

@@ -17,6 +17,8 @@ mod input;
 mod ledger;
 mod locate;
 mod losses;
+#[cfg(test)]
+mod lost_log_tests;
 mod rules;
 mod store;
 mod tags;

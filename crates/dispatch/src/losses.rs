@@ -138,11 +138,11 @@ pub async fn feed(dispatch: &Dispatch, after: Slice, wait: Duration) -> Result<F
         return Ok(page);
     }
     let ((_, before), mut through) = (last_groups(service, after).await?, after + 1);
-    let (published, later) = loop {
+    let (published, losses, later) = loop {
         if let Some(page) = unless_lost(service.feed(Some(through), Duration::ZERO).await)?
             && let Some((_, later)) = unless_lost(service.groups(Some(through)).await)?
         {
-            break (page.published, later);
+            break (page.published, page.losses, later);
         }
         through += 1;
     };
@@ -152,7 +152,7 @@ pub async fn feed(dispatch: &Dispatch, after: Slice, wait: Duration) -> Result<F
     let bridge = move || between(&before, &later, through).split_off(&(after + 1));
     let slices = dispatch.lane.run(bridge).await.into_iter();
     let slices = slices.map(|(slice, events)| Arc::new(SliceEvents { slice, events }));
-    Ok(FeedPage { slices: slices.collect(), through, published })
+    Ok(FeedPage { slices: slices.collect(), through, published, losses })
 }
 
 /// Events that lead from one roster to that of a later slice. All but births are put in that slice.

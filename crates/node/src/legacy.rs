@@ -7,6 +7,8 @@ use bytes::Bytes;
 use convoy_core::{Millis, SettingsChange, Slice, Vehicle};
 use convoy_history::Catalog;
 use convoy_routes::{Format2Knowledge, Knowledge};
+use convoy_service::wire::Losses;
+use serde::de::DeserializeOwned;
 
 use crate::codec::{decode, decode_stored, split_entry};
 use crate::control::State;
@@ -47,6 +49,14 @@ pub fn control_state(saved: &[u8]) -> io::Result<Option<(State, Knowledge, usize
     };
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok(Some((state, knowledge, parts)))
+}
+
+/// Reads a checkpoint that ends with its alert log's losses, or one of the version before, which has none.
+pub fn with_losses<T: DeserializeOwned>(version: u8, saved: &[u8]) -> io::Result<(T, Losses)> {
+    if saved.first() == Some(&(version - 1)) {
+        return Ok((decode_stored(version - 1, saved)?, Losses::default()));
+    }
+    decode_stored(version, saved)
 }
 
 /// A shard's archive in version 2, which has no late fixes. Releases up to 0.4.0 stored no bounds.

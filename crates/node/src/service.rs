@@ -101,6 +101,10 @@ impl Service for Node {
         Ok(read::feed::page(&self.reads, after, wait).await?)
     }
 
+    fn era(&self) -> u64 {
+        self.base.view().map_or(0, |view| view.topology.era())
+    }
+
     async fn published(&self) -> Result<Slice> {
         Ok(self.base.ask(CONTROL, &read::published::ReadPublished).await?)
     }

@@ -101,6 +101,8 @@ pub struct FeedPage {
     pub through: Slice,
     /// The latest slice published.
     pub published: Slice,
+    /// All that bear on these slices.
+    pub losses: wire::Losses,
 }
 
 /// Route inputs in order, each with the first slice that it applies to.
@@ -262,6 +264,12 @@ pub trait Service: Send + Sync + 'static {
     /// The slices after `after`, waiting up to `wait` for one to be published. `None` starts at
     /// the oldest slice retained. A slice that is no longer retained is `NotFound`.
     async fn feed(&self, after: Option<Slice>, wait: Duration) -> Result<FeedPage>;
+
+    /// Rises whenever the records and ledgers may have gone back to an earlier state. Their versions and
+    /// numbers are then used again, so whatever has been read from them is void.
+    fn era(&self) -> u64 {
+        0
+    }
 
     /// The latest slice published, which is at least any that any node had shown before the call.
     /// It takes a round among the control log's copies.

@@ -32,6 +32,9 @@ pub const USUAL_COPIES: usize = 3;
 /// The number of the control log.
 pub const CONTROL: GroupId = 0;
 
+/// More than any era has changes.
+const ERA_VERSIONS: u64 = 1 << 32;
+
 /// What a log is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -54,7 +57,7 @@ impl fmt::Display for Role {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Topology {
-    /// 0 at the founding, and one more with each change.
+    /// 0 at the founding, and one more with each change. It leaps with each [era](Self::era).
     pub version: u64,
     /// Set when the shards are placed.
     pub charter: Option<Arc<Charter>>,
@@ -137,6 +140,16 @@ pub enum Standing {
 }
 
 impl Topology {
+    /// It rises whenever the control log may have gone back to an earlier state.
+    pub fn era(&self) -> u64 {
+        self.version / ERA_VERSIONS
+    }
+
+    /// Makes this newer than any topology that the control log may have forgotten.
+    pub fn begin_era(&mut self) {
+        self.version = (self.era() + 1) * ERA_VERSIONS;
+    }
+
     /// It counts those that hold no range. [`Self::shard_maps`] says where a vehicle is.
     pub fn shard_count(&self) -> usize {
         self.shard_logs.len()

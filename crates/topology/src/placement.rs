@@ -34,6 +34,12 @@ impl Placement {
         self.settled_count > 1 && self.holders[self.settled_count..].contains(&id)
     }
 
+    /// Whether so many voters are no majority of those that the group last settled with. Only an
+    /// operator's order leaves it so few.
+    pub fn is_minority(&self, voters: usize) -> bool {
+        2 * voters <= self.settled_count
+    }
+
     /// Records that the voters are now the wanted ones.
     pub fn settle(&mut self) {
         self.holders.clone_from(&self.wanted);

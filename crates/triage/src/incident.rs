@@ -139,6 +139,11 @@ impl IncidentKind {
         }
     }
 
+    /// The kind of the group that it is of, if it is of one.
+    pub fn of_group(self) -> Option<Kind> {
+        [Kind::Convoy, Kind::Stationary, Kind::Crowd].into_iter().find(|it| self == (*it).into())
+    }
+
     /// A standing group or a crowd that is an alert also counts as a convoy.
     pub fn is_among(self, kinds: &[Self], is_alert: bool) -> bool {
         kinds.contains(&self) || (is_alert && !self.is_alert() && kinds.contains(&Self::Convoy))

@@ -54,6 +54,12 @@ impl Life {
         self.alarm.turn(settings, slice, self.kind.is_alert(), || false);
     }
 
+    /// Its group as a roster would list it.
+    pub fn group(&self) -> Option<Group> {
+        let kind = self.kind.of_group()?;
+        Some(Group { kind, vehicles: self.vehicles.clone(), place: self.event_place })
+    }
+
     pub fn is_alert(&self) -> bool {
         self.alarm != Alarm::Quiet
     }

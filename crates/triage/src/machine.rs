@@ -7,7 +7,7 @@ use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::{Ask, Evidence, Tracks};
 use convoy_core::{
     Alarms, Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Millis, Point, Roster,
-    Settings, Slice, Vehicle,
+    Settings, Slice, SliceEvents, Vehicle,
 };
 
 use crate::case::{Alert, Case};
@@ -155,6 +155,32 @@ impl Machine {
         saved.into_iter().for_each(|changes| state.load(changes));
         state.adopt_old_alarms();
         Self { state, roster }
+    }
+
+    /// For a machine that has been loaded with other groups than it has taken, since a log has lost events.
+    /// It keeps those that are alerts, so that they can end, and forgets the others.
+    pub fn mend_roster(&mut self) {
+        let (State { alerts, stands, .. }, groups) = (&mut self.state, &mut self.roster.groups);
+        for (id, alert) in alerts.iter() {
+            if let Some(id) = id.group().filter(|id| !groups.contains_key(id)) {
+                groups.extend(alert.life.group().map(|group| (id, group)));
+            }
+        }
+        stands.retain(|id, _| groups.contains_key(id));
+    }
+
+    /// For a slice in which all groups restart: adds an end for each group that its events leave open.
+    /// Returns those of them that are or were alerts.
+    pub fn end_the_rest(&self, slice: &mut SliceEvents) -> Roster {
+        let mut rest = self.roster.clone();
+        rest.apply(&slice.events);
+        rest.groups.retain(|id, _| id.born < slice.slice);
+        let as_alert =
+            |id: &GroupId| Some((id.clone(), self.state.alerts.get(&id.into())?.life.group()?));
+        let alerts = Roster { groups: rest.groups.keys().filter_map(as_alert).collect() };
+        let events = std::mem::take(&mut slice.events);
+        *slice = SliceEvents::merge(slice.slice, vec![rest.into_ends(), events]);
+        alerts
     }
 
     /// The whole state, or what has changed since the last call.

@@ -86,7 +86,7 @@ def call(cluster, method, path, body=None, node=None):
 class Receiver:
     """A webhook's endpoint. It answers 503 once it has taken `room` messages. `offered` has the refused ones too."""
 
-    def __init__(self, cluster, room=math.inf):
+    def __init__(self, cluster, room=math.inf, path="webhooks/pager", offset=60):
         self.taken, self.offered, self.room = [], [], room
         receiver = self
 
@@ -104,8 +104,8 @@ class Receiver:
             def log_message(self, *_):
                 pass
 
-        background(http.server.ThreadingHTTPServer(("127.0.0.1", cluster.port + 60), Handler).serve_forever)
-        call(cluster, "PUT", "/v1/webhooks/pager", {"url": f"http://127.0.0.1:{cluster.port + 60}/"})
+        background(http.server.ThreadingHTTPServer(("127.0.0.1", cluster.port + offset), Handler).serve_forever)
+        call(cluster, "PUT", "/v1/" + path, {"url": f"http://127.0.0.1:{cluster.port + offset}/"})
 
 
 def ids(events, kind):
@@ -187,8 +187,3 @@ def degrees(x, y):
 
 def row(name, at, x, y):
     return "%s,%d,%.7f,%.7f" % (name, at, *degrees(x, y))
-
-
-def panics(cluster):
-    lines = [line for name in os.listdir(cluster.dir) if name.endswith(".log") for line in open(cluster.dir + "/" + name)]
-    return [(line + after).strip() for line, after in zip(lines, lines[1:] + [""]) if "panicked" in line]

@@ -63,6 +63,7 @@ pub struct Reader {
 /// A stretch of one slice's bytes.
 pub struct Span {
     slice: Slice,
+    first_index: u32,
     rendered: Option<Arc<Rendered>>,
     bytes: Range<usize>,
     /// How many of them pass the filter.
@@ -83,6 +84,7 @@ impl Reader {
                 return Err(ServiceError::Unavailable("this node is stopping".into()));
             }
         };
+        self.require_same_numbering(&page)?;
         let mut room = self.limit;
         let stop = page
             .slices
@@ -94,7 +96,21 @@ impl Reader {
         self.cursor = Some(next);
         let published = self.known_published.unwrap_or(page.published).max(page.published);
         let published_slice_end = rfc3339(self.settings.end_of(published));
-        Ok(Progress { next, published, published_slice_end })
+        let groups_restarted = page.losses.restart_by(next.through());
+        Ok(Progress { next, published, published_slice_end, groups_restarted })
+    }
+
+    /// A cursor within a slice says nothing of what has been read, once that slice is numbered anew.
+    fn require_same_numbering(&self, page: &Page) -> Result<()> {
+        let Some(Cursor { slice, index: Some(index) }) = self.cursor else { return Ok(()) };
+        let found = page.slices.first().filter(|it| it.slice == slice);
+        if found.is_none_or(|it| it.first_index <= index) {
+            return Ok(());
+        }
+        Err(ServiceError::Rejected(format!(
+            "this cursor is void, since its slice has lost events; read on after slice {}",
+            slice - 1
+        )))
     }
 
     async fn next_page(&self, wait: Duration) -> Result<Page> {
@@ -140,6 +156,7 @@ impl Reader {
         let comma = usize::from(self.framing == Framing::Array && self.unsent.is_empty());
         self.unsent.push_back(Span {
             slice: slice.slice,
+            first_index: slice.first_index,
             rendered: Some(slice.clone()),
             bytes: slice.offsets[start] + comma..slice.offsets[end],
             length: length - comma,
@@ -160,6 +177,9 @@ impl Reader {
             Some(rendered) => rendered,
             none => {
                 let slice = self.source.slice(span.slice, (self.framing, self.selection)).await?;
+                if slice.first_index != span.first_index {
+                    return Err(ServiceError::Unavailable("the slice has just lost events".into()));
+                }
                 none.insert(share(&slice, self.tenant.as_ref()).expect("it renders as before"))
             }
         };

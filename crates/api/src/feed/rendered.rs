@@ -65,6 +65,8 @@ fn kind_of(event: &Event) -> Option<Kind> {
 
 pub struct Rendered {
     pub slice: Slice,
+    /// See [`convoy_service::wire::Losses::first_index`].
+    pub first_index: u32,
     /// Each event's index in its slice, of which this may be a selection.
     pub indexes: Vec<u32>,
     /// One for each event.
@@ -84,14 +86,16 @@ impl Rendered {
         settings: &Settings,
         events: &SliceEvents,
         entries: &[Entry],
+        first_index: u32,
         (framing, selection): (Framing, Selection),
     ) -> Self {
-        let lines = convoy_triage::lines(settings, entries, events.events.len());
+        let first = first_index as usize;
+        let lines = convoy_triage::lines(settings, entries, first + events.events.len());
         let (slice, count) = (events.slice, events.events.len() + lines.len());
         let writer = EventWriter::new(settings, slice);
-        let write = |index, bytes: &mut Vec<u8>| {
+        let write = |index: usize, bytes: &mut Vec<u8>| {
             if let Some(event) = events.events.get(index) {
-                writer.write(index, event, bytes);
+                writer.write(first + index, event, bytes);
                 return Class::of(event);
             }
             let line = &lines[index - events.events.len()];
@@ -101,20 +105,29 @@ impl Rendered {
         };
         let is_selected = |&index: &usize| {
             let event = events.events.get(index);
-            selection.has(index, event.map(Event::event_type), event.and_then(kind_of))
+            selection.has(first + index, event.map(Event::event_type), event.and_then(kind_of))
         };
         let indexes = (0..count).filter(is_selected).map(|index| index as u32).collect();
-        Self::frame(slice, framing, (events.without_warnings().len(), indexes), write)
+        Self::frame(
+            (slice, first_index),
+            framing,
+            (events.without_warnings().len(), indexes),
+            write,
+        )
     }
 
-    pub fn of_shares(slice: Slice, framing: Framing, shares: HashMap<String, Lines>) -> Self {
+    pub fn of_shares(
+        start: (Slice, u32),
+        framing: Framing,
+        shares: HashMap<String, Lines>,
+    ) -> Self {
         let render = |lines: Lines| {
             let is_plain =
                 |it: &Class| it.event_type.is_some_and(|it| it != EventType::GroupForming);
             let counts =
                 (lines.partition_point(|it| is_plain(&it.0)), (0..lines.len() as u32).collect());
             let mut lines = lines.into_iter();
-            Self::frame(slice, framing, counts, |_, bytes| {
+            Self::frame(start, framing, counts, |_, bytes| {
                 let (class, line) = lines.next().expect("they were counted");
                 bytes.extend(line);
                 class
@@ -126,8 +139,9 @@ impl Rendered {
         Self { shares, size_bytes, ..render(Vec::new()) }
     }
 
+    /// Its other arguments count the events from 0.
     fn frame(
-        slice: Slice,
+        (slice, first_index): (Slice, u32),
         framing: Framing,
         (first_warning, indexes): (usize, Vec<u32>),
         mut write: impl FnMut(usize, &mut Vec<u8>) -> Class,
@@ -141,7 +155,7 @@ impl Rendered {
             match framing {
                 Framing::Array => bytes.push(b','),
                 Framing::Stream => {
-                    let id = Cursor { slice, index: Some(index) };
+                    let id = Cursor { slice, index: Some(first_index + index) };
                     write!(bytes, "id: {id}\ndata: ").expect("a Vec takes every write");
                 }
             }
@@ -167,7 +181,8 @@ impl Rendered {
             + size_of_val(&offsets[..]);
         Self {
             slice,
-            indexes,
+            first_index,
+            indexes: indexes.into_iter().map(|it| first_index + it).collect(),
             classes,
             offsets,
             warnings_from,

@@ -27,6 +27,7 @@ pub type Lines = Vec<(Class, Vec<u8>)>;
 pub struct Dealer<'a> {
     settings: &'a Settings,
     secret: &'a [u8],
+    first_index: usize,
     shares: HashMap<String, Lines>,
 }
 
@@ -46,18 +47,19 @@ fn members<'a>(roster: &'a Roster, id: &GroupId) -> &'a [Vehicle] {
 impl<'a> Dealer<'a> {
     /// Deals out a slice, and carries the roster of the slice before past it.
     pub fn deal(
-        (settings, secret): (&'a Settings, &'a [u8]),
+        (settings, secret, first_index): (&'a Settings, &'a [u8], u32),
         events: &SliceEvents,
         entries: &[Entry],
         roster: &mut Roster,
     ) -> HashMap<String, Lines> {
-        let mut dealer = Self { settings, secret, shares: HashMap::new() };
+        let mut dealer =
+            Self { settings, secret, first_index: first_index as usize, shares: HashMap::new() };
         let writer = EventWriter::new(settings, events.slice);
         for event in &events.events {
             for (tenant, event, strangers) in dealer.views(event, roster) {
                 let (lines, mut line) =
                     (dealer.shares.entry(tenant.into()).or_default(), Vec::new());
-                writer.write(lines.len(), &event, &mut line);
+                writer.write(dealer.first_index + lines.len(), &event, &mut line);
                 line.pop();
                 line.extend(format!(r#","strangers":{strangers}}}"#).bytes());
                 lines.push((Class::of(&event), line));
@@ -182,7 +184,7 @@ impl<'a> Dealer<'a> {
                 let more = [
                     ("id", json!(id)),
                     whose,
-                    ("index", json!(lines.len())),
+                    ("index", json!(self.first_index + lines.len())),
                     ("strangers", json!(strangers)),
                 ];
                 let fields =
@@ -229,7 +231,7 @@ mod tests {
         };
         let events = SliceEvents { slice: 9, events: Vec::new() };
         let shares =
-            Dealer::deal((&Settings::default(), b""), &events, &[entry], &mut Roster::default());
+            Dealer::deal((&Settings::default(), b"", 0), &events, &[entry], &mut Roster::default());
         serde_json::from_slice(&shares["a"][0].1).unwrap()
     }
 

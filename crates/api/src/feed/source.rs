@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use convoy_core::{Slice, SliceEvents};
+use convoy_core::{Roster, Slice, SliceEvents};
+use convoy_service::wire::Losses;
 use convoy_service::{Result, Service, ServiceError};
 use convoy_triage::Entry;
 use futures::FutureExt;
@@ -43,6 +44,7 @@ pub struct Page {
     pub slices: Vec<Arc<Rendered>>,
     pub through: Slice,
     pub published: Slice,
+    pub losses: Losses,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -59,6 +61,9 @@ pub type Triaged = (BTreeMap<Slice, Vec<Entry>>, Slice);
 pub trait TriageFeed: Send + Sync {
     /// The entries after a slice, as far towards another as triage has come. It waits briefly for the first.
     fn page(&self, after: Slice, through: Slice) -> BoxFuture<'_, Result<Triaged>>;
+
+    /// The alerts that a restart of the groups has ended without an event. Triage must have taken its slice.
+    fn lost_groups(&self, restart: Slice) -> BoxFuture<'_, Result<Roster>>;
 }
 
 type Flight = WeakShared<BoxFuture<'static, Result<Page>>>;
@@ -95,6 +100,7 @@ impl Source {
                 bytes: 0,
                 bytes_max: cache_bytes_max,
                 evicted: Evicted::default(),
+                losses: Losses::default(),
             }),
             published: AtomicI64::new(Slice::MIN),
             backlog_fetches: Semaphore::new(BACKLOG_FETCHES_MAX),
@@ -122,7 +128,8 @@ impl Source {
         let slices: Vec<_> =
             next_slices.map_while(|slice| self.cached(slice, fetch.form)).collect();
         if let Some(through) = slices.last().map(|last| last.slice) {
-            return Ok(Page { slices, through, published: self.published().await? });
+            let losses = self.cache.lock().losses.clone();
+            return Ok(Page { slices, through, published: self.published().await?, losses });
         }
         let flight = {
             let mut flights = self.flights.lock();
@@ -153,6 +160,7 @@ impl Source {
         let wait = if waits && !behind { SERVICE_WAIT } else { Duration::ZERO };
         let page = self.service.feed(after, wait).await?;
         self.note_published(page.published);
+        self.cache.lock().learn(&page.losses);
         let (mut entries, mut through) = (BTreeMap::new(), page.through);
         if let Some(triage) = self.triage.as_ref().filter(|_| after < Some(through)) {
             let after = match after {
@@ -167,15 +175,23 @@ impl Source {
         }
         all.retain(|slice, _| *slice <= through);
         if let Some(dealing) = &self.dealing {
-            let page = Page { slices: Vec::new(), through, published: page.published };
+            let page = Page {
+                slices: Vec::new(),
+                through,
+                published: page.published,
+                losses: page.losses,
+            };
             return self.deal(dealing, (after, form), all, entries, page).await;
         }
         let mut slices = Vec::with_capacity(all.len());
         for (slice, events) in all {
             let entries = entries.remove(&slice).unwrap_or_default();
-            slices.push(self.render(events, entries, form, slice == page.published).await?);
+            let first_index = page.losses.first_index(slice);
+            slices.push(
+                self.render(events, entries, first_index, form, slice == page.published).await?,
+            );
         }
-        Ok(Page { slices, through, published: page.published })
+        Ok(Page { slices, through, published: page.published, losses: page.losses })
     }
 
     /// Fills a page with the tenants' shares. An event does not list all its members, so this needs rosters.
@@ -192,7 +208,9 @@ impl Source {
             return Ok(Page { slices, ..page });
         }
         let (charter, secret) = (self.service.charter()?, dealing.secret(&*self.service).await?);
-        let mut known = after.and_then(|after| dealing.take_roster(after));
+        // A roster that was carried from before a loss has groups that a stored one lacks.
+        let is_past_losses = |after: &Slice| page.losses.restarts.last() <= Some(after);
+        let mut known = after.filter(is_past_losses).and_then(|after| dealing.take_roster(after));
         for (slice, events) in all {
             let mut roster = match known.take() {
                 Some(roster) => roster,
@@ -201,14 +219,17 @@ impl Source {
             };
             let (settings, secret) = (charter.settings, secret.clone());
             let entries = entries.remove(&slice).unwrap_or_default();
+            let (first_index, lost) =
+                (page.losses.first_index(slice), self.lost_groups(&page.losses, slice).await?);
             let job = move || {
+                let events = with_lost_ends(events, lost, Arc::make_mut(&mut roster));
                 let shares = Dealer::deal(
-                    (&settings, &secret),
+                    (&settings, &secret, first_index),
                     &events,
                     &entries,
                     Arc::make_mut(&mut roster),
                 );
-                (Arc::new(Rendered::of_shares(slice, form.0, shares)), roster)
+                (Arc::new(Rendered::of_shares((slice, first_index), form.0, shares)), roster)
             };
             let lane = if slice == page.published { &self.head_lane } else { &self.backlog_lane };
             let (rendered, roster) = lane.run(job).await;
@@ -222,21 +243,31 @@ impl Source {
         Ok(page)
     }
 
+    async fn lost_groups(&self, losses: &Losses, slice: Slice) -> Result<Roster> {
+        match self.triage.as_ref().filter(|_| losses.restarts.contains(&slice)) {
+            Some(triage) => triage.lost_groups(slice).await,
+            None => Ok(Roster::default()),
+        }
+    }
+
     async fn render(
         self: &Arc<Self>,
         events: Arc<SliceEvents>,
         entries: Vec<Entry>,
+        first_index: u32,
         form: Form,
         at_head: bool,
     ) -> Result<Arc<Rendered>> {
-        if let Some(rendered) = self.cached(events.slice, form) {
+        let is_alike = move |it: &Arc<Rendered>| it.first_index == first_index;
+        if let Some(rendered) = self.cached(events.slice, form).filter(is_alike) {
             return Ok(rendered);
         }
         let (source, settings) = (self.clone(), self.service.charter()?.settings);
         // The job ahead of this one in the lane may be for the same slice.
         let job = move || {
-            source.cached(events.slice, form).unwrap_or_else(|| {
-                let rendered = Arc::new(Rendered::new(&settings, &events, &entries, form));
+            source.cached(events.slice, form).filter(is_alike).unwrap_or_else(|| {
+                let rendered =
+                    Arc::new(Rendered::new(&settings, &events, &entries, first_index, form));
                 source.cache.lock().put(form, rendered.clone());
                 rendered
             })
@@ -251,15 +282,34 @@ impl Source {
     }
 }
 
+/// Adds the ends of lost groups to a slice, and those groups to the roster of the slice before.
+fn with_lost_ends(events: Arc<SliceEvents>, lost: Roster, before: &mut Roster) -> Arc<SliceEvents> {
+    if lost.groups.is_empty() {
+        return events;
+    }
+    before.groups.extend(lost.groups.clone());
+    SliceEvents::merge(events.slice, vec![lost.into_ends(), events.events.clone()]).into()
+}
+
 /// Slices in the order of their rendering, with its time.
 struct Cache {
     slices: LruCache<(Slice, Form), (Arc<Rendered>, Instant)>,
     bytes: usize,
     bytes_max: usize,
     evicted: Evicted<Rendered>,
+    /// Those of the first page that told of the latest restart.
+    losses: Losses,
 }
 
 impl Cache {
+    /// Drops all that was rendered before a loss.
+    fn learn(&mut self, losses: &Losses) {
+        if losses.restarts.last() > self.losses.restarts.last() {
+            (self.losses, self.bytes) = (losses.clone(), 0);
+            self.slices.clear();
+        }
+    }
+
     fn is_outgrown(&self) -> bool {
         let held = self.evicted.held();
         let bytes: usize = held.iter().map(|rendered| rendered.size_bytes).sum();

@@ -66,7 +66,7 @@ impl TenantFeed {
         let (page, mut events) = (self.0.page(fetch).await?, Vec::new());
         for share in page.slices.iter().filter_map(|it| it.shares.get(tenant.as_str())) {
             for (index, class) in share.classes.iter().enumerate() {
-                let cursor = Cursor { slice: share.slice, index: Some(index as u32) };
+                let cursor = Cursor { slice: share.slice, index: Some(share.indexes[index]) };
                 if (cursor.slice > after.slice || cursor.index > after.index)
                     && class.kind != Some(Kind::Stationary)
                     && class.event_type != Some(EventType::GroupForming)

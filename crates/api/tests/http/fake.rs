@@ -264,7 +264,12 @@ impl Service for Fake {
         let through = published.min(after.max(oldest - 1) + 3);
         let script = self.script.lock();
         let slices = script.slices.range(after + 1..).take_while(|(slice, _)| **slice <= through);
-        Ok(FeedPage { slices: slices.map(|(_, it)| it.clone()).collect(), through, published })
+        Ok(FeedPage {
+            slices: slices.map(|(_, it)| it.clone()).collect(),
+            through,
+            published,
+            losses: Default::default(),
+        })
     }
 
     async fn published(&self) -> Result<Slice> {

@@ -487,6 +487,7 @@ impl<'a> Feed<'a> {
 
 /// Warnings follow the route events, so a reference that has none of those numbers them lower.
 fn renumber(line: String, index: u32, skipped: u32) -> String {
+    let skipped = skipped + convoy_service::wire::Losses::first_index_with(index);
     match line.strip_suffix(&format!(":{index}}}")).filter(|_| skipped > 0) {
         Some(head) => format!("{head}:{}}}", index.saturating_sub(skipped)),
         None => line,

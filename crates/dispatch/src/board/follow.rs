@@ -187,6 +187,7 @@ pub async fn follow(dispatch: Arc<Dispatch>) {
 }
 
 async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
+    let era = dispatch.service.era();
     build(dispatch).await?;
     let feed = async {
         loop {
@@ -198,10 +199,11 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
         }
     };
     let records = async {
-        loop {
+        while dispatch.service.era() == era {
             sleep(RECORDS_GAP).await;
             _ = tokio::join!(read_records(dispatch), read_assessments(dispatch));
         }
+        Ok(())
     };
     let places = async {
         let mut beats = dispatch.board.beat.subscribe();
@@ -277,6 +279,10 @@ async fn actions_in(
 async fn read_feed(dispatch: &Dispatch, wait: Duration) -> Result<bool> {
     let after = dispatch.board.work(|board| board.published).await?;
     let page = losses::feed(dispatch, after, wait).await?;
+    if dispatch.board.beat.borrow().is_some() && page.losses.restart_by(page.through) > Some(after)
+    {
+        return Err(ServiceError::NotFound("a log has lost events that the board has".into()));
+    }
     let (caught_up, now_ms) = (page.through >= page.published, dispatch.service.now_ms());
     let charter = dispatch.service.charter()?;
     let advance = move |board: &mut Board, _: &mut Beat| {

@@ -18,6 +18,7 @@ pub mod zones;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use convoy_api::{Change, Lane};
 use convoy_core::{Millis, Point, Vehicle};
@@ -251,12 +252,12 @@ impl convoy_triage::Rules for Rules {
     }
 }
 
-/// This node's copy of the rules.
-pub struct Cache(tokio::sync::Mutex<Arc<Rules>>, Lane);
+/// This node's copy of the rules, and the [era](Service::era) that they are of.
+pub struct Cache(tokio::sync::Mutex<Arc<Rules>>, Lane, AtomicU64);
 
 impl Default for Cache {
     fn default() -> Self {
-        Self(Default::default(), Lane::new(1))
+        Self(Default::default(), Lane::new(1), AtomicU64::default())
     }
 }
 
@@ -271,9 +272,13 @@ impl Cache {
 
     /// The rules with every change made before the call.
     pub async fn current(&self, service: &dyn Service) -> Result<Arc<Rules>> {
+        let era = service.era();
         let ((mut version, ()), head) =
             tokio::try_join!(store::get_or_default(service, HEAD_KEY), Tags::head(service))?;
         let mut kept = self.0.lock().await;
+        if self.2.swap(era, Relaxed) != era {
+            *kept = Arc::default();
+        }
         if let Some(tags) = kept.tags.newer(service, &self.1, head).await? {
             Arc::make_mut(&mut kept).tags = Arc::new(tags);
         }

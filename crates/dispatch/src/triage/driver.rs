@@ -17,7 +17,7 @@ use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
 use super::pins::Pins;
-use super::{RETRY_GAP, entries, legacy, urgent};
+use super::{RETRY_GAP, entries, legacy, lost_groups, urgent};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
@@ -47,6 +47,7 @@ pub struct Driver {
     /// For how long the latest slices have been empty, with nobody there to see them.
     stopped_ms: Millis,
     teller: urgent::Teller,
+    lost: lost_groups::Keys,
 }
 
 async fn roster(dispatch: &Dispatch, slice: Slice) -> Result<Roster> {
@@ -101,6 +102,7 @@ impl Driver {
             empty_through,
             stopped_ms: 0,
             teller: urgent::Teller::default(),
+            lost: lost_groups::Keys::load(service).await?,
         };
         if saves.is_empty() {
             let (machine, changes) = begin(&driver.dispatch).await?;
@@ -117,7 +119,9 @@ impl Driver {
             let saves =
                 saves.iter().map(|it| checkpoint::unpack(it)).collect::<Result<Vec<_>>>()?;
             if from == slice {
-                return Ok(Machine::load(saves, roster));
+                let mut machine = Machine::load(saves, roster);
+                machine.mend_roster();
+                return Ok(machine);
             }
             let mut machine = Machine::load(saves, Roster::default());
             machine.skip_to(&settings, from, roster);
@@ -172,7 +176,14 @@ impl Driver {
                 _ => {}
             }
             let slice = machine.slice() + 1;
-            let events = slices.next_if(|it| it.slice == slice).unwrap_or_default();
+            let mut events = slices.next_if(|it| it.slice == slice).unwrap_or_default();
+            if page.losses.restarts.contains(&slice) {
+                let mut all = SliceEvents { slice, ..Arc::unwrap_or_clone(events) };
+                let end = move || (machine.end_the_rest(&mut all), Arc::new(all), machine);
+                let lost;
+                (lost, events, machine) = dispatch.ranking.run(end).await;
+                self.lost.write(service, slice, &lost).await?;
+            }
             let entries;
             (machine, entries) = self.take(machine, &charter, events, rules.clone()).await?;
             found.extend(entries);
@@ -182,6 +193,7 @@ impl Driver {
         }
         let mut changes = Vec::from_iter(pins.release(machine.slice()));
         changes.push(store::remove(urgent::KEY));
+        changes.extend(self.lost.expire(status.retained_from));
         // Boards may have taken an hour that is long past for one that has nothing more for them.
         let raised = found.iter().filter(|it| it.raised.is_some());
         let hours =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use convoy_api::{Allowed, ApiError, TriageFeed, Triaged, scope};
-use convoy_core::Slice;
+use convoy_core::{Roster, Slice};
 use convoy_service::{Hour, Ledger, LedgerQuery, Result, ServiceError};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -14,8 +14,8 @@ use serde::Serialize;
 use tokio::time::sleep;
 use utoipa::ToSchema;
 
-use super::checkpoint;
 use super::entries::Entered;
+use super::{checkpoint, lost_groups};
 use crate::ledger::{self, hour_of};
 use crate::{Dispatch, Shared, store};
 
@@ -24,9 +24,9 @@ const POLLS: usize = 10;
 const PAGE_ENTRIES: usize = 5_000;
 const MARKS_MAX: usize = 256;
 
-/// For some slices, a number up to which the ledger has no entry of a later one.
+/// For some slices of an [era](convoy_service::Service::era), a number up to which the ledger has no entry of a later one.
 #[derive(Default)]
-pub struct Marks(Mutex<BTreeMap<Slice, u64>>);
+pub struct Marks(Mutex<BTreeMap<(u64, Slice), u64>>);
 
 impl Dispatch {
     async fn triaged(&self, after: Slice, through: Slice) -> Result<Triaged> {
@@ -45,7 +45,9 @@ impl Dispatch {
     async fn entries(&self, after: Slice, through: Slice, last: Slice) -> Result<Triaged> {
         let mut through = through.min(last);
         let (service, marks) = (&*self.service, &self.triage.marks.0);
-        let mut mark = marks.lock().range(..=after).next_back().map_or(0, |it| *it.1);
+        let era = service.era();
+        let mut mark =
+            marks.lock().range((era, Slice::MIN)..=(era, after)).next_back().map_or(0, |it| *it.1);
         let hours = hour_of(&service.charter()?.settings, after + 1)..=Hour::MAX;
         let mut found = BTreeMap::<_, Vec<_>>::new();
         'pages: loop {
@@ -67,7 +69,7 @@ impl Dispatch {
                         through = whole;
                         break 'pages;
                     }
-                    marks.lock().insert(lost_through, past);
+                    marks.lock().insert((era, lost_through), past);
                     let way_on = format!("{loss}; read on after slice {lost_through}");
                     return Err(ServiceError::Rejected(way_on));
                 }
@@ -90,7 +92,7 @@ impl Dispatch {
         if marks.len() >= MARKS_MAX {
             marks.clear();
         }
-        marks.insert(through, mark);
+        marks.insert((era, through), mark);
         Ok((found, through))
     }
 }
@@ -98,6 +100,10 @@ impl Dispatch {
 impl TriageFeed for Dispatch {
     fn page(&self, after: Slice, through: Slice) -> BoxFuture<'_, Result<Triaged>> {
         self.triaged(after, through).boxed()
+    }
+
+    fn lost_groups(&self, restart: Slice) -> BoxFuture<'_, Result<Roster>> {
+        lost_groups::read(&*self.service, restart).boxed()
     }
 }
 

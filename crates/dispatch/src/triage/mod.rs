@@ -12,6 +12,7 @@ pub mod feed;
 pub mod inputs;
 mod intake;
 pub mod legacy;
+pub mod lost_groups;
 mod meetings;
 pub mod pins;
 pub mod ranking;

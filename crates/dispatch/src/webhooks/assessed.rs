@@ -158,6 +158,6 @@ mod tests {
             before: &Roster::default(),
         };
         let events = SliceEvents { slice: 10, events: vec![turns("a", Stationary, Convoy, ROAD)] };
-        assert_eq!(Memory::default().take(&judge, &events, None).len(), 1);
+        assert_eq!(Memory::default().take(&judge, &events, 0, None).len(), 1);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use convoy_core::{Point, Slice, TripEvent, Vehicle};
+use convoy_core::{GroupId, Point, Slice, TripEvent, Vehicle};
 use convoy_service::wire::Cursor;
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +93,15 @@ pub struct Entry {
 impl Memory {
     pub fn entry(&self, id: &IncidentId) -> Entry {
         Entry { id: id.clone(), told: self.told.get(id).cloned(), held: self.held.get(id).cloned() }
+    }
+
+    /// Forgets the groups that are still open after the slice in which all of them restarted. Returns
+    /// those that the endpoint has been told of.
+    pub fn end_groups_before(&mut self, restart: Slice) -> Vec<GroupId> {
+        let is_old = |id: &IncidentId| id.born < restart && id.group().is_some();
+        self.held.retain(|id, it| !is_old(id) || it.ended.is_some());
+        let told = self.told.extract_if(.., |id, _| is_old(id));
+        told.filter_map(|(id, _)| id.group()).collect()
     }
 
     pub fn set(&mut self, Entry { id, told, held }: Entry) {

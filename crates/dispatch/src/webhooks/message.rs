@@ -2,7 +2,8 @@
 
 use convoy_core::time::rfc3339;
 use convoy_core::{
-    Event, Group, GroupChange, GroupEvent, Kind, Point, Slice, SliceEvents, Vehicle,
+    Ending, Event, Group, GroupChange, GroupEvent, GroupId, Kind, Point, Slice, SliceEvents,
+    Vehicle,
 };
 use convoy_service::Charter;
 use convoy_service::wire::Cursor;
@@ -158,6 +159,18 @@ impl Writer<'_> {
         };
         let end = self.of_event(&Event::Group(bygone.end.clone()), notice);
         Some([concern, Message { receipt: Receipt::default(), ..end }])
+    }
+
+    /// The end of a group whose events are lost. The feed lacks it, so it has no index.
+    pub fn of_lost_end(&self, slice: Slice, id: GroupId, group: &Group) -> Message {
+        let (incident, Group { kind, vehicles, place }) = (IncidentId::from(&id), group);
+        let (size, change) = (vehicles.len() as u32, GroupChange::Ended(Ending::Silent));
+        let end = Event::Group(GroupEvent { id, kind: *kind, size, place: *place, change });
+        let mut data = self.data(slice, &end, vehicles);
+        data.as_object_mut().map(|fields| fields.remove("index"));
+        let key = format!("e{:016x}", xxh3_64(incident.to_string().as_bytes()));
+        let ranking = self.assessed.get(&incident).map(|it| self.ranking(it, true));
+        self.message(incident, (slice, key), data, ranking)
     }
 
     pub fn of_silence(&self, assessment: &Assessment, silence: Silence, now: Slice) -> Message {

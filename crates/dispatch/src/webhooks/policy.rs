@@ -197,10 +197,22 @@ impl Memory {
     }
 
     /// Takes the events of a slice that follow an index, and returns those to send, in order.
-    pub fn take(&mut self, judge: &Judge, events: &SliceEvents, after: Option<u32>) -> Vec<Notice> {
+    pub fn take(
+        &mut self,
+        judge: &Judge,
+        events: &SliceEvents,
+        first_index: u32,
+        after: Option<u32>,
+    ) -> Vec<Notice> {
         let (slice, mut notices, mut learnt) = (events.slice, Vec::new(), Vec::new());
-        for (index, event) in (0..).zip(&events.events).filter(|it| Some(it.0) > after) {
+        for (index, event) in (first_index..).zip(&events.events).filter(|it| Some(it.0) > after) {
             let id = IncidentId::of(event);
+            // The slice has been numbered anew since the endpoint was told of this event.
+            if after.is_some_and(|it| it < first_index)
+                && self.told.get(&id).is_some_and(|it| it.since == Some(slice))
+            {
+                continue;
+            }
             let before = self.entry(&id);
             let vehicles = self.judge(judge, &id, index, event);
             learnt.extend(Some(self.entry(&id)).filter(|entry| *entry != before));

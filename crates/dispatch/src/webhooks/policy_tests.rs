@@ -49,7 +49,7 @@ fn play_with(
         let (filter, before, past) = (&filter_in(slice), &roster.clone(), &Default::default());
         let judge =
             Judge { past, filter, rules: &rules, settings, slice, assessed: &assessed, before };
-        let notices = memory.take(&judge, &events, None);
+        let notices = memory.take(&judge, &events, 0, None);
         roster.apply(&events.events);
         assert!(notices.iter().all(|notice| !notice.vehicles.is_empty()));
         sent.extend(notices.iter().map(|notice| (slice, notice.slice)));
@@ -282,7 +282,7 @@ fn a_held_start_does_not_stand_for_a_later_raising_as_a_gathering() {
     };
     let mut memory = Memory::default();
     let events = SliceEvents { slice: 1, events: vec![starts("a", Convoy, DEPOT)] };
-    assert_eq!(memory.take(&judge(1), &events, None), []);
+    assert_eq!(memory.take(&judge(1), &events, 0, None), []);
     assert!(memory.release(&judge(50), &incident, &five("a")).is_some());
     let hears = |slice| memory.hear(&judge(slice), &gathering, Stationary.into(), &five("a"));
     assert_eq!([50, 51].map(hears), [true, false]);

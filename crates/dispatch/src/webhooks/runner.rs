@@ -3,12 +3,13 @@
 //! It takes a slice once triage has. An endpoint that is behind visits every slice in which it could have been sent something, so what
 //! it gets does not depend on its lag.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
 
 use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
-use convoy_service::wire::Cursor;
+use convoy_service::wire::{Cursor, Losses};
 use convoy_service::{Charter, Result, ServiceError};
 use tokio::time::sleep;
 
@@ -26,6 +27,7 @@ use crate::losses::{exact_groups, next_with_groups};
 use crate::rules::Rules;
 use crate::store::{self, Stored};
 use crate::tags::former::Past;
+use crate::triage::lost_groups;
 use convoy_triage::{Assessment, Silence};
 use convoy_triage::{IncidentId, IncidentKind, is_end};
 
@@ -65,6 +67,8 @@ struct Runner<'a> {
     state: State<'a>,
     /// The groups of the last slice judged, from the first time that they were needed.
     roster: Option<Arc<Roster>>,
+    /// Those of the page in hand.
+    losses: Losses,
 }
 
 impl<'a> Runner<'a> {
@@ -94,6 +98,7 @@ impl<'a> Runner<'a> {
             delivery,
             state,
             roster: None,
+            losses: Losses::default(),
         })
     }
 
@@ -134,6 +139,7 @@ impl<'a> Runner<'a> {
                 self.past = (rules.tags.version, Arc::new(Past::load(service, passed_ms).await?));
             }
             self.follow_move(&rules).await?;
+            self.losses = page.losses;
             let mut slices = page.slices.into_iter().peekable();
             while self.state.progress.after.through() < through {
                 let limit = slices.peek().map_or(through, |it| it.slice.min(through));
@@ -195,7 +201,8 @@ impl<'a> Runner<'a> {
             return Ok(next);
         }
         let assessed = self.assessed.next_slice(&*self.dispatch.service).await?;
-        Ok(assessed.unwrap_or(limit).clamp(next, limit))
+        let restart = self.losses.restarts.iter().copied().find(|it| *it >= next);
+        Ok(assessed.into_iter().chain(restart).fold(limit, Slice::min).max(next))
     }
 
     /// Brings the memory to the cursor, if an admin has moved that back or into another slice.
@@ -282,6 +289,7 @@ impl<'a> Runner<'a> {
         let past = self.past.1.clone();
         let remembered = self.state.progress.remembered();
         let after = remembered.index.filter(|_| remembered.slice == events.slice);
+        let first_index = self.losses.first_index(events.slice);
         let decide = move || {
             let judge = Judge::new(
                 &charter,
@@ -290,7 +298,7 @@ impl<'a> Runner<'a> {
                 &assessed,
                 &before,
             );
-            (memory.take(&judge, &judged, after), memory)
+            (memory.take(&judge, &judged, first_index, after), memory)
         };
         let decided = lane.run(decide).await;
         if let Some(roster) = self.roster.take() {
@@ -301,14 +309,15 @@ impl<'a> Runner<'a> {
 
     /// Delivers a slice's events, the held ones that it lets go, and what triage raises after it.
     async fn take(&mut self, rules: &Arc<Rules>, events: Arc<SliceEvents>) -> Result<()> {
-        let slice = events.slice;
+        let (slice, first_index) = (events.slice, self.losses.first_index(events.slice));
         self.assessed.reach(&*self.dispatch.service, slice).await?;
         let (mut notices, mut memory) = self.judge(rules, &events).await?;
         let progress = &mut self.state.progress;
         if progress.after.slice < slice {
             // The slices between had nothing to send, unless it is lost.
+            let between = progress.after.through() + 1..=slice - 1;
             progress.lost_slices +=
-                self.assessed.lost_among(progress.after.through() + 1..=slice - 1);
+                self.assessed.lost_among(between.clone()).max(self.losses.count_among(between));
             progress.reach(Cursor::after_slice(slice - 1));
         }
         let skipped = notices.partition_point(|it| Some(it.index) <= progress.after.index);
@@ -317,12 +326,14 @@ impl<'a> Runner<'a> {
             first.learnt.splice(..0, learnt);
         }
         let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
-        let mut messages =
-            notices.into_iter().map(|it| writer.of_event(&events.events[it.index as usize], it));
+        let mut messages = notices
+            .into_iter()
+            .map(|it| writer.of_event(&events.events[(it.index - first_index) as usize], it));
         self.delivery.deliver(&mut self.state, &mut messages).await?;
         if let Some(last) = events.events.len().checked_sub(1) {
-            self.state.advance(&memory, Cursor { slice, index: Some(last as u32) });
+            self.state.advance(&memory, Cursor { slice, index: Some(first_index + last as u32) });
         }
+        self.end_lost_groups(rules, slice, &mut memory).await?;
         if !memory.held.is_empty() {
             let (held, roster) =
                 (Vec::from_iter(memory.held.keys().cloned()), self.roster(slice).await?);
@@ -335,9 +346,34 @@ impl<'a> Runner<'a> {
         if !ends.is_empty() {
             self.release(rules, slice, &Roster::default(), &ends, &mut memory).await?;
         }
-        self.state.progress.lost_slices += self.assessed.lost_among(slice..=slice);
+        self.state.progress.lost_slices +=
+            self.assessed.lost_among(slice..=slice).max(self.losses.count_among(slice..=slice));
         self.state.advance(&memory, Cursor::after_slice(slice));
         Ok(())
+    }
+
+    /// If the groups restart in this slice, delivers the ends that the feed lacks.
+    async fn end_lost_groups(
+        &mut self,
+        rules: &Rules,
+        slice: Slice,
+        memory: &mut Memory,
+    ) -> Result<()> {
+        if !self.losses.restarts.contains(&slice) {
+            return Ok(());
+        }
+        self.roster = None;
+        let lost = lost_groups::read(&*self.dispatch.service, slice).await?;
+        let writer = Writer { charter: &self.charter, rules, assessed: &self.assessed.latest };
+        let (told, types) = (memory.end_groups_before(slice), &self.endpoint.filter.types);
+        let write = |id| {
+            let group = lost.groups.get(&id)?;
+            let mut message = writer.of_lost_end(slice, id, group);
+            message.receipt.learnt.push(memory.entry(&message.incident));
+            (types.is_empty() || types.contains(&EventType::GroupEnded)).then_some(message)
+        };
+        let mut messages = Vec::from_iter(told.into_iter().filter_map(write)).into_iter();
+        self.delivery.deliver(&mut self.state, &mut messages).await
     }
 
     /// The groups of the slice that has just been judged.
@@ -445,29 +481,27 @@ impl<'a> Runner<'a> {
         let mut released = Vec::from_iter(ids.iter().filter_map(release));
         released.sort_by_key(|(_, held)| (held.slice, held.index));
         for of_slice in released.chunk_by(|a, b| a.1.slice == b.1.slice) {
-            let held = Vec::from_iter(of_slice.iter().map(|it| it.1.clone()));
-            match self.held_events(&held).await {
-                Ok((events, before)) => {
-                    self.deliver_held(rules, &held, &events, &before, memory).await?
-                }
-                Err(ServiceError::NotFound(_)) => {
-                    let (mut known, mut events) = (Vec::new(), Vec::new());
-                    for (id, held) in of_slice {
-                        if let Some(event) = self.remade(id, held, roster).await? {
-                            known.push(held.clone());
-                            events.push(event);
-                        }
-                    }
-                    self.state.progress.lost_slices += i64::from(known.len() < held.len());
-                    self.deliver_held(rules, &known, &events, roster, memory).await?;
-                }
-                Err(error) => return Err(error),
+            let (mut stored, before) = match self.held_events(of_slice).await {
+                Err(ServiceError::NotFound(_)) => (BTreeMap::new(), None),
+                found => found.map(|(stored, before)| (stored, Some(before)))?,
+            };
+            let (mut known, mut events) = (Vec::new(), Vec::new());
+            for (id, held) in of_slice {
+                let event = match stored.remove(*id) {
+                    None => self.remade(id, held, roster).await?,
+                    stored => stored,
+                };
+                known.extend(event.is_some().then(|| held.clone()));
+                events.extend(event);
             }
+            self.state.progress.lost_slices += i64::from(known.len() < of_slice.len());
+            let before = before.as_deref().unwrap_or(roster);
+            self.deliver_held(rules, &known, &events, before, memory).await?;
         }
         Ok(())
     }
 
-    /// A held event that retention has deleted, made from what is known of its incident now.
+    /// A held event that has expired or is lost, made from what is known of its incident now.
     async fn remade(
         &self,
         id: &IncidentId,
@@ -497,17 +531,30 @@ impl<'a> Runner<'a> {
         Ok(Some(Event::Group(GroupEvent { id, kind, size, place, change })))
     }
 
-    /// Held events of one slice, and the groups before it.
-    async fn held_events(&self, released: &[HeldEvent]) -> Result<(Vec<Event>, Arc<Roster>)> {
-        let (service, slice) = (&*self.dispatch.service, released[0].slice);
+    /// What the feed still has of one slice's held events, and the groups before it. In a slice that
+    /// has been numbered anew, they are found by their incidents.
+    async fn held_events(
+        &self,
+        released: &[(&IncidentId, HeldEvent)],
+    ) -> Result<(BTreeMap<IncidentId, Event>, Arc<Roster>)> {
+        let (service, slice) = (&*self.dispatch.service, released[0].1.slice);
         let page = service.feed(Some(slice - 1), Duration::ZERO).await?;
-        let events = page.slices.first().filter(|events| events.slice == slice);
-        let events = released.iter().map(|held| events?.events.get(held.index as usize).cloned());
-        let events = events.collect::<Option<Vec<Event>>>();
-        let events =
-            events.ok_or_else(|| ServiceError::Unavailable("the feed is behind".into()))?;
+        if page.through < slice {
+            return Err(ServiceError::Unavailable("the feed is behind".into()));
+        }
+        let all = page
+            .slices
+            .first()
+            .filter(|it| it.slice == slice)
+            .map_or(&[][..], |it| it.without_warnings());
+        let events: Vec<_> = if page.losses.first_index(slice) == 0 {
+            released.iter().filter_map(|it| all.get(it.1.index as usize)).cloned().collect()
+        } else {
+            let ids = BTreeSet::from_iter(released.iter().map(|it| it.0));
+            all.iter().filter(|it| ids.contains(&IncidentId::of(it))).cloned().collect()
+        };
         let before = self.groups_before(slice, &events).await?.unwrap_or_default();
-        Ok((events, before))
+        Ok((events.into_iter().map(|it| (IncidentId::of(&it), it)).collect(), before))
     }
 
     async fn deliver_held(

@@ -183,8 +183,13 @@ pub(super) async fn greet<'a>(
 
 /// Whether the node with this ID answers at an address, and calls it its own.
 pub(super) async fn answers_as(node: &ClusterNode, address: &str, id: NodeId) -> bool {
+    greet_at(node, address).await.is_some_and(|it| it.id == id)
+}
+
+/// The greeting of the node that calls an address its own, if one promptly answers there.
+pub(super) async fn greet_at(node: &ClusterNode, address: &str) -> Option<Greeting> {
     let greeting = timeout(GREETING_TIME_MAX, node.call(address, &Hello, Bytes::new())).await;
-    matches!(greeting, Ok(Ok(it)) if it.id == id && it.member.address == address)
+    greeting.ok()?.ok().filter(|it| it.member.address == address)
 }
 
 /// Returns once no seed, member or caller can know of more copies than this node does.

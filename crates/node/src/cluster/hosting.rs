@@ -60,7 +60,7 @@ impl Call for AskLatestEpoch {
     type Reply = u64;
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<u64> {
-        node.control.leading()?.replica.read_barrier().await?;
+        node.control.governing()?.replica.read_barrier().await?;
         let epoch = node.view()?.topology.groups.get(self.0 as usize).map(|it| it.epoch);
         epoch.ok_or(Fault::Elsewhere(None))
     }
@@ -74,7 +74,7 @@ impl Call for CountLogs {
     type Reply = GroupId;
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<GroupId> {
-        node.control.leading()?.replica.read_barrier().await?;
+        node.control.governing()?.replica.read_barrier().await?;
         Ok(node.view()?.topology.groups.len() as GroupId)
     }
 }
@@ -220,7 +220,7 @@ async fn start(
             replica = replicate(node, group, machine.clone(), founders, &stop).await?;
             let proposer = Proposer::new(replica.clone(), &node.env);
             *node.control.copy.lock() =
-                Some(Arc::new(ControlCopy { replica: replica.clone(), machine, proposer }));
+                Some(Arc::new(ControlCopy::new(replica.clone(), machine, proposer)));
         }
         Role::Partition(_) => {
             let charter = view.topology.charter.as_ref().expect("annexes come with a charter");

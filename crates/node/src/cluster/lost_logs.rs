@@ -1,6 +1,7 @@
 //! Logs without a majority: naming them to those who need them, trusting the disks that are left, and
 //! starting one empty if every copy is lost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +14,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::ClusterNode;
+use super::founding::greet_at;
 use super::hosting::AskLatestEpoch;
 use crate::base::replicas::require_leading;
+use crate::control::ControlCopy;
 use crate::rpc::{Call, Fault, PATIENCE, Result, unavailable};
-use crate::topology::{CONTROL, Topology};
+use crate::topology::{CONTROL, Placement, Topology, View};
 
 /// Outlasts a failover, and the restart of a node.
 const LEADER_TIME_MAX: Duration = Duration::from_secs(10);
@@ -85,6 +88,33 @@ pub async fn require_leaders(node: &ClusterNode, groups: Vec<GroupId>) -> Result
     })
 }
 
+/// Waits for what needs a log's leader, unless that log cannot get one without an order.
+pub async fn unless_lost<T>(
+    node: &ClusterNode,
+    group: GroupId,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        fault = until_lost(node, group) => Err(fault),
+    }
+}
+
+async fn until_lost(node: &ClusterNode, group: GroupId) -> Fault {
+    let mut views = node.view.subscribe();
+    loop {
+        let is_lost = |view: &Option<Arc<View>>| {
+            view.as_ref().is_some_and(|it| has_lost_majority(&it.topology, group))
+        };
+        views.wait_for(is_lost).await.map(drop).ok();
+        if let Err(fault) = require_leaders(node, vec![group]).await {
+            return fault;
+        }
+        sleep(PATIENCE).await;
+    }
+}
+
 /// Has a node trust its disk, if one of its logs is waiting, and it has run since the order was given.
 /// The reply says whether it has.
 #[derive(Serialize, Deserialize)]
@@ -142,6 +172,39 @@ async fn pass_on(node: &ClusterNode, silent: &mut Vec<Address>, given: Instant) 
     answers.iter().any(|it| matches!(it, Ok(true)))
 }
 
+/// One try at giving a stale control log the members' newest topology. No log moves unless most of its
+/// holders know of it, so those must answer. Otherwise its only copies might be told to go.
+pub async fn recover_topology(node: &ClusterNode, control: &ControlCopy) -> Result<()> {
+    let view = node.view()?;
+    let mut known = view.topology.clone();
+    super::whereabouts::record(node, &mut known);
+    let ask = async |at: &Address| {
+        let greeting = greet_at(node, at).await?;
+        let theirs = greeting.view.filter(|it| it.cluster == view.cluster);
+        theirs.inspect(|it| node.learn(&it.topology));
+        Some((at.clone(), greeting.id))
+    };
+    let heard = join_all(known.by_address().into_keys().map(ask)).await;
+    let heard = BTreeMap::from_iter(heard.into_iter().flatten());
+    let is_heard = |log: &Placement| {
+        let holders = log.holders.iter().filter(|id| heard.contains_key(&known.nodes[id].address));
+        !log.is_minority(holders.filter(|id| !log.is_moving_to(**id)).count())
+    };
+    let is_whole = |log: &Placement| {
+        let is_there = |id: &&_| heard.get(&known.nodes[*id].address) == Some(*id);
+        !log.is_minority(
+            log.holders.iter().filter(is_there).filter(|id| !log.is_moving_to(**id)).count(),
+        )
+    };
+    let has_witness =
+        known.shard_placements().take(known.shard_maps.current.shards()).any(is_whole);
+    if node.view()?.topology.version == known.version && known.groups.iter().all(is_heard) {
+        tracing::warn!(known.version, "the control log takes its members' topology");
+        control.adopt(known, has_witness).await?;
+    }
+    Ok(())
+}
+
 /// Asks a holder whether its copy of a log has no entry, and may have it begin that log.
 #[derive(Serialize, Deserialize)]
 pub struct StartEmpty {
@@ -164,11 +227,16 @@ impl Call for StartEmpty {
 /// Begins all of the logs anew, or none if any may still have a copy.
 pub async fn start_empty(node: &ClusterNode, names: &[String]) -> Result<()> {
     let topology = &node.view()?.topology;
+    if names.is_empty() {
+        return Err(rejected("name the logs that are to start empty".into()));
+    }
     let checks = names.iter().map(|name| check_lost(node, topology, name));
-    for group in try_join_all(checks).await? {
+    for group in BTreeSet::from_iter(try_join_all(checks).await?) {
         // Every node picks the same holder, so two orders begin one log.
         let (_, first) = &topology.holders(group)[0];
-        node.call(first, &StartEmpty { group, is_trial: false }, Bytes::new()).await?;
+        if !node.call(first, &StartEmpty { group, is_trial: false }, Bytes::new()).await? {
+            return Err(rejected(format!("{first} has a copy of {}", topology.name(group))));
+        }
         tracing::warn!(log = topology.name(group), "started empty on the operator's order");
     }
     Ok(())

@@ -41,6 +41,9 @@ pub async fn run(node: Arc<ClusterNode>) {
     while let Ok(view) = node.view() {
         match node.control.leading() {
             Err(_) => tenure = Tenure::default(),
+            Ok(control) if control.may_be_stale() => {
+                lost_logs::recover_topology(&node, &control).await.ok();
+            }
             Ok(control) => {
                 let heirs = find_heirs(&node, &view.topology).await;
                 let next = review(&node, &control, &view, heirs, &mut tenure);
@@ -217,7 +220,7 @@ impl Call for Command {
     type Reply = Option<u64>;
 
     async fn serve(self, node: &Arc<ClusterNode>, _: Bytes) -> Result<Option<u64>> {
-        let control = node.control.leading()?;
+        let control = node.control.governing()?;
         // In this order, so that a topology which shows the order's effect comes with its receipt.
         let mut next = node.view()?.topology.clone();
         if control.machine.state.lock().has_obeyed(self.number) {

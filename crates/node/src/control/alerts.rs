@@ -12,6 +12,7 @@ use convoy_core::{Event, Millis, Roster, Settings, Slice, SliceEvents, TripEvent
 use convoy_history::{Kind, Span};
 use convoy_replica::{GroupId, Machine};
 use convoy_service::ServiceError;
+use convoy_service::wire::Losses;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -97,6 +98,8 @@ pub trait Keeper: Send + Sync {
 
     fn retained_from(&self) -> Slice;
 
+    fn losses(&self) -> Losses;
+
     /// As [`AlertLog::shelf`].
     fn shelf(&self, after: Slice) -> Result<Shelf>;
 }
@@ -117,6 +120,9 @@ pub struct AlertLog {
     /// The `after` of each filed volume.
     filed: VecDeque<Slice>,
     open: Volume,
+    /// A checkpoint has them at its end. Only the control log lists the restarts.
+    #[serde(skip)]
+    pub losses: Losses,
 }
 
 impl AlertLog {
@@ -126,7 +132,7 @@ impl AlertLog {
             roster: encode(&Roster::default()).into(),
             slices: Vec::new(),
         };
-        Self { published: first - 1, settled: first - 1, filed: VecDeque::new(), open }
+        Self { published: first - 1, settled: first - 1, open, ..Self::default() }
     }
 
     /// `chunks` is empty for a slice without events.
@@ -153,6 +159,14 @@ impl AlertLog {
 
     pub fn skip(&mut self, from: Slice, through: Slice) {
         if from == self.settled + 1 && self.settled == self.published && through >= from {
+            (self.published, self.settled) = (through, through);
+        }
+    }
+
+    /// Passes over the slices up to one that it has had, and has lost.
+    pub fn give_up(&mut self, through: Slice) {
+        if through > self.published {
+            self.losses.slices.push(self.published + 1..=through);
             (self.published, self.settled) = (through, through);
         }
     }

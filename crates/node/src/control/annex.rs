@@ -15,6 +15,7 @@ use bytes::Bytes;
 use convoy_core::{Event, GroupEvent, Slice, Warning};
 use convoy_detect::shard_of;
 use convoy_replica::{Applied, Checkpoint, Files, GroupId, Machine, Replica};
+use convoy_service::wire::Losses;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -28,13 +29,13 @@ use super::continuity::Continuity;
 use crate::Compute;
 use crate::base::run::Run;
 use crate::chunks::{Proposer, scale_patience};
-use crate::codec::{decode, decode_stored, encode, split_entry};
+use crate::codec::{decode, encode, split_entry};
 use crate::rpc::{Call, PATIENCE, Result};
 use crate::shard::continuity::Terms;
 use crate::topology::Topology;
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 1;
+const STATE_VERSION: u8 = 2;
 
 /// An entry of an annex. Each is safe to repeat, and its reply is the latest slice held whole.
 /// Its payload is from [`Partitioning::payload`].
@@ -68,18 +69,28 @@ impl Partitioning {
             .map_or(self.logs.len(), |(_, count)| *count)
     }
 
-    /// The logs of those annexes.
+    /// No earlier slice has events in that annex.
+    pub fn first_slice_of(&self, annex: usize) -> Slice {
+        self.before.iter().rfind(|(_, count)| **count <= annex).map_or(Slice::MIN, |it| *it.0)
+    }
+
+    /// The logs of the annexes that share a slice.
     pub fn logs_at(&self, slice: Slice) -> Vec<GroupId> {
         self.logs[..self.count_at(slice)].to_vec()
     }
 
     pub fn terms(&self, annex: usize, slice: Slice, at: Continuity) -> Terms {
-        at.terms(slice, (annex < self.count_at(at.detected)).then_some(at.detected))
+        at.terms(slice, self.had(annex, at))
+    }
+
+    /// A slice that an annex is known to have held.
+    fn had(&self, annex: usize, at: Continuity) -> Option<Slice> {
+        (annex < self.count_at(at.detected)).then_some(at.detected)
     }
 
     /// The payload of an entry that takes an annex on to a slice.
     pub fn payload(&self, annex: usize, slice: Slice, at: Continuity, chunks: &[&Bytes]) -> Bytes {
-        encode(&(chunks, self.terms(annex, slice, at))).into()
+        encode(&(chunks, self.terms(annex, slice, at), self.had(annex, at))).into()
     }
 
     /// Deals an owner's events out: those that the control log has, and a chunk for each annex that has any.
@@ -101,10 +112,12 @@ impl Partitioning {
     }
 }
 
-/// Releases up to 0.5.0 wrote no terms, and for an advance nothing at all.
-fn open_payload(payload: &[u8]) -> (Vec<Bytes>, Terms) {
+/// Releases up to 0.5.0 wrote no terms, and for an advance nothing at all. Release 0.6.0 did not say
+/// which slice the annex had.
+fn open_payload(payload: &[u8]) -> (Vec<Bytes>, Terms, Option<Slice>) {
     let (chunks, rest) = postcard::take_from_bytes(payload).unwrap_or_default();
-    (chunks, postcard::from_bytes(rest).unwrap_or_default())
+    let (terms, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    (chunks, terms, postcard::from_bytes(rest).unwrap_or_default())
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -175,7 +188,7 @@ impl AnnexMachine {
     async fn checkpoint(&self, retained_from: Slice) -> Checkpoint {
         let file_away = move |state: &mut State| {
             let (add_files, remove_files) = state.alerts.file_away(retained_from - 1);
-            let state = encode(&(STATE_VERSION, state));
+            let state = encode(&(STATE_VERSION, &*state, &state.alerts.losses));
             Checkpoint { state, add_files, remove_files, ..Checkpoint::default() }
         };
         change_aside(&self.compute, &self.state, file_away).await
@@ -191,6 +204,10 @@ impl Keeper for AnnexMachine {
         self.state.lock().alerts.retained_from()
     }
 
+    fn losses(&self) -> Losses {
+        self.state.lock().alerts.losses.clone()
+    }
+
     fn shelf(&self, after: Slice) -> Result<Shelf> {
         self.state.lock().alerts.shelf(after)
     }
@@ -200,14 +217,19 @@ impl Keeper for AnnexMachine {
 impl Machine for AnnexMachine {
     async fn apply(&self, entry: Bytes) -> Applied {
         let (command, payload) = split_entry(&entry);
-        let ((chunks, terms), mut checkpoint) = (open_payload(&payload), None);
+        let ((chunks, terms, had), mut checkpoint) = (open_payload(&payload), None);
         let held = self.state.lock().alerts.published;
+        let own_up_before = |next: Slice| {
+            had.into_iter().for_each(|had| self.state.lock().alerts.give_up(had.min(next - 1)));
+        };
         match command {
             _ if !terms.are_met(held) => {}
             Command::Store { run, part, parts } => {
+                own_up_before(run.slice);
                 self.state.lock().store(run, part, parts, chunks, terms);
             }
             Command::Advance { next, retained_from } => {
+                own_up_before(next);
                 self.state.lock().advance(next);
                 if self.state.lock().alerts.is_due_for_filing() {
                     checkpoint =
@@ -220,7 +242,9 @@ impl Machine for AnnexMachine {
     }
 
     async fn restore(&self, state: Bytes, _: Files) -> io::Result<()> {
-        let state = self.compute.run(move || decode_stored(STATE_VERSION, &state)).await?;
+        let load = move || crate::legacy::with_losses::<State>(STATE_VERSION, &state);
+        let (mut state, losses) = self.compute.run(load).await?;
+        state.alerts.losses = losses;
         *self.state.lock() = state;
         self.announce();
         Ok(())

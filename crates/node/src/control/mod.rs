@@ -11,6 +11,7 @@ pub mod overtaken;
 pub mod receipts;
 pub mod reconfigure;
 pub mod records;
+pub mod rejoin;
 pub mod retention;
 pub mod school;
 pub mod stamps;
@@ -26,6 +27,7 @@ use convoy_core::{Millis, Slice};
 use convoy_replica::{Applied, Checkpoint, Files, GroupId, Machine, Replica};
 use convoy_routes::Knowledge;
 use convoy_service::ServiceError;
+use convoy_service::wire::Losses;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -44,7 +46,7 @@ use self::school::{Learning, School};
 use crate::base::BaseNode;
 use crate::base::replicas::require_leading;
 use crate::chunks::Proposer;
-use crate::codec::{decode, decode_stored, encode, split_entry};
+use crate::codec::{decode, encode, split_entry};
 use crate::history::HistoryNode;
 use crate::rpc::{Fault, Result};
 use crate::topology::CONTROL;
@@ -122,7 +124,7 @@ impl ControlNode {
 }
 
 /// The first byte of a checkpoint. It also stands for the form of the log's entries.
-const STATE_VERSION: u8 = 8;
+const STATE_VERSION: u8 = 9;
 
 /// An entry of the control log. One that does not follow from the state changes nothing, so each
 /// is safe to repeat.
@@ -157,6 +159,19 @@ pub enum Command {
     RestartGroups,
     /// Takes the place of `Records` and `Append`, which only earlier releases have logged.
     Change(ChangeRecords, Option<convoy_service::Append>),
+    /// Takes a topology that need not follow from its own: see [`rejoin`].
+    Adopt {
+        topology: Topology,
+        /// Whether some shard has kept its majority, and so shows how far this log had come.
+        has_witness: bool,
+    },
+    /// The next slice has yet to close, so no lost copy of this log has published it.
+    EndDoubt,
+    /// A shard has advanced to slice `to`, while this log is at `from`.
+    Rejoin {
+        from: Slice,
+        to: Slice,
+    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -177,7 +192,7 @@ pub struct State {
     /// Stored after that.
     #[serde(skip)]
     pub continuity: Continuity,
-    /// Stored last.
+    /// Stored next, before the alert log's losses.
     #[serde(skip)]
     pub episodes: Episodes,
 }
@@ -196,9 +211,14 @@ pub struct ControlCopy {
     pub replica: Arc<Replica>,
     pub machine: Arc<ControlMachine>,
     pub proposer: Proposer,
+    adopted_in_term: AtomicU64,
 }
 
 impl ControlCopy {
+    pub fn new(replica: Arc<Replica>, machine: Arc<ControlMachine>, proposer: Proposer) -> Self {
+        Self { replica, machine, proposer, adopted_in_term: AtomicU64::default() }
+    }
+
     pub async fn propose(&self, command: &Command, payload: &[u8]) -> Result<()> {
         let reply = self.proposer.propose(command, payload).await?;
         Ok(decode::<convoy_service::Result<()>>(&reply)?)
@@ -260,6 +280,12 @@ impl State {
         }
         self.topology = topology;
         Ok(())
+    }
+
+    fn restart_groups(&mut self) {
+        self.continuity.restart_at = self.alerts.published + 2;
+        self.alerts.losses.restarts.push(self.continuity.restart_at);
+        self.alerts.losses.restarts.dedup();
     }
 
     fn publish(&mut self, slice: Slice, payload: &Bytes) {
@@ -362,8 +388,8 @@ async fn change_aside<S: Clone + Send + 'static, T: Send + 'static>(
 }
 
 fn save(state: &State, head: Bytes) -> Vec<u8> {
-    let State { receipts, stamp_ms, continuity, episodes, .. } = state;
-    encode(&(STATE_VERSION, state, head, receipts, stamp_ms, continuity, episodes))
+    let State { receipts, stamp_ms, continuity, episodes, alerts, .. } = state;
+    encode(&(STATE_VERSION, state, head, receipts, stamp_ms, continuity, episodes, &alerts.losses))
 }
 
 /// Reads a checkpoint. Returns how many parts its knowledge still lacks, too.
@@ -371,9 +397,10 @@ fn load(saved: &[u8]) -> io::Result<(State, Knowledge, usize)> {
     if let Some(loaded) = legacy::control_state(saved)? {
         return Ok(loaded);
     }
-    let (state, head, receipts, stamp_ms, continuity, episodes): (_, Bytes, _, _, _, _) =
-        decode_stored(STATE_VERSION, saved)?;
-    let state = State { receipts, stamp_ms, continuity, episodes, ..state };
+    let (fields, losses) = legacy::with_losses(STATE_VERSION, saved)?;
+    let (state, head, receipts, stamp_ms, continuity, episodes): (_, Bytes, _, _, _, _) = fields;
+    let mut state = State { receipts, stamp_ms, continuity, episodes, ..state };
+    state.alerts.losses = losses;
     let (knowledge, parts) = Knowledge::load_head(&head).map_err(io::Error::other)?;
     Ok((state, knowledge, parts))
 }
@@ -385,6 +412,10 @@ impl Keeper for ControlMachine {
 
     fn retained_from(&self) -> Slice {
         self.state.lock().alerts.retained_from()
+    }
+
+    fn losses(&self) -> Losses {
+        self.state.lock().alerts.losses.clone()
     }
 
     fn shelf(&self, after: Slice) -> Result<Shelf> {
@@ -409,7 +440,10 @@ impl Machine for ControlMachine {
                 Command::Topology(topology) => reply = state.set_topology(topology),
                 Command::Publish(slice) => state.publish(slice, &payload),
                 Command::PublishEmpty(slice) => state.alerts.publish(slice, Bytes::new()),
-                Command::RestartGroups => state.continuity.restart_at = state.alerts.published + 2,
+                Command::RestartGroups => state.restart_groups(),
+                Command::Adopt { topology, has_witness } => state.adopt(topology, has_witness),
+                Command::EndDoubt => state.end_doubt(),
+                Command::Rejoin { from, to } => state.rejoin(from, to),
                 Command::Settle(_) | Command::Barrier => {}
                 Command::Skip { .. } if !state.school.inputs.current.is_empty() => {}
                 Command::Skip { from, through } => state.alerts.skip(from, through),

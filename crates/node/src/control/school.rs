@@ -140,6 +140,13 @@ impl School {
         self.lessons.clear();
     }
 
+    /// Goes on without lessons that other nodes may have learned. Those must fetch the whole knowledge.
+    pub fn miss_lessons_before(&mut self, next: Slice) {
+        self.lessons.clear();
+        self.lessons_from = next + 1;
+        self.inputs.turn(next);
+    }
+
     /// The lessons from a slice on, if they are all kept.
     pub fn lessons_from(&self, first: Slice) -> Option<Vec<(Slice, Bytes)>> {
         let lessons = self.lessons.iter().filter(|(slice, _)| *slice >= first);

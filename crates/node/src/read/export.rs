@@ -240,7 +240,8 @@ pub async fn stream(
     let (is_heavy, courteous, lease) = (vehicle.is_none(), node.clone(), leases.clone());
     // Waiting for a leader belongs in the stream, so that the client has its answer's head at once.
     let reads = async move {
-        let maps = fresh_maps(&node, shards[0], PATIENCE).await?;
+        let maps = fresh_maps(&node, shards[0], PATIENCE);
+        let maps = lost_logs::unless_lost(&node.cluster, node.log_of(shards[0])?, maps).await?;
         let all = shards_to_read(&maps, vehicle.as_ref(), kind);
         let to_lease = shards_to_read(&maps, vehicle.as_ref(), Kind::Fixes);
         let leases = if to_lease == leased {
@@ -335,7 +336,9 @@ async fn list(
     leases: &Leases,
 ) -> Result<(Listing, AbortOnDropHandle<()>)> {
     let group = node.log_of(query.shard)?;
-    let listing = node.call_group(group, &ListArchive(query), Bytes::new(), PATIENCE).await?;
+    let call = ListArchive(query);
+    let listing = node.call_group(group, &call, Bytes::new(), PATIENCE);
+    let listing = lost_logs::unless_lost(&node.cluster, group, listing).await?;
     lease::require_kept(&node.histories, kept, listing.expired_ms.max(leases.expired_ms()))?;
     let names = listing.sources.iter().map(Source::name).collect();
     Ok((listing, AbortOnDropHandle::new(tokio::spawn(hold(node.histories.clone(), group, names)))))

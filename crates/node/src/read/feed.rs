@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use convoy_core::{Slice, SliceEvents};
 use convoy_service::FeedPage;
+use convoy_service::wire::Losses;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -28,6 +29,7 @@ struct Window {
     through: Slice,
     published: Slice,
     slices: VecDeque<Arc<SliceEvents>>,
+    losses: Losses,
 }
 
 #[derive(Default)]
@@ -43,16 +45,22 @@ impl Tail {
     fn extend(&self, page: FeedPage) -> Vec<Arc<SliceEvents>> {
         let mut left = Vec::new();
         self.window.send_if_modified(|slot| {
-            let FeedPage { slices, through, published } = page;
+            let FeedPage { slices, through, published, losses } = page;
             let Some(Ok(window)) = slot else {
                 *slot = Some(Ok(Window {
                     after: through,
                     through,
                     published,
                     slices: VecDeque::new(),
+                    losses,
                 }));
                 return true;
             };
+            // A page without slices has not asked the annexes.
+            if through > window.through && losses != window.losses {
+                (window.after, window.losses) = (window.through, losses);
+                window.slices.clear();
+            }
             window.slices.extend(slices);
             left.extend(window.slices.drain(..window.slices.len().saturating_sub(TAIL_SLICES)));
             window.after = left.last().map_or(window.after, |old| old.slice);
@@ -64,8 +72,12 @@ impl Tail {
 }
 
 pub async fn follow(node: Arc<ReadNode>) {
-    let tail = &node.tail;
+    let (tail, mut era) = (&node.tail, None);
     loop {
+        let now = node.view().ok().map(|it| it.topology.era());
+        if std::mem::replace(&mut era, now) != now {
+            tail.window.send_replace(None);
+        }
         if tail.wanted_until.lock().is_none_or(|until| until < Instant::now()) {
             tail.window.send_replace(None);
             tail.wanted.notified().await;
@@ -111,6 +123,7 @@ async fn from_tail(node: &ReadNode, after: Slice, wait: Duration) -> Result<Opti
             slices: window.slices.iter().filter(|events| events.slice > after).cloned().collect(),
             through: window.through.max(after),
             published: window.published,
+            losses: window.losses.clone(),
         })),
         Some(Err(fault)) => Err(fault.clone()),
         None => Ok(None),
@@ -127,9 +140,4 @@ pub async fn page(node: &ReadNode, after: Option<Slice>, wait: Duration) -> Resu
         },
     };
     fetch(&node.shared(), call).await
-}
-
-/// The latest slice published.
-pub async fn latest(node: &ReadNode) -> Result<Slice> {
-    Ok(page(node, Some(Slice::MAX), Duration::ZERO).await?.published)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Millis, Roster, Slice};
 use convoy_replica::GroupId;
+use convoy_service::wire::Losses;
 use convoy_service::{ROSTER_AGE_MS_MAX, ServiceError};
 use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ struct Kept {
     slice: Slice,
     roster: Arc<Roster>,
     made_ms: Millis,
+    /// Those that were known before it was made. A later one may be of its groups.
+    losses: Losses,
 }
 
 #[derive(Default)]
@@ -112,7 +115,8 @@ async fn rebuild(node: &Arc<ReadNode>, slice: Slice) -> Result<Roster> {
 }
 
 pub async fn at(node: &ReadNode, slice: Option<Slice>) -> Result<(Slice, Arc<Roster>)> {
-    let mut latest = feed::latest(node).await?;
+    let head = feed::page(node, Some(Slice::MAX), Duration::ZERO).await?;
+    let (mut latest, losses) = (head.published, head.losses);
     let slice = slice.unwrap_or(latest);
     if slice > latest {
         // The reader may have seen it on another node.
@@ -132,7 +136,7 @@ pub async fn at(node: &ReadNode, slice: Option<Slice>) -> Result<(Slice, Arc<Ros
         shared
     };
     let is_old = slice < latest - CARRY_SLICES_MAX;
-    let found = shared.get_or_try_init(|| fold(node, slice, is_old)).await?;
+    let found = shared.get_or_try_init(|| fold(node, slice, is_old, losses)).await?;
     let mut kept = cache.kept.lock();
     kept.retain(|it| it.slice != slice);
     kept.insert(0, found.clone());
@@ -140,10 +144,11 @@ pub async fn at(node: &ReadNode, slice: Option<Slice>) -> Result<(Slice, Arc<Ros
     Ok((slice, found.roster.clone()))
 }
 
-async fn fold(node: &ReadNode, slice: Slice, is_old: bool) -> Result<Kept> {
+async fn fold(node: &ReadNode, slice: Slice, is_old: bool, losses: Losses) -> Result<Kept> {
     let (made_ms, reach) = (node.readers_ms(), slice.saturating_sub(CARRY_SLICES_MAX)..slice);
     let near = {
-        let kept = node.rosters.kept.lock();
+        let mut kept = node.rosters.kept.lock();
+        kept.retain(|it| it.losses == losses);
         let is_fresh = |it: &&Kept| (made_ms - it.made_ms).abs() < ROSTER_AGE_MS_MAX;
         if let Some(same) = kept.iter().filter(is_fresh).find(|it| it.slice == slice) {
             return Ok(same.clone());
@@ -160,7 +165,7 @@ async fn fold(node: &ReadNode, slice: Slice, is_old: bool) -> Result<Kept> {
         }
         Some(outcome) => outcome?,
     };
-    Ok(Kept { slice, roster, made_ms })
+    Ok(Kept { slice, roster, made_ms, losses })
 }
 
 async fn carry_forward(
@@ -171,6 +176,9 @@ async fn carry_forward(
 ) -> Result<Arc<Roster>> {
     while reached < slice {
         let page = feed::page(node, Some(reached), Duration::from_secs(1)).await?;
+        if page.losses.restart_by(slice) > Some(reached) {
+            return Err(ServiceError::NotFound("some groups' ends may be lost".into()).into());
+        }
         reached = page.through;
         let step = move || {
             for events in page.slices.iter().filter(|events| events.slice <= slice) {

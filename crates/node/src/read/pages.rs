@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use convoy_core::{Slice, SliceEvents};
 use convoy_replica::GroupId;
+use convoy_service::wire::Losses;
 use convoy_service::{FeedPage, ServiceError};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,7 @@ pub struct Share {
     pub slices: Vec<Packed>,
     /// It may end sooner than was asked.
     pub through: Slice,
+    losses: Losses,
 }
 
 impl ReadShare {
@@ -74,7 +76,7 @@ impl ReadShare {
             bytes += packed.chunks.len();
             slices.push(packed);
         }
-        Ok(Share { slices, through })
+        Ok(Share { slices, through, losses: keeper.losses() })
     }
 }
 
@@ -107,8 +109,8 @@ pub struct PackedPage {
     after: Slice,
     share: Share,
     published: Slice,
-    /// Those that have shares of it. The reader may not have heard of the latest.
-    annexes: Vec<GroupId>,
+    /// The reader may not have heard of the latest.
+    annexes: Partitioning,
 }
 
 impl Call for ReadFeed {
@@ -142,9 +144,9 @@ impl Call for ReadFeed {
             let wanted = ReadShare { group: CONTROL, after, through: published };
             wanted.read(node, &*control.machine).await?
         } else {
-            Share { slices: Vec::new(), through: after }
+            Share { slices: Vec::new(), through: after, losses: control.machine.losses() }
         };
-        let annexes = Partitioning::of(&node.view()?.topology).logs_at(share.through);
+        let annexes = Partitioning::of(&node.view()?.topology);
         Ok(PackedPage { after, share, published, annexes })
     }
 }
@@ -192,31 +194,34 @@ impl ReadNode {
     }
 }
 
-/// The slices of a share, and where it ends.
-async fn unpack(threads: &Compute, share: Share) -> (Vec<SliceEvents>, Slice) {
-    let Share { slices, through } = share;
+async fn unpack(threads: &Compute, slices: Vec<Packed>) -> Vec<SliceEvents> {
     if slices.is_empty() {
-        return (Vec::new(), through);
+        return Vec::new();
     }
-    (threads.run(move || slices.iter().map(Packed::unpack).collect()).await, through)
+    threads.run(move || slices.iter().map(Packed::unpack).collect()).await
 }
 
 pub async fn fetch(node: &Arc<ReadNode>, call: ReadFeed) -> Result<FeedPage> {
     let PackedPage { after, share, published, annexes } = node.ask_nearest(CONTROL, call).await?;
-    let through = share.through;
+    let Share { slices: own, through, mut losses } = share;
     if through == after {
-        return Ok(FeedPage { slices: Vec::new(), through, published });
+        return Ok(FeedPage { slices: Vec::new(), through, published, losses });
     }
     tracing::debug!(through, "fetching");
     let is_live = after + 1 == published;
     let threads = if is_live { &node.env.compute } else { &node.env.background };
-    let shares = annexes.into_iter().map(async |group| {
+    let shares = annexes.logs_at(through).into_iter().map(async |group| {
         let share = node.ask_nearest(group, ReadShare { group, after, through }).await?;
         tracing::debug!(through, group, "fetched a share");
-        Result::Ok(unpack(threads, share).await)
+        Result::Ok((unpack(threads, share.slices).await, share.through, share.losses.slices))
     });
-    let ((own, _), shares) = tokio::join!(biased; unpack(threads, share), try_join_all(shares));
-    let (shares, ends): (Vec<_>, Vec<_>) = shares?.into_iter().unzip();
+    let (own, shares) = tokio::join!(biased; unpack(threads, own), try_join_all(shares));
+    let (shares, ends, lost): (Vec<_>, Vec<_>, Vec<_>) = shares?.into_iter().collect();
+    for (annex, runs) in lost.into_iter().enumerate() {
+        // An emptied annex does not know when it was added, and no page before that asks it.
+        let first = annexes.first_slice_of(annex);
+        losses.slices.extend(runs.into_iter().map(|it| first.max(*it.start())..=*it.end()));
+    }
     let through = ends.into_iter().fold(through, Slice::min);
     let slices = if shares.is_empty() {
         own
@@ -224,7 +229,7 @@ pub async fn fetch(node: &Arc<ReadNode>, call: ReadFeed) -> Result<FeedPage> {
         threads.run(move || merge(shares.into_iter().flatten().chain(own), through)).await
     };
     tracing::debug!(through, "merged");
-    Ok(FeedPage { slices: slices.into_iter().map(Arc::new).collect(), through, published })
+    Ok(FeedPage { slices: slices.into_iter().map(Arc::new).collect(), through, published, losses })
 }
 
 fn merge(shares: impl Iterator<Item = SliceEvents>, through: Slice) -> Vec<SliceEvents> {

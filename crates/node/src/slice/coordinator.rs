@@ -32,7 +32,7 @@ use crate::base::version;
 use crate::clock::{real_span, since_close, until_close};
 use crate::codec::encode;
 use crate::control::continuity::Continuity;
-use crate::control::{Command, ControlCopy, annex};
+use crate::control::{Command, ControlCopy, annex, rejoin};
 use crate::ranges;
 use crate::routes;
 use crate::rpc::{Fault, PATIENCE, Result, unavailable};
@@ -83,6 +83,11 @@ pub async fn run(node: Arc<SliceNode>) {
 
         let state = control.replica.state();
         if !state.leading {
+            continue;
+        }
+        if control.may_be_stale() {
+            node.history.lock().trouble = Some(rejoin::WAITING.into());
+            sleep(Duration::from_millis(50)).await;
             continue;
         }
         tracing::info!(term = state.term, "coordinating");
@@ -193,6 +198,10 @@ impl Coordinator<'_> {
             let alerts = &self.control.machine.state.lock().alerts;
             (alerts.settled + 1, alerts.published)
         };
+        let is_in_doubt = self.control.machine.state.lock().is_in_doubt();
+        if is_in_doubt && !self.until_close(slice).is_zero() {
+            self.control.propose(&Command::EndDoubt, &[]).await?;
+        }
         if self.node.view()?.topology.shard_maps.due_at(slice).is_some() {
             self.advance_shards(slice).await?;
             ranges::hand_over(self.node, self.control, slice).await?;
@@ -210,7 +219,13 @@ impl Coordinator<'_> {
         }
         let view = self.node.view()?;
         let avoid = self.avoided(&view.topology, suspicion);
-        let findings = match survey::take(self.node, &view.topology, slice, &avoid).await {
+        let findings = survey::take(self.node, &view.topology, slice, &avoid).await;
+        if let Some(to) = findings.ahead_at {
+            self.control.propose(&Command::Rejoin { from: slice, to }, &[]).await?;
+            tracing::warn!(from = slice, to, "the control log was behind the shards");
+            return Ok(());
+        }
+        let findings = match findings.whole(&view.topology) {
             Ok(findings) if findings.all_at(slice) || self.advanced == Some(slice) => findings,
             Err(fault) if self.advanced == Some(slice) => return Err(fault),
             _ => return self.advance_shards(slice).await,

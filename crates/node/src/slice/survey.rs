@@ -114,6 +114,8 @@ pub struct Findings {
     /// How fast a core clusters, on the nodes that know.
     pub segments_per_s: BTreeMap<NodeId, f64>,
     pub hedger: Option<Address>,
+    /// The furthest slice that a copy has advanced to, if that is beyond this one.
+    pub ahead_at: Option<Slice>,
     /// For each node, a number that changes whenever it restarts.
     pub lives: BTreeMap<NodeId, u64>,
 }
@@ -124,7 +126,7 @@ pub async fn take(
     topology: &Topology,
     slice: Slice,
     avoid: &BTreeSet<Address>,
-) -> Result<Findings> {
+) -> Findings {
     let shards = topology.shard_maps.at(slice).shards();
     let mut findings = Findings::default();
     findings.copies.resize_with(shards, Vec::new);
@@ -158,16 +160,21 @@ pub async fn take(
     }
     // The order of the answers must not decide anything.
     findings.copies.iter_mut().for_each(|copies| copies.sort_by_key(|(id, _)| *id));
-    match findings.copies.iter().position(Vec::is_empty) {
-        Some(shard) => Err(unavailable(format!(
-            "{} has no copy that is ready",
-            topology.name(topology.shard_logs[shard])
-        ))),
-        None => Ok(findings),
-    }
+    findings
 }
 
 impl Findings {
+    /// Fails unless every shard has a copy that is ready.
+    pub fn whole(self, topology: &Topology) -> Result<Self> {
+        match self.copies.iter().position(Vec::is_empty) {
+            Some(shard) => Err(unavailable(format!(
+                "{} has no copy that is ready",
+                topology.name(topology.shard_logs[shard])
+            ))),
+            None => Ok(self),
+        }
+    }
+
     /// Returns whether the node has any copy that is ready.
     fn add(&mut self, id: NodeId, outlook: Outlook, slice: Slice) -> bool {
         // A follower may be about to hear of the advance, and its source then waits for it.
@@ -176,6 +183,8 @@ impl Findings {
         if !outlook.is_fit || !behind.is_empty() {
             self.loading.insert(id);
         }
+        let ahead = behind.iter().map(|copy| copy.next).filter(|&next| next > slice);
+        self.ahead_at = self.ahead_at.max(ahead.max());
         self.lives.insert(id, outlook.life);
         self.segments_per_s.extend(outlook.segments_per_s.map(|rate| (id, rate)));
         let has_any = !ready.is_empty();

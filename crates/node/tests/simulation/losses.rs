@@ -1,6 +1,7 @@
 //! What three copies cannot mend: files that no copy has, and restores from backups.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::time::TIME_END_MS;
 use convoy_replica::sim::DiskImage;
@@ -219,6 +220,24 @@ fn copies_that_all_need_a_lost_file_say_so_and_go_on_once_it_is_put_back() {
         assert!(cluster.heal().await.lost_files().is_empty());
         promises::check(&cluster, clients).await;
     });
+}
+
+#[test]
+#[should_panic(expected = "H14")]
+fn open_h14_an_operator_can_give_up_a_recent_file_that_all_copies_need() {
+    static GOES_ON: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let (cluster, _clients) = under_traffic(seed, 3).await;
+        (0..3).for_each(|server| cluster.crash(server));
+        damage_everywhere(&cluster, &archive(&cluster, 0).pop().unwrap());
+        for server in 0..3 {
+            cluster.start(server).await;
+            cluster.node(server).unwrap().order(Order::TrustDisk).await.unwrap();
+        }
+        sleep(seconds(30.0)).await;
+        GOES_ON.store(cluster.node(0).unwrap().status().await.unwrap().lag_slices < 3, Relaxed);
+    });
+    assert!(GOES_ON.load(Relaxed), "H14: no slice is published");
 }
 
 /// The first to give up answers its leader while it holds nothing, and so seems to make a majority.

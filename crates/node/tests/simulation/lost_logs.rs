@@ -1,9 +1,12 @@
 //! Logs that have lost two of their disks, or all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use convoy_core::time::TIME_END_MS;
-use convoy_core::{Event, Fix, FixBatch, GroupChange, Point, Roster, Slice};
+use convoy_core::{Event, Fix, FixBatch, GroupChange, GroupId, Point, Roster, Slice, SliceEvents};
+use convoy_service::wire::Losses;
 use convoy_service::{Order, Service, ServiceError};
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep};
@@ -28,7 +31,7 @@ async fn replace_disks(cluster: &Cluster, servers: &[usize]) -> Slice {
 }
 
 /// Six machines under traffic, of which the last three share logs with no other, and those logs' names.
-async fn two_teams(seed: u64) -> (std::sync::Arc<Cluster>, Clients, Vec<String>) {
+async fn two_teams(seed: u64) -> (Arc<Cluster>, Clients, Vec<String>) {
     let cluster = Cluster::found_together(seed, 6).await;
     let clients = Clients::start(&cluster, seed);
     sleep(seconds(40.0)).await;
@@ -50,16 +53,19 @@ async fn saved_by_shard(cluster: &Cluster) -> [usize; SHARDS] {
 
 /// Requires that groups are found again, that each event follows from those before, that no vehicle is
 /// in two groups after the slice of the loss, and that all groups and episodes end once the traffic does.
+/// A reader that was there all along must have been told of what has changed or ended behind its back.
 async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
     let node = cluster.node(0).unwrap();
-    clients.stop().await;
+    let record = clients.stop().await;
     // A trip ends after five minutes of silence.
     sleep(seconds(90.0)).await;
     let mut episodes = BTreeSet::new();
     let (last, listed) = node.groups(None).await.unwrap();
     let (mut roster, mut after, mut last_start) = (Roster::default(), None, 0);
+    let (mut stored, mut losses) = (BTreeMap::new(), Losses::default());
     while after < Some(last) {
         let page = node.feed(after, seconds(1.0)).await.unwrap();
+        stored.extend(page.slices.iter().map(|it| (it.slice, it.events.clone())));
         for slice in &page.slices {
             for event in &slice.events {
                 assert!(roster.follow(event), "{event:?} does not follow");
@@ -80,11 +86,18 @@ async fn check_feed(cluster: &Cluster, clients: Clients, lost_at: Slice) {
             let is_twice = BTreeSet::from_iter(&members).len() < members.len();
             assert!(!is_twice || slice.slice <= lost_at, "{roster:?}");
         }
-        after = Some(page.through);
+        (after, losses) = (Some(page.through), page.losses);
     }
     assert!(last_start > lost_at, "no group has been found since the loss");
     assert_eq!([&roster, &*listed], [&Roster::default(); 2]);
     assert_eq!(episodes, BTreeSet::new());
+    for seen in &record.lock().feed {
+        let is_same = stored.get(&seen.slice) == Some(&seen.events);
+        assert!(is_same || losses.first_index(seen.slice) > 0, "a slice has changed untold");
+        roster.apply(&seen.events);
+    }
+    let is_ended = |id: &GroupId| Some(id.born) < losses.restart_by(last);
+    assert!(roster.groups.keys().all(is_ended), "a reader is left with {roster:?}");
 }
 
 #[test]
@@ -188,6 +201,87 @@ fn a_wholly_lost_shard_starts_empty_by_order() {
     run_all(42..43, story);
 }
 
+/// The other team's shards have gone on, by part of a slice or by many, and its nodes know of later orders.
+#[test]
+fn a_stale_control_log_publishes_and_takes_orders_again() {
+    run_all(0..6, async |seed| {
+        let (cluster, clients, _) = two_teams(seed).await;
+        let other = cluster.node(4).unwrap();
+        let set = |radius_m| Order::Set {
+            values: [("radius_m".into(), radius_m)].into(),
+            from_slice: None,
+        };
+        cluster.crash(0);
+        if seed % 2 == 1 {
+            cluster.until("another node coordinates", |it| it.lag_slices == 0).await;
+            other.order(set(70.0)).await.unwrap();
+            other.order(Order::Shards { count: Some(7) }).await.unwrap();
+        }
+        sleep(seconds([1.0, 3.0, 15.0][seed as usize / 2])).await;
+        let changes = other.charter().unwrap().changes.clone();
+        let lost_at = replace_disks(&cluster, &[1, 2]).await;
+        cluster.start(0).await;
+        cluster.node(0).unwrap().order(Order::TrustDisk).await.unwrap();
+        cluster.until("there are three copies", Cluster::is_redundant).await;
+        assert_eq!(cluster.node(1).unwrap().charter().unwrap().changes, changes);
+        other.order(set(65.0)).await.unwrap();
+        sleep(seconds(60.0)).await;
+        cluster.heal().await;
+        assert!(saves(&cluster, 0).await);
+        check_feed(&cluster, clients, lost_at).await;
+    });
+}
+
+/// The last of three copies has missed slices, which it then publishes with other events. Returns what a
+/// reader has had all along.
+async fn publish_twice(seed: u64) -> (Vec<Arc<SliceEvents>>, Arc<Cluster>) {
+    let (cluster, clients) = under_traffic(seed, 3).await;
+    cluster.crash(0);
+    sleep(seconds(30.0)).await;
+    replace_disks(&cluster, &[1, 2]).await;
+    cluster.start(0).await;
+    cluster.node(0).unwrap().order(Order::TrustDisk).await.unwrap();
+    cluster.until("there are three copies", Cluster::is_redundant).await;
+    cluster.heal().await;
+    sleep(seconds(5.0)).await;
+    let feed = clients.stop().await.lock().feed.clone();
+    (feed, cluster)
+}
+
+#[test]
+fn a_slice_that_is_published_twice_uses_no_index_twice() {
+    run_all(0..1, async |seed| {
+        let (feed, cluster) = publish_twice(seed).await;
+        let (node, mut changed) = (cluster.node(0).unwrap(), 0);
+        for seen in feed {
+            let page = node.feed(Some(seen.slice - 1), seconds(1.0)).await.unwrap();
+            if page.slices.first() != Some(&seen) {
+                changed += 1;
+                assert!(page.losses.first_index(seen.slice) > 0);
+            }
+            assert_eq!(page.losses.first_index(page.published), 0);
+        }
+        assert!(changed > 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "N200")]
+fn open_n200_a_reader_that_has_passed_a_slice_is_told_that_it_was_published_anew() {
+    static AGREES: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let (feed, cluster) = publish_twice(seed).await;
+        let (node, last) = (cluster.node(0).unwrap(), feed.last().unwrap().slice);
+        let restart =
+            node.feed(Some(last - 1), seconds(1.0)).await.unwrap().losses.restart_by(last);
+        let mut roster = Roster::default();
+        feed.iter().for_each(|it| roster.apply(&it.events));
+        roster.groups.retain(|id, _| Some(id.born) >= restart);
+        AGREES.store(roster == *node.groups(Some(last)).await.unwrap().1, Relaxed);
+    });
+    assert!(AGREES.load(Relaxed), "N200: the reader has other groups than the cluster");
+}
+
 /// The delays strike the advance, the release, the adoption and the record of it.
 #[test]
 fn shards_start_empty_in_the_middle_of_a_handover() {
@@ -272,4 +366,66 @@ fn an_order_to_trust_all_disks_fails_if_nobody_obeys_it() {
         sleep(seconds(5.0)).await;
         assert!(refusal().await.to_string().ends_with("did not answer"));
     });
+}
+
+#[test]
+fn an_order_to_start_no_log_empty_fails() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        cluster.heal().await;
+        let order = Order::StartEmpty { logs: Vec::new() };
+        let refusal = cluster.node(0).unwrap().order(order).await.unwrap_err();
+        assert!(refusal.to_string().contains("name the logs"), "{refusal}");
+    });
+}
+
+#[test]
+fn an_export_under_way_names_a_lost_log_without_a_long_wait() {
+    run_all(0..1, async |seed| {
+        let (cluster, _clients, _) = two_teams(seed).await;
+        let batches = cluster.node(0).unwrap().export(0, TIME_END_MS).await.unwrap();
+        replace_disks(&cluster, &[3, 4]).await;
+        let began = Instant::now();
+        let error = batches.try_for_each(async |_| Ok(())).await.unwrap_err();
+        assert!(error.to_string().contains("start-empty"), "{error}");
+        assert!(began.elapsed() < seconds(10.0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "W4")]
+fn open_w4_a_convoy_that_a_loss_has_not_touched_keeps_its_id() {
+    static IS_KEPT: AtomicBool = AtomicBool::new(false);
+    run_all(0..1, async |seed| {
+        let (cluster, _clients, logs) = two_teams(seed).await;
+        assert!(logs.iter().all(|it| it.starts_with("shard")));
+        let log_of =
+            |id: &String| format!("shard-{}", convoy_detect::shard_of(id.as_bytes(), SHARDS));
+        let spared = (0..).map(|it| format!("spared{it}")).filter(|id| !logs.contains(&log_of(id)));
+        let (members, node) = (Vec::from_iter(spared.take(6)), cluster.node(0).unwrap());
+        let (sender, began_ms) = (cluster.clone(), cluster.now_ms());
+        tokio::spawn(async move {
+            loop {
+                let (mut batch, now_ms) = (FixBatch::default(), sender.now_ms());
+                for (place, id) in (0..).zip(&members) {
+                    let lon_e7 = 2 * (now_ms - began_ms) as i32 + 500 * place;
+                    batch
+                        .push(id.as_bytes(), &Fix::new(now_ms, Point { lat_e7: 1_000_000, lon_e7 }))
+                        .unwrap();
+                }
+                sender.node(0).unwrap().ingest("", batch).await;
+                sleep(seconds(0.5)).await;
+            }
+        });
+        let id = async || {
+            sleep(seconds(40.0)).await;
+            let roster = node.groups(None).await.unwrap().1;
+            roster.groups.keys().find(|id| id.vehicle.starts_with("spared")).unwrap().clone()
+        };
+        let before = id().await;
+        replace_disks(&cluster, &[3, 4, 5]).await;
+        node.order(Order::StartEmpty { logs }).await.unwrap();
+        IS_KEPT.store(id().await == before, Relaxed);
+    });
+    assert!(IS_KEPT.load(Relaxed), "W4: it has a new ID");
 }

@@ -2,6 +2,7 @@
 
 mod cursor;
 pub mod export;
+mod losses;
 mod routes;
 
 use convoy_core::Kind;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use cursor::Cursor;
+pub use losses::Losses;
 pub use routes::{RouteInputs, RouteInputsSaved};
 
 use crate::RefusalStatus;
@@ -22,6 +24,9 @@ pub struct Progress {
     /// The latest slice published.
     pub published: i64,
     pub published_slice_end: String,
+    /// Only after a loss of data: every group that was born before this slice has ended, with or without an event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups_restarted: Option<i64>,
 }
 
 /// Some of one slice's groups, in ID order.

@@ -185,7 +185,7 @@ impl Service for Memory {
             return Err(ServiceError::Rejected("a file of alerts is lost".into()));
         }
         let slices = stored.slices.range(after + 1..through + 1).map(|(_, it)| it.clone());
-        Ok(FeedPage { slices: slices.collect(), through, published })
+        Ok(FeedPage { slices: slices.collect(), through, published, losses: Default::default() })
     }
 
     async fn published(&self) -> Result<Slice> {
