@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix.** If no shard has kept its majority, all slices up to the present are numbered anew. So no receiver drops a new end as a repeat. `verify` allows for that.
 
-**Test.** `a_slice_that_is_published_twice_uses_no_index_twice`. It was not run without the fix.
+**Test.** `a_slice_that_is_published_twice_uses_no_index_twice`. It was seen to fail without the fix.
 
 **Cost.** Those slices are renumbered, and count in `lost_slices`, also if the copy had missed nothing. It cannot know.
 

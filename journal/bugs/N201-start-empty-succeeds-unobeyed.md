@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Both are refused.
 
-**Test.** `an_order_to_start_no_log_empty_fails`, which was not run without the fix. A holder refuses only if it gets an entry between the check and the order, and no test has that race.
+**Test.** `an_order_to_start_no_log_empty_fails`, which was seen to fail without the fix. A holder refuses only if it gets an entry between the check and the order, and no test has that race.
 
 **Cost.** None.
