@@ -277,7 +277,7 @@ impl Local {
             })
             .unzip();
         done(Stage::Nominate);
-        let last_found = 1..=Slice::from(settings.linger_slices) + 1;
+        let last_found = 1..=Slice::from(settings.linger_slices_max()) + 1;
         let expected =
             self.expected.as_ref().filter(|(first, _)| last_found.contains(&(first - slice)));
         let reducer = |_| {

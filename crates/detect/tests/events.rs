@@ -218,6 +218,28 @@ fn a_group_that_stays_apart_ends_after_lingering_where_it_was_last_found() {
     );
 }
 
+/// A story under a duration of four slices, which is longer than a group may stay apart.
+fn check_breaks(story: &str, expected: &[&str]) {
+    let settings = Settings { linger_slices: 2, duration_ms: 40_000, ..settings() };
+    let story = Vec::from_iter(story.chars().map(|it| if it == 'x' { "xx" } else { ".." }));
+    check(settings, |_, _| true, &story, expected);
+}
+
+#[test]
+fn a_group_that_is_together_again_lingers_until_it_is_found() {
+    for story in ["xxxx.xxxxx", "xxxx..xxxxx", "xxxx.xxxx..xxxx"] {
+        check_breaks(story, &["13: 13-a starts ab; Convoy 2 at a4"]);
+    }
+}
+
+#[test]
+fn a_group_ends_once_it_has_been_apart_too_long_or_too_often() {
+    for (story, end) in [("xxxx...x", 16), ("xxxx.x...x", 18), ("xxxx.x.x.x.x.x", 20)] {
+        let ended = format!("{end}: 13-a disperses; Convoy 2 at a4");
+        check_breaks(story, &["13: 13-a starts ab; Convoy 2 at a4", &ended]);
+    }
+}
+
 #[test]
 fn a_lingering_group_can_name_an_heir() {
     check_lingering(

@@ -98,7 +98,6 @@ fn open_g8_wild_fixes_for_over_half_a_minute_split_no_convoy() {
 }
 
 #[test]
-#[should_panic(expected = "G8")]
-fn open_g8_fixes_that_are_a_little_off_split_no_convoy() {
-    assert_eq!(harmed_by(Glitch::OffBy(150.0), 30.0), [0; 0], "G8");
+fn fixes_that_are_a_little_off_split_no_convoy() {
+    assert_eq!(harmed_by(Glitch::OffBy(150.0), 30.0), [0; 0]);
 }

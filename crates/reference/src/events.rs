@@ -18,13 +18,15 @@ pub struct Trace {
     place: Point,
     /// For how many slices it has not been found.
     missed: u32,
-    /// Whether it was silent in any of them.
+    /// For how many of the latest of them it has been apart.
+    apart: u32,
+    /// Whether it was silent since it was last together.
     is_silent: bool,
 }
 
 impl Trace {
     fn found_at(place: Point) -> Self {
-        Self { place, missed: 0, is_silent: false }
+        Self { place, missed: 0, apart: 0, is_silent: false }
     }
 
     /// The trace after one more slice without the group.
@@ -33,10 +35,13 @@ impl Trace {
         settings: &Settings,
         group: &Group,
         place: impl Fn(&str) -> Option<Point>,
+        is_together: bool,
     ) -> Self {
         let present = group.vehicles.iter().filter_map(|vehicle| place(vehicle)).count();
-        let is_silent = self.is_silent || settings.is_silent(group.vehicles.len(), present);
-        Self { missed: self.missed + 1, is_silent, ..self }
+        let is_silent =
+            self.is_silent && !is_together || settings.is_silent(group.vehicles.len(), present);
+        let apart = if is_together { 0 } else { self.apart + 1 };
+        Self { missed: self.missed + 1, apart, is_silent, ..self }
     }
 }
 
@@ -51,13 +56,15 @@ pub fn lingering(roster: &Roster, traces: &Traces) -> Roster {
 }
 
 /// Replaces the groups of the slice before with those `found` and those that linger, and gives the
-/// events in ID order. `place` says where a vehicle is, if it has a segment.
+/// events in ID order. `place` says where a vehicle is, if it has a segment, and `are_together` whether
+/// enough of some for a group share a cluster.
 pub fn advance(
     settings: &Settings,
     (roster, traces): (&mut Roster, &mut Traces),
     slice: Slice,
     found: Vec<Found>,
     place: impl Fn(&str) -> Option<Point>,
+    are_together: impl Fn(&[Vehicle]) -> bool,
 ) -> Vec<Event> {
     let old_traces = std::mem::take(traces);
     let old: Vec<(GroupId, Group)> = std::mem::take(&mut roster.groups).into_iter().collect();
@@ -128,10 +135,13 @@ pub fn advance(
         }
         // Only a starting roster that the fixes do not bear out has a group with no trace.
         let trace = old_traces.get(&was.vehicles[0]).copied().unwrap_or(Trace::found_at(was.place));
-        let trace = trace.miss(settings, was, &place);
+        let trace =
+            trace.miss(settings, was, &place, trace.missed > 0 && are_together(&was.vehicles));
         let ending = match heir {
             Some(index) => Ending::Merged(ids[index].clone()),
-            None if trace.missed <= settings.linger_slices => {
+            None if trace.apart <= settings.linger_slices
+                && trace.missed <= settings.linger_slices_max() =>
+            {
                 roster.groups.insert(id.clone(), was.clone());
                 traces.insert(was.vehicles[0].clone(), trace);
                 continue;

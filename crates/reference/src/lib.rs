@@ -29,7 +29,7 @@ use std::collections::VecDeque;
 
 use convoy_core::{
     Event, Fix, Millis, Roster, RouteInput, Settings, SettingsChange, Slice, SliceEvents,
-    TripEvent, Verdict,
+    TripEvent, Vehicle, Verdict,
 };
 use convoy_detect::track::{Trace, clean};
 use convoy_routes::local::Scorer;
@@ -59,7 +59,7 @@ type Snapshots = (Snapshot, Option<Snapshot>);
 /// lingers into `first` may last have been found, or a set may have been forming.
 fn warm_up_from(settings: &Settings, first: Slice) -> Slice {
     first
-        - settings.warning_pause().max(settings.linger_slices.into())
+        - settings.warning_pause().max(settings.linger_slices_max().into())
         - settings.duration_slices() as Slice
 }
 
@@ -284,7 +284,11 @@ impl Reference {
                 &lingering,
             );
             let groups = (&mut self.roster, &mut self.traces);
-            let mut events = events::advance(settings, groups, slice, found, place);
+            let are_together = |vehicles: &[Vehicle]| {
+                let set = vehicles.iter().filter_map(|it| self.fleet.number(it)).collect();
+                !groups::refine(settings, set, self.history.back().into_iter()).is_empty()
+            };
+            let mut events = events::advance(settings, groups, slice, found, place, are_together);
             if slice >= self.first {
                 events.extend(trip_events.into_iter().map(Event::Trip));
                 events.extend(warnings.into_iter().map(Event::Warning));

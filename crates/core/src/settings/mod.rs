@@ -183,6 +183,14 @@ impl Settings {
         2 * self.warning_lead() as Slice
     }
 
+    /// The longest that a group lingers: long enough to be found again after a break of `linger_slices`.
+    pub fn linger_slices_max(&self) -> u32 {
+        match self.linger_slices {
+            0 => 0,
+            apart => apart + self.duration_slices() as u32,
+        }
+    }
+
     /// Whether a group that has lost its members did so for want of their positions.
     pub fn is_silent(&self, members: usize, with_segments: usize) -> bool {
         with_segments < self.group_size as usize || 2 * with_segments <= members

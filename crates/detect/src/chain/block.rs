@@ -11,8 +11,9 @@ use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Settings, Vehicle};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::text;
-use super::{Banner, Candidate, Collision, Linger, Notice, Reducer, confirm, kind, spread};
+use super::{Banner, Candidate, Collision, Course, Linger, Notice, Reducer, confirm, kind, spread};
 use super::{Labels, NO_LABELS};
+use crate::cells::NO_LABEL;
 
 /// The members that have both labels in common.
 #[derive(Clone, Copy)]
@@ -39,15 +40,35 @@ impl<'a> Old<'a> {
         self.overlaps.iter().flat_map(|overlap| overlap.members)
     }
 
+    /// Whether enough of its members for a group share a cluster in this slice, while it lingers.
+    fn is_together(&self, settings: &Settings) -> bool {
+        let mut clusters =
+            Vec::from_iter(self.members().map(|it| it.cluster).filter(|&it| it != NO_LABEL));
+        clusters.sort_unstable();
+        clusters.chunk_by(PartialEq::eq).any(|same| same.len() >= settings.group_size as usize)
+    }
+
     /// How it ends without an heir, unless it lingers. All its members have been heard.
     fn fade(&self, out: &mut Reducer) -> Option<Ending> {
         let key = self.members().find_map(|member| member.number).expect("it has a bearer");
         let tag = spread(&out.map, key);
-        let mut linger = self.linger.unwrap_or(Linger { tag, since: out.slice, is_silent: false });
+        let mut linger =
+            self.linger.unwrap_or(Linger { tag, since: out.slice, course: Course::default() });
+        let missed = (out.slice - linger.since + 1) as u32;
+        // Its members learn that it lingers only from its first slice's outcome.
+        if missed > 1 && self.is_together(&out.settings) {
+            linger.course = Course::together_in(missed);
+        }
         let present = self.members().filter(|member| member.place.is_some()).count();
-        linger.is_silent |= out.settings.is_silent(self.banner.size as usize, present);
-        if out.slice - linger.since >= out.settings.linger_slices.into() {
-            return Some(if linger.is_silent { Ending::Silent } else { Ending::Dispersed });
+        linger.course.note_silence(out.settings.is_silent(self.banner.size as usize, present));
+        if missed - linger.course.last_together() > out.settings.linger_slices
+            || missed > out.settings.linger_slices_max()
+        {
+            return Some(if linger.course.is_silent() {
+                Ending::Silent
+            } else {
+                Ending::Dispersed
+            });
         }
         if linger.since == out.slice {
             self.members().for_each(|member| out.notify(member, Notice::Linger(linger)));

@@ -34,8 +34,8 @@ pub(crate) use quiet::moving_max as quiet_moving_max;
 use sieve::Sieve;
 pub use wanted::Wanted;
 pub(crate) use wire::{
-    Assignment, Banner, Candidate, Labels, Linger, NO_LABELS, Nominations, Notice, Order, Preamble,
-    SAME_LABELS, read_all,
+    Assignment, Banner, Candidate, Course, Labels, Linger, NO_LABELS, Nominations, Notice, Order,
+    Preamble, SAME_LABELS, read_all,
 };
 
 /// Beyond so many messages a round, a second round costs more than it saves.

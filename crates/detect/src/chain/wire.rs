@@ -1,7 +1,8 @@
 //! The messages between shards and reducers. They last for one slice and are never stored.
 //!
 //! A nomination is its [`Preamble`] (1 byte), its candidates, its prospects in postcard, and the length
-//! of those (4 bytes). A candidate is a [`Head`], its vehicle's ID, and its number (4 bytes) if it bears a banner.
+//! of those (4 bytes). A candidate is a [`Head`], its vehicle's ID, its cluster (4 bytes) if it lingers,
+//! and its number (4 bytes) if it bears a banner.
 //! A banner follows its bearer, as a [`BannerHead`] and the vehicle in the group's ID, unless that is
 //! the bearer. A [`Trace`] comes last, as its length (1 byte) and postcard. Numbers are little-endian.
 
@@ -10,6 +11,7 @@ use convoy_core::{GroupId, Kind, Point, Slice, Vehicle};
 use serde::{Deserialize, Serialize};
 
 use super::{Prospect, Scope, reducer_of};
+use crate::cells::{Label, NO_LABEL};
 use crate::track::Trace;
 
 /// The two labels that tell a block's vehicles apart: for the groups of slice `n`, those of `n` and
@@ -46,8 +48,33 @@ pub struct Linger {
     pub tag: Labels,
     /// The first slice in which the group was not found.
     pub since: Slice,
-    /// Whether it has been silent in any slice since. Only the bearer's is kept up to date.
-    pub is_silent: bool,
+    /// Only the bearer's is kept up to date.
+    pub course: Course,
+}
+
+/// How a group has fared while it lingered. Releases up to 0.6.0 stored only the lowest bit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Course(u16);
+
+impl Course {
+    /// That of a group whose members are together in this slice of its lingering, counted from 1.
+    pub fn together_in(missed: u32) -> Self {
+        Self((missed as u16) << 1)
+    }
+
+    /// The latest such slice, or 0.
+    pub fn last_together(self) -> u32 {
+        (self.0 >> 1).into()
+    }
+
+    pub fn note_silence(&mut self, is_silent: bool) {
+        self.0 |= u16::from(is_silent);
+    }
+
+    /// Whether it has been silent in any slice since.
+    pub fn is_silent(self) -> bool {
+        self.0 & 1 != 0
+    }
 }
 
 /// A vehicle that had a label in each of its block's slices, or whose group lingers.
@@ -60,6 +87,8 @@ pub struct Candidate<'a> {
     /// What parts it into those of `n-1`; or the tag of its group, if that `lingers`.
     pub old_label: Labels,
     pub lingers: bool,
+    /// Its label in slice `n` alone. It is sent only if its group `lingers`.
+    pub cluster: Label,
     /// Whether any of its segments in the slices `n-D+1` to `n` had a jump.
     pub has_jumped: bool,
     /// In how many of the slices `n-D+1` to `n` it was moving.
@@ -100,7 +129,7 @@ struct BannerHead {
     kind: u8,
     /// Of the bearer's [`Linger`], if it has one.
     since: i64,
-    is_silent: u8,
+    course: u16,
     vehicle_bytes: u8,
 }
 
@@ -122,7 +151,7 @@ impl Candidate<'_> {
         Some(Linger {
             tag: self.old_label,
             since: i64::from_le(head.since),
-            is_silent: head.is_silent > 0,
+            course: Course(u16::from_le(head.course)),
         })
     }
 
@@ -203,6 +232,9 @@ impl Nominations {
         let out = &mut self.candidates[reducer];
         out.extend_from_slice(bytemuck::bytes_of(&head));
         out.extend_from_slice(candidate.vehicle);
+        if candidate.lingers {
+            out.extend_from_slice(&candidate.cluster.to_le_bytes());
+        }
         if let Some(number) = candidate.number {
             out.extend_from_slice(&number.to_le_bytes());
         }
@@ -238,7 +270,7 @@ impl Nominations {
             size: size.to_le(),
             kind: KINDS.iter().position(|known| known == kind).expect("all are listed") as u8,
             since: linger.map_or(0, |linger| linger.since.to_le()),
-            is_silent: linger.is_some_and(|linger| linger.is_silent).into(),
+            course: linger.map_or(0, |linger| linger.course.0.to_le()),
             vehicle_bytes: founder.len() as u8,
         };
         out.extend_from_slice(bytemuck::bytes_of(&head));
@@ -297,6 +329,7 @@ pub fn open<'a>(nominations: impl Iterator<Item = &'a Bytes>) -> (Preamble, Vec<
 pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
     let head: &Head = bytemuck::from_bytes(rest.split_off(..size_of::<Head>())?);
     let vehicle = rest.split_off(..usize::from(head.vehicle_bytes)).expect("a nomination is whole");
+    let cluster = if head.flags & LINGERS > 0 { rest.get_u32_le() } else { NO_LABEL };
     let number = (head.flags & BEARS_BANNER > 0).then(|| rest.get_u32_le());
     let banner_bytes = match head.flags & BEARS_BANNER {
         0 => 0,
@@ -309,6 +342,7 @@ pub fn take_candidate<'a>(rest: &mut &'a [u8]) -> Option<Candidate<'a>> {
         label: u64::from_le(head.label),
         old_label: u64::from_le(head.old_label),
         lingers: head.flags & LINGERS > 0,
+        cluster,
         has_jumped: head.flags & HAS_JUMPED > 0,
         moving: head.moving,
         followers: 0,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::fixes::Rule;
-use crate::chain::Linger;
+use crate::chain::{Course, Linger};
 use crate::track::Cleaning;
 
 /// What a shard must remember of its earlier settings.
@@ -65,7 +65,7 @@ impl Shard {
             return;
         };
         for (slot, tag) in self.history.old_digests(slice, key) {
-            let carried = Linger { tag, since: slice, is_silent: false };
+            let carried = Linger { tag, since: slice, course: Course::default() };
             self.lingering.entry(slot).or_insert(carried);
         }
         let settings = change.settings;

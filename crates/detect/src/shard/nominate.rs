@@ -15,7 +15,7 @@ use crate::chain::{
     Candidate, Labels, NO_LABELS, Nominations, Preamble, SAME_LABELS, Scope, Wanted, is_under_way,
     quiet_moving_max, reducer_of,
 };
-use crate::track::Trace;
+use crate::track::{Cleaning, Trace};
 use convoy_core::prefetch::prefetch;
 
 /// How many candidates ahead memory is fetched.
@@ -217,6 +217,9 @@ impl Shard {
             };
             if let Some(linger) = linger {
                 (candidate.old_label, candidate.lingers) = (linger.tag, true);
+                // Up to cluster version 3, being together again did not keep a group.
+                let is_former = self.cleaning() == Cleaning::LoneFixes;
+                candidate.cluster = if is_former { NO_LABEL } else { reserve.marks[slot].label() };
             }
             if let Some(reducer) = choose(&candidate) {
                 let trace = is_traced(&candidate).then(|| self.trace(slot as Slot)).flatten();
