@@ -72,7 +72,7 @@ fn verify_passes_the_truth_and_names_a_lie() {
 
     let [truth, lie] = [first, first + 2].map(|slice| format!("\"retained_from\":{slice}"));
     let pruned = proxy(&runtime, &url, "/v1/status", &truth, &lie);
-    let warmed_up = first + 2 + 16;
+    let warmed_up = first + 2 + 19;
     let summary = site.run(&verify(&pruned, ""));
     assert!(summary.starts_with(&format!("verified {} slices", last + 1 - warmed_up)));
     assert!(summary.contains("NOT compared: they depend on every fix since"), "{summary}");
