@@ -14,4 +14,4 @@ State: fixed
 
 **Rows that do not fit their header** were refused as plain `invalid`, and their alarm vanished. A CSV row that is short, long or badly quoted now keeps an alarm with a known name, if its vehicle and then its time are in their columns.
 If not, it gets `alarm_lost`, as do broken JSON that names an alarm, and rounded IDs and times. To guess the vehicle would raise another truck's SOS.
-The test is `the_alarm_of_a_misshapen_row_*`, in `formats/tests/formats/alarms.rs`.
+The test is `the_alarm_of_a_misshapen_row_*`, in `formats/tests/formats/alarms.rs`. It was not run without the fix.

@@ -405,6 +405,11 @@ impl Recording {
         self.1.entry(received_ms).or_default().push((Vehicle::from_utf8_lossy(vehicle), fix, true));
     }
 
+    /// When the first alarm or kept fix was received, from an instant on.
+    pub fn next_arrival_ms(&self, from_ms: Millis) -> Option<Millis> {
+        self.1.range(from_ms..).next().map(|it| *it.0)
+    }
+
     pub fn forget_before(&mut self, time_ms: Millis) {
         self.1 = self.1.split_off(&time_ms);
         self.0.retain(|_, track| {

@@ -56,17 +56,21 @@ impl Local {
         events: &SliceEvents,
     ) -> BTreeMap<Slice, Vec<Entry>> {
         let mut found = BTreeMap::new();
-        while self.machine().slice() < events.slice - 1 && !self.machine().is_idle(&settings) {
+        while self.machine().slice() < events.slice - 1 {
             let slice = self.machine().slice() + 1;
+            let next_ms = self.fixes.next_arrival_ms(settings.close_of(slice - 1));
+            let empty =
+                next_ms.map_or(Slice::MAX, |it| settings.closed_at(it)).min(events.slice - 1);
+            if empty >= slice && self.machine().is_idle(&settings) {
+                self.machine().skip_to(&settings, empty, Default::default());
+                continue;
+            }
             let stopped =
                 (slice..events.slice).take_while(|it| conditions(*it).intake == Intake::Stopped);
             match stopped.last() {
                 Some(last) => self.machine().pass_over(&settings, last),
                 None => _ = found.insert(slice, self.take_under(settings, conditions(slice), &[])),
             }
-        }
-        if self.machine().slice() < events.slice - 1 {
-            self.machine().skip_to(&settings, events.slice - 1, Default::default());
         }
         if self.machine().slice() < events.slice {
             found.insert(

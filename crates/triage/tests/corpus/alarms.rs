@@ -134,6 +134,16 @@ fn an_alert_ends_and_no_repeat_is_raised_though_its_truck_was_unguarded_at_one_c
     assert_eq!(parts.map(|(s, is)| course(&run(&mut local, s, is))), ["", "A", "", "."]);
 }
 
+#[test]
+fn a_replay_skips_no_slice_that_has_only_an_alarm() {
+    let (settings, mut local) = (Settings::default(), truck(0, [(500, unplaced(500, "sos"))]));
+    let rules = Arc::new(Watched(["t".into()].into(), Default::default(), Default::default()));
+    let slice = settings.closed_at(START_MS) + 300;
+    let last = convoy_core::SliceEvents { slice, events: Vec::new() };
+    let found = local.reach(settings, |_| convoy_triage::Conditions::open(rules.clone()), &last);
+    assert_eq!(course(&Vec::from_iter(found.into_values().flatten())), "A.");
+}
+
 /// A truck whose SOS of 100 s release 0.6.0 has told, by that release's state at 200 s.
 fn upgraded(alarms: impl IntoIterator<Item = (i64, Fix)>) -> Local {
     let mut local = truck(3_100, alarms);
