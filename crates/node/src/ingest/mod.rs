@@ -13,6 +13,7 @@ pub mod ahead;
 mod erased;
 mod forward;
 pub mod gateway;
+mod intake;
 mod interval;
 pub mod late;
 pub mod leader;
