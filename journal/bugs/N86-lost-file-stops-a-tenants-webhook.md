@@ -1,11 +1,16 @@
-# N86: lost file stops a tenants webhook
+# N86: a lost file stops a tenant's webhook
 
-State: open. No fix has been tried.
+State: partly fixed
 
-**Shown by** an independent tester (a model), on 0.6.0.
+**Found by** an independent tester (a model), on 0.6.0.
 
-**How it shows.** A tenant's webhook stops at a lost file, and status does not say so.
+**How it showed.** After a file of assessments or groups was lost, only the service's webhook caught up.
 
-**Cause, by reading.** The tenants' sender lacks the service's handling of lost files.
+**Cause.** The tenants' sender read like a client of `/v1/alerts`, which is refused there.
 
-**Expected failure.** `tests/known-bugs/open/N86-lost-file-stops-a-tenants-webhook.py`.
+**Fix.** Tenants' feeds rebuild lost groups with the service's `exact_groups`, and both senders skip by `first_readable`. The sender delivers
+the events of slices whose assessments are lost, and counts them in `lost_slices`.
+
+**Test.** `a_tenants_webhook_gets_past_lost_files_of_groups_and_assessments`. Without the fix it hung, and the run was cut short before its time limit.
+
+**Cost.** None. **What stays:** `convoy status` lists no tenant's webhook. One that stops at a lost file of alerts shows in `GET /v1/tenant-webhooks` only.

@@ -1,21 +1,19 @@
 # S4: a node that is cut off takes a revoked token
 
-State: open
+State: fixed
 
-**Found by** an independent tester (a model), on release 0.6.0 with keys.
+**Found by** an independent tester (a model), on 0.6.0.
 
-**How it showed.** A node that had been shown no token since a revocation took the revoked one 10 s later, once its peers were
-dead. Seen once.
+**How it showed.** A node took a revoked token 10 s later, once its peers were dead.
 
-**Cause.** It read the tokens only when one was shown, and by then it could not.
+**Cause.** It read the tokens only when one was shown, and went by its last read for as long as it could make no other.
 
-**Fix.** A node that knows any issued token or a provider reads their head record every 2 to 4 s.
+**Fix.** A node that knows any issued token or a provider reads their head record every 2 to 4 s. A read holds for 10 s from its start. After
+that the node answers 503 to issued tokens and JWTs, and ends their streams. Sparing `ingest` was weighed, but a node that reaches shards
+and not the control log would then save a revoked sender's positions.
 
-**Test.** `api/tests/http/tenants.rs`: `an_idle_node_hears_of_a_revocation_that_comes_before_an_outage`. An earlier form of it was
-seen to fail. The rest is `open_s4_a_node_that_is_cut_off_refuses_a_token_that_is_revoked_meanwhile`.
+**Test.** `api/tests/http/tenants.rs`: `an_idle_node_hears_of_a_revocation_that_comes_before_an_outage` and the two `a_node_that_is_cut_off_*`.
+The first of those two was an expected failure.
 
-**Cost.** One small read for each such node.
-
-**What stays.** A node that is cut off at the revocation does not hear of it. Refusing all issued tokens then would stop every
-sender whenever the control log is down, while shards can still save. Refusing all scopes but `ingest` has not been tried. A
-restore also brings back its backup's tokens.
+**Cost.** If the control log is out for more than 6 to 10 s, senders with issued tokens get 503 even where shards could save, and positions
+that they hold past their slice's close become late. Tokens of the key folder are not affected. A restore still brings back its backup's tokens.

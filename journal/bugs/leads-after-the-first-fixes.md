@@ -5,7 +5,6 @@ State: open. None has been reproduced, unless it says so.
 - Seen once, behind TCP relays that may be at fault: after a cut that moved, the fixed build saved 0 of 200 positions, and 0.6.0 saved 128. Both stalled if a survivor restarted within 4 s of a death.
 - An erased alarm without a position, which a fast clock dated after the order, is kept if it is sent again. No fix is possible: only the erased row could tell it from a jammed tracker's new SOS. It brings back no place.
 - `read/tracks.rs` has no bound on the fixes of one read. Other routes have not been audited for memory.
-- A tenant can replace a destination that the service declared. Tenants together can use up the plans or tags. A plan that a dispatcher edits vanishes for its tenant.
 - An error in Kafka's OffsetFetch reads as no offset, so `--alerts-from-now` could skip alerts.
 - Seen: a column that fills a ring road raises nothing.
 - Seen once each: `alerts --after` with Unix seconds prints nothing; a Parquet decimal ID gets an exponent; OsmAnd reads a query's speed as m/s if the body is `{}`; publishing stalled for 7.8 s as a cut healed.

@@ -76,8 +76,8 @@ fn a_lost_partitions_groups_end_on_the_board_in_triage_and_in_the_list() {
 
         let after = desk.board.read(open).await.unwrap();
         assert!(after.len() == CONVOYS && after.iter().all(|id| id.born > lost_at), "{after:?}");
-        let (entries, _) = desk.page(lost_at, node.published().await.unwrap() - 2).await.unwrap();
-        let assessed = entries.into_values().flatten().map(|it| it.assessment);
+        let entries = desk.page(lost_at, node.published().await.unwrap() - 2).await.unwrap().slices;
+        let assessed = entries.into_values().flat_map(|it| it.entries).map(|it| it.assessment);
         let closed = Vec::from_iter(assessed.filter(|it| it.is_closed()).map(|it| it.incident));
         assert!(before.iter().all(|id| closed.contains(&IncidentId::from(id))), "{closed:?}");
         let losses = node.feed(Some(lost_at), seconds(1.0)).await.unwrap().losses;

@@ -27,6 +27,7 @@ mod priority;
 mod silence;
 mod standing;
 mod state;
+mod visits;
 
 use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 
@@ -46,6 +47,7 @@ pub use places::{Square, Usage};
 pub use priority::{Reason, Such, Weights};
 pub use silence::Intake;
 pub use state::{Changes, Seed};
+pub use visits::Visit;
 
 /// What people have told the cluster: tags, zones, mutes and weights.
 pub trait Rules: Send + Sync {

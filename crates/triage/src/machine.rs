@@ -19,8 +19,8 @@ use crate::silence::OPEN_MS_MAX;
 use crate::standing::{SETTLED_MS, Stand};
 use crate::state::{Changes, Seed, State, walk};
 use crate::{
-    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, change_members,
-    is_end,
+    Assessment, Entry, IncidentId, IncidentKind, Intake, Life, Rules, Subject, Visit,
+    change_members, is_end,
 };
 
 /// How far before a slice's end its evidence begins. The shards have that in memory for three more slices.
@@ -193,6 +193,11 @@ impl Machine {
         self.state.head.slice
     }
 
+    /// Those of that slice.
+    pub fn visits(&self) -> &[Visit] {
+        &self.state.visits
+    }
+
     /// Whether slices without events and fixes would change nothing.
     pub fn is_idle(&self, settings: &Settings) -> bool {
         self.state.alerts.is_empty()
@@ -292,6 +297,7 @@ impl Machine {
             state.calls.expire(round.end_ms());
             state.forget_alarms(round.end_ms());
         }
+        state.note_visits(&round.roster, events);
         events.iter().for_each(|event| state.apply(&mut round, event));
         state.learn_places(&round);
         let (mut ask, stands) = (round.ask(), state.due_stands(&round));

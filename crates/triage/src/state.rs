@@ -17,7 +17,7 @@ use crate::guard::stored::FirstGuard;
 use crate::places::{Square, Usage};
 use crate::silence::Watch;
 use crate::standing::Stand;
-use crate::{Assessment, IncidentId, Life};
+use crate::{Assessment, IncidentId, Life, Visit};
 
 /// A map that knows which of its rows have changed.
 pub struct Table<K, V> {
@@ -126,6 +126,10 @@ pub struct State {
     /// Those that may be calling, by the slice in which they are looked up again.
     pub standing: Table<Slice, Standing>,
     pub alarm_logs: Table<Vehicle, AlarmLog>,
+    /// The tenants that have left each open group, and have not come back.
+    pub former_tenants: Table<GroupId, BTreeSet<String>>,
+    /// Those of the last slice. They are not saved.
+    pub visits: Vec<Visit>,
 }
 
 /// The whole state, or what has changed in it since it was last saved.
@@ -143,6 +147,7 @@ pub struct Changes {
     /// Release 0.6.0 saved none.
     alarm_logs: Rows<Vehicle, AlarmLog>,
     guards: Rows<Vehicle, Guard>,
+    former_tenants: Rows<GroupId, BTreeSet<String>>,
 }
 
 impl State {
@@ -150,6 +155,7 @@ impl State {
         Changes {
             head: self.head.clone(),
             alerts: self.alerts.save(is_whole),
+            former_tenants: self.former_tenants.save(is_whole),
             stands: self.stands.save(is_whole),
             watches: self.watches.save(is_whole),
             first_guards: Vec::new(),
@@ -173,9 +179,11 @@ impl State {
             standing,
             alarm_logs,
             first_guards,
+            former_tenants,
         } = changes;
         self.head = head;
         self.alerts.load(alerts);
+        self.former_tenants.load(former_tenants);
         self.stands.load(stands);
         self.watches.load(watches);
         let first = first_guards.into_iter();

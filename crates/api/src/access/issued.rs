@@ -1,7 +1,7 @@
 //! `/v1/tokens`: tokens that are made and revoked on a running cluster, and kept in its records.
 //!
-//! A node reads them every few seconds once one has been shown to it, and goes by what it last read while
-//! it cannot. So a failover shuts nobody out, and a node that is cut off does not hear of a revocation.
+//! A node reads them every few seconds once one has been shown to it. What it has read holds for a lease,
+//! which outlasts a failover. After that it cannot tell a revoked token from a good one, and takes neither.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -31,6 +31,8 @@ const SWEPT: usize = 16;
 const NAME_BYTES_MAX: usize = 200;
 /// So soon a revocation holds on every node.
 pub(super) const FRESH_FOR: Duration = Duration::from_secs(2);
+/// From the start of a read, which may be two [`FRESH_FOR`] before an outage.
+const LEASE: Duration = Duration::from_secs(10);
 const READ_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long a known token waits to hear whether it has been revoked.
 const CHECK_TIME_MAX: Duration = Duration::from_millis(250);
@@ -44,6 +46,7 @@ pub(crate) struct Issued {
     version: Arc<RwLock<u64>>,
     /// When the last finished read began, and whether it succeeded.
     read: watch::Sender<Option<(Instant, bool)>>,
+    lease_ends: parking_lot::Mutex<Option<Instant>>,
 }
 
 async fn head(service: &dyn Service) -> convoy_service::Result<u64> {
@@ -62,9 +65,9 @@ async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Entry>> {
 
 impl Issued {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
-        let (provider, version, read) = Default::default();
-        let issued =
-            Arc::new(Self { service, list: List::new(Vec::new()), provider, version, read });
+        let (list, (provider, version, read, lease_ends)) =
+            (List::new(Vec::new()), Default::default());
+        let issued = Arc::new(Self { service, list, provider, version, read, lease_ends });
         tokio::spawn(Self::keep_fresh(Arc::downgrade(&issued)));
         issued
     }
@@ -80,8 +83,8 @@ impl Issued {
         }
     }
 
-    pub(super) fn has(&self, entry: &Entry) -> bool {
-        self.list.has(entry)
+    pub(super) fn check_lease(&self) -> convoy_service::Result<()> {
+        (Some(Instant::now()) < *self.lease_ends.lock()).then_some(()).ok_or_else(unreadable)
     }
 
     /// Waits for a read that began at or after an instant, and returns whether it succeeded.
@@ -97,15 +100,17 @@ impl Issued {
         let (issued, began) = (self.clone(), Instant::now());
         let read = async move {
             let update = async {
-                let latest = head(&*issued.service).await?;
+                let latest = timeout(READ_TIME_MAX, head(&*issued.service));
+                let latest = latest.await.map_err(|_| unreadable())??;
                 if latest != *version {
                     issued.list.replace(all(&*issued.service).await?);
                     issued.read_provider().await?;
                     *version = latest;
                 }
+                *issued.lease_ends.lock() = Some(began + LEASE);
                 convoy_service::Result::Ok(())
             };
-            let succeeded = matches!(timeout(READ_TIME_MAX, update).await, Ok(Ok(())));
+            let succeeded = matches!(timeout(LEASE, update).await, Ok(Ok(())));
             issued
                 .read
                 .send_replace(Some((if succeeded { began } else { Instant::now() }, succeeded)));
@@ -126,13 +131,14 @@ impl Issued {
 
     /// Brings the copy up to date, if that is due. Only a recent read excuses a caller from waiting:
     /// a node that nobody has asked for an hour knows nothing of that hour.
-    async fn freshen(self: &Arc<Self>) {
+    async fn freshen(self: &Arc<Self>) -> convoy_service::Result<()> {
         let patience = match self.read.borrow().filter(|it| it.0.elapsed() < 2 * FRESH_FOR) {
             Some((_, true)) => CHECK_TIME_MAX,
             Some((_, false)) => Duration::ZERO,
             None => READ_TIME_MAX,
         };
         timeout(patience, self.read_since(Instant::now() - FRESH_FOR)).await.ok();
+        self.check_lease()
     }
 
     /// A token that the copy lacks may be new, so its own record is read.
@@ -146,13 +152,13 @@ impl Issued {
             };
             timeout(READ_TIME_MAX, fetch).await.map_err(|_| unreadable())??;
         }
-        self.freshen().await;
+        self.freshen().await?;
         Ok(self.list.find(token))
     }
 
     pub(super) async fn provider(self: &Arc<Self>) -> Result<Option<Arc<Provider>>, ApiError> {
         if self.provider.lock().is_some() {
-            self.freshen().await;
+            self.freshen().await?;
         } else if !self.read_since(Instant::now()).await {
             return Err(unreadable().into());
         }
@@ -161,7 +167,7 @@ impl Issued {
 }
 
 fn unreadable() -> ServiceError {
-    ServiceError::Unavailable("the tokens cannot be read yet".into())
+    ServiceError::Unavailable("this node cannot check the token now".into())
 }
 
 fn key(sha256: &[u8]) -> String {

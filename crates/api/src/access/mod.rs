@@ -5,6 +5,7 @@
 //! That refuses tenants too, unless the handler says that it confines them, with [`scope::OrTenant`].
 
 pub(crate) mod alias;
+pub(crate) mod holdings;
 pub(crate) mod issued;
 mod loopback;
 pub(crate) mod quota;
@@ -86,6 +87,7 @@ impl Access {
         request.extensions_mut().insert(identity);
         let answer = async {
             let Some(tenant) = tenant else { return next.run(request).await };
+            api.feed.expect_tenants();
             Box::pin(api.quotas.answer(tenant, request, next)).await.into_response()
         };
         let mut response = match revoked {
@@ -116,7 +118,9 @@ impl Access {
             let (name, tenant, revoked) = (None, None, Revocation(None));
             return Ok(Caller { name, scopes: Scope::ALL.to_vec(), tenant, revoked });
         };
-        let grant = match in_file.find(token) {
+        let of_file = in_file.find(token);
+        let issued = of_file.is_none().then(|| api.issued.clone());
+        let grant = match of_file {
             None if token.starts_with(issued::MARK.as_bytes()) => api.issued.find(token).await?,
             // A JWT begins with `{"` in base64.
             None if token.starts_with(b"ey") => Box::pin(sign_in::find(api, token)).await?,
@@ -130,7 +134,7 @@ impl Access {
             name: Some(entry.name.clone()),
             scopes: Scope::ALL.into_iter().filter(|scope| entry.allows(*scope)).collect(),
             tenant: entry.tenant.clone(),
-            revoked: Revocation(Some(Arc::new((grant.clone(), api.issued.clone())))),
+            revoked: Revocation(Some(Arc::new((grant.clone(), issued)))),
         })
     }
 }
@@ -151,22 +155,22 @@ fn path_token(request: &Request) -> Option<&str> {
 
 /// A body that has begun ends in an error, which cuts the connection, so that it never looks whole.
 async fn answer_until(revoked: Revocation, answer: impl Future<Output = Response>) -> Response {
-    let refusal =
-        || ApiError::new(StatusCode::UNAUTHORIZED, "the token has been revoked, or has expired");
     let response = tokio::select! {
         biased;
-        () = revoked.wait() => return refusal().into_response(),
+        refusal = revoked.wait() => return refusal.into_response(),
         response = answer => response,
     };
     if response.body().size_hint().exact().is_some() {
         return response;
     }
     let (parts, body) = response.into_parts();
-    let watched = revoked.clone();
-    let allowed = body.into_data_stream().take_until(async move { watched.wait().await });
-    let end = stream::once(async move { revoked.has_come().then(refusal) });
-    let cut = end.filter_map(async |refusal| Some(Err(axum::Error::new(refusal?))));
-    Response::from_parts(parts, Body::from_stream(allowed.chain(cut)))
+    let mut allowed =
+        body.into_data_stream().take_until(Box::pin(async move { revoked.wait().await }));
+    let cut = stream::poll_fn(move |context| {
+        let next = allowed.poll_next_unpin(context);
+        next.map(|it| it.or_else(|| Some(Err(axum::Error::new(allowed.take_result()?)))))
+    });
+    Response::from_parts(parts, Body::from_stream(cut))
 }
 
 /// A bearer token, or the password of Basic authentication.
@@ -259,32 +263,32 @@ impl<N: scope::Needed, S: Sync> FromRequestParts<S> for Allowed<N> {
     }
 }
 
-/// Tells a handler that outlasts its request when the caller's token is revoked, or expires.
+/// Tells a handler that outlasts its request when the caller's token is revoked, expires, or can
+/// no longer be checked.
 #[derive(Clone)]
-pub(crate) struct Revocation(Option<Arc<(Grant, Arc<Issued>)>>);
+pub(crate) struct Revocation(Option<Arc<(Grant, Option<Arc<Issued>>)>>);
 
 impl Revocation {
-    fn has_come(&self) -> bool {
-        self.0
-            .as_deref()
-            .is_some_and(|((entry, signal), _)| entry.has_expired() || signal.is_cancelled())
-    }
-
-    pub async fn wait(&self) {
+    /// Gives the refusal.
+    pub async fn wait(&self) -> ApiError {
         let Some(((entry, signal), issued)) = self.0.as_deref() else {
             return std::future::pending().await;
         };
-        if entry.expires.is_none() && !issued.has(entry) {
-            return signal.cancelled().await;
-        }
         // The records tell nobody of a change, so a request that lasts has them read as a new one would.
         let expiry = async {
             while !entry.has_expired() {
                 sleep(issued::FRESH_FOR).await;
-                issued.read_since(Instant::now() - issued::FRESH_FOR).await;
+                if let Some(issued) = issued {
+                    issued.read_since(Instant::now() - issued::FRESH_FOR).await;
+                    issued.check_lease()?;
+                }
             }
+            convoy_service::Result::Ok(())
         };
-        signal.run_until_cancelled(expiry).await;
+        match signal.run_until_cancelled(expiry).await {
+            Some(Err(doubt)) => doubt.into(),
+            _ => unknown("the token has been revoked, or has expired"),
+        }
     }
 }
 

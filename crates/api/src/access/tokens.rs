@@ -149,10 +149,6 @@ impl List {
         self.0.read().is_empty()
     }
 
-    pub(super) fn has(&self, entry: &Entry) -> bool {
-        self.0.read().contains_key(&entry.sha256)
-    }
-
     /// Only hashes are compared, so the time taken says nothing about how near a wrong token came.
     pub(super) fn find(&self, token: &[u8]) -> Option<Grant> {
         self.0.read().get(&<[u8; 32]>::from(Sha256::digest(token))).cloned()

@@ -37,9 +37,9 @@ use rendered::{Framing, Name};
 use schema::AlertsPage;
 use selection::Selection;
 use source::Source;
-pub use source::{TriageFeed, Triaged};
+pub use source::{Notes, TriageFeed, Triaged};
 use tenants::Dealing;
-pub use tenants::TenantFeed;
+pub use tenants::{TenantFeed, TenantPage};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 const ZSTD: &str = "zstd";
@@ -49,6 +49,7 @@ const WAIT_S_MAX: f64 = 60.0;
 pub struct Feed {
     /// By whether they have the events of triage, and so wait for it, and whether they are for tenants.
     sources: HashMap<(bool, bool), Arc<Source>>,
+    triage: Option<Arc<dyn TriageFeed>>,
     compression: Arc<Lane>,
     pub followers: Places,
 }
@@ -62,13 +63,19 @@ impl Feed {
         let followers = Places::new(limits.followers_max, "readers of the feed");
         let compression = Arc::new(Lane::new(body::COMPRESSORS));
         let mut sources = HashMap::new();
-        for (triage, deals) in [None, triage].iter().flat_map(|it| [(it, false), (it, true)]) {
-            let dealing = deals.then(Dealing::default);
+        for (told, deals) in [None, triage.clone()].iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let dealing = deals.then(|| Dealing::new(triage.clone(), told.is_none()));
             let source =
-                Source::new(service.clone(), triage.clone(), dealing, limits.alert_bytes_max);
-            sources.insert((triage.is_some(), deals), source);
+                Source::new(service.clone(), told.clone(), dealing, limits.alert_bytes_max);
+            sources.insert((told.is_some(), deals), source);
         }
-        Self { sources, compression, followers }
+        Self { sources, triage, compression, followers }
+    }
+
+    /// Their feeds need triage to have seen who has left each group.
+    pub fn expect_tenants(&self) {
+        self.triage.iter().for_each(|it| it.want());
     }
 }
 

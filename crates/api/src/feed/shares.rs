@@ -9,10 +9,11 @@ use convoy_core::{
     Ending, Event, EventWriter, GroupChange, GroupEvent, GroupId, Roster, Settings, SliceEvents,
     TripEvent, Vehicle, Warning,
 };
-use convoy_triage::{Entry, IncidentId};
+use convoy_triage::{Assessment, Entry, IncidentId, Visit};
 use serde_json::json;
 
 use super::rendered::{Class, Name};
+use super::source::Notes;
 use crate::Tenant;
 use crate::access::alias::alias;
 use crate::access::tenant::split;
@@ -28,6 +29,7 @@ pub struct Dealer<'a> {
     settings: &'a Settings,
     secret: &'a [u8],
     first_index: usize,
+    visits: BTreeMap<&'a GroupId, &'a Visit>,
     shares: HashMap<String, Lines>,
 }
 
@@ -49,11 +51,17 @@ impl<'a> Dealer<'a> {
     pub fn deal(
         (settings, secret, first_index): (&'a Settings, &'a [u8], u32),
         events: &SliceEvents,
-        entries: &[Entry],
+        Notes { entries, visits }: &'a Notes,
         roster: &mut Roster,
     ) -> HashMap<String, Lines> {
-        let mut dealer =
-            Self { settings, secret, first_index: first_index as usize, shares: HashMap::new() };
+        let visits = visits.iter().map(|it| (&it.group, it)).collect();
+        let mut dealer = Self {
+            settings,
+            secret,
+            first_index: first_index as usize,
+            visits,
+            shares: HashMap::new(),
+        };
         let writer = EventWriter::new(settings, events.slice);
         for event in &events.events {
             for (tenant, event, strangers) in dealer.views(event, roster) {
@@ -65,20 +73,56 @@ impl<'a> Dealer<'a> {
                 lines.push((Class::of(&event), line));
             }
         }
-        let group = |entry: &Entry| entry.assessment.incident.group();
-        let before =
-            Vec::from_iter(entries.iter().map(|it| Some(members(roster, &group(it)?).to_vec())));
+        let assessed = entries.iter().filter_map(|it| it.assessment.incident.group());
+        let visited = dealer.visits.keys().map(|&id| id.clone());
+        let before = BTreeMap::from_iter(
+            assessed.chain(visited).map(|id| (id.clone(), members(roster, &id).to_vec())),
+        );
         roster.apply(&events.events);
-        for (entry, before) in entries.iter().zip(&before) {
-            let Some((id, before)) = group(entry).zip(before.as_deref()) else {
-                dealer.add_entry(entry, std::slice::from_ref(&entry.assessment.incident.vehicle));
-                continue;
-            };
-            let known = [members(roster, &id), before, entry.raised.as_deref().unwrap_or_default()];
-            dealer
-                .add_entry(entry, known.into_iter().find(|it| !it.is_empty()).unwrap_or_default());
+        for entry in entries {
+            let incident = &entry.assessment.incident;
+            match incident.group() {
+                Some(id) => dealer.add_alert(&id, Some(entry), &before[&id], members(roster, &id)),
+                None => dealer.add_entry(entry, std::slice::from_ref(&incident.vehicle), |_| true),
+            }
+        }
+        while let Some(&id) = dealer.visits.keys().next() {
+            dealer.add_alert(id, None, &before[id], members(roster, id));
         }
         dealer.shares
+    }
+
+    /// Tells of a group's alert, and uses up its visit. An open one is raised for each tenant that comes,
+    /// and closed for each that leaves.
+    fn add_alert(
+        &mut self,
+        id: &GroupId,
+        entry: Option<&Entry>,
+        before: &[Vehicle],
+        after: &[Vehicle],
+    ) {
+        let Some((kind, assessment)) = self.visits.remove(id).and_then(|it| it.alert.clone())
+        else {
+            let Some(entry) = entry else { return };
+            let known = [after, before, entry.raised.as_deref().unwrap_or_default()];
+            let members = known.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+            return self.add_entry(entry, members, |_| true);
+        };
+        let mut open =
+            Entry { assessment, kind, raised: None, is_reranked: false, has_ended: false };
+        let [had, has] = [before, after].map(by_tenant);
+        if let Some(entry) = entry {
+            self.add_entry(entry, after, |tenant| had.contains_key(tenant));
+        }
+        let now = entry.unwrap_or(&open).clone();
+        if !now.assessment.is_closed() {
+            // Where it was raised is not a newcomer's business.
+            let assessment = Assessment { raised_at: None, ..now.assessment };
+            let raised = Entry { assessment, raised: Some(Vec::new()), ..now };
+            self.add_entry(&raised, after, |tenant| !had.contains_key(tenant));
+        }
+        open.assessment.ruling.get_or_insert_default().closed = true;
+        self.add_entry(&open, before, |tenant| !has.contains_key(tenant));
     }
 
     fn alias(&self, tenant: &str, id: &GroupId) -> GroupId {
@@ -116,7 +160,7 @@ impl<'a> Dealer<'a> {
         }
     }
 
-    /// For a tenant, a group starts when its first vehicle joins.
+    /// For a tenant, a group starts when its first vehicle joins for the first time.
     fn group_views<'e>(
         &self,
         event: &'e GroupEvent,
@@ -136,12 +180,13 @@ impl<'a> Dealer<'a> {
                 [&mut joined, &mut left].map(|it| it.remove(tenant).unwrap_or_default());
             let strangers =
                 (event.size as usize).saturating_sub(had.len() + joined.len() - left.len());
+            let is_back = self.visits.get(&event.id).is_some_and(|it| it.returned.contains(tenant));
             let change = match &event.change {
                 GroupChange::Ended(Ending::Merged(heir)) => {
                     GroupChange::Ended(Ending::Merged(self.alias(tenant, heir)))
                 }
                 GroupChange::Ended(Ending::Dispersed | Ending::Silent) => event.change.clone(),
-                &GroupChange::Changed { was, .. } if !had.is_empty() => {
+                &GroupChange::Changed { was, .. } if is_back || !had.is_empty() => {
                     GroupChange::Changed { joined, left, was }
                 }
                 change => {
@@ -159,8 +204,9 @@ impl<'a> Dealer<'a> {
     }
 
     /// A priority rests on the members' tags, so it is told only of a tenant's own.
-    fn add_entry(&mut self, entry: &Entry, members: &[Vehicle]) {
-        let (incident, owners) = (&entry.assessment.incident, by_tenant(members));
+    fn add_entry(&mut self, entry: &Entry, members: &[Vehicle], is_for: impl Fn(&str) -> bool) {
+        let (incident, mut owners) = (&entry.assessment.incident, by_tenant(members));
+        owners.retain(|tenant, _| is_for(tenant));
         if owners.is_empty() {
             return;
         }
@@ -230,8 +276,12 @@ mod tests {
             has_ended: false,
         };
         let events = SliceEvents { slice: 9, events: Vec::new() };
-        let shares =
-            Dealer::deal((&Settings::default(), b"", 0), &events, &[entry], &mut Roster::default());
+        let shares = Dealer::deal(
+            (&Settings::default(), b"", 0),
+            &events,
+            &Notes { entries: vec![entry], visits: Vec::new() },
+            &mut Roster::default(),
+        );
         serde_json::from_slice(&shares["a"][0].1).unwrap()
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use convoy_core::{Roster, Slice, SliceEvents};
 use convoy_service::wire::Losses;
 use convoy_service::{Result, Service, ServiceError};
-use convoy_triage::Entry;
+use convoy_triage::{Entry, Visit};
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
 use lru::LruCache;
@@ -32,8 +32,13 @@ const HELD_SLICES_MIN: usize = 4;
 const CACHE_AGE_MAX: Duration = Duration::from_secs(30);
 /// Of a page that is put together from the cache.
 const PAGE_SLICES_MAX: usize = 256;
+/// A reader that has not asked for triage expects what is published, also while triage is only beginning.
+const VISITS_WAIT: Duration = Duration::from_secs(5);
 const SERVICE_WAIT: Duration = Duration::from_secs(10);
+/// For each of these ages in minutes, and for what is older. A store that hangs has only the older
+/// slices, so its readers must not take the turns of those who read newer ones.
 const BACKLOG_FETCHES_MAX: usize = 4;
+const BACKLOG_AGES: [i64; 3] = [10, 150, 6 * 24 * 60];
 
 /// All that tells two renderings of a slice apart.
 pub type Form = (Framing, Selection);
@@ -55,10 +60,28 @@ pub struct Fetch {
     pub waits: bool,
 }
 
-/// The entries of some slices, and the last of those slices.
-pub type Triaged = (BTreeMap<Slice, Vec<Entry>>, Slice);
+/// What triage has entered in one slice.
+#[derive(Default)]
+pub struct Notes {
+    pub entries: Vec<Entry>,
+    pub visits: Vec<Visit>,
+}
+
+#[derive(Default)]
+pub struct Triaged {
+    pub slices: BTreeMap<Slice, Notes>,
+    pub through: Slice,
+    /// If the notes of these slices are in a lost file, the refusal for a reader that needs them.
+    pub loss: Option<String>,
+}
 
 pub trait TriageFeed: Send + Sync {
+    /// Has triage begin, if it has not.
+    fn want(&self);
+
+    /// [`Service::groups`], made from earlier ones if their file is lost. `NotFound` if they cannot be.
+    fn groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>>;
+
     /// The entries after a slice, as far towards another as triage has come. It waits briefly for the first.
     fn page(&self, after: Slice, through: Slice) -> BoxFuture<'_, Result<Triaged>>;
 
@@ -72,12 +95,12 @@ pub struct Source {
     service: Arc<dyn Service>,
     triage: Option<Arc<dyn TriageFeed>>,
     /// If this is the tenants' feed.
-    dealing: Option<Dealing>,
+    pub(super) dealing: Option<Dealing>,
     flights: Mutex<HashMap<Fetch, Flight>>,
     cache: Mutex<Cache>,
     /// The latest slice that any fetch has seen published.
     published: AtomicI64,
-    backlog_fetches: Semaphore,
+    backlog_fetches: [Semaphore; BACKLOG_AGES.len() + 1],
     /// Readers of history have their own lane, so that they delay no new alert.
     backlog_lane: Lane,
     head_lane: Lane,
@@ -103,7 +126,7 @@ impl Source {
                 losses: Losses::default(),
             }),
             published: AtomicI64::new(Slice::MIN),
-            backlog_fetches: Semaphore::new(BACKLOG_FETCHES_MAX),
+            backlog_fetches: std::array::from_fn(|_| Semaphore::new(BACKLOG_FETCHES_MAX)),
             backlog_lane: Lane::new(1),
             head_lane: Lane::new(1),
         })
@@ -151,9 +174,18 @@ impl Source {
         found.ok_or_else(|| ServiceError::Unavailable(format!("cannot read slice {slice} again")))
     }
 
+    fn turns_after(&self, after: Option<Slice>) -> Result<&Semaphore> {
+        let (published, settings) =
+            (self.published.load(Ordering::Relaxed), self.service.charter()?.settings);
+        let is_older = |minutes: &i64| {
+            after < Some(published.saturating_sub(minutes * 60_000 / settings.slice_ms))
+        };
+        Ok(&self.backlog_fetches[BACKLOG_AGES.partition_point(is_older)])
+    }
+
     async fn fetch(self: Arc<Self>, Fetch { after, form, waits }: Fetch) -> Result<Page> {
         let behind = after.is_none_or(|after| after + 1 < self.published.load(Ordering::Relaxed));
-        let _turn = if behind { Some(self.backlog_fetches.acquire().await) } else { None };
+        let _turn = if behind { Some(self.turns_after(after)?.acquire().await) } else { None };
         if behind && self.cache.lock().is_outgrown() {
             return Err(ServiceError::Overloaded("too much history is being read".into()));
         }
@@ -162,12 +194,27 @@ impl Source {
         self.note_published(page.published);
         self.cache.lock().learn(&page.losses);
         let (mut entries, mut through) = (BTreeMap::new(), page.through);
-        if let Some(triage) = self.triage.as_ref().filter(|_| after < Some(through)) {
+        let for_visits = self.dealing.as_ref().and_then(|it| it.triage_for(&page.slices));
+        if let Some(triage) = self.triage.as_ref().or(for_visits).filter(|_| after < Some(through))
+        {
             let after = match after {
                 Some(after) => after,
                 None => self.service.status().await?.retained_from - 1,
             };
-            (entries, through) = triage.page(after, through).await?;
+            let (began, mut triaged) = (Instant::now(), triage.page(after, through).await?);
+            while self.triage.is_none() && triaged.through <= after && began.elapsed() < VISITS_WAIT
+            {
+                triaged = triage.page(after, through).await?;
+            }
+            (entries, through) = (triaged.slices, triaged.through);
+            if let Some(refusal) = triaged.loss
+                && !self.dealing.as_ref().is_some_and(|it| it.steps_over(after + 1..=through))
+            {
+                return Err(ServiceError::Rejected(refusal));
+            }
+            if self.triage.is_none() {
+                entries.values_mut().for_each(|it| it.entries.clear());
+            }
         }
         let mut all = BTreeMap::from_iter(page.slices.into_iter().map(|it| (it.slice, it)));
         for &slice in entries.keys() {
@@ -185,7 +232,7 @@ impl Source {
         }
         let mut slices = Vec::with_capacity(all.len());
         for (slice, events) in all {
-            let entries = entries.remove(&slice).unwrap_or_default();
+            let entries = entries.remove(&slice).unwrap_or_default().entries;
             let first_index = page.losses.first_index(slice);
             slices.push(
                 self.render(events, entries, first_index, form, slice == page.published).await?,
@@ -200,7 +247,7 @@ impl Source {
         dealing: &Dealing,
         (after, form): (Option<Slice>, Form),
         all: BTreeMap<Slice, Arc<SliceEvents>>,
-        mut entries: BTreeMap<Slice, Vec<Entry>>,
+        mut entries: BTreeMap<Slice, Notes>,
         mut page: Page,
     ) -> Result<Page> {
         let cached = all.keys().map(|slice| self.cached(*slice, form)).collect::<Option<Vec<_>>>();
@@ -215,7 +262,7 @@ impl Source {
             let mut roster = match known.take() {
                 Some(roster) => roster,
                 None if slice <= charter.first_slice => Arc::default(),
-                None => self.service.groups(Some(slice - 1)).await?.1,
+                None => dealing.groups(&*self.service, slice - 1).await?,
             };
             let (settings, secret) = (charter.settings, secret.clone());
             let entries = entries.remove(&slice).unwrap_or_default();

@@ -1,12 +1,13 @@
 //! What a [`Source`] needs to deal slices out to tenants, and their feeds for webhooks.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use convoy_core::{EventType, Kind, Roster, Slice};
+use convoy_core::{Event, EventType, GroupChange, GroupEvent, Kind, Roster, Slice, SliceEvents};
 use convoy_service::wire::Cursor;
-use convoy_service::{Result, Service};
+use convoy_service::{Result, Service, ServiceError};
 use parking_lot::Mutex;
 
 use super::rendered::Framing;
@@ -20,11 +21,51 @@ const ROSTERS_KEPT: usize = 3;
 #[derive(Default)]
 pub struct Dealing {
     aliases: Aliases,
+    triage: Option<Arc<dyn TriageFeed>>,
+    /// If its readers go on without lost notes of triage, the slices in which they have.
+    lost: Option<Mutex<Vec<RangeInclusive<Slice>>>>,
     /// The rosters at which recent pages have ended, the latest page first.
     rosters: Mutex<VecDeque<(Slice, Arc<Roster>)>>,
 }
 
 impl Dealing {
+    pub fn new(triage: Option<Arc<dyn TriageFeed>>, steps_over_losses: bool) -> Self {
+        Self { triage, lost: steps_over_losses.then(Mutex::default), ..Self::default() }
+    }
+
+    /// Triage, if a tenant may return to a group in these slices. Other events need not wait for it.
+    pub fn triage_for(&self, slices: &[Arc<SliceEvents>]) -> Option<&Arc<dyn TriageFeed>> {
+        let has_arrival = |event: &Event| match event {
+            Event::Group(GroupEvent { change: GroupChange::Changed { joined, .. }, .. }) => {
+                joined.iter().any(|it| Tenant::name_in(it).is_some())
+            }
+            _ => false,
+        };
+        self.triage.as_ref().filter(|_| slices.iter().flat_map(|it| &it.events).any(has_arrival))
+    }
+
+    pub fn steps_over(&self, slices: RangeInclusive<Slice>) -> bool {
+        let Some(mut lost) = self.lost.as_ref().map(Mutex::lock) else { return false };
+        if !lost.iter().any(|it| it.contains(slices.start()) && it.contains(slices.end())) {
+            lost.push(slices);
+        }
+        true
+    }
+
+    fn lost_among(&self, slices: RangeInclusive<Slice>) -> i64 {
+        let lost = self.lost.as_ref().map(Mutex::lock).filter(|it| !it.is_empty());
+        lost.map_or(0, |lost| {
+            slices.filter(|at| lost.iter().any(|it| it.contains(at))).count() as i64
+        })
+    }
+
+    pub async fn groups(&self, service: &dyn Service, slice: Slice) -> Result<Arc<Roster>> {
+        match (service.groups(Some(slice)).await, &self.triage) {
+            (Err(ServiceError::Rejected(_)), Some(triage)) => triage.groups(slice).await,
+            (found, _) => Ok(found?.1),
+        }
+    }
+
     pub async fn secret(&self, service: &dyn Service) -> Result<Bytes> {
         self.aliases.secret(service).await
     }
@@ -42,22 +83,26 @@ impl Dealing {
     }
 }
 
+pub struct TenantPage {
+    pub events: Vec<(Cursor, Bytes)>,
+    pub through: Slice,
+    /// How many of its slices may have had events in a lost file or log.
+    pub lost_slices: i64,
+}
+
 /// The feeds of all tenants. However many follow it, each slice is fetched and dealt out once.
 pub struct TenantFeed(Arc<Source>);
 
 impl TenantFeed {
     pub fn new(service: Arc<dyn Service>, triage: Arc<dyn TriageFeed>) -> Self {
         let bytes_max = Limits::default().alert_bytes_max;
-        Self(Source::new(service, Some(triage), Some(Dealing::default()), bytes_max))
+        let dealing = Dealing::new(Some(triage.clone()), true);
+        Self(Source::new(service, Some(triage), Some(dealing), bytes_max))
     }
 
     /// Waits some seconds for slices after a cursor. Gives a tenant's events in them, but for warnings
-    /// and standing groups, and the last of those slices.
-    pub async fn page(
-        &self,
-        tenant: &Tenant,
-        after: Cursor,
-    ) -> Result<(Vec<(Cursor, Bytes)>, Slice)> {
+    /// and standing groups.
+    pub async fn page(&self, tenant: &Tenant, after: Cursor) -> Result<TenantPage> {
         let fetch = Fetch {
             after: Some(after.through()),
             form: (Framing::Array, Selection::ALL),
@@ -75,6 +120,9 @@ impl TenantFeed {
                 }
             }
         }
-        Ok((events, page.through))
+        let slices = after.through() + 1..=page.through;
+        let lost_slices = page.losses.count_among(slices.clone())
+            + self.0.dealing.as_ref().map_or(0, |it| it.lost_among(slices));
+        Ok(TenantPage { events, through: page.through, lost_slices })
     }
 }

@@ -77,7 +77,7 @@ pub async fn get(
             let ended = async {
                 tokio::select! {
                     () = stopping.wait() => {}
-                    () = revocation.wait() => {}
+                    _ = revocation.wait() => {}
                 }
             };
             serve(&api, source, format, socket, ended).await;

@@ -335,3 +335,19 @@ async fn a_stalled_reader_lets_go_of_its_slice_and_resumes_in_mid_event() {
     assert!(stalled.bytes().await.unwrap() == expected);
     assert!(node.fake.script.lock().feed_calls > calls, "it has kept the slice");
 }
+
+#[tokio::test]
+async fn readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones() {
+    let node = Node::open().await;
+    (0..100).for_each(|_| node.fake.publish(Vec::new()));
+    let read = |after: i64, seconds| {
+        let request = node.get(&format!("/v1/alerts?after={}", FIRST + after));
+        tokio::spawn(request.timeout(Duration::from_secs(seconds)).send())
+    };
+    read(98, 20).await.unwrap().unwrap();
+    node.fake.script.lock().feed_hangs = true;
+    let _old = [0, 1, 2, 3].map(|after| read(after, 60));
+    read(4, 1).await.unwrap().unwrap_err();
+    node.fake.script.lock().feed_hangs = false;
+    assert_eq!(read(96, 20).await.unwrap().unwrap().status(), 200);
+}

@@ -11,6 +11,7 @@ mod ingest;
 mod own_clock;
 mod reading;
 mod stream;
+mod tenant_feeds;
 mod tenants;
 mod tracker_paths;
 mod triage;

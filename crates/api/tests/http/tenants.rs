@@ -17,20 +17,20 @@ use crate::access::with_tokens;
 use crate::fake::{FIRST, Fake, NOW_MS, Node};
 use crate::{json, status};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
-async fn issue(node: &Node, admin: &str, new: Value) -> String {
+pub async fn issue(node: &Node, admin: &str, new: Value) -> String {
     let made =
         json(node.request(Method::POST, "/v1/tokens").bearer_auth(admin).json(&new), 200).await;
     made["token"].as_str().unwrap().into()
 }
 
-async fn tenant(node: &Node, admin: &str, name: &str) -> String {
+pub async fn tenant(node: &Node, admin: &str, name: &str) -> String {
     issue(node, admin, json!({"name": name, "scopes": ["ingest", "dispatch"], "tenant": name}))
         .await
 }
 
-async fn other_node(fake: &Arc<Fake>) -> Node {
+pub async fn other_node(fake: &Arc<Fake>) -> Node {
     Node::over(
         fake.clone(),
         ApiConfig::new("n".into(), Access::Tokens(List::new(Vec::new()))),
@@ -105,8 +105,7 @@ async fn no_route_shows_a_tenant_anything_of_another() {
     assert!(status(action.bearer_auth(&admin).json(&json!({"note": "SECRET"}))).await < 300);
     let listed = json(node.get("/v1/incidents").bearer_auth(&bee), 200).await;
     let alias = listed["incidents"][0]["id"].as_str().unwrap();
-    let of_console =
-        "pulse status nodes map settings rules-version replay/{id} vehicle/id-{id} track/id-{id}";
+    let of_console = "pulse status nodes map settings rules-version alias/{id} replay/{id} vehicle/id-{id} track/id-{id}";
     let mut paths = document["paths"].as_object().unwrap().clone();
     paths.extend(of_console.split(' ').map(|it| (format!("/console/{it}"), json!({"get": 0}))));
     for (path, operations) in &paths {
@@ -256,6 +255,10 @@ async fn a_tenant_at_its_quotas_leaves_room_for_another() {
         let read = status(node.get("/v1/alerts").bearer_auth(token)).await;
         assert_eq!([read, watch(token, 2_000..2_001).await, plan(token, 20).await], expected);
     }
+    let rows = String::from_iter((0..71_000).map(|it| format!("t{}::{it},true\n", it % 40)));
+    let many = node.post("/v1/tags", "text/csv", format!("vehicle,watched\n{rows}"));
+    json(many.bearer_auth(&admin), 200).await;
+    assert_eq!([watch(&bee, 0..1_000).await, watch(&bee, 0..200).await], [409, 200]);
     let wide = node.request(Method::PUT, "/v1/plans/all").json(&json!({"tag": "watched"}));
     assert_eq!(status(wide.bearer_auth(&bee)).await, 400);
 }
@@ -390,7 +393,7 @@ async fn a_node_whose_last_read_failed_long_ago_refuses_a_token_that_was_revoked
     assert_eq!(ask().await, 200);
     node.fake.script.lock().stalled = Some("token");
     idle().await;
-    assert_eq!(ask().await, 200);
+    assert_eq!(ask().await, 503);
     idle().await;
     node.fake.script.lock().stalled = None;
     let revoke = node.request(Method::DELETE, "/v1/tokens/ana").bearer_auth(&admin);
@@ -433,9 +436,27 @@ async fn an_idle_node_hears_of_a_revocation_that_comes_before_an_outage() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "S4")]
-async fn open_s4_a_node_that_is_cut_off_refuses_a_token_that_is_revoked_meanwhile() {
-    assert_ne!(answer_to_a_revoked_token(true).await, 200, "S4");
+async fn a_node_that_is_cut_off_refuses_a_token_that_is_revoked_meanwhile() {
+    assert_eq!(answer_to_a_revoked_token(true).await, 503);
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_ends_streams_takes_the_folders_tokens_and_recovers() {
+    let (node, [.., admin]) = with_tokens().await;
+    let token = issue(&node, &admin, json!({"name": "ana", "scopes": ["read"]})).await;
+    let ask = |token| status(node.get("/v1/whoami").bearer_auth(token));
+    let stream = node.get("/v1/alerts").bearer_auth(&token).header("accept", "text/event-stream");
+    let stream = stream.send().await.unwrap();
+    for (stalled, seconds, answer) in
+        [(Some("token"), 5, 200), (Some("token"), 10, 503), (None, 3, 200)]
+    {
+        node.fake.script.lock().stalled = stalled;
+        tokio::time::pause();
+        sleep(Duration::from_secs(seconds)).await;
+        tokio::time::resume();
+        assert_eq!([ask(&token).await, ask(&admin).await], [answer, 200]);
+    }
+    timeout(PATIENCE, stream.bytes()).await.unwrap().unwrap_err();
 }
 
 #[tokio::test]
@@ -460,7 +481,7 @@ async fn a_dead_endpoint_delays_no_other_tenant_and_catches_up_after_a_failover(
     }
     story().into_iter().for_each(|events| node.fake.publish(events));
     let mut expect = async |name| {
-        for event in ["group.started", "group.ended", "alert.closed"] {
+        for event in ["group.started", "alert.raised", "group.ended", "alert.closed"] {
             assert_eq!(
                 timeout(PATIENCE, messages.recv()).await.unwrap().unwrap(),
                 format!("/{name} {event}")
@@ -484,4 +505,56 @@ async fn a_dead_endpoint_delays_no_other_tenant_and_catches_up_after_a_failover(
     mend.send_replace(true);
     let _successor = other_node(&node.fake).await;
     expect("c").await;
+}
+
+#[tokio::test]
+async fn a_session_that_names_no_issuer_ends_with_its_provider_and_other_tokens_stay() {
+    let (node, [.., admin]) = with_tokens().await;
+    let new = json!({"name": "ana", "scopes": ["read"], "expires_in_s": 600});
+    let (session, token) =
+        (issue(&node, &admin, new.clone()).await, issue(&node, &admin, new).await);
+    {
+        // As release 0.6.0 has left it.
+        let mut script = node.fake.script.lock();
+        let entry = &mut script.ledgers.get_mut(&convoy_service::Ledger::Actions).unwrap()[0];
+        entry.value =
+            String::from_utf8_lossy(&entry.value).replace("token.made", "person.signed-in").into();
+        let value =
+            json!({"issuer": "https://login.example", "client_id": "c", "roles": {"a": "read"}})
+                .to_string()
+                .into();
+        script.records.insert(
+            "sign-in".into(),
+            convoy_service::Record { key: "sign-in".into(), version: 1, value },
+        );
+    }
+    assert_eq!(status(node.request(Method::DELETE, "/v1/sign-in").bearer_auth(&admin)).await, 204);
+    let ask = |token| status(node.get("/v1/whoami").bearer_auth(token));
+    assert_eq!([ask(session).await, ask(token).await], [401, 200]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "N218")]
+async fn open_n218_a_tenant_cannot_replace_the_services_destination() {
+    let (node, [.., admin]) = with_tokens().await;
+    let bee = tenant(&node, &admin, "bee").await;
+    let declare = |token, vehicle, lat| {
+        let request = node.request(Method::POST, "/v1/destinations").bearer_auth(token);
+        status(request.json(&json!([{"vehicle": vehicle, "lat": lat, "lon": 13}])))
+    };
+    assert_eq!(declare(&admin, "bee::truck", 52).await, 200);
+    assert_eq!(declare(&bee, "truck", 53).await, 409, "N218");
+}
+
+#[tokio::test]
+#[should_panic(expected = "N220")]
+async fn open_n220_a_tenant_still_sees_its_plan_after_the_service_has_edited_it() {
+    let (node, [.., admin]) = with_tokens().await;
+    let bee = tenant(&node, &admin, "bee").await;
+    for (token, name) in [(&bee, "truck"), (&admin, "bee::truck")] {
+        let request = node.request(Method::PUT, &format!("/v1/plans/{name}")).bearer_auth(token);
+        assert_eq!(status(request.json(&json!({"vehicles": [name]}))).await, 204);
+    }
+    let list = json(node.get("/v1/plans").bearer_auth(&bee), 200).await;
+    assert!(list["plans"]["truck"].is_object(), "N220");
 }

@@ -1,16 +1,16 @@
 //! A tenant's plans. Their names and vehicles are stored with its prefix, so triage knows no difference.
 //! They list their vehicles and name no zones, since tags and zones reach beyond one tenant.
 
-use convoy_api::{ApiError, Tenant};
+use convoy_api::{ApiError, Quota, Tenant};
 use convoy_service::ServiceError;
 use serde::{Deserialize, Serialize};
 
 use super::Rules;
 use super::plans::Assignment;
 
-const PLANS_MAX: usize = 200;
-const VEHICLES_MAX: usize = 2_000;
-const POINTS_MAX: usize = 25_000;
+const PLANS: Quota = Quota { each: 200, together: 7_500 };
+const VEHICLES: Quota = Quota { each: 2_000, together: usize::MAX };
+const POINTS: Quota = Quota { each: 25_000, together: 375_000 };
 
 /// Who saved a plan last.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -70,22 +70,47 @@ pub fn check_save(
     if rules.plans.by_name.get(name).is_some_and(|it| !it.belongs_to(tenant)) {
         return Err(ServiceError::Rejected("that name is not free; choose another".into()));
     }
-    let others = rules.plans.by_name.iter().filter(|it| it.0 != name && tenant.own(it.0).is_some());
-    let all = Vec::from_iter(others.map(|it| it.1).filter(|it| it.belongs_to(tenant)).chain([new]));
-    if all.len() > PLANS_MAX
-        || all.iter().map(|it| it.vehicles.len()).sum::<usize>() > VEHICLES_MAX
-        || all.iter().map(|it| it.points()).sum::<usize>() > POINTS_MAX
-    {
-        return Err(ServiceError::Rejected(format!(
-            "a tenant may have {PLANS_MAX} plans, with {VEHICLES_MAX} vehicles and {POINTS_MAX} positions in all"
-        )));
-    }
-    Ok(())
+    let of_tenants = rules.plans.by_name.iter().filter(|(name, it)| {
+        !matches!(it.author, Author::Service) && Tenant::name_in(name).is_some()
+    });
+    let (own, others): (Vec<_>, Vec<_>) =
+        of_tenants.partition(|it| tenant.own(it.0).is_some() && it.1.belongs_to(tenant));
+    let check = |quota: Quota, what, size: fn(&Assignment) -> usize| {
+        let [old, of_others]: [usize; 2] =
+            [&own, &others].map(|all| all.iter().map(|it| size(it.1)).sum());
+        let new = old + size(new) - rules.plans.by_name.get(name).map_or(0, size);
+        quota.check(what, [old, new], of_others).map_err(ServiceError::Rejected)
+    };
+    check(PLANS, "plans", |_| 1)?;
+    check(VEHICLES, "vehicles in its plans", |it| it.vehicles.len())?;
+    check(POINTS, "positions in its plans", Assignment::points)
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::plan_form::PlanForm;
+    use super::super::plans::Assignments;
     use super::*;
+
+    #[test]
+    fn greedy_tenants_leave_plans_to_the_next_and_to_the_service() {
+        let form = serde_json::from_str::<PlanForm>(r#"{"vehicles":["truck"]}"#).unwrap();
+        let plan = Assignment { author: Author::Tenant, ..form.try_into().unwrap() };
+        let acme = Tenant::try_from(String::from("acme")).unwrap();
+        let may_save = |others: usize, own: usize, name| {
+            let names = (0..others)
+                .map(|it| format!("t{}::{it}", it / 200))
+                .chain((0..own).map(|it| format!("acme::{it}")));
+            let plans = Assignments::new(names.map(|it| (it, plan.clone())).collect());
+            check_save(&Rules { plans, ..Rules::default() }, &acme, name, &plan).is_ok()
+        };
+        for (others, own, has_room) in
+            [(5_000, 199, true), (7_420, 9, true), (7_420, 10, false), (7_500, 1, false)]
+        {
+            assert_eq!(may_save(others, own, "acme::new"), has_room, "{others} {own}");
+            assert!(may_save(others, own, "acme::0"));
+        }
+    }
 
     #[test]
     fn a_plan_of_release_0_6_0_is_a_tenants_if_that_could_have_made_it() {

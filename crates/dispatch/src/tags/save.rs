@@ -5,12 +5,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use convoy_api::{Change, Tenant};
+use convoy_api::{Change, Quota, Tenant};
 use convoy_service::{RecordChange, Result, Service, ServiceError};
 
 use super::former::{self, Changes};
 use super::rows::Edits;
-use super::{BUCKETS, HEAD_KEY, Tags, differences};
+use super::{BUCKETS, HEAD_KEY, Tags, VEHICLES_MAX, WATCHED_MAX, differences};
 use crate::console::writes;
 use crate::triage::pins;
 use crate::{Dispatch, store};
@@ -19,9 +19,8 @@ use crate::{Dispatch, store};
 const COMMIT_BYTES: usize = 256 << 10;
 /// How often in a row others may change the very bucket that is to be saved.
 const CLASHES_MAX: u32 = 100;
-/// A fiftieth of the cluster's.
-const TENANTS_TAGGED_MAX: usize = 100_000;
-const TENANTS_WATCHED_MAX: usize = 2_000;
+const TAGGED: Quota = Quota { each: VEHICLES_MAX / 50, together: VEHICLES_MAX / 4 * 3 };
+const WATCHED: Quota = Quota { each: WATCHED_MAX / 50, together: WATCHED_MAX / 4 * 3 };
 
 /// One commit.
 struct Part {
@@ -98,15 +97,15 @@ impl Part {
     }
 }
 
-/// The service's own tokens may have taken a tenant past its quota. It may then stay there.
 fn check_quota(tenant: &Tenant, old: &Tags, new: &Tags) -> std::result::Result<(), String> {
+    let is_anothers = |id: &str| Tenant::name_in(id).is_some_and(|it| it != tenant.as_str());
+    let watched = new.watched().filter(|it| is_anothers(it)).count();
+    // A pass over all tags is needed only when there are nearly too many.
+    let is_tight = TAGGED.room(new.count()) < TAGGED.each;
+    let tagged = new.rows().take_while(|_| is_tight).filter(|it| is_anothers(it.0)).count();
     let [old, new] = [old, new].map(|it| it.counts(Some(tenant)));
-    if new.0 > old.0.max(TENANTS_TAGGED_MAX) || new.1 > old.1.max(TENANTS_WATCHED_MAX) {
-        return Err(format!(
-            "a tenant may tag {TENANTS_TAGGED_MAX} vehicles, and watch {TENANTS_WATCHED_MAX}"
-        ));
-    }
-    Ok(())
+    TAGGED.check("tagged vehicles", [old.0, new.0], tagged)?;
+    WATCHED.check("watched vehicles", [old.1, new.1], watched)
 }
 
 /// What the edits from bucket `next` on make of the `stored` tags. `goal` is that, but for the `stale` buckets.

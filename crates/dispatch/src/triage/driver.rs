@@ -13,11 +13,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::checkpoint::{self, Checkpoint, Save};
+use super::entries::Note;
 use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
 use super::pins::Pins;
-use super::{RETRY_GAP, entries, legacy, lost_groups, urgent};
+use super::{RETRY_GAP, legacy, lost_groups, urgent};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
@@ -186,7 +187,8 @@ impl Driver {
             }
             let entries;
             (machine, entries) = self.take(machine, &charter, events, rules.clone()).await?;
-            found.extend(entries);
+            found.extend(entries.into_iter().map(Note::Entry));
+            found.extend(machine.visits().iter().cloned().map(Note::Visit));
             if began.elapsed() > COMMIT_GAP {
                 break;
             }
@@ -195,9 +197,8 @@ impl Driver {
         changes.push(store::remove(urgent::KEY));
         changes.extend(self.lost.expire(status.retained_from));
         // Boards may have taken an hour that is long past for one that has nothing more for them.
-        let raised = found.iter().filter(|it| it.raised.is_some());
-        let hours =
-            BTreeSet::from_iter(raised.map(|it| hour_of(&charter.settings, it.assessment.slice)));
+        let raised = found.iter().filter(|it| it.raises());
+        let hours = BTreeSet::from_iter(raised.map(|it| hour_of(&charter.settings, it.slice())));
         if hours.first().is_some_and(|it| *it < hour_of(&charter.settings, page.published)) {
             changes.push(board::backlog::reopen(service, &hours).await?);
         }
@@ -294,7 +295,7 @@ impl Driver {
     async fn commit(
         &mut self,
         mut machine: Machine,
-        found: Vec<Entry>,
+        found: Vec<Note>,
         changes: Vec<RecordChange>,
     ) -> Result<Machine> {
         let (service, is_whole) = (&*self.dispatch.service, self.checkpoint.wants_whole());
@@ -309,7 +310,7 @@ impl Driver {
                 .await?;
         }
         let pack = move || {
-            let entries = found.into_iter().map(|it| entries::encode(&settings, it)).collect();
+            let entries = found.into_iter().map(|it| it.encode(&settings)).collect();
             (Save::of(&mut machine, is_whole), entries, machine)
         };
         let (save, entries, machine) = self.dispatch.ranking.run(pack).await;

@@ -4,10 +4,54 @@ use std::ops::RangeInclusive;
 
 use convoy_core::{Settings, Slice, Vehicle};
 use convoy_service::{Hour, Ledger, LedgerEntry, LedgerQuery, Result, Service};
-use convoy_triage::{Assessment, Entry, IncidentKind};
+use convoy_triage::{Assessment, Entry, IncidentKind, Visit};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{self, Found, hour_of};
+use crate::store;
+
+/// The first byte of a visit, by which the readers of assessments pass over it.
+const VISIT: &[u8] = &[2];
+
+/// What the ledger holds.
+pub enum Note {
+    Entry(Entry),
+    Visit(Visit),
+}
+
+impl Note {
+    pub fn slice(&self) -> Slice {
+        match self {
+            Self::Entry(entry) => entry.assessment.slice,
+            Self::Visit(visit) => visit.slice,
+        }
+    }
+
+    pub fn raises(&self) -> bool {
+        matches!(self, Self::Entry(entry) if entry.raised.is_some())
+    }
+
+    pub fn encode(self, settings: &Settings) -> LedgerEntry {
+        match self {
+            Self::Entry(entry) => encode(settings, entry),
+            Self::Visit(visit) => {
+                let value = [VISIT, &store::to_bytes(&visit)].concat().into();
+                LedgerEntry {
+                    hour: Some(hour_of(settings, visit.slice)),
+                    key: String::new(),
+                    value,
+                }
+            }
+        }
+    }
+
+    pub fn decode(entry: &LedgerEntry) -> Option<Self> {
+        match entry.value.strip_prefix(VISIT) {
+            Some(visit) => store::from_bytes(visit).map(Self::Visit),
+            None => store::from_bytes::<Entered>(&entry.value)?.entry().map(Self::Entry),
+        }
+    }
+}
 
 /// An entry as it is stored. Boards read only its first field.
 #[derive(Serialize, Deserialize)]

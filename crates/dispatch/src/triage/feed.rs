@@ -1,12 +1,13 @@
 //! Triage's entries for the readers of the feed, on any node, and `/v1/triage`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use convoy_api::{Allowed, ApiError, TriageFeed, Triaged, scope};
+use convoy_api::{Allowed, ApiError, Notes, TriageFeed, Triaged, scope};
 use convoy_core::{Roster, Slice};
-use convoy_service::{Hour, Ledger, LedgerQuery, Result, ServiceError};
+use convoy_service::{Hour, Ledger, LedgerQuery, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -14,10 +15,10 @@ use serde::Serialize;
 use tokio::time::sleep;
 use utoipa::ToSchema;
 
-use super::entries::Entered;
+use super::entries::Note;
 use super::{checkpoint, lost_groups};
 use crate::ledger::{self, hour_of};
-use crate::{Dispatch, Shared, store};
+use crate::{Dispatch, Shared};
 
 const POLL_GAP: Duration = Duration::from_millis(50);
 const POLLS: usize = 10;
@@ -38,10 +39,10 @@ impl Dispatch {
                 None => sleep(POLL_GAP).await,
             }
         }
-        Ok((BTreeMap::new(), after))
+        Ok(Triaged { through: after, ..Triaged::default() })
     }
 
-    /// Triage has come to `last`. A page stops before a lost file, and the next is refused.
+    /// Triage has come to `last`. A page stops before a lost file, and the next steps over it.
     async fn entries(&self, after: Slice, through: Slice, last: Slice) -> Result<Triaged> {
         let mut through = through.min(last);
         let (service, marks) = (&*self.service, &self.triage.marks.0);
@@ -49,19 +50,17 @@ impl Dispatch {
         let mut mark =
             marks.lock().range((era, Slice::MIN)..=(era, after)).next_back().map_or(0, |it| *it.1);
         let hours = hour_of(&service.charter()?.settings, after + 1)..=Hour::MAX;
-        let mut found = BTreeMap::<_, Vec<_>>::new();
+        let mut found = BTreeMap::<_, Notes>::new();
         'pages: loop {
             let query = LedgerQuery::after(Ledger::Assessments, mark);
             let query = LedgerQuery { hours: hours.clone(), limit: PAGE_ENTRIES, ..query };
-            let read = |number, it: &convoy_service::LedgerEntry| {
-                Some((number, store::from_bytes::<Entered>(&it.value)?.entry()?))
-            };
+            let read = |number, it: &convoy_service::LedgerEntry| Some((number, Note::decode(it)?));
             let page = ledger::scan_past_losses(service, query, read).await?;
             let is_last = page.entries.len() < PAGE_ENTRIES;
             // The end comes last, since a lost file may have no entry after it.
             for (position, next) in page.entries.into_iter().map(Some).chain([None]).enumerate() {
                 let (past, lost_through) =
-                    next.as_ref().map_or((page.through, last), |it| (it.0, it.1.assessment.slice));
+                    next.as_ref().map_or((page.through, last), |it| (it.0, it.1.slice()));
                 let loss = page.losses.iter().find(|it| it.0 == position && lost_through > after);
                 if let Some((_, loss)) = loss {
                     if let Some(&whole) = found.keys().next_back().filter(|it| **it < lost_through)
@@ -71,16 +70,21 @@ impl Dispatch {
                     }
                     marks.lock().insert((era, lost_through), past);
                     let way_on = format!("{loss}; read on after slice {lost_through}");
-                    return Err(ServiceError::Rejected(way_on));
+                    let (through, loss) = (through.min(lost_through), Some(way_on));
+                    return Ok(Triaged { slices: BTreeMap::new(), through, loss });
                 }
-                let Some((number, entry)) = next else {
+                let Some((number, note)) = next else {
                     mark = past;
                     break;
                 };
-                if entry.assessment.slice > through {
+                if note.slice() > through {
                     break 'pages;
-                } else if entry.assessment.slice > after {
-                    found.entry(entry.assessment.slice).or_default().push(entry);
+                } else if note.slice() > after {
+                    let notes = found.entry(note.slice()).or_default();
+                    match note {
+                        Note::Entry(entry) => notes.entries.push(entry),
+                        Note::Visit(visit) => notes.visits.push(visit),
+                    }
                 }
                 mark = number;
             }
@@ -93,11 +97,19 @@ impl Dispatch {
             marks.clear();
         }
         marks.insert((era, through), mark);
-        Ok((found, through))
+        Ok(Triaged { slices: found, through, loss: None })
     }
 }
 
 impl TriageFeed for Dispatch {
+    fn groups(&self, slice: Slice) -> BoxFuture<'_, Result<Arc<Roster>>> {
+        crate::losses::exact_groups(self, slice).boxed()
+    }
+
+    fn want(&self) {
+        self.triage.want();
+    }
+
     fn page(&self, after: Slice, through: Slice) -> BoxFuture<'_, Result<Triaged>> {
         self.triaged(after, through).boxed()
     }

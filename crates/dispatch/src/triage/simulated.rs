@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_api::TriageFeed;
+use convoy_api::{TriageFeed, Triaged};
 use convoy_core::{Alarms, Fix, FixBatch, Millis, Point, Slice, SliceEvents};
 use convoy_service::Service;
 use convoy_simulation::cluster::Cluster;
@@ -120,9 +120,9 @@ async fn run(seed: u64) -> BTreeSet<String> {
     cluster.heal().await;
 
     let (reader, last) = (Dispatch::new(node()), zero + LENGTH_S / 10 - 3);
-    let (found, through) = reader.page(first - 1, last).await.unwrap();
+    let Triaged { slices: found, through, .. } = reader.page(first - 1, last).await.unwrap();
     assert_eq!(through, last, "triage has not caught up");
-    let found = Vec::from_iter(found.into_values().flatten());
+    let found = Vec::from_iter(found.into_values().flat_map(|it| it.entries));
     let expected = replay(&*node(), last).await;
     found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
     assert_eq!(found.len(), expected.len());
@@ -174,8 +174,8 @@ async fn stop_and_mute(seed: u64, stop_s: i64) {
     pass(&cluster, 200).await;
 
     let (first, last) = (cluster.charter().first_slice, node().published().await.unwrap() - 2);
-    let (found, _) = Dispatch::new(node()).page(first - 1, last).await.unwrap();
-    let found = Vec::from_iter(found.into_values().flatten());
+    let Triaged { slices: found, .. } = Dispatch::new(node()).page(first - 1, last).await.unwrap();
+    let found = Vec::from_iter(found.into_values().flat_map(|it| it.entries));
     let raised = found.iter().filter(|it| it.raised.is_some());
     let muted = raised.map(|it| it.assessment.ruling.as_ref().unwrap().muted);
     assert_eq!(Vec::from_iter(muted), [true]);
@@ -234,8 +234,8 @@ fn an_alarm_is_on_the_board_before_the_close_and_in_the_feed_after_it_even_if_it
         assert!(shown.len() == 1 && cluster.now_ms() < settings.close_of(slice), "{shown:?}");
 
         pass(&cluster, 30).await;
-        let (found, _) = desk.page(slice - 1, slice + 1).await.unwrap();
-        let found = found.into_values().flatten().map(|it| it.assessment);
+        let Triaged { slices: found, .. } = desk.page(slice - 1, slice + 1).await.unwrap();
+        let found = found.into_values().flat_map(|it| it.entries).map(|it| it.assessment);
         let found = Vec::from_iter(found.map(|it| (it.is_closed(), it.incident)));
         assert_eq!(found, [false, true].map(|it| (it, shown[0].clone())));
     });

@@ -1,4 +1,4 @@
-//! What an endpoint must remember of open incidents. Standing groups need nothing.
+//! What an endpoint must remember of open incidents.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use convoy_triage::IncidentId;
 use convoy_triage::alarm::Alarm;
 
-/// An alert that the endpoint has been told of.
+/// An incident that the endpoint has been told of. One that was no alert then stays `Quiet`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Told {
     pub alarm: Alarm,

@@ -3,7 +3,7 @@
 //! An event *raises* an incident if it starts it, or if triage says so. Such an event passes
 //! by kind and zone, unless it is withheld: by a mute, or for want of a tag or of priority. If the
 //! incident can move, its event is then held, and is sent late if the cause goes, even if only
-//! its last ruling shows that. Whoever was told of an alert is also told of its end, wherever that is and whatever its kind has become.
+//! its last ruling shows that. Whoever was told of an incident is also told of its end, wherever that is and whatever its kind has become.
 //!
 //! An alert is judged by triage's [`Ruling`] on it, where there is one. So an endpoint that is behind
 //! decides as it would have at the time.
@@ -190,10 +190,13 @@ impl Memory {
     /// Notes that a raising event is sent. A crowd is not an alert, and may yet become a convoy.
     fn tell(&mut self, judge: &Judge, id: &IncidentId, alarm: Alarm) {
         self.held.remove(id);
-        if alarm != Alarm::Quiet {
-            let told = Told { alarm, members: Vec::new(), since: Some(judge.slice), alarms: 0 };
-            self.told.insert(id.clone(), told);
-        }
+        let told = Told { alarm, members: Vec::new(), since: Some(judge.slice), alarms: 0 };
+        self.told.insert(id.clone(), told);
+    }
+
+    /// What the endpoint was told of an incident, if that was as an alert.
+    fn alerted(&mut self, id: &IncidentId) -> Option<&mut Told> {
+        self.told.get_mut(id).filter(|it| it.alarm != Alarm::Quiet)
     }
 
     /// Takes the events of a slice that follow an index, and returns those to send, in order.
@@ -226,11 +229,11 @@ impl Memory {
 
     /// Takes a change of a group that was of this kind, and returns whether it raises an alert.
     fn turn(&mut self, judge: &Judge, id: &IncidentId, event: &Event, was: IncidentKind) -> bool {
-        let (kind, told, held) = (IncidentKind::of(event), self.told.get(id), self.held.get(id));
-        let known = held.map(|it| it.alarm).or(told.map(|it| it.alarm));
+        let (kind, told) = (IncidentKind::of(event), self.alerted(id).map(|it| it.alarm));
+        let known = self.held.get(id).map(|it| it.alarm).or(told);
         let mut alarm = known.unwrap_or(if was.is_alert() { Alarm::Calling } else { Alarm::Quiet });
         let turns = alarm.turn(&judge.settings, judge.slice, kind.is_alert(), || false);
-        self.told.entry(id.clone()).and_modify(|told| told.alarm = alarm);
+        self.alerted(id).into_iter().for_each(|told| told.alarm = alarm);
         self.held
             .entry(id.clone())
             .and_modify(|it| (it.alarm, it.event.place) = (alarm, event.place()));
@@ -264,12 +267,17 @@ impl Memory {
                 && !withholds(None, vehicles);
             return passes.then(|| vehicles.clone());
         }
-        let (was_told, is_end) = (self.told.contains_key(id), is_end(event));
+        let (was_alerted, is_end) = (self.alerted(id).is_some(), is_end(event));
+        let was_told = was_alerted || (is_end && self.told.contains_key(id));
         let here = HeldEvent { slice, index, is_alert: kind.is_alert(), raised_at: place, place };
         let is_untold_concern = is_end
-            && !was_told
+            && !was_alerted
             && judge.assessment(id).is_some_and(|it| it.concern.is_some() && it.bygone.is_none());
-        if is_end {
+        if is_untold_concern && was_told && !self.held.contains_key(id) {
+            // It stays told until its end has followed the concern, or has been sent without.
+            self.hold_concern(id, here);
+            return None;
+        } else if is_end {
             self.told.remove(id);
             if let Some(held) = self.held.remove(id).filter(|it| it.doubted_from.is_none()) {
                 if held.alarm != Alarm::Quiet {
@@ -337,7 +345,7 @@ impl Memory {
                 && it.since.is_none_or(|since| *raised <= since)
                 && assessment.alarms() <= it.alarms
         };
-        let told = self.told.get_mut(id).filter(is_same);
+        let told = self.alerted(id).filter(is_same);
         if let Some(told) = told {
             told.alarm.hear(*called, true);
             return false;
@@ -366,7 +374,8 @@ impl Memory {
         let kind = if is_crowd { IncidentKind::Crowd } else { IncidentKind::Stationary };
         let is_due = passes && judge.selects(kind, true, raised_at);
         self.held.remove(id);
-        self.held.extend(is_due.then(|| (id.clone(), Held::of_end(end))));
+        let is_known = self.told.remove(id).is_some() || is_due;
+        self.held.extend(is_known.then(|| (id.clone(), Held::of_end(end))));
         is_due
     }
 
@@ -385,6 +394,7 @@ impl Memory {
                 self.held.insert(id.clone(), held);
             }
             (Next::EventOrEnd, _) => return Some(end),
+            _ if self.told.remove(id).is_some() => return Some(end),
             _ => {}
         }
         None
@@ -400,6 +410,7 @@ impl Memory {
         if self.held.get(id)?.ended.is_some() {
             return self.release_ended(judge, id);
         }
+        let was_alerted = self.alerted(id).is_some();
         let Held { event, alarm, doubted_from, .. } = self.held.get_mut(id)?;
         let assessment = judge.assessment(id);
         doubted_from.take_if(|first| assessment.is_some_and(|it| it.raised >= *first));
@@ -415,7 +426,7 @@ impl Memory {
         let place = ruled_at.unwrap_or(event.place);
         if judge.mutes(ruling, [event.raised_at, place], members)
             || judge.falls_short(judge.assessment(id), members)
-            || !(self.told.contains_key(id) || judge.still_selects(id, event))
+            || !(was_alerted || judge.still_selects(id, event))
         {
             return None;
         }
@@ -442,7 +453,11 @@ impl Memory {
         let keeps = |id: &IncidentId, alarm: &mut Alarm| {
             alarm_there(id, *alarm).map(|there| *alarm = there).is_some()
         };
-        self.told.retain(|id, told| keeps(id, &mut told.alarm));
+        let lives =
+            |id: &IncidentId| id.group().is_some_and(|it| judge.before.groups.contains_key(&it));
+        self.told.retain(|id, told| {
+            (told.alarm == Alarm::Quiet && lives(id)) || keeps(id, &mut told.alarm)
+        });
         self.held.retain(|id, held| held.event.slice <= judge.slice && keeps(id, &mut held.alarm));
         if !is_forward {
             for (id, told) in &mut self.told {

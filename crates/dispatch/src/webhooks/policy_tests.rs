@@ -287,3 +287,13 @@ fn a_held_start_does_not_stand_for_a_later_raising_as_a_gathering() {
     let hears = |slice| memory.hear(&judge(slice), &gathering, Stationary.into(), &five("a"));
     assert_eq!([50, 51].map(hears), [true, false]);
 }
+
+#[test]
+fn whoever_was_told_of_a_standing_group_or_a_crowd_gets_its_end_whatever_it_has_become() {
+    for (first, last) in [(Stationary, Convoy), (Crowd, Stationary), (Crowd, Convoy)] {
+        let story =
+            [starts("a", first, DEPOT), turns("a", first, last, ROAD), ends("a", last, ROAD)];
+        let filter = Filter { kinds: vec![first.into()], ..Filter::default() };
+        assert_eq!(play(filter, Vec::new(), story.map(here).into()), [(1, 1), (3, 3)]);
+    }
+}

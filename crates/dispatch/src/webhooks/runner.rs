@@ -55,6 +55,15 @@ pub async fn run(dispatch: Arc<Dispatch>, rosters: Arc<Rosters>, endpoint: Store
     }
 }
 
+/// The first slice from this one on after which the feed is retained, and whose groups can be made.
+pub async fn first_readable(dispatch: &Dispatch, slice: Slice) -> Result<Slice> {
+    let oldest = slice.max(dispatch.service.status().await?.retained_from - 1);
+    match exact_groups(dispatch, oldest).await {
+        Err(ServiceError::NotFound(_)) => next_with_groups(&*dispatch.service, oldest).await,
+        _ => Ok(oldest),
+    }
+}
+
 struct Runner<'a> {
     dispatch: &'a Dispatch,
     rosters: &'a Rosters,
@@ -242,10 +251,7 @@ impl<'a> Runner<'a> {
 
     async fn skip_expired(&mut self) -> Result<()> {
         let after = self.state.progress.after.through();
-        let mut oldest = after.max(self.dispatch.service.status().await?.retained_from - 1);
-        if let Err(ServiceError::NotFound(_)) = exact_groups(self.dispatch, oldest).await {
-            oldest = next_with_groups(&*self.dispatch.service, oldest).await?;
-        }
+        let oldest = first_readable(self.dispatch, after).await?;
         let lost_slices = oldest - after;
         if lost_slices <= 0 {
             return Err(ServiceError::Unavailable("the feed cannot be read yet".into()));

@@ -7,17 +7,19 @@
 mod provider;
 mod settings;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
-use convoy_service::{RecordChange, ServiceError};
+use convoy_service::{HOUR_MS, Hour, Ledger, LedgerQuery, RecordChange, ServiceError};
 use jiff::Timestamp;
 use openidconnect::core::CoreIdToken;
 use openidconnect::{Nonce, RedirectUrl};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::provider::Attempt;
 pub(super) use self::provider::Provider;
@@ -28,6 +30,7 @@ use super::{Allowed, Revocation, scope, unknown};
 use crate::{Api, ApiError, ApiState, Change, ErrorBody, JsonBody};
 
 pub(super) const KEY: &str = "sign-in";
+const LOG_TIME_MAX: Duration = Duration::from_secs(10);
 
 fn forbidden(why: String) -> ApiError {
     ApiError::new(StatusCode::FORBIDDEN, why)
@@ -87,6 +90,34 @@ pub(crate) async fn put(
     replace(&api, Some(&settings.issuer), value, logged.with(json!(settings).to_string())).await
 }
 
+/// Adds the IDs of the sign-ins that may still last. Only the log tells those of release 0.6.0 from other tokens.
+async fn list_sessions(
+    api: &Api,
+    settings: &Settings,
+    now_ms: i64,
+    ids: &mut BTreeSet<String>,
+) -> convoy_service::Result<()> {
+    // They may have been made when `session_s` was longer.
+    let life_ms = (i64::from(settings.session_s.unwrap_or(0)) * 1000).max(6 * 24 * HOUR_MS);
+    let hours = (now_ms - life_ms) / HOUR_MS..=Hour::MAX;
+    let mut query = LedgerQuery { hours, ..LedgerQuery::after(Ledger::Actions, 0) };
+    loop {
+        let page = api.service.ledger(query.clone()).await?;
+        let changes = page.entries.iter().filter_map(|it| Change::read(&it.1));
+        ids.extend(changes.filter(|it| it.what == "person.signed-in").filter_map(|it| {
+            Some(
+                serde_json::from_str::<serde_json::Value>(&it.detail).ok()?["id"]
+                    .as_str()?
+                    .to_owned(),
+            )
+        }));
+        query.after = page.through;
+        if page.through >= page.last {
+            return Ok(());
+        }
+    }
+}
+
 /// Stores a provider's settings, or none, and ends the sessions that any other has vouched for.
 async fn replace(
     api: &Api,
@@ -94,7 +125,20 @@ async fn replace(
     value: Option<bytes::Bytes>,
     logged: Change,
 ) -> Result<StatusCode, ApiError> {
-    let is_orphan = |it: &Entry| it.issuer.is_some() && it.issuer.as_ref() != issuer;
+    let before = api.service.records(KEY, None, 1).await?.pop();
+    let before = before.and_then(|it| serde_json::from_slice::<Settings>(&it.value).ok());
+    let mut sessions = BTreeSet::new();
+    if let Some(before) = before.filter(|it| Some(&it.issuer) != issuer) {
+        let listing = list_sessions(api, &before, logged.at_ms, &mut sessions);
+        // A dead store must not keep the provider.
+        if !matches!(timeout(LOG_TIME_MAX, listing).await, Ok(Ok(()))) {
+            tracing::warn!("the log cannot be read, so sign-ins from release 0.6.0 may be left");
+        }
+    }
+    let is_orphan = |it: &Entry| match &it.issuer {
+        Some(its) => Some(its) != issuer,
+        None => sessions.contains(&it.id()),
+    };
     let mut changes = issued::removals(api, is_orphan).await?;
     changes.push(RecordChange { key: KEY.into(), if_version: None, value });
     issued::commit(api, changes, logged).await?;

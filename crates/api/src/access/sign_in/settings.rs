@@ -37,7 +37,7 @@ pub(crate) struct Settings {
     #[serde(default)]
     tenant_roles: BTreeMap<String, Scope>,
     /// How long a sign-in to the console lasts. By default 12 hours.
-    session_s: Option<u32>,
+    pub session_s: Option<u32>,
 }
 
 /// `None` only if the token plainly lacks it. One that cannot be read is null: it lies within something

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_api::{Tenant, TenantFeed};
+use convoy_api::{Tenant, TenantFeed, TenantPage};
 use convoy_service::wire::Cursor;
-use convoy_service::{Descent, Result, Service, ServiceError};
+use convoy_service::{Descent, Result, ServiceError};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::super::delivery::{RETRY_GAP_FIRST, back_off};
+use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
@@ -26,7 +27,7 @@ const CONNECTIONS_MAX: [usize; 3] = [1_024, 128, 128];
 const CROWDED_TIME_MAX: Duration = Duration::from_secs(2);
 
 struct Shared {
-    service: Arc<dyn Service>,
+    dispatch: Arc<Dispatch>,
     descent: Descent,
     feed: TenantFeed,
     connections: [Semaphore; 3],
@@ -41,7 +42,7 @@ struct Running {
 pub async fn run(dispatch: &Arc<Dispatch>) {
     let shared = Arc::new(Shared {
         descent: super::super::until_live(&*dispatch.service).await,
-        service: dispatch.service.clone(),
+        dispatch: dispatch.clone(),
         feed: TenantFeed::new(dispatch.service.clone(), dispatch.clone()),
         connections: CONNECTIONS_MAX.map(Semaphore::new),
     });
@@ -65,7 +66,7 @@ impl Tasks {
     /// Runs each endpoint as it now is, and saves how far they have come. A deposed coordinator's
     /// save is true as well, and so costs only repeats.
     async fn tend(&mut self, shared: &Arc<Shared>) -> Result<()> {
-        let service = &*shared.service;
+        let service = &*shared.dispatch.service;
         let (version, Head { last_serial, .. }) = store::get_or_default(service, HEAD_KEY).await?;
         if version == 0 {
             return Ok(());
@@ -135,12 +136,13 @@ impl Follower {
         loop {
             let after = self.place.lock().after;
             let outcome = match self.shared.feed.page(&self.tenant, after).await {
-                Ok((_, through)) if through <= after.through() => {
+                Ok(page) if page.through <= after.through() => {
                     sleep(RETRY_GAP_FIRST).await;
                     continue;
                 }
-                Ok((events, through)) => {
+                Ok(TenantPage { events, through, lost_slices }) => {
                     self.deliver(&events).await;
+                    self.place.lock().lost_slices += lost_slices;
                     Ok(through)
                 }
                 Err(error @ ServiceError::NotFound(_)) => {
@@ -169,7 +171,7 @@ impl Follower {
     }
 
     async fn skip_expired(&self, after: Cursor) -> Option<convoy_core::Slice> {
-        let through = self.shared.service.status().await.ok()?.retained_from - 1;
+        let through = first_readable(&self.shared.dispatch, after.through()).await.ok()?;
         let lost_slices = Some(through - after.through()).filter(|it| *it > 0)?;
         tracing::warn!(tenant = %self.tenant, lost_slices, "undelivered alerts have expired");
         self.place.lock().lost_slices += lost_slices;
