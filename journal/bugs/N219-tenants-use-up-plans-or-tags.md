@@ -1,6 +1,6 @@
 # N219: tenants together use up the plans or tags
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester (a model) by reading, and then reproduced over HTTP.
 

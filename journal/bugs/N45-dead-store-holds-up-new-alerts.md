@@ -13,4 +13,4 @@ State: partly fixed
 **Test.** `readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones`. It was not run without the fix; the tester's script failed there.
 
 **Cost.** Up to 16 pages are fetched at once instead of 4. **What stays:** the interface does not know where a slice lies, so readers of the
-one age that `history_local` divides still share turns. That reaches new alerts only if `history_local` is under 10 minutes.
+one age that `history_local` divides still share turns. That reaches new alerts only if `history_local` is under 10 minutes: `open_n45_*`.

@@ -13,4 +13,4 @@ the events of slices whose assessments are lost, and counts them in `lost_slices
 
 **Test.** `a_tenants_webhook_gets_past_lost_files_of_groups_and_assessments`. Without the fix it hung, and the run was cut short before its time limit.
 
-**Cost.** None. **What stays:** `convoy status` lists no tenant's webhook. One that stops at a lost file of alerts shows in `GET /v1/tenant-webhooks` only.
+**Cost.** None. **What stays:** `convoy status` lists no tenant's webhook. One that stops at a lost file of alerts shows in `GET /v1/tenant-webhooks` only: `tests/known-bugs/open/N86-*.py`.

@@ -336,8 +336,8 @@ async fn a_stalled_reader_lets_go_of_its_slice_and_resumes_in_mid_event() {
     assert!(node.fake.script.lock().feed_calls > calls, "it has kept the slice");
 }
 
-#[tokio::test]
-async fn readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones() {
+/// Whether the last three of 100 slices are read in time, while readers hang from an earlier one on.
+async fn is_answered_beside_stuck_readers(from: i64, seconds: u64) -> bool {
     let node = Node::open().await;
     (0..100).for_each(|_| node.fake.publish(Vec::new()));
     let read = |after: i64, seconds| {
@@ -346,8 +346,19 @@ async fn readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones() {
     };
     read(98, 20).await.unwrap().unwrap();
     node.fake.script.lock().feed_hangs = true;
-    let _old = [0, 1, 2, 3].map(|after| read(after, 60));
-    read(4, 1).await.unwrap().unwrap_err();
+    let _old = [0, 1, 2, 3].map(|after| read(from + after, 60));
+    read(from + 4, 1).await.unwrap().unwrap_err();
     node.fake.script.lock().feed_hangs = false;
-    assert_eq!(read(96, 20).await.unwrap().unwrap().status(), 200);
+    read(96, seconds).await.unwrap().is_ok_and(|it| it.status() == 200)
+}
+
+#[tokio::test]
+async fn readers_that_hang_in_old_slices_take_no_turn_from_those_of_new_ones() {
+    assert!(is_answered_beside_stuck_readers(0, 20).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "N45")]
+async fn open_n45_readers_that_hang_in_the_last_ten_minutes_hold_up_no_other() {
+    assert!(is_answered_beside_stuck_readers(60, 1).await, "N45");
 }
