@@ -34,6 +34,9 @@ use crate::{BridgeOptions, COMPLAIN_EVERY, RECONNECT_PAUSE};
 /// So long a dead bridge's partitions wait for another. It is well within a slice's lateness.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
+/// A consumer's round of fetches ends when every broker has answered, and one with no records holds its
+/// answer for this long. A round takes 1 MiB from each partition.
+const FETCH_WAIT: Duration = Duration::from_millis(25);
 /// A client answers from memory who leads a partition, if it has asked within this time.
 const LAYOUT_AGE_MAX: Duration = Duration::from_millis(500);
 
@@ -185,6 +188,7 @@ async fn reader(builder: ConsumerBuilder) -> krafka::Result<Consumer> {
         .isolation_level(IsolationLevel::ReadCommitted)
         .session_timeout(SESSION_TIMEOUT)
         .heartbeat_interval(SESSION_TIMEOUT / 10)
+        .fetch_max_wait(FETCH_WAIT)
         .max_poll_records(positions::POLL_RECORDS)
         .max_buffered_records(50 * positions::POLL_RECORDS)
         .metrics_push(false)

@@ -198,3 +198,22 @@ async fn other_topics_hide_no_new_leader_whether_many_or_deleted() {
         scene.play(story).await;
     }
 }
+
+/// These brokers put no limit on a fetch's size, so each record waits for the one before.
+#[tokio::test(start_paused = true)]
+async fn brokers_with_quiet_partitions_do_not_slow_the_fetches_from_a_busy_one() {
+    let scene = Scene::new().await;
+    let story = async {
+        scene.reads_within(3, 5).await;
+        let writer = producer(&scene.brokers.kafka().connect().await.unwrap()).await.unwrap();
+        let started = tokio::time::Instant::now();
+        for offset in 1..=50 {
+            publish(&writer, &[Record::new(TOPIC, "fix").partition(1)]).await.unwrap();
+            while !scene.read.borrow().contains(&(1, offset)) {
+                sleep(SECOND / 1_000).await;
+            }
+        }
+        assert!(started.elapsed() < 3 * SECOND, "{:?}", started.elapsed());
+    };
+    scene.play(story).await;
+}

@@ -217,8 +217,8 @@ pub(crate) fn is_nothing(text: &[u8]) -> bool {
 fn boolean(text: &[u8]) -> Option<bool> {
     // A and V are NMEA's "active" and "void".
     match &text.to_ascii_lowercase()[..] {
-        b"true" | b"t" | b"yes" | b"y" | b"a" => Some(true),
-        b"false" | b"f" | b"no" | b"n" | b"v" => Some(false),
+        b"true" | b"t" | b"yes" | b"y" | b"on" | b"a" => Some(true),
+        b"false" | b"f" | b"no" | b"n" | b"off" | b"v" => Some(false),
         // A table with gaps holds its flags as 1.0 and 0.0.
         number => match decimal::parse(number, 6) {
             Some(0) => Some(false),
@@ -229,12 +229,13 @@ fn boolean(text: &[u8]) -> Option<bool> {
     }
 }
 
-/// A spreadsheet saves its truth values in its user's language.
+/// A spreadsheet saves its truth values, and its yes and no, in its user's language.
 #[cold]
 fn translated_boolean(text: &[u8]) -> Option<bool> {
-    const TRUE: &str = "WAHR VRAI VERDADERO VERDADEIRO VERO WAAR PRAWDA PRAVDA IGAZ SANT SAND SANN TOSI DOĞRU ИСТИНА";
-    const FALSE: &str =
-        "FALSCH FAUX FALSO ONWAAR FAŁSZ NEPRAVDA HAMIS FALSKT FALSK USANN EPÄTOSI YANLIŞ ЛОЖЬ";
+    const TRUE: &str = "WAHR VRAI VERDADERO VERDADEIRO VERO WAAR PRAWDA PRAVDA IGAZ SANT SAND SANN TOSI DOĞRU ИСТИНА \
+        JA OUI SÍ SÌ SIM TAK ДА";
+    const FALSE: &str = "FALSCH FAUX FALSO ONWAAR FAŁSZ NEPRAVDA HAMIS FALSKT FALSK USANN EPÄTOSI YANLIŞ ЛОЖЬ \
+        NEIN NEE NEI NEJ NON NÃO NIE НЕТ";
     let word = str::from_utf8(text).ok()?.to_uppercase();
     [(TRUE, true), (FALSE, false)]
         .into_iter()

@@ -121,7 +121,12 @@ impl Field {
             Self::Valid => &["valid"],
             Self::Alarm => &["alarm", "alarms"],
             Self::Date => &["date"],
-            Self::Accuracy => &["accuracy", "accuracym horizontalaccuracy", "gpsaccuracy", "acc"],
+            Self::Accuracy => &[
+                "accuracy",
+                "accuracym accuracymeters accuracymetres horizontalaccuracy horizontalaccuracym",
+                "gpsaccuracy gpsaccuracym",
+                "acc",
+            ],
             Self::Approximate => &["approximate"],
             Self::NorthSouth => &["ns", "northsouth latns latdir latdirection lathemisphere"],
             Self::EastWest => &["ew", "eastwest lonew londir londirection lonhemisphere"],

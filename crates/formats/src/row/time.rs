@@ -209,6 +209,10 @@ pub(crate) fn in_range(time_ms: Millis) -> Result<Millis, TimeFault> {
 }
 
 fn parse_calendar(text: &[u8], options: &ReadOptions) -> Result<Millis, TimeFault> {
+    // ISO 8601 would read `22-05` as a whole hour with an offset.
+    if matches!(text, [.., b' ' | b'T' | b't', _, _, b'-', _, _]) {
+        return Err(TimeFault::Unreadable);
+    }
     let respelled;
     let pieces = match Pieces::parse(text) {
         Ok(pieces) => pieces,

@@ -148,3 +148,11 @@ fn an_alarm_on_a_position_that_traccar_has_copied_keeps_its_own_time() {
     assert_eq!(read(true, 40), ["0 1 ", "40000 0 sos"]);
     assert_eq!(read(false, 40), ["40000 0 sos"]);
 }
+
+#[test]
+fn a_switch_that_is_off_or_a_no_in_another_language_is_no_alarm() {
+    let rows =
+        ["OFF", "Nein", "non", "Não", "on", "ja"].map(|it| format!("a,1780315200,1,2,{it}\n"));
+    let csv = format!("vehicle,time,lat,lon,alarm\n{}", rows.concat());
+    assert_eq!(alarms(&csv, &ReadOptions::default()), ["", "", "", "", "other", "other"]);
+}

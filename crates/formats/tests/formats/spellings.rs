@@ -211,3 +211,34 @@ fn two_numbers_in_an_accuracy_are_not_joined() {
         }
     }
 }
+
+#[test]
+fn minutes_after_a_hyphen_are_no_offset_from_utc() {
+    let read = |text| time_of(("time", text), &ReadOptions::default());
+    assert_eq!(["2026-06-01 07-05", "2026-06-01T07-05"].map(read), [None; 2]);
+    assert_eq!(["2026-06-01 07:00-05", "20260601T070000-05"].map(read), [Some(NOON_MS); 2]);
+}
+
+/// The vehicles that are saved, of one that is accurate to 100 m and one to 1 km, in a unit of so many metres.
+fn accurate_by(header: &str, unit_m: f64) -> Vec<String> {
+    let rows = [("near", 100.0), ("far", 1e3)]
+        .map(|(id, m)| format!("{id},1780315200,50,8,{}\n", m / unit_m));
+    vehicles(&format!("vehicle,time,lat,lon,{header}\n{}", rows.concat()), &ReadOptions::default())
+        .0
+}
+
+#[test]
+fn an_accuracys_header_may_spell_out_its_metres() {
+    for header in
+        ["accuracy (meters)", "Accuracy_Metres", "horizontal_accuracy_m", "GPS accuracy (m)"]
+    {
+        assert_eq!(accurate_by(header, 1.0), ["near"], "{header}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N180")]
+fn open_n180_an_accuracys_header_may_name_another_unit() {
+    assert_eq!(accurate_by("Accuracy (ft)", 0.3048), ["near"], "N180");
+    assert_eq!(accurate_by("Accuracy (km)", 1e3), ["near"], "N180");
+}
