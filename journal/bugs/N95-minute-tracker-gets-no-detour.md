@@ -1,6 +1,6 @@
 # N95: a slow or late tracker gets no detour or halt
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on 0.6.0.
 
@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** From cluster version 4, the fork stands in for the third fix, and the one leg in view is charted. A first attempt took headings only after three legs as a suspect, which missed 11 of 100 U-turns.
 
-With an interval and a delay of over 95 s together, some phases have no segment at any look. That is beyond the brief, and is stated as a limit.
+With an interval and a delay of over 95 s together, some phases have no segment at any look. That is beyond the brief, and is shown by `open_n95_*`.
 
 **Test.** `a_theft_is_reported_with_any_tracker` and `a_u_turn_is_reported_with_any_tracker`, in `routes/tests/routes/trackers.rs`, each failed on 23 of 100 seeds. After that, their delays were capped at that limit, and their halts made 10 minutes long, since a fix a minute does not always show 4 minutes of 6. The script gives 10 of 10.
 

@@ -89,3 +89,14 @@ fn a_u_turn_is_reported_wherever_the_180th_meridian_crosses_its_road() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "N95")]
+fn open_n95_a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
+    for phase_s in (0..30).step_by(5) {
+        let mut world = World::with_history();
+        (world.interval_s, world.delay_ms) = (60.0, 45_000);
+        world.now_s += f64::from(phase_s);
+        assert!(!alerts_of_x(world, u_turn()).is_empty(), "N95");
+    }
+}
