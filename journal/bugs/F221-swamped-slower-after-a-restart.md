@@ -1,6 +1,6 @@
 # F221: in a flood on a shared core, alerts come late after the coordinator restarts
 
-State: open
+State: partly fixed
 
 **Found by** the developers (models), in the fault scenario `swamped`.
 
@@ -30,3 +30,35 @@ Alerts are no later. Recovery takes about 3 s longer, which may be F51's cost. E
 That is the [known fault](../../docs/guarantees.md#known-fault) of cores that are not the node's own. [Two causes](refusals-starve-on-a-slow-core.md#winning-the-alerts-back) were later found and removed.
 
 **Expected failure.** None, since it takes a busy machine and shows only now and then. `convoy-faults run swamped --timed` fails when it does.
+
+## Slices queued behind the flood
+
+This is also T1. On idle cores, `swamped` had alerts after 12.5 and 9.3 s, and `burst` after 10.0 s.
+
+**Cause.** A slice's jobs shared one queue with the storing of followers' fixes and with checkpoints. Those threads had a niceness of 5, and got about a tenth of the core.
+With the two apart, detection used at most 6% of the core during the flood. Storing also holds a shard's lock, so starved followers fell behind, and a source saw the seal 3 s late.
+Besides, a gateway that gave up on a slow shard sent it more, while the earlier entries stayed in front of the seal.
+
+**Fix.** Storing and checkpoints have threads of their own, `Env::filing`. Neither they nor detection give way to ingest.
+A leader takes no fixes while many have waited for 1 s (`ingest/intake.rs`). A late slice's survey waits longer.
+
+The slowest alert of each run, in seconds, with seed 1. Runs in brackets were ended before their checks, and their times are from the coordinator's log.
+
+| niceness of filing and detection | `swamped` | `burst` | `overload` |
+|---|---|---|---|
+| one queue, 5 | **12.5**, 9.3 | **10.0** | |
+| 5 and 5 | (5.4) | (5.3) | |
+| 5 and 0 | (4.9) | | |
+| 0 and 5 | (**10.4**) | | |
+| **0 and 0** | (4.1, 1.8, 2.9, 2.2, 1.3, 1.0, 4.3), **14.4** | (2.7, 1.2, 1.6), 5.3 | (5.1, 3.9) |
+
+No fault struck in the runs of 2.9, 1.3 and 1.0 s. The two whole runs recovered in 12.6 and 11.8 s, against 7.7, 9.2 and 16.1 s before.
+
+**The run of 14.4 s is unexplained.** Two shards took over 3 s to commit a slice's outcome and its advance. `burst` ran beside it and had its worst slice at the same time, and builds shared the disk.
+Four more runs, beside a probe of the disk, showed neither the delay nor a slow fsync. So the runner still judges these three scenarios by time only with `--timed` (X1).
+A lead: when a published slice's commit fails, the whole slice is run again, and ingest does not pause until the next slice is overdue.
+
+**Test.** `a_flood_of_slow_shards_leaves_no_queue_for_a_seal_to_wait_behind` was seen to fail: without the bound, its second 8 s saved 10,200 fixes, and with it 172,600.
+`a_checkpoint_takes_no_thread_that_a_slice_needs` was not run without the fix. Only the scenarios cover the priorities.
+
+**Cost.** One more thread for each core. Acknowledgements now share the processors equally with a slice. That was not measured at the full load.

@@ -91,3 +91,19 @@ fn nodes_whose_work_only_just_fits_their_processor_keep_their_time() {
         assert!(summary.slowest_alert_ms < 10_000, "{summary:?}");
     });
 }
+
+/// Every reading of a clock then takes too long to count.
+#[test]
+#[should_panic(expected = "K45")]
+fn open_k45_slices_close_although_no_answer_is_ever_prompt() {
+    let published = run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let clients = Clients::start(&cluster, seed);
+        cluster.net.set_delay(seconds(0.26)..=seconds(0.26));
+        sleep(seconds(30.0)).await;
+        let before = clients.record.lock().seen_ms.len();
+        sleep(seconds(30.0)).await;
+        clients.record.lock().seen_ms.len() - before
+    });
+    assert!(published[0] > 0, "K45: no slice was published in 30 s");
+}
