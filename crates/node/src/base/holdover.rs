@@ -96,7 +96,8 @@ impl BaseNode {
     /// Whoever names it takes it for past, but fixes will still be dated before it.
     pub(crate) fn require_undisputed(&self, instant_ms: Millis) -> Result<()> {
         let charter = self.known_charter()?;
-        let clocks_ms = self.agreed_clocks_ms().unwrap_or_else(|| self.wall_ms());
+        // It hears of the others' step a moment after its own.
+        let clocks_ms = self.agreed_clocks_ms().unwrap_or(Millis::MIN).max(self.wall_ms());
         let [own_ms, theirs_ms] =
             [self.guessed_wall_ms(), clocks_ms].map(|it| charter.clock_ms(it + TOLERANCE_MS));
         let is_followed = clocks_ms - self.guessed_wall_ms() <= TOLERANCE_MS;

@@ -11,7 +11,7 @@ use super::alert::Ending;
 use super::{Look, MOVE_M, Move};
 use crate::conditions::tide::{self, LATE_FACTOR};
 use crate::conditions::{Stretch, Trouble, Votes};
-use crate::model::{STRETCH_M, Usual, YARD_M};
+use crate::model::{STRETCH_M, Usual, YARD_M, kind};
 use crate::trips::state::{Run, flag};
 
 /// Only so much of one stop counts as time lost. A longer one is judged as a halt.
@@ -189,8 +189,14 @@ impl Look<'_> {
         let least_mps = f64::from(step.length_m / usual_s * (1.0 + factor) / 2.0);
         let holds_without =
             |at: usize| mean_mps(&[&fixes[..at], &fixes[at + 1..]].concat()) >= least_mps;
+        // With too few to spare one, it counts that a wild fix seldom lands on a street.
+        let is_on_street = |fix: &Fix| self.scene.model.is_street(fix.point, kind::DRIVING);
+        let is_shown = match fixes {
+            [_, _] => fixes.iter().all(is_on_street) && mean_mps(fixes) >= least_mps,
+            _ => (0..fixes.len()).all(holds_without),
+        };
         f32::from(step.span_s) * DRIVER_FACTOR < usual_s
-            && (i64::from(took_s) > spoiled_s || (0..fixes.len()).all(holds_without))
+            && (i64::from(took_s) > spoiled_s || is_shown)
     }
 
     /// Reckoning from a standing tracker's noise looks like crawling. But the fixes of a vehicle that

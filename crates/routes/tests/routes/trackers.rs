@@ -100,3 +100,45 @@ fn open_n95_a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
         assert!(!alerts_of_x(world, u_turn()).is_empty(), "N95");
     }
 }
+
+/// A way with a corner about every minute.
+const BLOCKS: &[[f64; 2]] = &[
+    [1_500.0, 0.0],
+    [1_500.0, 700.0],
+    [2_200.0, 700.0],
+    [2_200.0, 1_500.0],
+    [3e3, 1_500.0],
+    [3e3, 600.0],
+    [4e3, 600.0],
+    [4e3, 2e3],
+    [7e3, 2e3],
+];
+
+#[test]
+fn speeding_through_a_town_is_mostly_reported_with_two_fixes_in_view() {
+    let missed = complaints(30, |rng| {
+        let mut world = World::new();
+        world.send_many(20, &Drive::new().at_speed(18.0, BLOCKS));
+        (world.interval_s, world.delay_ms) = (45.0, 30_000);
+        world.now_s += rng.random_range(0.0..30.0);
+        let drive = Drive::new().wait(rng.random_range(200.0..245.0)).at_speed(33.0, BLOCKS);
+        let alerts = alerts_of_x(world, drive);
+        (!alerts.iter().any(|it| it.contains("fast"))).then(|| format!("{alerts:?}"))
+    });
+    assert!(missed.len() < 15, "{missed:#?}");
+}
+
+#[test]
+#[should_panic(expected = "N197")]
+fn open_n197_a_fleet_at_60_s_learns_a_way_through_a_town_without_alerts() {
+    let found = complaints(20, |rng| {
+        let mut world = World::new();
+        (world.interval_s, world.delay_ms) = (60.0, rng.random_range(0..30_000));
+        for _ in 0..20 {
+            let drive = Drive::new().wait(rng.random_range(200.0..260.0));
+            world.send_many(1, &drive.at_speed(18.0, BLOCKS));
+        }
+        world.alerts().into_iter().find(|it| it.contains("detour"))
+    });
+    assert!(found.is_empty(), "N197: {found:#?}");
+}
