@@ -104,3 +104,27 @@ test("the control room can follow a tenant's link, and those in the log", async 
   await entries.getByRole("link").first().click();
   assert.deepEqual([wasShown, await isShown()], [true, true]);
 });
+
+test("saving a truck's tags takes its haulier's watch over, and the page says whose it is", async () => {
+  const wanted = { name: "cem", scopes: ["dispatch"], tenant: "bee" };
+  const { token } = await cluster.ask("POST", "/v1/tokens", wanted);
+  const headers = { authorization: `Bearer ${token}` };
+  const watch = async (/** @type {boolean} */ watched) =>
+    (
+      await page.request.post(`${url}/v1/tags`, {
+        headers,
+        data: [{ vehicle: "truck-2", watched }],
+      })
+    ).status();
+  assert.equal(await watch(true), 200);
+  const desk = await page.context().newPage();
+  await desk.goto(`${url}/#/vehicle/${encodeURIComponent("bee::truck-2")}`);
+  await desk.getByLabel("Token").fill(admin);
+  await handsOn(desk).click("Sign in");
+  await desk.getByText("Change its tags").click();
+  const wasTold = await desk.getByText("Its haulier, who can end that").isVisible();
+  await handsOn(desk).click("Save tags");
+  await desk.getByText("Tags saved").waitFor();
+  assert.deepEqual([await watch(false), wasTold], [409, true]);
+  await desk.getByText("The control room, and only it").waitFor();
+});

@@ -182,13 +182,14 @@ export const vehicleLink = (id) => `#/vehicle/${encodeURIComponent(id)}`;
 export const ownName = () => localStorage.getItem("name") || undefined;
 
 /**
- * Changes an incident's state, unless a colleague has changed it since it was shown.
+ * Changes an incident's state, unless since it was shown a colleague has, or it was raised again.
  * @param {Summary} shown @param {State | undefined} state none, to add only a note
  */
 export const act = (shown, state, note = "") =>
   send("POST", `${incidentPath(shown.id)}/actions`, {
     state,
     if_state: state && shown.state,
+    if_raising: state && { [shown.id]: shown.raising },
     note,
     by: ownName(),
   });

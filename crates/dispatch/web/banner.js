@@ -61,13 +61,28 @@ function show() {
   document.title = `${found ? "⚠ " : ""}${waiting ? `(${number(waiting)}) ` : ""}convoy`;
 }
 
+/** @type {Map<number, number> | undefined} When each of the latest alerts surfaced, by its mark. */
+let heard;
+/** An alert that surfaced before this slice is an old one, though it has not been heard of. */
+let heardFrom = 0;
+
+/** Whether an alert has come since the pulse before, from whichever node. @param {Pulse} pulse */
+function hear({ surfaced, published }) {
+  const news = surfaced.filter(
+    ([slice, mark]) => slice >= heardFrom && slice > (heard?.get(mark) ?? -1),
+  );
+  const isNews = Boolean(heard) && news.length > 0;
+  heardFrom = Math.max(heardFrom, Math.min(published, surfaced[0]?.[0] ?? 0));
+  heard = new Map([...(heard ?? [])].filter(([, slice]) => slice >= heardFrom));
+  for (const [slice, mark] of news) heard.set(mark, slice);
+  return isNews;
+}
+
 export function showCondition() {
-  let surfaced = Infinity;
   on("pulse", undefined, () => {
     const { pulse } = live;
     if (!pulse) return;
-    if (pulse.surfaced > surfaced) chime();
-    surfaced = surfaced === Infinity ? pulse.surfaced : Math.max(surfaced, pulse.surfaced);
+    if (hear(pulse)) chime();
     show();
   });
   setInterval(show, 500);

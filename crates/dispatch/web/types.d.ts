@@ -47,7 +47,7 @@ interface Pulse {
   located: number;
   rules: number;
   attention: number;
-  surfaced: number;
+  surfaced: [slice: number, mark: number][];
   now_ms: number;
   charter: Charter;
   saved_per_s: number;
@@ -88,6 +88,7 @@ interface TrackAlarm {
 interface VehicleDetail {
   vehicle: string;
   tags: { owner: string; cargo: string; watched: boolean };
+  watched_by?: "service" | "tenant";
   last_fix: { time: string; lat: number; lon: number } | null;
   unseen_since: string | null;
   motion: Motion | null;
@@ -118,6 +119,7 @@ interface Summary {
   zones: string[];
   started: string;
   raised: string;
+  raising: string;
   ended: string | null;
   reason: string | null;
   explanation: string | null;

@@ -25,6 +25,7 @@ use self::log::ActionsPage;
 use crate::board::Dossier;
 use crate::board::incident::Incident;
 use crate::board::query::Detail;
+use crate::board::raising::Raising;
 use crate::console::writes;
 use crate::input::{NOTE_BYTES_MAX, Named, author, check_length, stamp};
 use crate::{Dispatch, Shared, board, incidents, ledger, store};
@@ -113,6 +114,11 @@ pub struct NewAction {
     /// The state in which you saw the incident. The action is refused if somebody has since put it
     /// in a state that is neither this one nor `state`.
     if_state: Option<State>,
+    /// By ID, the `raising` with which you saw each incident. The action is refused on one that has
+    /// since been raised again, unless that is in `state` already.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    if_raising: BTreeMap<String, Raising>,
     /// Up to 1,000 bytes.
     #[serde(default)]
     note: String,
@@ -124,6 +130,7 @@ pub struct NewAction {
 struct Decision {
     state: Option<State>,
     if_state: Option<State>,
+    if_raising: BTreeMap<String, Raising>,
     note: String,
     by: String,
 }
@@ -136,24 +143,31 @@ impl NewAction {
         token: Option<String>,
         ids: &BTreeSet<String>,
     ) -> std::result::Result<Vec<Action>, ApiError> {
+        if !self.if_raising.keys().all(|id| ids.contains(id)) {
+            return Err(ApiError::bad_request("if_raising names an incident that is not acted on"));
+        }
         self.check(token)?.commit(dispatch, ids).await
     }
 
     fn check(self, token: Option<String>) -> std::result::Result<Decision, ApiError> {
-        let Self { state, if_state, note, by } = self;
+        let Self { state, if_state, if_raising, note, by } = self;
         check_length("note", &note, NOTE_BYTES_MAX)?;
         if state.is_none() && note.is_empty() {
             return Err(ApiError::bad_request("give a state, a note, or both"));
         }
-        Ok(Decision { state, if_state, note, by: author(token, by)? })
+        Ok(Decision { state, if_state, if_raising, note, by: author(token, by)? })
     }
 }
 
 impl Decision {
-    /// `None` if somebody else has come first.
+    /// `None` if somebody else, or another raising, has come first.
     fn on(&self, found: &Detail, number: u64, at: Timestamp) -> Option<Action> {
         let present = found.summary.state;
-        let is_as_seen = self.if_state.is_none_or(|seen| seen == present);
+        let is_as_seen = self.if_state.is_none_or(|seen| seen == present)
+            && self
+                .if_raising
+                .get(&found.summary.id)
+                .is_none_or(|seen| *seen >= found.summary.raising);
         (is_as_seen || self.state == Some(present)).then(|| Action {
             number,
             incident: found.summary.id.clone(),
@@ -236,7 +250,7 @@ struct Plan {
     responses(
         (status = 200, description = "It is stored on a majority of nodes", body = Action),
         (status = 404, description = "There is no such incident", body = ErrorBody),
-        (status = 409, description = "It is no longer in `if_state`", body = ErrorBody),
+        (status = 409, description = "It is no longer as `if_state` or `if_raising` says", body = ErrorBody),
     ))]
 pub async fn post(
     caller: Allowed<scope::Dispatch>,
@@ -244,9 +258,16 @@ pub async fn post(
     Named(id): Named,
     JsonBody(new): JsonBody<NewAction>,
 ) -> std::result::Result<Json<Action>, ApiError> {
-    let action = new.take(&dispatch, caller.name, &[id].into()).await?.pop();
-    let overtaken = || ServiceError::Rejected("somebody else has just acted on it".into()).into();
-    action.map(Json).ok_or_else(overtaken)
+    let seen = new.if_raising.get(&id).copied();
+    if let Some(action) = new.take(&dispatch, caller.name, &[id.clone()].into()).await?.pop() {
+        return Ok(Json(action));
+    }
+    let present = incidents::find(&dispatch, &id, None).await?.summary.raising;
+    let why = match seen.is_some_and(|seen| seen < present) {
+        true => "it has just been raised again, so look at it once more",
+        false => "somebody else has just acted on it",
+    };
+    Err(ServiceError::Rejected(why.into()).into())
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -260,7 +281,7 @@ pub struct NewActions {
 
 /// Act on many incidents at once
 ///
-/// Those that are no longer in `if_state` are left as they are.
+/// Those that are no longer as `if_state` or `if_raising` says are left as they are.
 #[utoipa::path(post, path = "/v1/actions", operation_id = "act_on_many", tag = "incidents",
     request_body = NewActions,
     responses(

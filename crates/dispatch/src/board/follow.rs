@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::query::Surfaced;
 use super::{Board, RECENT_MS, backlog};
 use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
@@ -31,7 +32,7 @@ const RECORDS_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
 /// What a console needs to know of the board to decide what to fetch.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+#[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct Beat {
     /// Differs after every change.
     pub revision: u32,
@@ -40,7 +41,7 @@ pub struct Beat {
     pub located: Slice,
     pub rules: u64,
     pub attention: usize,
-    pub surfaced: Slice,
+    pub surfaced: Vec<Surfaced>,
     /// Whether it is still looking for old alerts.
     #[serde(skip)]
     pub is_filling: bool,
@@ -90,7 +91,7 @@ impl Shared {
         let mut beats = self.beat.subscribe();
         timeout(BUILD_WAIT, beats.wait_for(Option::is_some)).await.map_err(|_| not_built())?.ok();
         timeout(wait, beats.wait_for(|beat| beat.as_ref().is_none_or(&test))).await.ok();
-        beats.borrow().ok_or_else(not_built)
+        beats.borrow().clone().ok_or_else(not_built)
     }
 
     pub async fn read<T: Send + 'static>(
@@ -162,7 +163,7 @@ fn tell(
     board: &mut Board,
     job: impl FnOnce(&mut Board, &mut Beat) -> bool,
 ) {
-    let mut beat = beats.borrow().unwrap_or_default();
+    let mut beat = beats.borrow().clone().unwrap_or_default();
     if job(board, &mut beat) {
         beat.renew(board);
         beats.send_if_modified(|slot| slot.as_mut().map(|slot| *slot = beat).is_some());
@@ -208,7 +209,10 @@ async fn keep_current(dispatch: &Arc<Dispatch>) -> Result<()> {
     let places = async {
         let mut beats = dispatch.board.beat.subscribe();
         loop {
-            beats.wait_for(|beat| beat.is_some_and(|it| it.located < it.published)).await.ok();
+            beats
+                .wait_for(|beat| beat.as_ref().is_some_and(|it| it.located < it.published))
+                .await
+                .ok();
             read_places(dispatch).await?;
         }
     };

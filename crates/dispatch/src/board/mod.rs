@@ -11,6 +11,7 @@ mod follow;
 mod forming;
 pub mod incident;
 pub mod query;
+pub mod raising;
 mod tenants;
 #[cfg(test)]
 pub mod tests;

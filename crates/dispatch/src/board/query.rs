@@ -9,9 +9,11 @@ use convoy_service::{Phrase, Result};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::forming::Forming;
 use super::incident::{Happening, Incident};
+use super::raising::Raising;
 use super::verdict::decision;
 use super::{ACTIONS_MAX, Board};
 use crate::actions::{Action, State, pins};
@@ -25,6 +27,8 @@ use convoy_triage::{IncidentId, IncidentKind};
 const SUMMARY_VEHICLES: usize = 8;
 const MEMBERS_MAX: usize = 1_000;
 const PAGES_KEPT: usize = 32;
+/// More than triage foresees in a slice.
+const SURFACED_MAX: usize = 256;
 
 /// Every incident is in one section.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -142,6 +146,9 @@ pub struct Summary {
     /// The same, or when a standing group became a convoy.
     #[schema(value_type = String)]
     pub raised: Timestamp,
+    /// Changes whenever it is raised again, as by another alarm. It is for an action's `if_raising`.
+    #[schema(value_type = String)]
+    pub raising: Raising,
     #[schema(value_type = Option<String>)]
     pub ended: Option<Timestamp>,
     /// Of a route or pace episode or a breach, as in its first event.
@@ -223,6 +230,9 @@ pub struct Detail {
 #[derive(Serialize)]
 pub struct Mark(String, Section, IncidentKind, usize, f64, f64, bool, Option<Concern>);
 
+/// The slice in which an alert surfaced, and a hash of its ID and its raising.
+pub type Surfaced = (Slice, u32);
+
 type Entry<'a> = (&'a IncidentId, &'a Incident);
 
 impl Board {
@@ -292,11 +302,19 @@ impl Board {
         Ok(marks.collect())
     }
 
-    /// How many incidents need attention, and the last slice in which one surfaced.
-    pub fn attention(&self) -> (usize, Slice) {
-        let waiting =
-            self.incidents.values().filter(|it| Section::of(it) == Some(Section::Attention));
-        waiting.fold((0, 0), |(count, latest), it| (count + 1, latest.max(it.surfaced)))
+    /// How many incidents need attention, and those of them that surfaced last, the latest first.
+    pub fn attention(&self) -> (usize, Vec<Surfaced>) {
+        let mut waiting =
+            Vec::from_iter(self.iter().filter(|it| Section::of(it.1) == Some(Section::Attention)));
+        let (count, latest) = (waiting.len(), waiting.iter().map(|it| it.1.surfaced).max());
+        // An alarm surfaces ahead of the published slice, in which others may yet do so.
+        waiting.retain(|it| it.1.surfaced >= self.published.min(latest.unwrap_or(0) - 1));
+        waiting.sort_by_key(|it| Reverse(it.1.surfaced));
+        let mark = |(id, it): Entry| {
+            let name = format!("{id} {}", String::from(it.raising()));
+            (it.surfaced, xxh3_64(name.as_bytes()) as u32)
+        };
+        (count, waiting.into_iter().take(SURFACED_MAX).map(mark).collect())
     }
 
     pub fn actions_on(&self, id: &IncidentId) -> &[Action] {
@@ -333,6 +351,7 @@ impl Board {
             zones: self.rules.zones_at(incident.place),
             started: end_of(id.born),
             raised: end_of(incident.raised.0),
+            raising: incident.raising(),
             ended: incident.ended.map(end_of),
             reason: incident
                 .trip

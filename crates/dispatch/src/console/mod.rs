@@ -150,6 +150,7 @@ async fn pulse(
     };
     let count = move |board: &Board| board.seen_by(Some(&viewer), Board::attention);
     let (attention, surfaced) = dispatch.board.read(count).await?;
+    let beat = pulse.beat;
     let told = json!({
         "revision": beat.revision, "published": beat.published, "located": beat.located,
         "rules": 0, "attention": attention, "surfaced": surfaced, "now_ms": pulse.now_ms,

@@ -10,7 +10,7 @@ pub mod former;
 mod patch;
 mod rows;
 mod save;
-mod setters;
+pub mod setters;
 #[cfg(test)]
 mod tests;
 

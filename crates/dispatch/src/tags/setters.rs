@@ -1,6 +1,8 @@
 //! Who has set each tag of a tenant's vehicle. A tenant cannot change what the service has set.
 
 use convoy_api::Tenant;
+use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::Tagged;
 use super::rows::Row;
@@ -9,6 +11,13 @@ use super::rows::Row;
 /// one, and let a tenant change all its vehicles' tags, so those tags count as the tenant's.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Setters(u8);
+
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Watcher {
+    Service,
+    Tenant,
+}
 
 pub(super) const WATCHED: u8 = 1;
 const WATCH_BY_SERVICE: u8 = 2;
@@ -32,6 +41,13 @@ impl<'a> Tagged<'a> {
 
     pub(super) fn flags(&self) -> u8 {
         self.setters.0 | u8::from(self.watched)
+    }
+
+    /// Whose watch it is, if these are the tags of a tenant's watched vehicle.
+    pub fn watcher(&self, vehicle: &str) -> Option<Watcher> {
+        let watcher =
+            if self.setters.has(WATCH_BY_SERVICE) { Watcher::Service } else { Watcher::Tenant };
+        (self.watched && Tenant::name_in(vehicle).is_some()).then_some(watcher)
     }
 
     /// A word that is only repeated stays whose it was, so an export can be imported again. A watch

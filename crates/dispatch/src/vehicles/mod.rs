@@ -19,6 +19,7 @@ use crate::Shared;
 use crate::incidents::{export, replay};
 use crate::input::{Named, check_length, stamp};
 use crate::tags::Tagged;
+use crate::tags::setters::Watcher;
 use convoy_core::evidence::Tracks;
 use convoy_triage::{Motion, motion};
 
@@ -82,6 +83,9 @@ pub async fn search(
 pub struct VehicleDetail<'a> {
     vehicle: &'a str,
     tags: Tagged<'a>,
+    /// Of a tenant's watched vehicle. The tenant can end only its own watch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    watched_by: Option<Watcher>,
     /// None if no fix of it is retained, or if `unseen_since` is given.
     last_fix: Option<LastFix>,
     /// How far back its last fix has been looked for, if that is unfinished. Ask again to go on.
@@ -114,9 +118,11 @@ pub async fn get(
     };
     let (rules, last) =
         (dispatch.rules.current(service).await?, tracks.values().flatten().last().copied());
+    let tags = rules.tags.of(&vehicles[0]);
     let detail = VehicleDetail {
         vehicle: &id,
-        tags: rules.tags.of(&vehicles[0]),
+        tags,
+        watched_by: tags.watcher(&vehicles[0]),
         last_fix: last.map(LastFix::from),
         unseen_since,
         motion: last.and_then(|fix| motion(&tracks, &vehicles, fix.time_ms)),

@@ -187,20 +187,24 @@ export class IncidentList {
     const shown = rows.map(({ incident }) => incident);
     let [count, isCounted] = [0, true];
     for (const if_state of new Set(shown.map((it) => it.state))) {
-      const ids = shown.filter((it) => it.state === if_state).map((it) => it.id);
-      while (ids.length) {
-        const action = { state, if_state, by: ownName() };
-        const body = { incidents: ids.splice(0, PICKED_MAX), action };
+      const seen = shown.filter((it) => it.state === if_state).map((it) => [it.id, it.raising]);
+      while (seen.length) {
+        const if_raising = Object.fromEntries(seen.splice(0, PICKED_MAX));
+        const action = { state, if_state, if_raising, by: ownName() };
+        const body = { incidents: Object.keys(if_raising), action };
         /** @type {{actions: Action[]} | null} */
         const answer = await send("POST", "/v1/actions", body);
         count += answer?.actions.filter((it) => !it.note_only).length ?? 0;
         isCounted &&= Boolean(answer);
       }
     }
-    const others = count < rows.length ? `. Colleagues had acted on ${rows.length - count}` : "";
+    const rest = rows.length - count;
+    const others = rest
+      ? `. Colleagues had acted on ${rest}, or ${rest > 1 ? "they were" : "it was"} raised again`
+      : "";
     const told = isCounted
       ? `${plural(count, "incident")}${others}`
-      : "those that no colleague had acted on";
+      : "those that were still as shown";
     toast(`${DEEDS[state]} ${told}`);
     this.unpick();
     this.refresh();

@@ -26,6 +26,10 @@ import { Results } from "./search.js";
 /** How long its alerts are searched for before the dispatcher is asked whether to go further back. */
 const SEARCH_MS = 2000;
 const ANSWER_MS_MAX = 2500;
+const WATCHERS = {
+  service: "The control room, and only it can end that",
+  tenant: "Its haulier, who can end that until the control room saves its tags",
+};
 
 /** @param {string} vehicle @returns {Promise<VehicleDetail>} */
 const detailOf = (vehicle) => get(`/console/vehicle/id-${encodeURIComponent(vehicle)}`);
@@ -46,7 +50,10 @@ async function lastRefusal(vehicle) {
 }
 
 /** @param {VehicleDetail} detail @param {Refused | undefined} refusal */
-function heading({ vehicle, tags, last_fix: fix, unseen_since, motion, zones }, refusal) {
+function heading(
+  { vehicle, tags, watched_by, last_fix: fix, unseen_since, motion, zones },
+  refusal,
+) {
   const age = fix && span(clusterNow() - Date.parse(fix.time));
   const unseen = unseen_since
     ? `Not since ${clock(unseen_since)}. Looking further back…`
@@ -57,6 +64,7 @@ function heading({ vehicle, tags, last_fix: fix, unseen_since, motion, zones }, 
       ["Last seen", fix ? `${clock(fix.time)}, ${age} ago` : unseen],
       ["Place", fix && whereabouts({ ...fix, zones })],
       ["Moving", motion && motionWords(motion).join(", ")],
+      ["Watched by", watched_by && WATCHERS[watched_by]],
       ["Owner", tags.owner],
       ["Cargo", tags.cargo],
       ["Refused", refusal && `${clock(refusal.at)}, ${refusal.status}: ${refusal.reason}`],
@@ -70,7 +78,11 @@ function tagsForm(vehicle, refresh) {
   const bindings = { owner: asText(owner), cargo: asText(cargo), watched: asTick(watched) };
   const edit = new Edit(bindings, () => detailOf(vehicle).then((it) => ({ ...it, ...it.tags })));
   const save = async () => {
-    await edit.save((edited) => ["POST", "/v1/tags", [{ vehicle, ...edited }]]);
+    await edit.save((edited, { watched_by }) => {
+      // The control room takes a haulier's watch over by repeating it.
+      const watched = watched_by === "tenant" || undefined;
+      return ["POST", "/v1/tags", [{ vehicle, watched, ...edited }]];
+    });
     toast("Tags saved");
     refresh();
   };

@@ -46,3 +46,20 @@ fn a_resolve_stands_until_there_is_another_alarm_in_its_slice_or_a_later_one() {
     board.expect(vec![told(365, 3)]);
     assert!(board.waiting().is_empty());
 }
+
+#[test]
+fn each_alarm_between_two_closes_is_news_and_its_close_is_none() {
+    let mut board = Board::under(Vec::new());
+    board.publish(358, Vec::new());
+    let other = Assessment { incident: "alarm-359-u".parse().unwrap(), ..told(359, 1) };
+    let mut heard = std::collections::BTreeSet::new();
+    for (count, alarm) in (1..).zip([told(359, 1), other.clone(), told(359, 2)]) {
+        board.foresee(vec![alarm]);
+        heard.extend(board.attention().1);
+        assert_eq!(heard.len(), count);
+    }
+    let foreseen = board.attention();
+    board.publish(359, Vec::new());
+    board.expect(vec![told(359, 2), other]);
+    assert_eq!(board.attention(), foreseen);
+}

@@ -37,6 +37,8 @@ impl Call for ReadAlarms {
     async fn serve(self, node: &Arc<ReadNode>, _: Bytes) -> Result<Evidence> {
         let copy = node.shards.copy(self.shard)?;
         copy.replica.read_barrier().await?;
+        // Until its slice is sealed, a timely alarm may be in the backlog, which this stores.
+        copy.machine.peek(|_| ()).await;
         add(node, (self.shard, &copy), self.ask, Evidence::default()).await
     }
 }

@@ -372,6 +372,31 @@ fn an_alarm_stays_with_its_fix_whether_that_is_timely_late_or_a_repeat() {
     });
 }
 
+/// A shard lets fixes gather in proportion to its vehicles, so this takes a fleet.
+#[test]
+fn a_timely_alarm_is_read_as_soon_as_it_is_saved() {
+    run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, settings) = (&cluster.nodes()[0], cluster.charter().settings);
+        let fleet = Vec::from_iter((0..500).map(|it| format!("truck-{it}")));
+        let save = async |vehicles: &[String], fix| {
+            let mut batch = FixBatch::default();
+            vehicles.iter().for_each(|it| batch.push(it.as_bytes(), &fix).unwrap());
+            assert_eq!(node.ingest("", batch).await.verdicts, vec![Verdict::Saved; vehicles.len()]);
+        };
+        save(&fleet, fix_at(cluster.now_ms() - 1_000)).await;
+        for caller in fleet.chunks(1).take(10) {
+            let sent_ms = cluster.now_ms();
+            save(caller, Fix { alarms: Alarms::SOS, ..fix_at(sent_ms) }).await;
+            let mut heard = 0;
+            for slice in settings.closed_at(sent_ms)..=settings.closed_at(cluster.now_ms()) + 2 {
+                heard += node.alarms(slice, vec![caller[0].as_str().into()]).await.unwrap().0.len();
+            }
+            assert_eq!(heard, 1, "{caller:?}");
+        }
+    });
+}
+
 #[test]
 fn a_backlog_waits_for_the_alerts_of_a_close_that_is_near_and_a_trickle_does_not() {
     run_all(0..2, async |seed| {

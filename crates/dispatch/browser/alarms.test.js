@@ -1,0 +1,87 @@
+// Each SOS reaches the dispatcher. The clock is real, so that several fit between two closes.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster, PORT, eventually, handsOn, openBrowser } from "./support.js";
+
+const cluster = new Cluster();
+after(async () => {
+  await browser.close();
+  await cluster.stop();
+});
+await cluster.up(...`--nodes 1 --port ${PORT + 8}`.split(" "));
+const { url } = cluster.nodes[0];
+const watches = ["a", "b"].map((vehicle) => ({ vehicle, watched: true }));
+await cluster.ask("POST", "/v1/tags", watches);
+const { browser, page, faults } = await openBrowser();
+const { click, counted, visit } = handsOn(page);
+
+/** @param {string} vehicle @returns {Promise<Summary | undefined>} */
+const waiting = async (vehicle) =>
+  (await cluster.ask("GET", `/v1/incidents?kind=guard&vehicle=${vehicle}`)).incidents[0];
+
+/** Returns once the board has it. @param {string} vehicle */
+async function press(vehicle) {
+  const before = await waiting(vehicle);
+  const row = { vehicle, time: cluster.now(), lat: 50, lon: 8, alarm: "sos" };
+  await eventually("it is stored", async () => {
+    return (await cluster.ask("POST", "/v1/positions", [row])).refused[0]?.status !== "retry";
+  });
+  await eventually(
+    "it is raised",
+    async () => (await waiting(vehicle))?.explanation !== before?.explanation,
+  );
+}
+
+test("each SOS chimes, though no slice has closed since the last", async () => {
+  await page.addInitScript(`{
+    const { start } = OscillatorNode.prototype;
+    window.chimes = 0;
+    OscillatorNode.prototype.start = function (at) { chimes += this.frequency.value === 660; start.call(this, at); };
+  }`);
+  const chimes = async () => Number(await page.evaluate("chimes"));
+  await visit(url);
+  await counted("New", 0);
+  await click("Sound off");
+  await eventually("the sound is on", chimes);
+  const published = async () => (await cluster.ask("GET", "/v1/status")).published;
+  const first = await published();
+  await eventually("the watches count", async () => (await published()) > first);
+  // Of three presses in 10 s, two share a slice.
+  for (const [index, vehicle] of ["a", "b", "b"].entries()) {
+    await sleep(3100); // The least gap between two sounds.
+    assert.equal(await chimes(), 1 + index);
+    await press(vehicle);
+    await eventually("it chimes", async () => (await chimes()) === 2 + index);
+  }
+});
+
+/** Holds up a click's request, as a hung node does, until another SOS has come. @param {string} name @param {string} vehicle */
+async function clickBeforeAlarm(name, vehicle) {
+  await page.route(/\/actions$/, (route) => press(vehicle).then(() => route.continue()), {
+    times: 1,
+  });
+  await Promise.all([page.waitForResponse(/\/actions$/), click(name)]);
+  assert(await waiting(vehicle), "nobody has seen the later SOS");
+  await page.getByText(/raised again(, so|$)/).waitFor();
+}
+
+test("resolving several alerts leaves one whose SOS came after the click", async () => {
+  await visit(`${url}/#/`);
+  await page.getByLabel("Kind").selectOption("guard");
+  await counted("New", 2);
+  await page.getByLabel("Pick all").check();
+  await clickBeforeAlarm("Resolve 2", "a");
+  assert.equal(await waiting("b"), undefined);
+});
+
+test("Resolve does not cover an SOS that came after the click", async () => {
+  await press("b");
+  await visit(`${url}/#/incident/${(await waiting("b"))?.id}`);
+  await clickBeforeAlarm("Resolve", "b");
+  await page.locator(".explanation", { hasText: "4 alarms in all" }).waitFor();
+  await click("Resolve");
+  await eventually("it is resolved", async () => !(await waiting("b")));
+  assert.deepEqual(faults, []);
+});
