@@ -9,7 +9,7 @@ State: fixed
 **Cause.** That release kept no lineage, so any ID but the founder's looked like a fresh restore.
 
 **Fix.** A restore leaves a note in each folder. If most of the control log's holders answer, and none has it, an earlier release made the restore, and no fork
-is recorded. A control log without a fork ends its drill by itself, and takes over no objects. That covers restores by 0.6.0 too.
+is recorded. A control log without a fork holds back no webhook, and takes over nothing. That covers restores by 0.6.0 too.
 
 **Test.** Only the script, since it takes the program of 0.5.0. It was seen to fail without the fix.
 

@@ -155,6 +155,12 @@ pub struct Fork {
 }
 
 impl Catalog {
+    /// Whether it is a drill that began as one which posts to no webhook. A restore by a release up to
+    /// 0.6.0 has been posting, and goes on doing so, though it owns nothing until it takes over.
+    pub fn is_muted_drill(&self) -> bool {
+        self.lineage.is_drill() && !self.forks.is_empty()
+    }
+
     /// Whether another timeline's object is of a segment that this catalog has listed too.
     pub fn has_shared(&self, uploader: Timeline, file_name: &str) -> bool {
         let fork = self.forks.iter().find(|fork| fork.parent == uploader);

@@ -21,7 +21,7 @@ use super::HistoryNode;
 use super::journal::{Stored, founded_as};
 use super::logs::CountAge;
 use super::machine::commit;
-use super::remote::{INTERVAL, SWEEP_EVERY, has};
+use super::remote::{INTERVAL, SWEEP_EVERY, has, has_any};
 use super::resume::NOT_REPEATED;
 use super::{History, Job};
 use crate::rpc::{Call, Fault, Result, unavailable};
@@ -53,31 +53,33 @@ pub async fn descent(node: &HistoryNode) -> Result<Descent> {
     if node.view()?.cluster == founded_as(node)? {
         return Ok(Descent::of_founder(node.known_charter()?.cluster.clone()));
     }
-    node.ask(CONTROL, &AskDescent).await
+    Ok(node.ask(CONTROL, &AskDescent).await?.0)
 }
 
-/// Whether this cluster is a restore, and no drill.
+/// Whether this cluster is a restore that has been told to take over.
 pub async fn has_taken_over(node: &HistoryNode) -> Result<bool> {
-    Ok(node.view()?.cluster != founded_as(node)? && !descent(node).await?.is_drill)
+    Ok(node.view()?.cluster != founded_as(node)? && node.ask(CONTROL, &AskDescent).await?.1)
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct AskDescent;
 
 impl Call for AskDescent {
-    type Reply = Descent;
+    /// With whether it has taken over.
+    type Reply = (Descent, bool);
 
-    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Descent> {
+    async fn serve(self, node: &Arc<HistoryNode>, _: Bytes) -> Result<Self::Reply> {
         let history = node.of(CONTROL)?;
         node.replica(CONTROL).ok_or(Fault::Elsewhere(None))?.read_barrier().await?;
         history.require_replayed(node)?;
         let catalog = history.catalog();
         let restores = catalog.forks.iter().map(|it| (format!("{:016x}", it.restore), it.slice));
-        Ok(Descent {
+        let descent = Descent {
             founder: node.known_charter()?.cluster.clone(),
             restores: restores.collect(),
-            is_drill: catalog.lineage.is_drill(),
-        })
+            is_drill: catalog.is_muted_drill(),
+        };
+        Ok((descent, catalog.lineage.taken.is_some()))
     }
 }
 
@@ -147,19 +149,51 @@ impl Heir<'_> {
         if self.history.require_replayed(self.node).is_err() {
             return self.resume(stored.as_ref()).await.map(|()| false);
         }
-        self.keep_live().await?;
         let has_asked_all = self.hear_other_disks(asked).await?;
         let Some(stored) = stored else { return Ok(has_asked_all) };
         let journal = stored.list().await?;
         let (is_settled, catalog) = (self.learn(&stored, &journal).await?, self.history.catalog());
         if self.history.is_shard(self.node)? {
             stored.mirror(&catalog, &journal).await?;
+            if !catalog.erased.is_empty() {
+                self.mind_partial_takeover(&stored, &journal, &catalog.lineage).await?;
+            }
         }
         self.history.state.lock().journaled = catalog.erased.len();
         if journal.contains(&(stored.own, JournalEntry::Fenced)) {
             return Err(unavailable(FENCED));
         }
         Ok(is_settled && has_asked_all)
+    }
+
+    /// What erasures need after a takeover that did not reach the store, which was dead or not set.
+    async fn mind_partial_takeover(
+        &self,
+        stored: &Stored<'_>,
+        journal: &Journal,
+        lineage: &Lineage,
+    ) -> Result<()> {
+        let (node, own) = (self.node, stored.own);
+        if journal.contains(&(own, JournalEntry::Owner)) || !has_taken_over(node).await? {
+            return Ok(());
+        }
+        // Restores go by this journal too. The original does not, and no lease has shown it to be gone.
+        let control = Stored::of(node, CONTROL)?.expect("the node has a store");
+        if !control.list().await?.contains(&(own, JournalEntry::Owner)) {
+            control.add(own, JournalEntry::Owner).await?;
+        }
+        for &ancestor in &lineage.ancestors {
+            if has_any(stored.objects, ancestor, self.history.group).await? {
+                self.edit(|Catalog { lineage, .. }| {
+                    let is_news =
+                        !lineage.has_left_fixes && lineage.has_taken().all(|it| it != ancestor);
+                    let lineage = Lineage { has_left_fixes: true, ..lineage.clone() };
+                    is_news.then_some(Edit::Lineage(lineage))
+                })
+                .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Commits the edit that the catalog calls for, if any, whatever else changes it meanwhile.

@@ -280,7 +280,7 @@ impl History {
             remote_bytes: catalog.bytes(true),
             erasures_pending: erasing.len() as u64,
             erased_before_ms: catalog.erased_before_ms,
-            is_drill: catalog.lineage.is_drill(),
+            is_drill: catalog.is_muted_drill(),
             ..HistoryStatus::default()
         };
         Report { version: catalog.version, checked: state.checked, status, erasing }

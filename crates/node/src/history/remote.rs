@@ -171,6 +171,15 @@ pub(super) async fn survey<'a>(
     Ok(Survey { strays, missing: catalog.segments.iter().filter(is_missing).collect() })
 }
 
+/// Whether a timeline has any object of a log.
+pub(super) async fn has_any(
+    objects: &dyn ObjectStore,
+    timeline: Timeline,
+    group: GroupId,
+) -> Result<bool> {
+    Ok(require(objects.list(Some(&folder(timeline, group))).try_next()).await?.is_some())
+}
+
 /// A timeline's objects of the logs from `first` on.
 pub(super) async fn of_logs_from(
     store: &RemoteStore,

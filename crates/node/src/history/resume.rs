@@ -216,17 +216,4 @@ impl Heir<'_> {
         asked.extend(disks);
         Ok(is_done)
     }
-
-    /// A restore by an earlier release has been posting to webhooks, and goes on doing so. It owns no
-    /// more objects than it did.
-    pub(super) async fn keep_live(&self) -> Result<()> {
-        self.edit(|catalog| {
-            let is_due = self.history.group == CONTROL
-                && catalog.lineage.is_drill()
-                && catalog.forks.is_empty();
-            let taken = Some(Default::default());
-            is_due.then(|| Edit::Lineage(Lineage { taken, ..catalog.lineage.clone() }))
-        })
-        .await
-    }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use convoy_core::Millis;
 use convoy_history::{Catalog, Edit, JournalEntry, Leases, Lineage, Segment, Statement, Timeline};
 use convoy_replica::GroupId;
 use convoy_service::ServiceError;
@@ -96,8 +97,9 @@ pub async fn take_over(node: &HistoryNode, waivers: Waivers) -> Result<()> {
         let megabytes = last_copies.iter().map(|it| it.1).sum::<u64>() as f64 / 1e6;
         return rejected(format!(
             "this would delete {} objects ({megabytes:.1} MB), such as {example}, that may be the \
-             last copies of history which this cluster lacks. To keep that, run the cluster that \
-             uploaded them, or restore its latest backup. Otherwise add --accept-loss",
+             last copies of history which this cluster lacks, or has let expire. To keep that, run \
+             the cluster that uploaded them, or restore its latest backup. Otherwise add \
+             --accept-loss",
             last_copies.len()
         ));
     }
@@ -145,7 +147,15 @@ impl Call for FindRivals {
         let history = node.of(self.0)?;
         node.replica(self.0).ok_or(Fault::Elsewhere(None))?.read_barrier().await?;
         history.require_replayed(node)?;
-        let Some(stored) = Stored::of(node, self.0)? else { return Ok(Vec::new()) };
+        let Some(stored) = Stored::of(node, self.0)? else {
+            if history.state.lock().has_objects() {
+                let address = &node.config.address;
+                rejected(format!(
+                    "some history is in an object store, but {address} has no history_store set"
+                ))?;
+            }
+            return Ok(Vec::new());
+        };
         let journal = stored.list().await?;
         Ok(authors(&history.catalog().lineage, &journal, stored.own).into_iter().collect())
     }
@@ -182,8 +192,12 @@ impl Call for FindLastCopies {
         let kept = catalog.segments.iter().map(Segment::file_name).collect();
         let Survey { mut strays, missing } =
             survey(node, (store, group), (&catalog, &kept), &rivals).await?;
-        // A segment that it has struck off may have gone into one that it has lost since.
-        let is_whole = missing.is_empty() && !has_lost;
+        // A segment that it has struck off may have gone into one that it has lost since. Or it may have
+        // expired, by a retention that the rival has lengthened.
+        let charter = node.known_charter()?;
+        let has_expired =
+            expired_ms(node, history).await? > charter.settings.start_of(charter.first_slice);
+        let is_whole = missing.is_empty() && !has_lost && !has_expired;
         strays.retain(|(uploader, it)| {
             rivals.contains(uploader) && !(is_whole && catalog.has_shared(*uploader, file_name(it)))
         });
@@ -247,6 +261,13 @@ pub(super) async fn delete(
     ask(stored.objects, path, stored.objects.delete(path)).await.map(drop)
 }
 
+/// How far a log's retention has come.
+async fn expired_ms(node: &HistoryNode, history: &History) -> Result<Millis> {
+    let keep_from_ms = history.log.keep_from_ms(&node.known_charter()?.settings).await;
+    // After a start, the log's own is unknown until its next checkpoint.
+    Ok(keep_from_ms.max(history.log.expired_ms().await))
+}
+
 /// Must come before a leader deletes objects that its `catalog` no longer lists.
 pub(super) async fn announce_deletion(
     node: &HistoryNode,
@@ -258,9 +279,7 @@ pub(super) async fn announce_deletion(
     if !catalog.erased.is_empty() {
         stored.mirror(catalog, &stored.list().await?).await?;
     }
-    let keep_from_ms = history.log.keep_from_ms(&node.known_charter()?.settings).await;
-    // After a start, the log's own is unknown until its next checkpoint.
-    let keep_from_ms = keep_from_ms.max(history.log.expired_ms().await);
+    let keep_from_ms = expired_ms(node, history).await?;
     let statement = Statement::new(keep_from_ms, catalog.clone(), catalog.lineage.clone());
     stored.state(stored.own, &statement).await
 }

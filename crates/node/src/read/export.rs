@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::ReadNode;
 use super::late::LateReader;
+use super::screen::Screen;
 use crate::base::replicas::require_current;
 use crate::cluster::{losses, lost_logs};
 use crate::history::History;
@@ -160,6 +161,8 @@ pub struct Listing {
     pub(super) unfiled_span_ms: Option<Span>,
     /// Fixes from before this may be gone.
     expired_ms: Millis,
+    /// How many erasures the shard had had, at least.
+    erased_count: usize,
 }
 
 impl Call for ListArchive {
@@ -173,11 +176,19 @@ impl Call for ListArchive {
         history.require_replayed(&node.histories)?;
         crate::ingest::leader::settle_until(&node.ingest, query.shard, query.window.end).await?;
         copy.replica.read_barrier().await?;
+        let erased_count = history.catalog().erased.len();
         let look = |state: &State| {
             let ((sources, erasures), archive) = (query.sources(state, &history), &state.archive);
             let (unfiled_span_ms, expired_ms) =
                 (archive.unfiled_span(query.kind), archive.expired_ms());
-            Listing { sources, erasures, unfiled: Vec::new(), unfiled_span_ms, expired_ms }
+            Listing {
+                sources,
+                erasures,
+                unfiled: Vec::new(),
+                unfiled_span_ms,
+                expired_ms,
+                erased_count,
+            }
         };
         if query.kind == Kind::Fixes {
             let (machine, vehicles) = (&copy.machine, query.vehicles.as_deref());
@@ -211,6 +222,8 @@ impl Call for ReadArchive {
 /// A read that has not begun.
 type Read<T> = BoxFuture<'static, Result<Vec<T>>>;
 type Reads<T> = BoxStream<'static, Result<Read<T>>>;
+/// A batch, and what it must pass at the last moment.
+type Unscreened = (Arc<Screen>, ReceivedBatch);
 
 pub async fn stream(
     node: Arc<ReadNode>,
@@ -268,9 +281,11 @@ pub async fn stream(
             if is_heavy {
                 node.give_way_to_alerts().await;
             }
-            batch
+            let (screen, batch) = batch?;
+            ahead(async move { screen.sift(&node, batch).await }).await
         }
     });
+    let paced = paced.try_filter(|batch| std::future::ready(!batch.fixes.is_empty()));
     Ok(paced.map_err(ServiceError::from).boxed())
 }
 
@@ -350,7 +365,8 @@ async fn read_late(
     query: Query,
     kept: Range<Millis>,
     leases: Arc<Leases>,
-) -> Result<Reads<ReceivedBatch>> {
+) -> Result<Reads<Unscreened>> {
+    let asked = Instant::now();
     let earlier = |shard, kind| Query { shard, kind, window: kept.clone(), ..query.clone() };
     let (late, hold) = list(&node, earlier(query.shard, Kind::Late), &kept, &leases).await?;
     let (mut timely, mut holds) = (Vec::new(), vec![hold]);
@@ -360,6 +376,7 @@ async fn read_late(
         holds.push(hold);
     }
     let from_ms = kept.start.max(query.window.start);
+    let screen = Screen::new(query.shard, asked, late.erased_count);
     let reader = LateReader::new(node, query, from_ms, late, timely).await?;
     let step = |(mut reader, holds): (LateReader, _)| {
         ahead(async move {
@@ -367,7 +384,7 @@ async fn read_late(
             Ok(read.map(|read| (read, (reader, holds))))
         })
     };
-    Ok(stream::try_unfold((reader, holds), step).boxed())
+    Ok(behind(screen, stream::try_unfold((reader, holds), step).boxed()))
 }
 
 /// It reads the files that overlap the `kept` part of the window.
@@ -376,10 +393,12 @@ async fn read_shard(
     query: Query,
     kept: Range<Millis>,
     leases: Arc<Leases>,
-) -> Result<Reads<ReceivedBatch>> {
+) -> Result<Reads<Unscreened>> {
+    let asked = Instant::now();
     let listed = Query { window: kept.clone(), ..query.clone() };
-    let (Listing { sources, erasures, unfiled, .. }, holding) =
+    let (Listing { sources, erasures, unfiled, erased_count, .. }, holding) =
         list(&node, listed, &kept, &leases).await?;
+    let screen = Screen::new(query.shard, asked, erased_count);
     let shared = Arc::new((node, query, erasures, holding));
     let open = {
         let shared = shared.clone();
@@ -404,7 +423,15 @@ async fn read_shard(
         }
         .boxed()
     };
-    Ok(reads.map_ok(decode).boxed())
+    Ok(behind(screen, reads.map_ok(decode).boxed()))
+}
+
+fn behind(screen: Arc<Screen>, reads: Reads<ReceivedBatch>) -> Reads<Unscreened> {
+    let pair = move |read: Read<ReceivedBatch>| {
+        let screens = std::iter::repeat(screen.clone());
+        read.map(|batches| Ok(screens.zip(batches?).collect())).boxed()
+    };
+    reads.map_ok(pair).boxed()
 }
 
 async fn read_source(node: Arc<ReadNode>, query: Query, source: Source) -> Result<Reads<Bytes>> {

@@ -14,6 +14,7 @@ pub mod nearby;
 pub mod pages;
 pub mod paths;
 pub mod published;
+pub mod screen;
 pub mod sight;
 pub mod status;
 pub mod tracks;
@@ -36,6 +37,7 @@ crate::rpc::calls! {
     168 => groups::ListAnnexes,
     143 => export::ListArchive,
     144 => export::ReadArchive,
+    166 => screen::ReadErased,
     145 => tracks::ReadTracks,
     146 => sight::Sight,
     157 => last_saved::ReadLastSaved,

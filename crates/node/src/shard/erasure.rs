@@ -12,7 +12,7 @@ use convoy_core::{Millis, Vehicle};
 use convoy_history::{Edit, Erasure, JournalEntry};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ShardNode;
 use super::handover::fresh_maps;
@@ -22,6 +22,9 @@ use crate::history::{journal, lineage};
 use crate::rpc::{Call, PATIENCE, Result, unavailable};
 use crate::shard::State;
 use crate::topology::CONTROL;
+
+/// How long a running export may go by what it last heard of a shard's erasures.
+pub const NOTICE: Duration = Duration::from_millis(250);
 
 /// Returns once no read gives the vehicle's fixes any more, the nodes' journals have the order, and
 /// status, which is made of heartbeats, shows it. The files follow in the background.
@@ -51,6 +54,7 @@ async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle)
             (node.log_of(shard)?, Erasure { vehicle: vehicle.clone(), before_ms });
         let record = erasure.record();
         node.ask(group, &EraseBefore { shard, erasure }).await?;
+        let noticed = Instant::now() + NOTICE;
         journal::spread(&node.histories, group, JournalEntry::Erased(record)).await?;
         while node.ask(CONTROL, &ReadStatus).await?.replicas[group as usize]
             .history
@@ -59,6 +63,7 @@ async fn erase_in(node: &ShardNode, shards: &BTreeSet<usize>, vehicle: &Vehicle)
         {
             sleep(Duration::from_millis(50)).await;
         }
+        sleep_until(noticed).await;
         Ok(())
     };
     try_join_all(shards.iter().copied().map(erase)).await.map(drop)

@@ -476,6 +476,90 @@ fn a_dead_store_keeps_no_restore_a_drill() {
 }
 
 #[test]
+fn an_erasure_after_a_takeover_with_a_dead_store_binds_later_restores_and_no_running_original() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let first = story.restore_elsewhere(2, true).await;
+        first.heal().await;
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(1e6));
+        let blindly = Order::TakeOver { without_lease: true, accept_loss: false };
+        assert!(order(&first, blindly).await.unwrap_err().contains("delivers webhooks"));
+        story.store.config_mut(|config| config.wait_list_per_call = seconds(0.0));
+        erase(&first).await;
+        (0..3).for_each(|server| first.crash(server));
+        let second = story.restore_elsewhere(3, true).await;
+        assert_eq!(first_export(&second).await.len(), story.others().len());
+        // Its leaders read the store's journals when they start.
+        (0..3).for_each(|server| story.original.crash(server));
+        for server in 0..3 {
+            story.original.start(server).await;
+        }
+        sleep(seconds(20.0)).await;
+        assert_eq!(first_export(&story.original).await.len(), story.all.len());
+    });
+}
+
+/// The original's retention may have been lengthened after the backup.
+#[test]
+fn no_plain_takeover_deletes_what_only_the_restores_retention_has_let_go() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        let cluster = &story.original;
+        restart_from(cluster, &story.images).await;
+        cluster.heal().await;
+        let before = story.inherited().await;
+        order(cluster, Order::RetainFixes { seconds: 600 }).await.unwrap();
+        sleep(seconds(100.0)).await;
+        assert_eq!(export(cluster).await.unwrap(), []);
+        assert!(order(cluster, TAKE_OVER).await.unwrap_err().contains("--accept-loss"));
+        assert_eq!(story.inherited().await, before);
+    });
+}
+
+#[test]
+fn a_takeover_needs_the_store_that_the_backup_refers_to() {
+    run_all(0..1, async |_| {
+        let story = Story::new(1).await;
+        (0..3).for_each(|server| story.original.crash(server));
+        let cluster = story.restore_elsewhere(2, false).await;
+        sleep(seconds(30.0)).await;
+        assert!(order(&cluster, TAKE_OVER).await.unwrap_err().contains("history_store"));
+    });
+}
+
+/// The backup refers to no object, so nothing tells the restore that there is a store.
+#[test]
+fn a_store_that_is_set_after_the_takeover_has_status_ask_for_another() {
+    run_all(0..1, async |_| {
+        let began = Instant::now();
+        let (original, clients, store) = found(1, 3).await;
+        sleep(seconds(20.0)).await;
+        clients.stop().await;
+        let (images, all) = (back_up(&original, "then").await, export(&original).await.unwrap());
+        sleep(seconds(150.0)).await;
+        (0..3).for_each(|server| original.crash(server));
+        let vehicle = super::vehicle_of_shard_0(&all);
+        let story = Story { original, began, store, images, all, brief: FixBatch::default() };
+        let cluster = story.restore_elsewhere(2, false).await;
+        first_export(&cluster).await;
+        order(&cluster, TAKE_OVER).await.unwrap();
+        for (index, server) in cluster.servers.iter().enumerate() {
+            cluster.stop(index).await;
+            let store = RemoteStore { objects: story.store.clone(), after_ms: 300_000 };
+            *server.other_store.lock() = Some(store);
+            cluster.start(index).await;
+        }
+        cluster.heal().await;
+        order(&cluster, Order::Erase { vehicle: vehicle.clone() }).await.unwrap();
+        assert!(erased(&cluster).await.problems.concat().contains("erased fixes remain"));
+        order(&cluster, TAKE_OVER_AT_A_LOSS).await.unwrap();
+        sleep(seconds(40.0)).await;
+        assert_eq!(story.keys_of(&story.original.charter().cluster).await, [""; 0]);
+        assert_eq!(erased(&cluster).await.problems, [""; 0]);
+    });
+}
+
+#[test]
 fn a_split_waits_for_a_restores_dead_store_and_alerts_do_not() {
     run_all(0..1, async |_| {
         let story = Story::new(1).await;

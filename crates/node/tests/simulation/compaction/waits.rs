@@ -144,6 +144,31 @@ fn retention_waits_for_an_export_that_is_under_way_and_no_longer() {
     });
 }
 
+/// With an odd seed, the exporter is cut off for the order.
+#[test]
+fn an_export_that_is_under_way_gives_no_fix_once_its_erasure_is_answered() {
+    run_all(0..2, async |seed| {
+        let (cluster, clients, _) = found(2 * seed, 3).await;
+        sleep(seconds(100.0)).await;
+        clients.stop().await;
+        let all = export(&cluster).await.unwrap();
+        let mut slow = cluster.node(2).unwrap().export(0, TIME_END_MS).await.unwrap();
+        let first = rows(futures::stream::iter(slow.next().await).boxed()).await.unwrap();
+        let mut rest =
+            Vec::from_iter(all.into_iter().filter(|it| first.binary_search(it).is_err()));
+        let vehicle = vehicle_of_shard_0(&rest);
+        rest.retain(|row| row.0 != vehicle.as_bytes());
+        if seed == 1 {
+            cluster.net.isolate(&cluster.servers[2].address);
+            sleep(seconds(10.0)).await;
+        }
+        cluster.node(0).unwrap().order(Order::Erase { vehicle }).await.unwrap();
+        cluster.net.heal();
+        let given = rows(slow).await.unwrap();
+        assert!(given == rest, "{} rows for {}", given.len(), rest.len());
+    });
+}
+
 #[test]
 fn an_export_whose_leases_have_lapsed_fails_instead_of_ending_short() {
     run_all(0..2, async |seed| {
