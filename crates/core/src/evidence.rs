@@ -170,6 +170,9 @@ pub struct Evidence {
     /// The vehicles asked for whose fixes may be in a file that every copy has lost, and until when
     /// it received them.
     pub lost_ms: BTreeMap<Vehicle, Millis>,
+    /// If alarms are asked for, the vehicles that have been erased, and when. An erasure that a restore
+    /// has repeated is told only in some slices.
+    pub erased_ms: BTreeMap<Vehicle, Millis>,
     /// If it is known, the last slice whose answer has no fix of these times or later ones.
     pub empty_through: Option<Slice>,
 }
@@ -219,6 +222,9 @@ impl Evidence {
         self.tracks.append(&mut other.tracks);
         self.alarms.merge(other.alarms);
         self.lost_ms.append(&mut other.lost_ms);
+        for (vehicle, ms) in other.erased_ms {
+            self.erased_ms.entry(vehicle).and_modify(|it| *it = ms.max(*it)).or_insert(ms);
+        }
         self.unreached.append(&mut other.unreached);
         for (around, more) in self.around.iter_mut().zip(other.around) {
             (around.all, around.slow) = (around.all + more.all, around.slow + more.slow);

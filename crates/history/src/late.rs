@@ -38,6 +38,13 @@ impl Tombstones {
         *latest_ms = before_ms.max(*latest_ms);
     }
 
+    /// The bound of a vehicle's latest erasure. Each replayed one costs a SHA-256 to look at.
+    pub fn bound_ms(&self, vehicle: &[u8], with_replayed: bool) -> Option<Millis> {
+        let replayed = if with_replayed { &self.replayed[..] } else { &[] };
+        let replayed = replayed.iter().filter(|it| it.is_of(vehicle)).map(|it| it.before_ms);
+        replayed.chain(self.before_ms.get(&xxh3_64(vehicle)).copied()).max()
+    }
+
     /// Whether an erasure of the vehicle has a bound after this instant.
     pub fn covers(&self, vehicle: &[u8], at_ms: Millis) -> bool {
         self.before_ms.get(&xxh3_64(vehicle)).is_some_and(|before_ms| at_ms < *before_ms)

@@ -38,6 +38,7 @@ pub enum SilenceEnd {
     Kept(Rule),
     Unguarded,
     MayBeDark,
+    Erased,
 }
 
 impl SilenceEnd {
@@ -49,6 +50,7 @@ impl SilenceEnd {
             Self::Kept(rule) => rule.end_words(),
             Self::Unguarded => "it is no longer guarded",
             Self::MayBeDark => "it may now be dark there for that long",
+            Self::Erased => "its positions have been erased",
         }
     }
 }

@@ -89,7 +89,7 @@ impl Watch {
         if self.before_gap.is_empty() { &self.fixes } else { &self.before_gap }
     }
 
-    fn last(&self) -> Option<Fix> {
+    pub(crate) fn last(&self) -> Option<Fix> {
         self.track().last().copied()
     }
 

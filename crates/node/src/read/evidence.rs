@@ -4,7 +4,7 @@
 
 pub mod alarms;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use convoy_core::evidence::{Ask, Collector, Evidence, Recording};
 use convoy_core::{Millis, RangeSet, Settings, Vehicle, vehicle_hash};
 
 use convoy_formats::archive::{decode_block, split};
-use convoy_history::{Filter, Kind};
+use convoy_history::{Catalog, Filter, Kind};
 use convoy_service::ServiceError;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ use crate::shard::{ShardCopy, State};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Under a millisecond of work, after which fixes are applied again.
 const STEP_VEHICLES: usize = 2_048;
+/// Once in so many slices, a vehicle is held against the erasures that a restore has repeated.
+const REPLAYED_EVERY: u64 = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadEvidence {
@@ -82,6 +84,22 @@ fn record(
         }
     }
     Ok((has_saved, next_ms))
+}
+
+/// When those that are asked for were erased.
+async fn erased_ms(catalog: &Catalog, ask: &Ask) -> BTreeMap<Vehicle, Millis> {
+    let mut found = BTreeMap::new();
+    if catalog.erased_before_ms.is_none() {
+        return found;
+    }
+    for vehicle in &ask.vehicles {
+        let id = vehicle.as_bytes();
+        let has_turn =
+            vehicle_hash(id).wrapping_add_signed(ask.slice).is_multiple_of(REPLAYED_EVERY);
+        found.extend(catalog.tombstones.bound_ms(id, has_turn).map(|ms| (vehicle.clone(), ms)));
+        tokio::task::coop::consume_budget().await;
+    }
+    found
 }
 
 impl ReadEvidence {
@@ -176,6 +194,8 @@ impl Call for ReadEvidence {
         };
         if !self.heard.is_empty() {
             let ask = Ask { vehicles: self.heard.clone(), ..self.ask.clone() };
+            let catalog = node.histories.of(node.log_of(self.shard)?)?.catalog();
+            evidence.erased_ms = erased_ms(&catalog, &ask).await;
             evidence = alarms::add(node, (self.shard, &copy), ask, evidence).await?;
         }
         Ok(holds().await.then_some(evidence))

@@ -61,7 +61,7 @@ pub struct AlarmLog {
     /// The rows of an unset clock that may still be sent again, and when each was last received.
     unset: BTreeMap<(Millis, Point, Alarms), Millis>,
     /// Its latest late position, while it is guarded.
-    last_kept: Option<Fix>,
+    pub(super) last_kept: Option<Fix>,
     /// Release 0.6.0 knew an alarm without a position by the time of the fix before it. For the last
     /// of each name that it raised, the times between which the row's own then lies.
     borrowed_ms: BTreeMap<Alarms, [Millis; 2]>,

@@ -10,6 +10,7 @@ pub mod calls;
 mod check;
 mod crossing;
 mod dark;
+mod erased;
 mod fence;
 mod inquiry;
 mod lonely;
@@ -140,10 +141,18 @@ impl Round {
 impl State {
     /// Takes the guarded vehicles' fixes and alarms.
     pub fn patrol(&mut self, round: &mut Round, evidence: &Evidence) {
+        let renewed = self.forget_erased(round, evidence);
         self.hear_alarms(round, &evidence.alarms, &evidence.tracks);
         let vehicles = std::mem::take(&mut round.patrol.vehicles);
         round.patrol.released.iter().for_each(|it| _ = self.guards.remove(it));
         for id in self.alerts.keys().filter(|it| it.subject.is_of_triage()) {
+            // Nothing is left by which to tell when such a breach is over.
+            let needs_past =
+                id.subject.rule().is_some_and(|it| !matches!(it, Rule::Dark | Rule::Alarm));
+            if needs_past && renewed.contains(&id.vehicle) {
+                self.end_breach(round, id, SilenceEnd::Erased, None);
+                continue;
+            }
             round.patrol.open.entry(id.vehicle.clone()).or_default().push(id.clone());
             let is_raised =
                 round.cases.get(id).is_some_and(|it| it.assessment.raised == round.slice);

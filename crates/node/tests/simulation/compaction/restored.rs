@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use convoy_core::evidence::Ask;
 use convoy_core::{Fix, FixBatch, Point, Verdict};
 use convoy_history::{Erasure, JournalEntry, Statement};
 use convoy_node::RemoteStore;
@@ -167,6 +168,25 @@ fn an_erasure_that_has_been_answered_outlasts_a_restore_on_the_same_machines() {
         sleep(seconds(40.0)).await;
         assert_eq!(files_with(b"brief", cluster, &story.store).await, [""; 0]);
         assert_eq!(export(cluster).await.unwrap(), story.others());
+    });
+}
+
+#[test]
+fn triage_is_told_of_an_erasure_and_of_one_that_a_restore_repeats() {
+    run_all(0..1, async |_| {
+        let story = Story::new(0).await;
+        let cluster = &story.original;
+        let is_told = async |slice| {
+            let times_ms = cluster.charter().settings.start_of(slice)..i64::MAX;
+            let vehicles = ["brief".into(), "other".into()].into();
+            let ask = Ask { slice, times_ms, vehicles, with_alarms: true, ..Ask::default() };
+            let evidence = cluster.node(0).unwrap().evidence(ask).await.unwrap();
+            evidence.erased_ms.into_keys().eq(["brief"])
+        };
+        assert!(is_told(erase(cluster).await.published).await);
+        story.restore_in_place().await;
+        let last = erased(cluster).await.published;
+        assert!(futures::future::join_all((last - 31..=last).map(is_told)).await.contains(&true));
     });
 }
 

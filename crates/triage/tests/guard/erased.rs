@@ -1,0 +1,49 @@
+//! A guarded truck falls silent after 300 s, and is erased.
+
+use std::sync::Arc;
+
+use convoy_core::evidence::Evidence;
+use convoy_core::{Alarms, Fix, Settings};
+use convoy_triage::{Entry, Input, Intake, Local, Machine, Seed};
+
+use crate::stage::{Story, in_words, off, seeds};
+use crate::{NEVER, forbidding, motorway};
+
+fn play(story: &Story, local: &Local) -> Vec<Entry> {
+    let (settings, mut all) = (Settings::default(), Vec::new());
+    let mut machine = Machine::new(&settings, -1, Default::default(), Seed::default());
+    for slice in 0..story.length_s / 10 {
+        let rules = Arc::new((story.orders)(0));
+        let input = Input { events: &[], settings, rules, intake: Intake::Open };
+        let (next, found) = machine.run(input, |ask| Evidence {
+            erased_ms: (slice >= 80).then(|| ("v0".into(), 850_000)).into_iter().collect(),
+            ..local.fixes.answer(&settings, ask)
+        });
+        machine = next;
+        all.extend(found);
+    }
+    all
+}
+
+#[test]
+fn an_alarm_without_a_position_is_not_placed_by_an_erased_fix() {
+    let story = Story::new(1_200, off(300, NEVER, motorway()), crate::watched());
+    for seed in seeds() {
+        let (mut local, sos) =
+            (story.record(seed, true), Fix::unplaced(Some(1_100_000), Alarms::SOS));
+        local.fixes.add_kept(b"v0", sos, 1_100_000);
+        let alarm = play(&story, &local).into_iter().rfind(|it| it.raised.is_some()).unwrap();
+        assert!(format!("{alarm:?}").contains("its place is unknown"), "{alarm:?}");
+    }
+}
+
+#[test]
+fn a_breach_ends_with_the_fixes_that_it_rests_on_and_the_guard_goes_on() {
+    let orders = forbidding([3_000, -300, 90_000, 300]);
+    let story = Story::new(1_300, off(300, 1_000, motorway()), orders);
+    for seed in seeds() {
+        let words = in_words(&play(&story, &story.record(seed, true)));
+        let later = words.strip_prefix("entry dark /entry ");
+        assert!(matches!(later, Some("/dark entry" | "entry /dark")), "{words}");
+    }
+}
