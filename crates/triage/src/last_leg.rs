@@ -52,9 +52,8 @@ pub fn frozen_since(track: &[Fix]) -> Option<Fix> {
 /// Whether the position that a track ends by repeating is frozen, by more of it than a slice has.
 ///
 /// Many trackers repeat a position while they are parked, and a slow one leaves time to brake. But
-/// then it gives no speed, and braking makes its last leg shorter than the one before. One that is
-/// known to waver while parked has no such excuse.
-pub fn is_frozen(track: &[Fix], wavers: bool) -> bool {
+/// then it gives no speed, and braking makes its last leg shorter than the one before.
+pub fn is_frozen(track: &[Fix]) -> bool {
     let Some(last) = track.last() else { return false };
     let moving = track.iter().rposition(|it| it.point != last.point).map_or(0, |it| it + 2);
     let [b, .., halt] = leg(&track[..moving]) else { return false };
@@ -71,7 +70,7 @@ pub fn is_frozen(track: &[Fix], wavers: bool) -> bool {
         speed_mps >= CRUISING_MPS_MIN && speed_until(a).is_none_or(|it| 2.0 * it.1 >= speed_mps);
     let lost_m = speed_mps * (halt.time_ms - b.time_ms) as f64 / 1e3 - distance_m(b, halt);
     let braking_m = speed_mps * speed_mps / (2.0 * BRAKING_USUAL_MAX);
-    says_it_drives(last) || (cruised && (wavers || lost_m.abs() < braking_m - NOISE_M))
+    says_it_drives(last) || (cruised && lost_m.abs() < braking_m - NOISE_M)
 }
 
 fn leg(track: &[Fix]) -> &[Fix] {

@@ -22,6 +22,10 @@ const HASTE: f64 = 1.1;
 const TOWN_MPS: f64 = 16.7;
 /// No truck speeds up, brakes or swerves harder, in metres a second each second.
 const SWERVE_MAX: f64 = 5.0;
+/// Noise seldom puts a fix further off its course than so many times the tracker's mean.
+const SCATTER: f64 = 4.0;
+/// A shorter leg gives more noise than course.
+const COURSE_MS: Millis = 4_000;
 /// How many ways round are tried.
 const DETOURS: u32 = 32;
 
@@ -60,27 +64,47 @@ fn is_borne_out(scene: &Scene, zone: &str, track: &[Fix], at: usize) -> bool {
     [[-1, 1], [-2, -1], [2, 1]].into_iter().any(|it| is_on(it) == Some(true))
 }
 
-/// How far a fix is from where a leg leads, and whether a vehicle can have got there.
-fn swerve([from, to]: [&Fix; 2], fix: &Fix) -> (f64, bool) {
-    let (before_s, s) = (seconds(from, to), seconds(to, fix));
-    let off_m = beyond(from, to, s / REACH).distance_m(fix.point);
-    let most_m = 2.0 * NOISE_M + SWERVE_MAX * s * (before_s + s) / 2.0;
-    (off_m, !is_jerk(to, fix) && (from == to || off_m <= most_m))
+/// The fixes of a track that are not wild, and how far each was from where those before it led.
+struct Trail<'a> {
+    fixes: Vec<&'a Fix>,
+    off_m: Vec<f64>,
+}
+
+impl Trail<'_> {
+    fn noise_m(&self) -> f64 {
+        SCATTER * self.off_m.iter().sum::<f64>() / self.off_m.len().max(1) as f64
+    }
+
+    /// How far a fix is from where it leads, and whether driving and noise can have put it there.
+    fn swerve(&self, fix: &Fix) -> (f64, bool) {
+        let to = self.fixes[self.fixes.len() - 1];
+        let from = self.fixes.iter().rfind(|it| to.time_ms - it.time_ms >= COURSE_MS);
+        let from = *from.unwrap_or(&self.fixes[0]);
+        let (before_s, s) = (seconds(from, to), seconds(to, fix));
+        let off_m = beyond(from, to, s / REACH).distance_m(fix.point);
+        let most_m = 2.0 * NOISE_M + SWERVE_MAX * s * (before_s + s) / 2.0;
+        (off_m, off_m <= self.noise_m() || (!is_jerk(to, fix) && (from == to || off_m <= most_m)))
+    }
 }
 
 /// Whether a track has jerked aside just before a fix, and not yet back. Such fixes bear each other out.
 fn is_astray(track: &[Fix], fix: &Fix) -> bool {
-    let (mut good, mut aside) = ([&track[0]; 2], None::<(Millis, f64)>);
+    let mut good = Trail { fixes: vec![&track[0]], off_m: Vec::new() };
+    let mut aside = None::<(Millis, f64)>;
     for next in track[1..].iter().take_while(|it| it.time_ms <= fix.time_ms) {
-        let (off_m, is_possible) = swerve(good, next);
+        let (off_m, is_possible) = good.swerve(next);
         match aside {
             None if !is_possible => aside = Some((next.time_ms, off_m)),
-            Some((since_ms, thrown_m)) if off_m > thrown_m / 2.0 => {
+            Some((since_ms, thrown_m)) if off_m > good.noise_m().max(thrown_m / 2.0) => {
                 if next.time_ms - since_ms >= WILD_MS {
-                    (good, aside) = ([next; 2], None);
+                    (good.fixes, aside) = (vec![next], None);
                 }
             }
-            _ => (good, aside) = ([good[1], next], None),
+            _ => {
+                good.off_m
+                    .extend((aside.take().is_none() && good.fixes.len() > 1).then_some(off_m));
+                good.fixes.push(next);
+            }
         }
     }
     aside.is_some()

@@ -8,6 +8,8 @@ use std::ops::Range;
 use convoy_core::evidence::place_at;
 use convoy_core::{Fix, Millis, Point};
 
+use super::scene::WILD_MS;
+
 /// Nearer fixes give no heading.
 const STEP_M: f64 = 50.0;
 /// What noise and lanes put between two vehicles on one street.
@@ -24,6 +26,14 @@ const TURN_COSINE: f64 = 0.82;
 const CORNER_COSINE: f64 = -0.57;
 /// Under 17 degrees, a bend may be noise.
 const BEND_COSINE: f64 = 0.955;
+/// Noise bends single legs, but seldom takes a way this far from a straight line.
+const STRAIGHT_M: f64 = 2.0 * STREET_M;
+/// For a noisier tracker, it is so many times the median distance of a fix from its neighbours' line.
+const SCATTER: f64 = 7.0;
+/// Between neighbours that are further apart, that distance tells more of the streets than of noise.
+const NEIGHBOURS_MS: Millis = 15_000;
+/// Fixes that leave the other's way again within so long are not just wild.
+const CALM_MS: Millis = 90_000;
 /// Whoever leaves out so many turns in a row has not been following.
 const MISSED_MIN: usize = 2;
 
@@ -92,12 +102,46 @@ fn legs(track: &[Fix], least_m: f64) -> Vec<Leg> {
     (1..marks.len()).map(leg).collect()
 }
 
+/// How far noise may take a track from a straight line.
+fn straight_m(track: &[Fix]) -> f64 {
+    let near = track.windows(3).filter(|it| it[2].time_ms - it[0].time_ms <= NEIGHBOURS_MS);
+    let mut off_m =
+        Vec::from_iter(near.map(|it| it[1].point.distance_to_leg_m(it[0].point, it[2].point)));
+    off_m.sort_by(f64::total_cmp);
+    let median_m = off_m.get(off_m.len() / 2).filter(|_| 2 * off_m.len() > track.len());
+    median_m.map_or(0.0, |it| SCATTER * it).max(STRAIGHT_M)
+}
+
+/// Where a track bends once it is drawn with few lines, by Douglas and Peucker's method.
+fn corners(track: &[Fix]) -> Vec<Point> {
+    let (mut kept, mut ends) = (vec![0], Vec::from_iter(track.len().checked_sub(1)));
+    let straight_m = straight_m(track);
+    while let (Some(&from), Some(&to)) = (kept.last(), ends.last()) {
+        let off_m =
+            |at: usize| track[at].point.distance_to_leg_m(track[from].point, track[to].point);
+        match (from + 1..to).map(|at| (off_m(at), at)).max_by(|a, b| a.0.total_cmp(&b.0)) {
+            Some((off_m, at)) if off_m > straight_m => ends.push(at),
+            _ => kept.extend(ends.pop()),
+        }
+    }
+    let bends = kept.windows(3).map(|it| [0, 1, 2].map(|at| track[it[at]].point));
+    bends.filter(|&[a, b, c]| angle([a, b], [b, c])[0] < BEND_COSINE).map(|it| it[1]).collect()
+}
+
+/// Removes the corner that is nearest to a leg, if one is near.
+fn take_corner(corners: &mut Vec<Point>, from: Point, to: Point) -> Option<Point> {
+    let away_m = corners.iter().map(|it| it.distance_to_leg_m(from, to)).enumerate();
+    let (at, away_m) = away_m.min_by(|a, b| a.1.total_cmp(&b.1))?;
+    (away_m <= LEG_M).then(|| corners.remove(at))
+}
+
 /// When a vehicle has turned between two instants, by no more than the angle with this cosine.
 fn turns(track: &[Fix], [from_ms, until_ms]: [Millis; 2], sharpest: f64) -> Vec<Millis> {
     let end = |time_ms| Some(Fix::new(time_ms, place_at(track, time_ms)?));
     let between = track.iter().filter(|it| from_ms < it.time_ms && it.time_ms < until_ms).copied();
     let part = end(from_ms).into_iter().chain(between).chain(end(until_ms.max(from_ms)));
-    let (legs, mut turns) = (legs(&Vec::from_iter(part), LEG_M), Vec::new());
+    let part = Vec::from_iter(part);
+    let (legs, mut corners, mut turns) = (legs(&part, LEG_M), corners(&part), Vec::new());
     let mut rest = &legs[..];
     while let [before, after, later @ ..] = rest {
         let [cosine, sine] = angle(before.ends(), after.ends());
@@ -105,8 +149,10 @@ fn turns(track: &[Fix], [from_ms, until_ms]: [Millis; 2], sharpest: f64) -> Vec<
             let [whole, side] = angle(before.ends(), next.ends());
             (side * sine > 0.0 && (CORNER_COSINE..cosine).contains(&whole)).then_some(whole)
         });
-        let is_turn =
-            (sharpest..BEND_COSINE).contains(&cosine) && whole.unwrap_or(cosine) < TURN_COSINE;
+        let end = if whole.is_some() { after.to } else { before.to };
+        let is_turn = (sharpest..BEND_COSINE).contains(&cosine)
+            && whole.unwrap_or(cosine) < TURN_COSINE
+            && take_corner(&mut corners, before.to.point, end.point).is_some();
         turns.extend(is_turn.then_some(before.to.time_ms));
         rest = &rest[1 + usize::from(is_turn && whole.is_some())..];
     }
@@ -138,6 +184,27 @@ fn fit(fix: &Fix, way: &[Leg], is_behind: bool) -> Fit {
         _ if near.iter().any(|it| it.may_pass(fix.point)) => Fit::Unsure,
         _ => Fit::Off,
     }
+}
+
+/// A track without the fixes that leave another's way for just an instant.
+fn tamed(track: &[Fix], other: &[Fix], is_behind: bool) -> Vec<Fix> {
+    let [own, way] = [track, other].map(|it| legs(it, STEP_M));
+    let is_off =
+        Vec::from_iter(own.iter().map(|it| matches!(fit(&it.to, &way, is_behind), Fit::Off)));
+    // A follower's first fixes and a leader's last lie beyond the other's track.
+    let shared = match is_behind {
+        true => is_off.iter().position(|it| !it).unwrap_or(0)..own.len(),
+        false => 0..is_off.iter().rposition(|it| !it).unwrap_or(0),
+    };
+    let (off, mut track) = (Vec::from_iter(shared.filter(|at| is_off[*at])), track.to_vec());
+    for run in off.chunk_by(|a, b| own[*b].to.time_ms - own[*a].to.time_ms <= CALM_MS) {
+        let Some(back) = own.get(run[run.len() - 1] + 1) else { continue };
+        let (from_ms, until_ms) = (own[run[0]].to.time_ms, back.from.time_ms);
+        if until_ms - from_ms < WILD_MS {
+            track.retain(|it| !(from_ms..=until_ms).contains(&it.time_ms));
+        }
+    }
+    track
 }
 
 /// The stretches that both have driven. Each has some places, by the leader's and the follower's time there.
@@ -173,6 +240,8 @@ fn were_apart(leader: &[Fix], follower: &[Fix], times_ms: Range<Millis>) -> bool
 /// Adds the leader's times of the turns that the follower has taken after it. Those before a parting are dropped.
 pub fn add_shared_turns(turns_ms: &mut Vec<Millis>, leader: &[Fix], follower: &[Fix]) {
     let Some(mut parted_ms) = leader.first().map(|it| it.time_ms) else { return };
+    let leader = &tamed(leader, follower, false)[..];
+    let follower = &tamed(follower, leader, true)[..];
     for stretch in stretches([leader, follower]) {
         let (first, last) = (stretch[0], stretch[stretch.len() - 1]);
         // The faster tracker shows more of them, but a follower that reverses may only be shunting.

@@ -24,7 +24,9 @@ const FROZEN_MS: Millis = 60_000;
 /// No vehicle gets further than this, plus what this speed allows.
 const LEAP_M: f64 = 2_000.0;
 const LEAP_MPS: f64 = 70.0;
-/// A leap that is undone sooner was a few bad fixes.
+/// No truck keeps up more than this, as the crow flies.
+const TRIP_MPS: f64 = 36.0;
+/// A leap, or a return from one, that is undone sooner was a few bad fixes.
 const LEAP_MS: Millis = 20_000;
 /// A tracker that leaps on and on gets no more open alerts than this.
 const LEAPS_MAX: usize = 8;
@@ -43,8 +45,6 @@ pub struct Trace {
     pub departure: Option<Fix>,
     /// The first of the fixes that repeat one place, and whether they are frozen, once that is known.
     pub repeats: Option<(Fix, Option<bool>)>,
-    /// Whether its position went on changing when it last stood.
-    pub wavers: bool,
     /// The fixes on both sides of a step that no vehicle makes, until it has lasted.
     pub step: Option<[Fix; 2]>,
     /// The fixes before the leaps that have, while it cannot have driven from them to where it is.
@@ -59,8 +59,12 @@ fn rests(scene: &Scene) -> bool {
     Course::of(scene.track, Millis::MAX).is_some_and(|it| it.speed_kmh() < RESTS_KMH_MAX)
 }
 
+fn is_in_reach(from: &Fix, to: &Fix, mps: f64) -> bool {
+    from.point.distance_m(to.point) <= LEAP_M + mps * (to.time_ms - from.time_ms) as f64 / 1e3
+}
+
 fn is_possible(from: &Fix, to: &Fix) -> bool {
-    from.point.distance_m(to.point) <= LEAP_M + LEAP_MPS * (to.time_ms - from.time_ms) as f64 / 1e3
+    is_in_reach(from, to, LEAP_MPS)
 }
 
 /// Whether one of two fixes must be wrong, though they may be too near for a leap.
@@ -172,19 +176,12 @@ impl Trace {
     /// Takes a fix.
     pub fn follow_repeats(&mut self, scene: &Scene) {
         let Some([before, last]) = scene.last_two() else { return };
-        let ended =
-            self.repeats.take_if(|(it, _)| it.time_ms < last.time_ms && it.point != last.point);
+        self.repeats.take_if(|(it, _)| it.time_ms < last.time_ms && it.point != last.point);
         if self.repeats.is_none() && before.point == last.point {
             let was_parked = !self.has_driven
                 || self.stand.is_some_and(|it| before.time_ms - it.time_ms > STANDS_MS);
             let frozen = last_leg::frozen_since(scene.track).map(|it| (it, Some(true)));
             self.repeats = frozen.or(Some((before, was_parked.then_some(false))));
-        }
-        let stood_ms = self.stand.map_or(0, |it| last.time_ms - it.time_ms);
-        let may_be_frozen = matches!(self.repeats, Some((_, None | Some(true))));
-        if (FROZEN_MS..2 * FROZEN_MS).contains(&stood_ms) && !may_be_frozen && rests(scene) {
-            self.wavers =
-                ended.is_none() && scene.track.windows(2).all(|it| it[0].point != it[1].point);
         }
     }
 
@@ -206,11 +203,8 @@ impl Trace {
             // A vehicle drives on while its tracker is frozen.
             let frozen = self.repeats.filter(|it| it.0.point == before.point && it.1 == Some(true));
             let leaps = !is_possible(&frozen.map_or(before, |it| it.0), &last);
-            match self.leaps.iter().position(|it| is_possible(it, &last)) {
-                Some(undone) if leaps => self.leaps.truncate(undone),
-                _ => self.step = (leaps && !is_first && !is_return(scene)).then_some(step),
-            }
-            if self.leaps.iter().all(|it| is_possible(it, &last)) {
+            self.step = (leaps && !is_first && !is_return(scene)).then_some(step);
+            if !leaps && self.leaps.iter().all(|it| is_possible(it, &last)) {
                 self.leaps.clear();
             }
             return self.leaps.is_empty().then_some(Kept);
@@ -225,6 +219,10 @@ impl Trace {
             return None;
         }
         self.step = None;
+        if let Some(undone) = self.leaps.iter().position(|it| is_in_reach(it, &last, TRIP_MPS)) {
+            self.leaps.truncate(undone);
+            return self.leaps.is_empty().then_some(Kept);
+        }
         (self.leaps.len() < LEAPS_MAX).then(|| self.leaps.push(from))?;
         let (km, s) = (from.point.distance_m(to.point) / 1e3, (to.time_ms - from.time_ms) / 1_000);
         Some(Broken(from, format!("its position has leapt {km:.0} km in {s} s")))

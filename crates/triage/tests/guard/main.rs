@@ -245,12 +245,6 @@ fn open_N211_lateness_does_not_decide_whether_a_gap_is_a_silence() {
 }
 
 #[test]
-fn a_tracker_that_wavers_while_parked_is_frozen_whenever_it_repeats_after_full_speed() {
-    let truck = way(&[(200, 0, 0), (2_200, 44_000, 0)]);
-    Story { pinned: Some((500.0, false)), ..Story::new(800, truck, watched()) }.gives("frozen");
-}
-
-#[test]
 #[should_panic(expected = "W6")]
 #[allow(non_snake_case)]
 fn open_W6_a_slow_tracker_without_speeds_that_freezes_between_two_fixes_is_raised() {

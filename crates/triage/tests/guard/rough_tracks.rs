@@ -1,20 +1,25 @@
-//! Gaps, bursts of wild fixes, and crawls.
+//! Gaps, noise, bursts of wild fixes, and crawls.
 
 use convoy_core::{Fix, Settings};
 use convoy_triage::{Corridor, Local};
+use rand::prelude::*;
 
-use super::stage::{Orders, Story, Way, in_words, off, place, seeds, way};
-use super::{forbidding, halting, motorway, planned, securing, watched};
+use super::stage::{Orders, Story, Way, in_words, normal, off, place, seeds, way};
+use super::{forbidding, halting, motorway, planned, securing, stairs, watched};
 
 fn stop_after(s: i64) -> Orders {
     planned(&[], |it| it.stop_ms_max = Some(1_000 * s))
 }
 
-/// The breaches of a truck that reports at just these seconds.
-fn reported(story: Story, seconds: impl IntoIterator<Item = i64>) -> String {
-    let fix = |s: i64| Some((Fix::new(1_000 * s, place(story.ways[0](s as f64)?)), 1_000 * s));
+/// The breaches, if all report at just these seconds.
+fn reported(story: Story, seconds: impl IntoIterator<Item = i64> + Clone) -> String {
     let mut local = Local::new(&Settings::default(), -1);
-    local.fixes.add(b"v0", seconds.into_iter().filter_map(fix));
+    for (number, way) in story.ways.iter().enumerate() {
+        let fix = |s: i64| Some((Fix::new(1_000 * s, place(way(s as f64)?)), 1_000 * s));
+        local
+            .fixes
+            .add(format!("v{number}").as_bytes(), seconds.clone().into_iter().filter_map(fix));
+    }
     in_words(&Vec::from_iter((0..story.length_s / 10).flat_map(|it| story.take(&mut local, it))))
 }
 
@@ -209,4 +214,113 @@ fn a_hop_between_two_halts_is_not_taken_for_full_speed() {
         let found = reported(Story::new(450, hop(cruise_s), watched()), (phase..500).step_by(30));
         assert_eq!(found, "", "{cruise_s} s, phase {phase}");
     }
+}
+
+fn noisy(noise_m: f64, seed: i64, way: Way) -> Way {
+    Box::new(move |s| {
+        let mut random = StdRng::seed_from_u64(s.to_bits() ^ seed as u64);
+        Some(way(s)?.map(|m| m + noise_m * normal(&mut random)))
+    })
+}
+
+#[test]
+fn a_tracker_that_wavers_while_idling_may_repeat_where_it_has_parked() {
+    let idling = [(0, 0, 0), (200, 4_000, 0), (330, 4_000, 0)];
+    let parking = [(630, 10_600, 0), (640, 10_760, 0), (648, 10_800, 0)];
+    let story = Story::new(1_400, way(&[idling, parking].concat()), stop_after(600));
+    Story { pinned: Some((649.0, false)), ..story }.gives("stop");
+}
+
+#[test]
+fn noise_does_not_hide_a_fast_trackers_crossing() {
+    // If no fix is ever taken for wild, 39, 29 and 26 are raised.
+    let scores = [(1, 12.0, 38), (1, 25.0, 25), (2, 25.0, 25)].map(|(every_s, noise_m, owed)| {
+        let is_raised = |seed: &i64| {
+            let orders = forbidding([3_000, -900, 3_060, 900]);
+            let story = Story::new(200, noisy(noise_m, *seed, motorway()), orders);
+            reported(story, (seed % 2..300).step_by(every_s)).starts_with("entry")
+        };
+        ((0..40).filter(is_raised).count(), owed)
+    });
+    assert!(scores.iter().all(|(raised, owed)| raised >= owed), "{scores:?}");
+}
+
+/// Whether a car that follows through so many turns is raised. `rough` is given each one's number and way.
+fn is_tail(turns: i32, every_s: usize, phase: i64, rough: impl Fn(i64, Way) -> Way) -> bool {
+    let [x, y] = [(turns + 2) / 2 * 800, (turns + 1) / 2 * 800];
+    let road = |lag_s| stairs(turns, lag_s, (58 * (turns + 21) + lag_s, x, y + 16_000));
+    assert!(turns % 2 == 1, "it must end by driving north");
+    let story = Story::new(1_000, rough(0, road(100)), watched()).with([rough(1, road(115))]);
+    reported(story, (100 + phase % every_s as i64..1_100).step_by(every_s)).starts_with("tail")
+}
+
+/// How many of 40 such cars are raised if one fix is 360 m off: of the truck, which is 0, or of the car.
+fn tails_with_a_wild_fix(turns: i32, every_s: usize, whose: i64) -> usize {
+    let is_raised = |it: &i64| {
+        let wild = 160 + 7 * it..160 + 7 * it + every_s as i64;
+        is_tail(turns, every_s, *it, |who, way| {
+            thrown(if who == whose { wild.clone() } else { 0..0 }, [300.0, -200.0], way)
+        })
+    };
+    (0..40).filter(is_raised).count()
+}
+
+#[test]
+fn one_wild_fix_neither_hides_a_tail_nor_makes_one() {
+    for (every_s, wrong_max) in [(2, 0), (10, 0), (30, 4)] {
+        for whose in [0, 1] {
+            let [long, short] = [5, 3].map(|it| tails_with_a_wild_fix(it, every_s, whose));
+            assert!(40 - long + short <= wrong_max, "{every_s} s, {whose}: {long}, {short}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "N187")]
+#[allow(non_snake_case)]
+fn open_N187_a_slow_trackers_wild_fix_never_changes_whether_a_car_is_a_tail() {
+    assert_eq!([tails_with_a_wild_fix(5, 30, 0), tails_with_a_wild_fix(3, 30, 1)], [40, 0], "N187");
+}
+
+#[test]
+fn noise_is_no_turn_of_a_tail() {
+    let scores =
+        [(1, 12.0), (5, 15.0), (10, 15.0), (5, 20.0), (30, 15.0)].map(|(every_s, noise_m)| {
+            [3, 7].map(|turns| {
+                let is_raised = |it: &i64| {
+                    is_tail(turns, every_s, *it, |who, way| noisy(noise_m, 2 * it + who, way))
+                };
+                (0..40).filter(is_raised).count()
+            })
+        });
+    assert!(scores.iter().all(|[short, long]| *short <= 2 && *long >= 36), "{scores:?}");
+}
+
+#[test]
+fn a_few_true_fixes_do_not_end_a_leap() {
+    for (every_s, true_s) in [(1, 1), (1, 15), (5, 5), (5, 15), (30, 30)] {
+        let spoofed = thrown(100..999, [0.0, 90_000.0], motorway());
+        let story =
+            Story::new(700, thrown(400..400 + true_s, [0.0, -90_000.0], spoofed), watched());
+        assert_eq!(reported(story, (0..800).step_by(every_s)), "leap", "{every_s} {true_s}");
+    }
+}
+
+/// It leaps 30 km north, and five minutes later so far south.
+fn leaping_twice(south_m: f64) -> Story {
+    let first = thrown(100..999, [0.0, 30_000.0], motorway());
+    Story::new(500, thrown(400..999, [0.0, -south_m], first), watched())
+}
+
+#[test]
+fn a_leap_to_where_no_truck_could_have_driven_meanwhile_is_no_return() {
+    leaping_twice(47_000.0).gives("leap leap");
+    leaping_twice(30_000.0).gives("leap /leap");
+}
+
+#[test]
+#[should_panic(expected = "N196")]
+#[allow(non_snake_case)]
+fn open_N196_a_leap_to_a_false_place_within_the_trucks_reach_is_no_return() {
+    assert_eq!(in_words(&leaping_twice(36_000.0).play(0, false)), "leap leap", "N196");
 }

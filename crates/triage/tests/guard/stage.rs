@@ -28,6 +28,11 @@ pub fn off(from_s: i32, until_s: i32, way: Way) -> Way {
     Box::new(move |s| way(s).filter(|_| !(f64::from(from_s)..f64::from(until_s)).contains(&s)))
 }
 
+/// The sum of twelve even draws is nearly normal.
+pub fn normal(random: &mut StdRng) -> f64 {
+    (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0
+}
+
 /// What dispatchers have said of the truck.
 #[derive(Clone, Default)]
 pub struct Orders {
@@ -129,9 +134,7 @@ impl Story {
             let (mut wild, mut pinned) = (self.wild.filter(|_| number == 0), None::<Fix>);
             while time_ms < 1_000 * self.length_s + 60_000 {
                 let s = time_ms as f64 / 1e3;
-                // The sum of twelve even draws is nearly normal.
-                let mut error =
-                    || noise_m * ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0);
+                let mut error = || noise_m * normal(&mut random);
                 let pin = self.pinned.filter(|it| number == 0 && s >= it.0);
                 let true_s = pin.map_or(s, |it| it.0);
                 if let Some(truth) = way(true_s) {
