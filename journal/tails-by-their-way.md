@@ -24,6 +24,9 @@ The rule was tuned on towns 0 to 2 and on the corpus's seed 0. These seeds were 
 
 The worst town had 91 of 100 tails, with blocks of 80 m and late fixes. The last row is worse than before, as it is with seed 0 (2 and 3).
 
+With the fixes of [N187](bugs/N187-wild-fix-hides-a-tail.md) and [N188](bugs/N188-noise-is-a-turn.md), the same seeds were run once more. The towns give 888 and 872 tails, 0 and 2 fellow travellers, and 10 and 18 strangers, which is worse.
+All those strangers are in towns with blocks of 80 m, the worst of which has 90 tails. The corpus gives 854 tails and 17 innocents. The honest trips were not run again with these seeds.
+
 ## What each step gave
 
 | step | result on the tuning seeds |

@@ -14,8 +14,7 @@ State: partly fixed
 
 **Cost.** One question to the archive in each slice in which a guarded tracker's repeats reach a minute.
 
-**Trackers that waver.** One whose position went on changing when it last stood does not repeat because it has parked. Its repeats after full speed are frozen, whatever the last leg.
-`a_tracker_that_wavers_while_parked_is_frozen_whenever_it_repeats_after_full_speed` was seen to fail.
+**A failed attempt.** Repeats after full speed counted as frozen if the tracker had wavered when it last stood. That raised honest trucks ([N182](N182-idling-then-parking.md)), and is undone.
 
-**Still open.** Any other tracker that freezes between two fixes and gives no speed has a short last leg, just as if it had braked. Of trackers at 1 to 30 s, about half are raised then, and the rest as a `stop`.
+**Still open.** A tracker that freezes between two fixes and gives no speed has a short last leg, just as if it had braked. Of trackers at 1 to 30 s, about half are raised then, and the rest as a `stop`.
 `open_W6_a_slow_tracker_without_speeds_that_freezes_between_two_fixes_is_raised` shows it. It sends the very fixes of one that has braked and parked, so no fix is possible for it.
