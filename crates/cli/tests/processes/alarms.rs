@@ -118,3 +118,18 @@ fn a_log_whose_times_cannot_be_read_stores_no_alarm() {
     assert_eq!(call(url, Method::POST, "/v1/positions", row)["refused"][0]["code"], "alarm_lost");
     assert!(!site.run(&format!("export --url {url} --late")).contains("sos"));
 }
+
+#[test]
+fn a_recent_log_of_alarms_that_lacks_its_zone_stores_none_until_that_is_given() {
+    let site = Site::new();
+    let url = &site.up("--nodes 1")[0].url;
+    let time_ms = status(&ConnectArgs::of_urls([url])).now_ms - 36_000_000;
+    let time = convoy_core::time::rfc3339(time_ms).replace('Z', "");
+    let csv = format!("vehicle,time,lat,lon,alarm\nt,{time},48,11,sos\n");
+    std::fs::write(site.path("a.csv"), csv).unwrap();
+    let stored = || site.run(&format!("export --url {url} --late")).matches(",sos").count();
+    site.refuse(&format!("send a.csv --url {url}"), "--time-zone");
+    assert_eq!(stored(), 0);
+    site.run(&format!("send a.csv --url {url} --time-zone UTC"));
+    assert_eq!(stored(), 1);
+}

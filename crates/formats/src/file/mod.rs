@@ -104,8 +104,14 @@ impl Reader {
     }
 
     /// The alarms of refused rows, once the fixes that were read with them have been given out.
+    /// Those without a time wait while most rows need an option, since the file may be an old log.
     pub fn take_unplaced(&mut self) -> Vec<(Vehicle, Fix)> {
-        if self.ready.is_empty() { std::mem::take(&mut self.tally.unplaced) } else { Vec::new() }
+        if !self.ready.is_empty() {
+            return Vec::new();
+        }
+        let is_readable = self.misread <= self.tally.accepted;
+        let is_due = |it: &mut (_, Fix)| is_readable || it.1.time_ms >= crate::UNDATED_UNTIL_MS;
+        self.tally.unplaced.extract_if(.., is_due).collect()
     }
 
     /// Whether the file gives received times. If not, each is the fix's own time.

@@ -314,7 +314,26 @@ impl Layout {
         }
     }
 
-    /// Refuses a row whose fields do not line up with the header. Its alarm is sought from both ends.
+    /// Which cell of a misshapen row is its alarm: the one so far from its start, or from its end.
+    /// That is unknown if a column of free text may have put a word there.
+    fn sure_place(&self, record: &Record, [from_start, from_end]: [usize; 2]) -> Option<usize> {
+        let is_free = |at| Field::ALL.iter().all(|it| self.mapping.column(*it) != Some(at));
+        let Some(own) = record.get(from_start) else {
+            return (!is_free(from_end)).then_some(from_end);
+        };
+        if record.len() <= self.names.len() {
+            Some(if own.is_empty() && !is_free(from_end) { from_end } else { from_start })
+        } else if decimal::parse(own, 0).is_some() && !Alarms::parse(own).is_empty() {
+            // A decimal comma has moved a number here.
+            Some(from_end)
+        } else if !(0..from_start).any(is_free) {
+            Some(from_start)
+        } else {
+            (!(from_start..self.names.len()).any(is_free)).then_some(from_end)
+        }
+    }
+
+    /// Refuses a row whose fields do not line up with the header. An alarm that is in doubt counts as lost.
     /// Its vehicle is known if a time follows in its own column, since nothing up to there has then moved.
     fn refuse_misshapen(
         &self,
@@ -327,14 +346,18 @@ impl Layout {
         const SURE_FROM_MS: Millis = 1_000_000_000_000;
         let cell = |at: usize| record.get(at).map_or(&[][..], |it| it);
         let column = |field| self.mapping.column(field);
-        let places = |at: usize| [at, (at + record.len()).wrapping_sub(self.names.len())];
-        let mut cells = column(Field::Alarm).into_iter().flat_map(places).map(cell);
-        let Some(alarm) = cells.find(|it| !Alarms::named_in(it).is_empty()) else {
-            return rows.refuse(fault);
-        };
+        let Some(at) = column(Field::Alarm) else { return rows.refuse(fault) };
+        let places = [at, (at + record.len()).wrapping_sub(self.names.len())];
+        let is_named = |it: &&[u8]| !Alarms::named_in(it).is_empty();
+        let is_word =
+            |it: &&[u8]| !Alarms::parse(it).is_empty() && !it.iter().any(u8::is_ascii_digit);
+        let sure = self.sure_place(record, places).map(cell);
+        let named = sure.into_iter().chain(places.map(cell)).find(is_named);
+        let Some(alarm) = named.or(sure.filter(is_word)) else { return rows.refuse(fault) };
         let mut fields = Fields::pick(&self.mapping, cell);
         fields.set(Field::Alarm, alarm);
-        let is_known = column(Field::Vehicle) < column(Field::Time)
+        let is_known = sure.filter(is_named).is_some()
+            && column(Field::Vehicle) < column(Field::Time)
             && !is_nothing(fields.vehicle())
             && !is_rounded_id(fields.vehicle())
             && fields.fix_time(options).is_ok_and(|it| it >= SURE_FROM_MS);

@@ -120,6 +120,32 @@ fn the_alarm_of_a_misshapen_row_is_kept_if_its_vehicle_is_sure_and_else_said_to_
 }
 
 #[test]
+fn a_misshapen_row_takes_no_word_of_another_column_for_its_alarm() {
+    use convoy_formats::body::{BodyFormat, parse};
+    let (kept, lost) = (|it| Some(Ok(Alarms::parse(it))), |it| Some(Err(Alarms::parse(it))));
+    for (names, cells, fate) in [
+        ("cargo,alarm", "general", lost(b"general")),
+        ("cargo,alarm,note", "general,", lost(b"general")),
+        ("alarm,note", ",A7 closed,accident", None),
+        ("alarm,note", ",accident, A7 closed", lost(b"accident")),
+        ("alarm,note", "0,accident, A7 closed", lost(b"accident")),
+        ("alarm,note", ",\"accident, A7 closed", lost(b"accident")),
+        ("note,alarm", "A7 closed,accident,", lost(b"accident")),
+        ("cargo,alarm,note", "bulk,general,,", lost(b"general")),
+        ("alarm", ",general", lost(b"general")),
+        ("alarm,note", "panic", lost(b"other")),
+        ("alarm,note", "sos,accident, A7 closed", kept(b"sos")),
+        ("note,alarm", "A7 closed,accident,sos", kept(b"sos")),
+        ("cargo,alarm,note", "general,sos", kept(b"sos")),
+    ] {
+        let body = format!("vehicle,time,lat,lon,{names}\na,{NOON_MS},51,9.5,{cells}\n");
+        let parsed = parse(BodyFormat::Csv, body.as_bytes(), &ReadOptions::default()).unwrap();
+        assert_eq!(parsed.refused.len(), 1, "{body}");
+        assert_eq!(parsed.unplaced().next().map(|it| it.2.map(|it| it.alarms)), fate, "{body}");
+    }
+}
+
+#[test]
 fn a_spreadsheets_false_is_read_in_its_language() {
     let flags = ["WAHR,FALSCH", "FALSCH,FALSCH", "PRAWDA,Fałsz", "VRAI,VRAI"];
     let rows = flags.map(|it| format!("a,1780315200,1,2,{it}\n")).concat();
