@@ -14,6 +14,6 @@ It walks about 37 a second with 10,000 watched.
 The ledger of inputs marks those slices `Stopped`, so `verify --triage` takes the same step.
 That alone failed the test: a file that had fixes from both sides of the stop hid that the slices between were empty. The evidence now goes by such a file's rows, and not by its span.
 
-**Test.** `a_long_stop_is_passed_over_*`, in `dispatch/src/triage/simulated.rs`. The script that first showed it now needs `take-over`, without which a restore posts nothing. With that step it fails without the fix. With the fix, 10,000 watched vehicles and 30 days, the SOS took 4.3 s, and 3.8 s after a plain stop.
+**Test.** `a_long_stop_is_passed_over_*`, in `dispatch/src/triage/simulated.rs`. The script that first showed it is in `tests/known-bugs/cluster/fixed`. It now needs `take-over`, without which a restore posts nothing. With that step it fails without the fix. With the fix, 10,000 watched vehicles and 30 days, the SOS took 4.3 s, and 3.8 s after a plain stop.
 
 **Cost.** An alert whose time runs out within the stop ends at the first slice after it.
