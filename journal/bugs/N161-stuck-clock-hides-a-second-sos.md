@@ -19,5 +19,5 @@ Fixed periods of arrival would need no earlier rows, but would double a retry th
 **Tests.** `a_press_of_a_stuck_clock_*` and `a_press_of_a_clock_that_is_ahead_*` in `triage/tests/corpus/alarms.rs`, `an_alarm_of_a_stuck_clock_*` in `history/src/late.rs`, and
 `an_erased_alarm_of_an_unset_clock_*` in the simulation. The script that first showed it fails without the fix, and passes with it.
 
-**Cost.** Such a row is raised twice if it is sent again after over two minutes. Two presses with the same bytes within two minutes count once, and no fix is possible: they are the same input as a retry. `open_N161_*` shows that.
+**Cost.** Such a row is raised twice if it is sent again after over two minutes. Two presses with the same bytes within two minutes count once, and no fix is possible: they are the same input as a retry. The two `open_N161_*` tests show both.
 For a week after a vehicle's erasure these rows lose their position, since they may be erased ones.

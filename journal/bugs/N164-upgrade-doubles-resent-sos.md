@@ -1,6 +1,6 @@
 # N164: upgrade doubles resent SOS
 
-State: fixed for an alert that is open at the upgrade; no fix possible for the rest
+State: no fix possible
 
 **Found by** an independent tester (a model), on the fix that gave alarms an identity.
 
@@ -8,8 +8,8 @@ State: fixed for an alert that is open at the upgrade; no fix possible for the r
 
 **Cause.** 0.6.0 remembered the time of the fix that it borrowed, and the row has its own.
 
-**Fix.** The row's own time lies between that of the borrowed fix and its arrival, which 0.6.0 saved for an open alert. The first row without a position in that span is taken for the one that was told.
+**Tried.** The first row without a position that was dated between the borrowed fix and its arrival was taken for the told one. That swallowed new presses ([N181](N181-upgrade-swallows-second-sos.md)), and is undone.
 
-**Test.** `a_press_that_release_0_6_0_has_told_by_a_borrowed_fix_stays_told`, in `triage/tests/corpus/alarms.rs`. The script that first showed it fails without the fix, and passes with it.
+**Why no fix is possible.** 0.6.0 stored the same row and the same state for a press without GPS at 102 s as for one on the fix of 100 s. After the upgrade, a row of 102 s is a repeat in the first case and a new press in the second. It is raised, so that none is lost.
 
-**Cost.** 0.6.0 stored the row's own time nowhere. So one unseen press in that span can be taken for the told one. Once the alert has ended the span is unknown too, and a row that is sent again is raised again.
+**Test.** `open_N164_*`, in `triage/tests/corpus/alarms.rs`, is an expected failure.

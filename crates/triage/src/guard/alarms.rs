@@ -58,17 +58,19 @@ pub struct AlarmLog {
     named: Alarms,
     /// The close by which the last row arrived that was no repeat.
     arrived_ms: Millis,
-    /// The rows of an unset clock that may still be sent again, and when each was last received.
+    /// The presses of an unset clock that may still be sent again, and when each was last received.
     unset: BTreeMap<(Millis, Point, Alarms), Millis>,
     /// Its latest late position, while it is guarded.
     pub(super) last_kept: Option<Fix>,
-    /// Release 0.6.0 knew an alarm without a position by the time of the fix before it. For the last
-    /// of each name that it raised, the times between which the row's own then lies.
-    borrowed_ms: BTreeMap<Alarms, [Millis; 2]>,
 }
 
 /// One alarm of a row, the row, and when that was received.
 type Sent = (Alarms, Fix, Millis);
+
+/// The time under which a log has it. An unset clock does not tell how far apart two reports are.
+fn logged_ms((_, fix, at_ms): &Sent) -> Millis {
+    if fix.has_unset_clock(*at_ms) { *at_ms } else { fix.time_ms }
+}
 
 impl AlarmLog {
     /// Those of a row's alarms that have not been heard before. Rows come in the order of their arrival.
@@ -76,13 +78,14 @@ impl AlarmLog {
         let all = fix.alarms.each().filter(|it| heeded.contains(*it));
         let mut all = Vec::from_iter(all.map(|it| (it, fix, at_ms)));
         if !fix.has_unset_clock(at_ms) {
-            all.retain(|it| !self.has_within(0, it) && !self.was_borrowed(*it));
-        } else if !all.is_empty() {
+            all.retain(|it| !self.has_within(0, it));
+        } else if all.iter().any(|it| PRESSED.contains(it.0)) {
             let key = (fix.time_ms, fix.point, fix.alarms);
             let mut alike =
                 self.unset.range(key..).take_while(|it| (it.0.0, it.0.1) == (key.0, key.1));
             if alike.any(|(it, ms)| fix.is_copy(at_ms, &(Fix { alarms: it.2, ..fix }, *ms))) {
-                all.clear();
+                // A state's copy tells that it goes on.
+                all.retain(|it| !PRESSED.contains(it.0));
             }
             self.unset.retain(|_, ms| at_ms - *ms <= Fix::RESENT_WITHIN_MS);
             self.unset.insert(key, at_ms);
@@ -93,27 +96,17 @@ impl AlarmLog {
         all
     }
 
-    /// Whether release 0.6.0 has raised it under another time. Only one row can be that one.
-    fn was_borrowed(&mut self, sent @ (alarm, fix, _): Sent) -> bool {
-        let fits = |it: &[Millis; 2]| (it[0]..=it[1]).contains(&fix.time_ms);
-        let is_it = fix.is_unplaced() && self.borrowed_ms.get(&alarm).is_some_and(fits);
-        if is_it {
-            self.borrowed_ms.remove(&alarm);
-            self.add(sent);
-        }
-        is_it
+    fn has_within(&self, reach_ms: Millis, sent: &Sent) -> bool {
+        let (spans, time_ms) =
+            (self.spans_ms.get(&sent.0).map_or(&[][..], |it| it), logged_ms(sent));
+        let next = spans.partition_point(|it| it[1] < time_ms - reach_ms);
+        spans.get(next).is_some_and(|it| it[0] <= time_ms + reach_ms)
     }
 
-    fn has_within(&self, reach_ms: Millis, (alarm, fix, _): &Sent) -> bool {
-        let spans = self.spans_ms.get(alarm).map_or(&[][..], |it| it);
-        let next = spans.partition_point(|it| it[1] < fix.time_ms - reach_ms);
-        spans.get(next).is_some_and(|it| it[0] <= fix.time_ms + reach_ms)
-    }
-
-    fn add(&mut self, (alarm, fix, _): Sent) {
-        let (spans, now_ms) = (self.spans_ms.entry(alarm).or_default(), self.arrived_ms);
-        spans.retain(|it| now_ms - it[1] < MEMORY_MS || !Fix::is_credible(it[1], now_ms));
-        spans.insert(spans.partition_point(|it| it[0] < fix.time_ms), [fix.time_ms; 2]);
+    fn add(&mut self, sent @ (alarm, ..): Sent) {
+        let (spans, time_ms) = (self.spans_ms.entry(alarm).or_default(), logged_ms(&sent));
+        spans.retain(|it| self.arrived_ms - it[1] < MEMORY_MS);
+        spans.insert(spans.partition_point(|it| it[0] < time_ms), [time_ms; 2]);
         let reach_ms = if PRESSED.contains(alarm) { 0 } else { LASTING_MS };
         while let Some((gap_ms, at)) = spans.windows(2).map(|it| it[1][0] - it[0][1]).zip(0..).min()
             && (gap_ms <= reach_ms || spans.len() > SPANS_MAX)
@@ -260,10 +253,8 @@ impl State {
             let open = guard.alarms.open.take();
             let ended = (Alarms::NONE, latest_ms.values().copied().fold(0, Millis::max));
             let (named, arrived_ms) = open.unwrap_or(ended);
-            let told = latest_ms.iter().filter(|it| named.contains(*it.0));
-            let borrowed_ms = told.map(|(it, ms)| (*it, [*ms, arrived_ms])).collect();
             let spans_ms = latest_ms.into_iter().map(|(it, ms)| (it, vec![[ms; 2]])).collect();
-            let log = AlarmLog { spans_ms, named, arrived_ms, borrowed_ms, ..AlarmLog::default() };
+            let log = AlarmLog { spans_ms, named, arrived_ms, ..AlarmLog::default() };
             self.alarm_logs.put(vehicle, log);
         }
     }

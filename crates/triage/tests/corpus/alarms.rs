@@ -118,6 +118,26 @@ fn a_state_is_one_alarm_while_every_report_has_it() {
 }
 
 #[test]
+fn a_state_without_a_usable_time_lasts_by_its_arrivals() {
+    let stand_in: fn(i64) -> i64 = |s| 1 + s * 7_654_321 % 29_999_999;
+    for time_ms in [stand_in, |_| 315_964_800_000, |_| 4_070_908_800_000] {
+        for (every_s, late_s) in [(1, 1), (5, 45), (30, 1), (30, 45)] {
+            for row in [placed, unplaced] {
+                let sent = |s| (s + s * 7 % late_s, Fix { time_ms: time_ms(s), ..row(s, "tow") });
+                let seconds = (100..1_000).chain(1_300..1_400).step_by(every_s);
+                assert_eq!(heard(seconds.map(sent)), "A+.", "every {every_s} s, {late_s} s late");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_accident_of_a_stuck_clock_is_raised() {
+    let accident = |s| (s, Fix { time_ms: 315_964_800_000, ..placed(s, "accident") });
+    assert_eq!(heard([30, 270, 510].map(accident)), "A++.");
+}
+
+#[test]
 fn a_press_without_gps_is_raised_at_the_last_place_or_at_none() {
     for (gps_s, place) in [(100, fix_at(95).point), (0, Point::default())] {
         let presses = [110, 1_500].map(|s| (s, unplaced(s, "sos")));
@@ -161,10 +181,8 @@ fn what_release_0_6_0_has_told_stays_told() {
 }
 
 #[test]
-fn a_press_that_release_0_6_0_has_told_by_a_borrowed_fix_stays_told() {
-    let sos = |at_s, s| (at_s, unplaced(s, "sos"));
-    let mut local = upgraded([sos(300, 102), sos(350, 102), sos(400, 103)]);
-    assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."]);
+fn a_press_without_gps_just_after_one_that_release_0_6_0_has_told_is_raised() {
+    assert_eq!(course(&run(&mut upgraded([(300, unplaced(104, "sos"))]), 3_000, true)), "+.");
 }
 
 #[test]
@@ -196,4 +214,59 @@ fn open_N162_an_old_press_without_gps_is_raised_where_the_truck_was_then() {
 fn open_N161_two_presses_of_a_stuck_clock_within_a_minute_both_count() {
     let blind = Fix { time_ms: 946_684_800_000, ..unplaced(0, "sos") };
     assert_eq!(heard([(100, blind), (160, blind)]), "A+.", "N161");
+}
+
+/// The last is the same to the cluster as a second cut.
+#[test]
+#[should_panic(expected = "N161")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N161_a_row_of_a_stuck_clock_that_is_sent_again_much_later_raises_nothing() {
+    let in_1980 = Fix { time_ms: 315_964_819_000, ..unplaced(0, "powerCut") };
+    assert_eq!(heard([100, 200, 2_000].map(|s| (s, in_1980))), "A.", "N161");
+}
+
+/// That release saved the same for it as for a press with GPS at 100 s.
+#[test]
+#[should_panic(expected = "N164")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N164_a_press_that_release_0_6_0_has_told_by_a_borrowed_fix_stays_told() {
+    let sos = |at_s, s| (at_s, unplaced(s, "sos"));
+    let mut local = upgraded([sos(300, 102), sos(350, 102), sos(400, 103)]);
+    assert_eq!([390, 3_000].map(|s| course(&run(&mut local, s, true))), ["", "+."], "N164");
+}
+
+/// The same, once its alert has ended.
+#[test]
+#[should_panic(expected = "N194")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N194_a_press_whose_alert_of_release_0_6_0_has_ended_starts_no_other() {
+    let mut local = upgraded([(1_500, unplaced(102, "sos"))]);
+    assert_eq!(course(&run(&mut local, 3_000, true)), ".", "N194");
+}
+
+/// The first has a stand-in for its time.
+#[test]
+#[should_panic(expected = "N185")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N185_a_press_that_is_sent_again_with_its_zone_raises_nothing() {
+    let sos = placed(100, "sos");
+    assert_eq!(heard([(100, Fix { time_ms: 1_234, ..sos }), (130, sos)]), "A.", "N185");
+}
+
+/// Its clock has stopped at its last fix.
+#[test]
+#[should_panic(expected = "N192")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N192_a_press_from_elsewhere_with_the_same_credible_time_is_raised() {
+    let sos = |s| (s, Fix { time_ms: fix_at(100).time_ms, ..placed(s, "sos") });
+    assert_eq!(heard([100, 2_000].map(sos)), "A.A.", "N192");
+}
+
+#[test]
+#[should_panic(expected = "N190")]
+#[expect(non_snake_case, reason = "it names a bug")]
+fn open_N190_a_late_press_without_gps_is_not_shown_at_a_later_place() {
+    let entries = run(&mut truck(3_100, [(600, unplaced(100, "sos"))]), 700, true);
+    let off_m2 = entries[0].assessment.raised_at.unwrap().distance_m2(fix_at(100).point);
+    assert!(off_m2 < 1_500.0 * 1_500.0, "N190");
 }

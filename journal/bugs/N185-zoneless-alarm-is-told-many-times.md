@@ -1,0 +1,17 @@
+# N185: an alarm without its zone was told many times
+
+State: partly fixed. It came with the fix of N205, and no release has it.
+
+**Found by** an independent tester (a model), with a script on a cluster.
+
+**How it showed.** One lasting `powerCut`, whose times lacked their zone, was raised anew by each report.
+
+**Cause.** Each text gets an arbitrary stand-in for its time. Triage compared those to tell whether a state goes on.
+
+**Fix.** The states of an unset clock are compared by their arrivals. That also fixes [N192](N192-stuck-clock-hides-second-accident.md).
+
+**Test.** `a_state_without_a_usable_time_*`, in `triage/tests/corpus/alarms.rs`. It was seen to fail without the fix.
+
+**Cost.** Such a state is raised anew if its reports are held up for over two minutes.
+
+**What is left.** An SOS without its zone that is sent again with the zone is stored and raised twice, since the two rows share no time. `open_N185_*` shows it. Undoing N205 would refuse a live SOS, which is worse.
