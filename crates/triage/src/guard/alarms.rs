@@ -103,7 +103,11 @@ impl AlarmLog {
         spans.get(next).is_some_and(|it| it[0] <= time_ms + reach_ms)
     }
 
-    fn add(&mut self, sent @ (alarm, ..): Sent) {
+    fn add(&mut self, sent @ (alarm, fix, at_ms): Sent) {
+        // `unset` has it, and its arrival may be the time of another press.
+        if PRESSED.contains(alarm) && fix.has_unset_clock(at_ms) {
+            return;
+        }
         let (spans, time_ms) = (self.spans_ms.entry(alarm).or_default(), logged_ms(&sent));
         spans.retain(|it| self.arrived_ms - it[1] < MEMORY_MS);
         spans.insert(spans.partition_point(|it| it[0] < time_ms), [time_ms; 2]);
