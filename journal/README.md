@@ -145,6 +145,7 @@ found it, its cause, the fix and what that cost.
 | [final-check](final-check.md) | Each promise of release 0.4.0, checked at the full load while machines failed. |
 | [final-check-0.5.0](final-check-0.5.0.md) | The last checks of release 0.5.0, and the leads that are left. |
 | [promises-0.6.0](promises-0.6.0.md) | The promises of release 0.6.0, checked against a record while zones failed and shards moved. |
+| [rows-of-0.6.0](rows-of-0.6.0.md) | What became of each fault, lead and weak test that was known at release 0.6.0. |
 | [changed-tests-0.6.1](changed-tests-0.6.1.md) | Each test that changed since release 0.6.0, and whether it is as strict. |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | Each test that changed since release 0.5.0, and whether it is as strict. |
 | [repro-0.6.0](repro-0.6.0.md) | Earlier testers' scripts, guarded loads and the manual, tested before release 0.6.0. |

@@ -29,3 +29,51 @@ One was weaker, and has been mended. No existing fault scenario's limits, timing
 | open scripts of N61, N62, N87 | deleted | N61 and N87 are fixed; N62 has an expected failure in Rust | Acceptable: other tests are named for all three |
 
 The two tests in `api/tests/http/tenants.rs` that N139 changed, and the seeding that C19 moved in `routes.test.js`, came after this review.
+
+## From `265b65e6` to `0942a404`
+
+A model that wrote none of these changes read each, and compared each deleted script with its successor. It did not run them. The commits from `04de5b1a` to `265b65e6` are in neither review.
+No fault scenario's limits, timing, workload or seed changed, nor any release's folder. Every deleted script has a successor.
+
+### Weaker
+
+| test | change | verdict |
+|---|---|---|
+| scripts of N69 and N70 | exact cases on recorded tracks gave way to rates in a generated town | Restored unchanged, in `a8c6553c` |
+| script of N125 | deleted, though no other test saw the mark in a replay | Restored and stricter, in `9211bf40` |
+| script of N57 | its successor had a stop of two hours, no restore and no SOS | Restored in `9211bf40`, with the `take-over` that a restore needs. The 10 s stay |
+| triage `no_repeat_is_raised_*` | the row of 1980 comes every 100 s, and no longer after a pause of 30 minutes | **Weaker,** since the product raises that repeat again. The old input has returned as an `open_N161_*` |
+| script of N124 | asks for words about the loss, and not for the place | **Weaker,** but the old one asked for what no copy has. The alert is still required |
+| routes `speeding_through_a_town_*` (new) | allows 14 misses of 30, after failing with 6 | **Loosened.** Such trackers get fewer alerts than on 0.6.0 (N189), and no expected failure shows that |
+| routes `a_theft_…`, `a_u_turn_…` (new) | delays were capped and halts lengthened, after they failed | **Loosened,** for trackers slower than the brief's. `open_n95_*` has the delay, but nothing has the shorter halt |
+| guard `noise_does_not_hide_*`, `one_wild_fix_neither_*` (new) | their first limits were eased before they landed | **Loosened.** `open_N187_*` is the second's strict form. A third of the noisiest crossings are missed, with no expected failure |
+
+### The others
+
+| test | change | verdict |
+|---|---|---|
+| `a_press_that_release_0_6_0_has_told_by_a_borrowed_fix_*` | is `open_N164_*`, since its fix was undone | The same input. The bug is open again |
+| `a_tracker_that_wavers_while_parked_*` (new) | deleted with its rule (N182) | It asserted a false alert. `open_W6_*` stays |
+| expected failures of N62, N143, N148, S4, and one of G8 | are plain tests | As strict or stricter, and each keeps its old case |
+| api `triage.rs` | an end has priority 35, was 70 | It asserted N62; as exact |
+| api `tenants.rs` | 503 after an outage, was 200; `alert.raised` is sent; one more route and quota | They asserted S4 and N84; stricter |
+| cli `alarms.rs`, `feeds.rs` | an alarm keeps the position that was sent; `send` succeeds for a row that is 20 years old | As exact about what is stored. Promised behaviour changes |
+| cli `verify.rs` | a warm-up of 19 slices, was 16 | As exact. A group may linger for one more duration, which is 3 slices here (G8) |
+| `check_feed`, `stop_and_mute`, `kept.rs`, `lag.rs`; the guard's crossings and company | more cases or assertions | Stricter |
+| the simulated cluster; `shard/machine.rs`; the routes' world | a shared processor and a delay, both off by default; a thread for each pool | As strict |
+| fakes, kits, `stale.rs`, `ranges.rs`; tests of webhooks, the board, Kafka and the sieve; the guard's helpers | signatures and shared code | As strict |
+
+### Deleted scripts
+
+| script | successor | verdict |
+|---|---|---|
+| K44; W3's stalled webhook, reused ID and muted convoy | `cluster/fixed/W3-*.py`; `lost_log_tests.rs` | As strict, and with a tenant. The limit of 12 slices is gone, since a lost convoy takes 18 to be found. One board is checked, not six |
+| W3's renumbered events | the same script | The promise changed: the old cursor must be refused on every node, and no index may name two events |
+| W3's ghost groups | `lost_log_tests.rs` | As strict, on one node that stayed up |
+| N43; both of L2 | `a_stale_control_log_publishes_and_takes_orders_again` | Stricter, but simulated. No script takes real processes through this |
+| both of N161; N162, N163, N165 | triage's `corpus/alarms.rs`; `history/src/late.rs`; `read/tracks.rs` | As exact for the rules, but none goes from a request to a webhook |
+| N164 | `open_N164_*` | Still an expected failure |
+| N42 | `no_window_is_exported_as_final_*` | Its step is an hour, not 20 s. N195's script covers real processes |
+| L11 | `a_setting_that_is_due_later_is_kept_*` | Covers the cause. No test steps the clocks between two orders |
+| N77; N155 | `core/src/nearby.rs`; `kafka/tests.rs` | As strict; the second has 200 topics, not 60 |
+| N94, N95, N96 | `routes/tests/routes/trackers.rs` | Stricter: more cases, and no miss is allowed |
