@@ -104,8 +104,10 @@ impl Shard {
         self.banners.keys().for_each(|&slot| self.fleet.prefetch_fixes(slot));
         let found = self.banners.iter_mut().filter(|(slot, _)| !self.lingering.contains_key(slot));
         for (&slot, banner) in found {
-            let segment = self.fleet.fixes(slot, &self.rule).segment(&window);
-            banner.place = segment.expect("a member has a segment").ends[1];
+            // It has none if its group's other shards were lost. All groups are then about to be forgotten.
+            if let Some(segment) = self.fleet.fixes(slot, &self.rule).segment(&window) {
+                banner.place = segment.ends[1];
+            }
         }
         let judgements = Judgements { first: outcome.changes, second };
         self.shrink(&judgements);

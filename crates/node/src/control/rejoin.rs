@@ -44,6 +44,7 @@ impl ControlNode {
 impl State {
     pub(super) fn adopt(&mut self, topology: Topology, has_witness: bool) {
         if topology.version > self.topology.version {
+            self.adopt_period(topology.retention_s);
             self.topology = topology;
             let in_doubt = self.alerts.published + 1..=Slice::MAX;
             self.alerts.losses.slices.extend((!has_witness).then_some(in_doubt));
@@ -72,6 +73,25 @@ impl State {
         if published < to - 1 {
             self.continuity.detected = to - 1;
             self.restart_groups();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_that_the_log_has_missed_never_shortens_that_of_the_fixes() {
+        for (own_s, missed_s, kept_s) in
+            [(0, 600, 0), (900, 600, 900), (600, 900, 900), (600, 0, 0)]
+        {
+            let mut state = State::default();
+            state.topology.retention_s = own_s;
+            let version = state.topology.version + 1;
+            state
+                .adopt(Topology { version, retention_s: missed_s, ..state.topology.clone() }, true);
+            assert_eq!([state.fixes_retention_s(), state.topology.retention_s], [kept_s, missed_s]);
         }
     }
 }

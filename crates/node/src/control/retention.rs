@@ -141,6 +141,17 @@ impl State {
         Ok(())
     }
 
+    /// Comes before the alerts get a period from an order that this log has missed. Nothing tells whether
+    /// that was meant for the fixes too, so they get the longer of it and their own.
+    pub(super) fn adopt_period(&mut self, alerts_s: u64) {
+        if alerts_s != self.topology.retention_s {
+            let own_s = self.fixes_retention_s();
+            let is_longer = alerts_s != 0 && (own_s == 0 || own_s > alerts_s);
+            let from = Some(self.fixes_retained_from());
+            self.fixes = FixRetention { period_s: is_longer.then_some(own_s), from };
+        }
+    }
+
     pub fn fixes_retention_s(&self) -> u64 {
         self.fixes.period_s.unwrap_or(self.topology.retention_s)
     }
