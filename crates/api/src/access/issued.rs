@@ -42,8 +42,8 @@ pub(crate) struct Issued {
     service: Arc<dyn Service>,
     list: List,
     provider: parking_lot::Mutex<Option<Arc<Provider>>>,
-    /// That of the copy. It is locked while the records are read.
-    version: Arc<RwLock<u64>>,
+    /// That of the copy, after its era. It is locked while the records are read.
+    version: Arc<RwLock<(u64, u64)>>,
     /// When the last finished read began, and whether it succeeded.
     read: watch::Sender<Option<(Instant, bool)>>,
     lease_ends: parking_lot::Mutex<Option<Instant>>,
@@ -100,8 +100,9 @@ impl Issued {
         let (issued, began) = (self.clone(), Instant::now());
         let read = async move {
             let update = async {
+                let era = issued.service.era();
                 let latest = timeout(READ_TIME_MAX, head(&*issued.service));
-                let latest = latest.await.map_err(|_| unreadable())??;
+                let latest = (era, latest.await.map_err(|_| unreadable())??);
                 if latest != *version {
                     issued.list.replace(all(&*issued.service).await?);
                     issued.read_provider().await?;

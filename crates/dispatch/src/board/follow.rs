@@ -179,7 +179,7 @@ pub async fn follow(dispatch: Arc<Dispatch>) {
         }
         tokio::select! {
             () = shared.unwanted() => {}
-            Err(error) = keep_current(&dispatch) => tracing::debug!(%error, "rebuilding the board"),
+            ended = keep_current(&dispatch) => tracing::debug!(?ended, "rebuilding the board"),
         }
         shared.beat.send_replace(None);
         shared.replace(|| None).await;
