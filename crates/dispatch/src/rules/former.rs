@@ -1,5 +1,5 @@
 //! The outlines that zones had before they were redrawn or deleted, if they were muted, were zones
-//! of risk, or a webhook filtered by them.
+//! of risk, a webhook filtered by them, or a replaced plan named them.
 //!
 //! An incident that has ended is judged by the mutes that held at its end. Without these, changing
 //! a zone would bring back all the alerts that it had silenced, and a webhook that is behind would miss
@@ -47,6 +47,7 @@ pub fn keep<'a>(
         let (name, shape) = (zone.name.clone(), zone.shape.clone());
         let is_needed = !muted.is_empty()
             || rules.webhook_zones.contains_key(&name)
+            || rules.plans.former_zones.contains(&name)
             || rules.weights.risk_zones.contains(&name);
         is_needed.then_some(Former { name, shape, muted, until_ms })
     };

@@ -72,6 +72,8 @@ pub struct Rules {
     /// Oldest first.
     former: Vec<Former>,
     former_bounds: Bounds,
+    /// The last of those of each zone that has been deleted.
+    deleted_zones: HashMap<String, usize>,
     muted_vehicles: HashMap<Vehicle, Spans>,
     muted_tags: Vec<(Tag, Range<Millis>)>,
     /// What all but the tags were read from.
@@ -123,6 +125,8 @@ impl Rules {
                 let spans = self.zones[index].muted.0.iter_mut();
                 spans.for_each(|span| span.start = span.start.max(*until_ms));
                 self.zones[index].former.push(number);
+            } else {
+                self.deleted_zones.insert(name.clone(), number);
             }
         }
         Self { former_bounds: bounds_of(former.iter().map(|it| &it.shape)), former, ..self }
@@ -230,7 +234,11 @@ impl convoy_triage::Rules for Rules {
     }
 
     fn zone_holds(&self, name: &str, place: Point, time_ms: Millis) -> bool {
-        self.zone_held(name, place, time_ms)
+        // A replaced plan may name a deleted zone, and still holds for the fixes from before.
+        match self.deleted_zones.get(name) {
+            Some(number) => self.former[*number].shape.contains(place),
+            None => self.zone_held(name, place, time_ms),
+        }
     }
 
     fn zones_between(&self, [low, high]: [Point; 2]) -> Vec<String> {

@@ -66,14 +66,18 @@ impl Assignment {
 pub struct Assignments {
     pub by_name: BTreeMap<String, Assignment>,
     deleted: BTreeMap<String, Assignment>,
+    /// The zones that replaced and deleted plans name.
+    pub former_zones: BTreeSet<String>,
     /// It takes a pass over all tags, so it is kept for as long as those are.
     by_vehicle: Mutex<(Weak<Tags>, Arc<Plans>)>,
 }
 
 impl Assignments {
     pub fn new(all: BTreeMap<String, Assignment>) -> Arc<Self> {
+        let replaced = all.values().flat_map(|it| &it.replaced);
+        let former_zones = replaced.flat_map(|it| zones_of(&it.plan)).cloned().collect();
         let (deleted, by_name) = all.into_iter().partition(|it| it.1.is_deleted);
-        Arc::new(Self { by_name, deleted, ..Self::default() })
+        Arc::new(Self { by_name, deleted, former_zones, ..Self::default() })
     }
 
     fn stored(&self) -> impl Iterator<Item = (&String, &Assignment)> {
@@ -125,15 +129,6 @@ impl Assignments {
             store::put(key(name), &it)
         };
         self.users_of(old).map(rename).collect()
-    }
-
-    /// The changes that drop the replaced plans which name a zone that is deleted.
-    pub fn forgetting_zone(&self, zone: &str) -> Vec<RecordChange> {
-        let forget = |(name, mut it): (&String, Assignment)| {
-            it.replaced.retain(|it| zones_of(&it.plan).all(|it| it != zone));
-            store::put(key(name), &it)
-        };
-        self.users_of(zone).map(forget).collect()
     }
 }
 

@@ -136,6 +136,26 @@ mod tests {
     }
 
     #[test]
+    fn a_replaced_plan_keeps_a_zone_that_is_deleted() {
+        let erase = |rules: &Rules, slice| {
+            zones::deleting(rules, &"yard".into(), Settings::default().close_of(slice) - 1).unwrap()
+        };
+        let north = route([[1.0, 0.0], [1.0, 1.0]]);
+        let [astray, routed] =
+            [json!(["yard"]), json!([])].map(|it| json!({"stop_zones": it, "route": north}));
+        for (old, new, slices, owed) in [
+            (astray, routed, 1..30, "corridor"),
+            (json!({"stop_zones": ["yard"], "stop_s_max": 60}), json!({}), 1..30, ""),
+            (json!({"secure_zones": ["yard"]}), json!({}), 9..30, "exit /exit"),
+        ] {
+            let [old, new] = [old, new].map(save);
+            for slice in slices {
+                assert_eq!(breaches(&[(0, &old), (slice, &new), (slice, &erase)]), owed, "{slice}");
+            }
+        }
+    }
+
+    #[test]
     fn handing_over_to_a_plan_of_another_name_changes_no_alert() {
         let [night, day] =
             ["night", "day"].map(|it| save_as(it, json!({"secure_zones": ["yard"]})));

@@ -202,6 +202,27 @@ pub async fn patch(
     Ok(StatusCode::NO_CONTENT)
 }
 
+pub(super) fn deleting(
+    rules: &Rules,
+    name: &String,
+    now_ms: Millis,
+) -> convoy_service::Result<Vec<RecordChange>> {
+    let zone = rules.zone(name).ok_or_else(|| unknown(name))?;
+    if let Some(user) = rules.webhook_zones.get(name) {
+        let why = format!("the webhook {user:?} filters by this zone");
+        return Err(ServiceError::Rejected(why));
+    }
+    if let Some((user, _)) = rules.plans.by_name.iter().find(|it| it.1.zones().any(|it| it == name))
+    {
+        return Err(ServiceError::Rejected(format!("the plan {user:?} names this zone")));
+    }
+    let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(name));
+    let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
+    let mut changes = former::keep(rules, [zone].into_iter(), now_ms);
+    changes.extend(keys.map(store::remove).chain(replace_risk_zone(rules, name, None)));
+    Ok(changes)
+}
+
 /// Delete a zone and its mutes
 #[utoipa::path(delete, path = "/v1/zones/{name}", operation_id = "delete_zone", tag = "zones",
     params(("name" = String, Path)),
@@ -216,24 +237,7 @@ pub async fn delete(
     Named(name): Named,
 ) -> Result<StatusCode, ApiError> {
     let now_ms = dispatch.service.stamp_ms().await?;
-    let plan = |rules: &Rules| {
-        let zone = rules.zone(&name).ok_or_else(|| unknown(&name))?;
-        if let Some(user) = rules.webhook_zones.get(&name) {
-            let why = format!("the webhook {user:?} filters by this zone");
-            return Err(ServiceError::Rejected(why));
-        }
-        if let Some((user, _)) =
-            rules.plans.by_name.iter().find(|it| it.1.zones().any(|it| *it == name))
-        {
-            return Err(ServiceError::Rejected(format!("the plan {user:?} names this zone")));
-        }
-        let mutes = rules.mutes.iter().filter(|mute| mute.zone.as_ref() == Some(&name));
-        let keys = mutes.map(|mute| mute.key()).chain([format!("{PREFIX}{name}")]);
-        let mut changes = former::keep(rules, [zone].into_iter(), now_ms);
-        changes.extend(keys.map(store::remove).chain(replace_risk_zone(rules, &name, None)));
-        changes.extend(rules.plans.forgetting_zone(&name));
-        Ok(changes)
-    };
+    let plan = |rules: &Rules| deleting(rules, &name, now_ms);
     let logged = Change::new(caller.name, now_ms, "zone.deleted", &name);
     super::change(&dispatch, logged, |rules| outlines(rules, [&name]), plan).await?;
     Ok(StatusCode::NO_CONTENT)
