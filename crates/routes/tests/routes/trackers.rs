@@ -114,8 +114,7 @@ const BLOCKS: &[[f64; 2]] = &[
     [7e3, 2e3],
 ];
 
-#[test]
-fn speeding_through_a_town_is_mostly_reported_with_two_fixes_in_view() {
+fn missed_of_30_speeders() -> usize {
     let missed = complaints(30, |rng| {
         let mut world = World::new();
         world.send_many(20, &Drive::new().at_speed(18.0, BLOCKS));
@@ -125,7 +124,18 @@ fn speeding_through_a_town_is_mostly_reported_with_two_fixes_in_view() {
         let alerts = alerts_of_x(world, drive);
         (!alerts.iter().any(|it| it.contains("fast"))).then(|| format!("{alerts:?}"))
     });
-    assert!(missed.len() < 15, "{missed:#?}");
+    missed.len()
+}
+
+#[test]
+fn speeding_through_a_town_is_mostly_reported_with_two_fixes_in_view() {
+    assert!(missed_of_30_speeders() < 15);
+}
+
+#[test]
+#[should_panic(expected = "N189")]
+fn open_n189_four_in_five_speeders_are_reported_with_two_fixes_in_view() {
+    assert!(missed_of_30_speeders() <= 6, "N189");
 }
 
 #[test]
