@@ -30,7 +30,7 @@ One was weaker, and has been mended. No existing fault scenario's limits, timing
 
 The two tests in `api/tests/http/tenants.rs` that N139 changed, and the seeding that C19 moved in `routes.test.js`, came after this review.
 
-## From `265b65e6` to `0942a404`
+## From `265b65e6` to `98969248`
 
 A model that wrote none of these changes read each, and compared each deleted script with its successor. It did not run them. The commits from `04de5b1a` to `265b65e6` are in neither review.
 No fault scenario's limits, timing, workload or seed changed, nor any release's folder. Every deleted script has a successor.
@@ -44,7 +44,7 @@ No fault scenario's limits, timing, workload or seed changed, nor any release's 
 | script of N57 | its successor had a stop of two hours, no restore and no SOS | Restored in `9211bf40`, with the `take-over` that a restore needs. The 10 s stay |
 | triage `no_repeat_is_raised_*` | the row of 1980 comes every 100 s, and no longer after a pause of 30 minutes | **Weaker,** since the product raises that repeat again. The old input has returned as an `open_N161_*` |
 | script of N124 | asks for words about the loss, and not for the place | **Weaker,** but the old one asked for what no copy has. The alert is still required |
-| routes `speeding_through_a_town_*` (new) | allows 14 misses of 30, after failing with 6 | **Loosened.** Such trackers get fewer alerts than on 0.6.0 (N189), and no expected failure shows that |
+| routes `speeding_through_a_town_*` (new) | allows 14 misses of 30, after failing with 6 | **Loosened.** Such trackers get fewer alerts than on 0.6.0 (N189). `open_n189_*` keeps the bound of 6 |
 | routes `a_theft_…`, `a_u_turn_…` (new) | delays were capped and halts lengthened, after they failed | **Loosened,** for trackers slower than the brief's. `open_n95_*` has the delay, but nothing has the shorter halt |
 | guard `noise_does_not_hide_*`, `one_wild_fix_neither_*` (new) | their first limits were eased before they landed | **Loosened.** `open_N187_*` is the second's strict form. A third of the noisiest crossings are missed, with no expected failure |
 
@@ -61,6 +61,7 @@ No fault scenario's limits, timing, workload or seed changed, nor any release's 
 | cli `verify.rs` | a warm-up of 19 slices, was 16 | As exact. A group may linger for one more duration, which is 3 slices here (G8) |
 | `check_feed`, `stop_and_mute`, `kept.rs`, `lag.rs`; the guard's crossings and company | more cases or assertions | Stricter |
 | the simulated cluster; `shard/machine.rs`; the routes' world | a shared processor and a delay, both off by default; a thread for each pool | As strict |
+| known bugs' `run`; `.ci/run` | the scripts in `upgrade/` run in the step that has release 0.6.0 | As strict. The other four `fixed` folders are named, so a new one must be added |
 | fakes, kits, `stale.rs`, `ranges.rs`; tests of webhooks, the board, Kafka and the sieve; the guard's helpers | signatures and shared code | As strict |
 
 ### Deleted scripts

@@ -1,10 +1,10 @@
 # What became of the faults that were known at 0.6.0
 
-A review of release 0.6.0 (`2c4ad47c`) listed the faults, leads and weak tests that its journal and manual admitted. This page gives the state of each at `0942a404`.
+A review of release 0.6.0 (`2c4ad47c`) listed the faults, leads and weak tests that its journal and manual admitted. This page gives the state of each at `98969248`.
 It is by a model that wrote none of the fixes. It read the code, the tests and the journal, and ran only the cases marked *run*.
 
 Of 98 faults and leads, 16 are fixed, 8 cannot be, 3 are no bugs, and **71 are open**.
-Of the open ones, 9 have an expected failure in CI. The known issues leave out 43, and cover 12 only by a link to the rules' rates of error.
+Of the open ones, 10 have an expected failure in CI. The known issues leave out 37, and cover 12 only by a link to the rules' rates of error.
 
 - A row is **open** while any part of it is, and also if nobody has shown why that part cannot be fixed. A limit in the manual settles no row.
 - **Impossible** needs two cases with the same input that demand different answers.
@@ -15,7 +15,7 @@ Of the open ones, 9 have an expected failure in CI. The known issues leave out 4
 | row | state | the reason, or what is left | listed | test |
 |---|---|---|---|---|
 | L1 | [fixed](bugs/L1-erased-repeat-is-saved.md) | An erased fix's repeat gets `erased`. | | |
-| L2 | open | A stale control log [resumes](bugs/L2-stale-control-log-never-resumes.md), but a tester has since shown new faults after that. One with no copy still takes a restore, which loses what the shards have saved since. | no | none |
+| L2 | open | A stale control log [resumes](bugs/L2-stale-control-log-never-resumes.md), but some alerts then [never end](bugs/N234-stale-control-log-alerts-never-end.md). One with no copy still takes a restore, which loses what the shards have saved since. | in part: N234 | `open/N234-*.py`, for the ends |
 | L3 | impossible | Without labels, the same names fit any layout of racks. Partly labelled clusters are [fixed](bugs/L3-two-labels-end-the-spread.md). | | |
 | L4 | [fixed](bugs/L4-second-sos-without-gps.md) | A second SOS without GPS is stored and raised. A clock that stands still is [N161](bugs/N161-stuck-clock-hides-a-second-sos.md). | | |
 | L5 | [fixed](bugs/L5-alarm-without-any-fix.md) | An alarm needs no earlier fix. A row whose vehicle cannot be read gets `alarm_lost`. | | |
@@ -48,15 +48,15 @@ Of the open ones, 9 have an expected failure in CI. The known issues leave out 4
 | W1 | [fixed](bugs/K47-zone-crossed-unseen.md) | A crossing with a fix inside raises `entry`. | | |
 | W2 | open | A lost partition's alerts [end](bugs/groups-after-start-empty.md). A standing group or crowd that was never an alert gets no end at a webhook or in a tenant's feed. | no | none |
 | W3 | [fixed](bugs/W3-lost-partition-leaves-ghost-groups.md) | No index names two events. A stale last copy is [N200](bugs/N200-slices-published-twice.md). | | |
-| W4 | open | After a loss, untouched groups [get new IDs](bugs/W4-untouched-groups-get-new-ids.md). A lost shard's episodes from 0.5.0 never end. | no | `open_w4_*`, for the IDs |
+| W4 | open | After a loss, untouched groups [get new IDs](bugs/W4-untouched-groups-get-new-ids.md). A lost shard's episodes from 0.5.0 never end. | yes | `open_w4_*`, for the IDs |
 | W5 | [fixed](bugs/W5-vans-hide-a-stop.md) | Later arrivals hide no stop. Vans that creep in with the truck are [N146](bugs/N146-vans-crawl-in.md). | | |
 | W6 | impossible | It is [fixed](bugs/W6-frozen-slow-tracker.md) where a speed or the last leg tells. The rest send the very fixes of a truck that has parked. | yes | `open_W6_*` |
 | W7 | [fixed](bugs/W7-decomposed-owner.md) | Names are compared in composed form. | | |
-| W8 | open | [6.3% of tails are missed](bugs/W8-tails-missed-and-false.md), and 1.1% of innocents raised. Large fleets learn places slowly. | no | none |
+| W8 | open | [6.3% of tails are missed](bugs/W8-tails-missed-and-false.md), and 1.1% of innocents raised. Large fleets learn places slowly. | yes | none |
 | W9 | open | A halt and a light of equal length are [the same input](bugs/F199-light-after-a-depot.md). That has not been shown for a jam of a few vehicles. | rate | none |
 | W10 | open | Triage misses alerts with slow trackers, invents gatherings, and can hold or drop one on a first day. | rate | none |
-| W11 | impossible | Without speeds, those are [the fixes of a parked truck](bugs/W11-cut-off-after-setting-off.md) whose last one is wild. | no | `open_W11_*` |
-| W12 | open | Refused trucks are [raised as silent](bugs/W12-refused-trucks-are-silent.md). No fix has been tried. | no | `open_W12_*` |
+| W11 | impossible | Without speeds, those are [the fixes of a parked truck](bugs/W11-cut-off-after-setting-off.md) whose last one is wild. | yes | `open_W11_*` |
+| W12 | open | Refused trucks are [raised as silent](bugs/W12-refused-trucks-are-silent.md). No fix has been tried. | yes | `open_W12_*` |
 | W13 | open | A first trip on a road is [a detour's input](bugs/K13-young-model.md), but that explains only 92 of 137 false alerts, and no miss. | rate | none |
 | W14 | open | Routes miss 11.7% of the corpus's odd trips, and more on real data. | rate | none |
 | W15 | open | Some [hidden stops](bugs/F198-long-gap-hides-a-detour.md) and [roads to a new destination](bugs/N16-declared-destination-silences-alerts.md) raise no detour. | rate | none |
@@ -83,7 +83,7 @@ Of the open ones, 9 have an expected failure in CI. The known issues leave out 4
 | H11 | [fixed](bugs/H11-export-waits-for-a-lost-shard.md) | The export names the lost shard within seconds. | | |
 | H12 | open | On tansu a dead bridge's partitions [wait](kafka.md). A future timestamp stops the skip past a backlog, whose 45 s are fixed. | no | none |
 | H13 | open | A [smaller](bugs/F212-small-node-stops-ingest.md) or [returning](bugs/F127-small-node-fast-trackers.md) node can stop its shards' ingest. | no | none |
-| H14 | open | No order gives up [a recent file that all copies have lost](bugs/H14-lost-recent-file-stops-a-shard.md). | no | `open_h14_*` |
+| H14 | open | No order gives up [a recent file that all copies have lost](bugs/H14-lost-recent-file-stops-a-shard.md). | yes | `open_h14_*` |
 
 ## Security
 
@@ -92,7 +92,7 @@ Of the open ones, 9 have an expected failure in CI. The known issues leave out 4
 | S1 | [fixed](bugs/K46-jwt-before-its-time.md) | `nbf` is honoured. | | |
 | S2 | open | Tenants' requests and destinations have [no quota](tenants.md), and their reads scan the fleet. | yes | none |
 | S3 | open | Removing the provider [ends its sessions](bugs/S3-session-outlasts-its-provider.md). A change of roles still waits for the next sign-in. | yes | none |
-| S4 | open | A node that is cut off [refuses issued tokens](bugs/S4-cut-off-node-takes-revoked-token.md). A restore still brings revoked ones back. | no | none |
+| S4 | open | A node that is cut off [refuses issued tokens](bugs/S4-cut-off-node-takes-revoked-token.md). A restore still brings revoked ones back. | yes | none |
 | S5 | open | A tenant can locate strangers with made-up trucks, and risk zones by driving in. It learns when others' groups began. | no | none |
 | S6 | open | Making the tenant `acme` gives it any vehicle whose ID begins with `acme::`. Only the manual warns of that. | no | none |
 | S7 | [fixed](bugs/S7-unreadable-tenant-claim.md) | An unreadable tenant claim gets 403. | | |
