@@ -1,6 +1,6 @@
 # C18: a corridor alert draws today's plans
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), on the console of 0.6.0, in a browser.
 
@@ -14,3 +14,9 @@ One that a program saves with an earlier `from` is taken at its word.
 
 **Test.** `dispatch/browser/evidence.test.js`: "a corridor alert draws the plan that was broken, and no later one". It was seen to
 fail before the fix.
+
+**The rest.** No fix has been tried. Triage's ledger of inputs has every plan, but finding one vehicle's plan at a past slice means
+replaying all of it, tags included, and its start expires. A fix would enter the corridor under the alert when that is raised. That
+is in triage's commit, so the route of a whole tag must not be written once for each vehicle.
+
+**Expected failure.** "open C18" in the same file.

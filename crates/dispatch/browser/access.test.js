@@ -154,7 +154,7 @@ test("a console says that its token is refused, and shows its drafts to no later
   await field.fill("https://receiver.example/?key=half-typ");
   const refusal = { status: 401, json: { error: "the token has been revoked" } };
   await page.route("**/console/pulse*", (route) => route.fulfill(refusal));
-  await page.getByText("Your token has been revoked").waitFor();
+  await page.getByText("Your token has been revoked or has expired").waitFor();
   assert.equal(await page.title(), "⚠ Signed out · convoy");
   await page.unrouteAll();
   await signIn(token("admin"));

@@ -19,6 +19,8 @@ const plans = async () => (await cluster.ask("GET", "/v1/plans")).plans;
 
 /** @param {string} vehicle @param {string} name */
 async function beginPlan(vehicle, name) {
+  await visit(url);
+  await page.evaluate("sessionStorage.clear()");
   await visit(`${url}/#/vehicle/${vehicle}`);
   await page.getByText("Give it a plan").click();
   await page.getByLabel("Plan name").fill(name);

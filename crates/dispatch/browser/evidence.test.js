@@ -2,7 +2,16 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Cluster, Fleet, PORT, degrees, eventually, handsOn, openBrowser } from "./support.js";
+import {
+  Cluster,
+  Fleet,
+  PORT,
+  degrees,
+  eventually,
+  handsOn,
+  openBrowser,
+  stillOpen,
+} from "./support.js";
 
 const cluster = new Cluster();
 after(async () => {
@@ -82,7 +91,7 @@ test("an SOS is dated when it came", async () => {
   assert(Number(count) * (unit === "s" ? 1000 : 60_000) <= cluster.now() - before + 2000, count);
   const times = page.locator('dt:text-is("Raised") + dd, .timeline time');
   await eventually("its times agree", async () => new Set(await times.allInnerTexts()).size === 1);
-  assert.doesNotMatch(await page.locator(".explanation").innerText(), /\dZ/);
+  assert.doesNotMatch(await page.locator("aside").innerText(), /\dZ/);
 });
 
 test("a corridor alert draws the plan that was broken, and no later one", async () => {
@@ -95,4 +104,10 @@ test("a corridor alert draws the plan that was broken, and no later one", async 
   await eventually("it is drawn", async () => (await drawn("corridor")) ?? remark.isVisible());
   assert.equal(await drawn("corridor"), undefined);
   assert.deepEqual(faults, []);
+});
+
+test("open C18: a corridor alert draws a corridor that has since been replaced", async () => {
+  await page.getByRole("heading", { name: "Off its plan: strays" }).waitFor();
+  await eventually("its track is drawn", () => drawn("driven"));
+  stillOpen("C18", await drawn("corridor"));
 });

@@ -39,6 +39,11 @@ export async function eventually(what, look) {
   throw new Error(`gave up waiting until ${what}`, { cause: failure });
 }
 
+/** An expected failure, which passes only while its bug is open. @param {string} id @param {unknown} isRight */
+export function stillOpen(id, isRight) {
+  assert(!isRight, `${id} seems to be fixed, so make this a plain test`);
+}
+
 export class Cluster {
   folder = fs.mkdtempSync(path.join(os.tmpdir(), "convoy-console-"));
   data = path.join(this.folder, "cluster");

@@ -52,6 +52,7 @@ test("a tenant follows, tags and guards its own trucks, and is sent nothing of a
   await page.locator('a[href^="#/incident/"]').first().click();
   await page.getByText("and 4 of other fleets").waitFor();
   await page.getByText(/^Tracks from/).waitFor();
+  await page.getByText("Only the control room acts on alerts.").waitFor();
   sharedLink = page.url();
   await page.getByRole("link", { name: "truck-1", exact: true }).click();
   await page.getByText("Change its tags").click();

@@ -67,12 +67,12 @@ let heard;
 let heardFrom = 0;
 
 /** Whether an alert has come since the pulse before, from whichever node. @param {Pulse} pulse */
-function hear({ surfaced, published }) {
-  const news = surfaced.filter(
+function hear({ surfaced, marks, published }) {
+  const news = marks.filter(
     ([slice, mark]) => slice >= heardFrom && slice > (heard?.get(mark) ?? -1),
   );
   const isNews = Boolean(heard) && news.length > 0;
-  heardFrom = Math.max(heardFrom, Math.min(published, surfaced[0]?.[0] ?? 0));
+  heardFrom = Math.max(heardFrom, Math.min(published, surfaced));
   heard = new Map([...(heard ?? [])].filter(([, slice]) => slice >= heardFrom));
   for (const [slice, mark] of news) heard.set(mark, slice);
   return isNews;

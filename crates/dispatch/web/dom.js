@@ -106,10 +106,14 @@ export function draftAll(key, element, bindings) {
   return () => keep({});
 }
 
-/** Saves an answer as a file. @param {string} path @param {import("./api.js").Query} query @param {string} name */
-export async function download(path, query, name) {
+/**
+ * Saves an answer as a file.
+ * @param {string} path @param {import("./api.js").Query} query @param {string} name
+ * @param {(answer: Blob) => Promise<Blob>} [rework]
+ */
+export async function download(path, query, name, rework) {
   const href = URL.createObjectURL(
-    await request(path, { query, timeoutMs: DOWNLOAD_MS_MAX, isLogged: true }),
+    await request(path, { query, timeoutMs: DOWNLOAD_MS_MAX, isLogged: true }).then(rework),
   );
   h("a", { href, download: name.replace(/[^\w.-]/g, "_") }).click();
   setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_MS_MAX);

@@ -199,7 +199,8 @@ async function signIn() {
     } catch (error) {
       if (error instanceof Refusal && error.status === 401) {
         forgetDrafts();
-        const revoked = "Your token has been revoked, so this console shows no more alerts.";
+        const revoked =
+          "Your token has been revoked or has expired, so this console shows no more alerts.";
         const why = sessionStorage.getItem(REFUSED_KEY) ? revoked : "";
         await askForToken(failure || (session.token ? "That token is unknown." : why));
       } else {

@@ -47,7 +47,8 @@ interface Pulse {
   located: number;
   rules: number;
   attention: number;
-  surfaced: [slice: number, mark: number][];
+  surfaced: number;
+  marks: [slice: number, mark: number][];
   now_ms: number;
   charter: Charter;
   saved_per_s: number;

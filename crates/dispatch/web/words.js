@@ -17,9 +17,11 @@ export function clock(time) {
   return isToday ? timeOfDay.format(date) : `${day.format(date)}, ${timeOfDay.format(date)}`;
 }
 
-/** An alert's explanation, with an alarm's times like all others. @param {string} text */
+/** An alert's explanation or a mute's terms, with their times like all others. @param {string} text */
 export const explained = (text) =>
-  text.replace(/(?<= of )\d{4}-\d\d-\d\dT[\d:.]+Z/g, (it) => (Date.parse(it) ? clock(it) : it));
+  text.replace(/(?<= of |, until )\d{4}-\d\d-\d\dT[\d:.]+Z/g, (it) =>
+    Date.parse(it) ? clock(it) : it,
+  );
 
 /** @param {number} ms */
 export function span(ms) {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::query::Surfaced;
+use super::query::Waiting;
 use super::{Board, RECENT_MS, backlog};
 use crate::actions::{Action, pins};
 use crate::ledger::{self, Found};
@@ -40,8 +40,8 @@ pub struct Beat {
     /// The slice after which moving incidents were last looked up.
     pub located: Slice,
     pub rules: u64,
-    pub attention: usize,
-    pub surfaced: Vec<Surfaced>,
+    #[serde(flatten)]
+    pub waiting: Waiting,
     /// Whether it is still looking for old alerts.
     #[serde(skip)]
     pub is_filling: bool,
@@ -51,7 +51,7 @@ impl Beat {
     fn renew(&mut self, board: &mut Board) {
         board.pages.get_mut().clear();
         board.shares.take();
-        (self.attention, self.surfaced) = board.attention();
+        self.waiting = board.attention();
         (self.revision, self.published) = (rand::random(), board.published);
         self.rules = board.rules.version;
         self.is_filling = !board.backlog.is_read() && board.has_room();

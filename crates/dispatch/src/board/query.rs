@@ -230,8 +230,16 @@ pub struct Detail {
 #[derive(Serialize)]
 pub struct Mark(String, Section, IncidentKind, usize, f64, f64, bool, Option<Concern>);
 
-/// The slice in which an alert surfaced, and a hash of its ID and its raising.
-pub type Surfaced = (Slice, u32);
+/// The incidents that need attention, as far as a console's count and its sound need them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Waiting {
+    #[serde(rename = "attention")]
+    pub count: usize,
+    /// The last slice in which one surfaced.
+    pub surfaced: Slice,
+    /// For the latest, the slice in which each surfaced, and a hash of its ID and its raising.
+    pub marks: Vec<(Slice, u32)>,
+}
 
 type Entry<'a> = (&'a IncidentId, &'a Incident);
 
@@ -302,19 +310,23 @@ impl Board {
         Ok(marks.collect())
     }
 
-    /// How many incidents need attention, and those of them that surfaced last, the latest first.
-    pub fn attention(&self) -> (usize, Vec<Surfaced>) {
+    pub fn attention(&self) -> Waiting {
         let mut waiting =
             Vec::from_iter(self.iter().filter(|it| Section::of(it.1) == Some(Section::Attention)));
-        let (count, latest) = (waiting.len(), waiting.iter().map(|it| it.1.surfaced).max());
+        let (count, surfaced) =
+            (waiting.len(), waiting.iter().map(|it| it.1.surfaced).fold(0, Slice::max));
         // An alarm surfaces ahead of the published slice, in which others may yet do so.
-        waiting.retain(|it| it.1.surfaced >= self.published.min(latest.unwrap_or(0) - 1));
+        waiting.retain(|it| it.1.surfaced >= self.published.min(surfaced - 1));
         waiting.sort_by_key(|it| Reverse(it.1.surfaced));
         let mark = |(id, it): Entry| {
             let name = format!("{id} {}", String::from(it.raising()));
             (it.surfaced, xxh3_64(name.as_bytes()) as u32)
         };
-        (count, waiting.into_iter().take(SURFACED_MAX).map(mark).collect())
+        Waiting {
+            count,
+            surfaced,
+            marks: waiting.into_iter().take(SURFACED_MAX).map(mark).collect(),
+        }
     }
 
     pub fn actions_on(&self, id: &IncidentId) -> &[Action] {

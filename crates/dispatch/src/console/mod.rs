@@ -149,11 +149,12 @@ async fn pulse(
         return Ok(Json(pulse).into_response());
     };
     let count = move |board: &Board| board.seen_by(Some(&viewer), Board::attention);
-    let (attention, surfaced) = dispatch.board.read(count).await?;
+    let waiting = dispatch.board.read(count).await?;
     let beat = pulse.beat;
     let told = json!({
         "revision": beat.revision, "published": beat.published, "located": beat.located,
-        "rules": 0, "attention": attention, "surfaced": surfaced, "now_ms": pulse.now_ms,
+        "rules": 0, "attention": waiting.count, "surfaced": waiting.surfaced,
+        "marks": waiting.marks, "now_ms": pulse.now_ms,
         "charter": {"settings": pulse.charter.settings, "clock_speed": pulse.charter.clock_speed},
         "saved_per_s": 0, "saved_at_ms": pulse.saved_at_ms, "problems": [], "nodes": pulse.nodes,
     });

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::board::incident::{Happening, Names};
 use crate::board::query::{Detail, TimelineEntry};
+use crate::triage::ranking::Ranking;
 
 pub struct Replay {
     pub detail: Detail,
@@ -75,10 +76,12 @@ fn at_formulas(text: &str, edit: impl Fn(&mut String)) -> Cow<'_, str> {
 impl Replay {
     pub fn geojson(&self) -> Vec<u8> {
         let Detail { summary, members, timeline, actions, .. } = &self.detail;
+        let Ranking { priority, reasons, since, motion, .. } = &summary.ranking;
         let about = json!({
             "role": "incident", "id": summary.id, "kind": summary.kind, "state": summary.state,
             "started": summary.started, "ended": summary.ended, "explanation": summary.explanation,
-            "members": members, "timeline": timeline, "actions": actions,
+            "raised": summary.raised, "since": since, "priority": priority, "reasons": reasons,
+            "motion": motion, "members": members, "timeline": timeline, "actions": actions,
             "from": rfc3339(self.window.start), "until": rfc3339(self.window.end),
         });
         let incident = feature([Point::from_degrees(summary.lat, summary.lon)].into_iter(), about);
@@ -111,6 +114,20 @@ impl Replay {
             Happening::Alarm { explanation } => explanation.clone(),
             Happening::Ended { reason, into: None } => reason.clone(),
         }
+    }
+
+    /// What its page says above the timeline, as names and values.
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        let Ranking { priority, reasons, since, motion, .. } = &self.detail.summary.ranking;
+        let mut facts = vec![
+            ("since", since.to_string()),
+            ("raised", self.detail.summary.raised.to_string()),
+            ("priority", priority.to_string()),
+        ];
+        facts.extend(reasons.iter().map(|it| ("reason", format!("{}: {}", it.points, it.text))));
+        facts.extend(motion.map(|it| ("speed_kmh", it.speed_kmh.to_string())));
+        facts.extend(motion.and_then(|it| Some(("heading_deg", it.heading_deg?.to_string()))));
+        facts
     }
 
     pub fn csv(&self) -> Vec<u8> {
@@ -147,6 +164,9 @@ impl Replay {
                 &inert(&action.by),
                 &inert(&action.note),
             ]);
+        }
+        for (name, value) in self.facts() {
+            write([&id, "fact", &last_seen, "", "", "", name, "", &inert(&value)]);
         }
         if self.whole.may_lack_late {
             let note = "late positions and alarms may be missing";

@@ -163,7 +163,8 @@ pub async fn post(
         Err(ZonesTaken { cause: ApiError::new(StatusCode::PRECONDITION_FAILED, why).into(), taken })
     };
     let now_ms = service.stamp_ms().await?;
-    let logged = Change::new(caller.name, now_ms, "zones.imported", "").with(some(shapes.keys()));
+    let logged = Change::new(caller.name, now_ms, "zones.imported", "")
+        .with(Change::list(shapes.keys().cloned(), shapes.len()));
     let plan = |rules: &Rules| {
         check(rules).map_err(|it| ServiceError::Rejected(it.cause.error))?;
         zones::save(rules, &shapes, now_ms)

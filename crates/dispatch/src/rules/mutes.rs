@@ -43,7 +43,7 @@ pub struct Mute {
 }
 
 impl Mute {
-    fn is_over(&self, now: Timestamp) -> bool {
+    pub(super) fn is_over(&self, now: Timestamp) -> bool {
         self.ended || self.until <= now
     }
 

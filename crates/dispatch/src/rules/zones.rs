@@ -15,7 +15,7 @@ use super::former::Former;
 use super::mutes::Mute;
 use super::shape::{GeoJson, Shape};
 use super::{Rules, former};
-use crate::input::{Named, check_name};
+use crate::input::{Named, check_name, stamp};
 use crate::triage::weights;
 use crate::webhooks::endpoints;
 use crate::{Shared, board, store};
@@ -239,7 +239,13 @@ pub async fn delete(
     let now_ms = dispatch.service.stamp_ms().await?;
     let plan = |rules: &Rules| deleting(rules, &name, now_ms);
     let logged = Change::new(caller.name, now_ms, "zone.deleted", &name);
-    super::change(&dispatch, logged, |rules| outlines(rules, [&name]), plan).await?;
+    let was = |rules: &Rules| {
+        let holds = |it: &Mute| it.zone.as_ref() == Some(&name) && !it.is_over(stamp(now_ms));
+        let muted = if rules.mutes.iter().any(holds) { ", muted" } else { "" };
+        let risk = if rules.weights.risk_zones.contains(&name) { ", a zone of risk" } else { "" };
+        outlines(rules, [&name]) + muted + risk
+    };
+    super::change(&dispatch, logged, was, plan).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

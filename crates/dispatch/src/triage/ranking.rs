@@ -12,8 +12,8 @@ use convoy_triage::{IncidentId, Subject};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct PriorityReason {
-    points: u32,
-    text: String,
+    pub points: u32,
+    pub text: String,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]

@@ -455,8 +455,8 @@ async fn a_meeting_that_comes_and_goes_without_a_coordinator_is_raised_but_no_de
         story.run(back_in + 5, Vec::new()).await;
         assert_eq!(story.unhandled().await, ["field-00"], "back in {back_in}");
         // A console chimes when this grows.
-        let (_, surfaced) = survivor.dispatch.board.read(Board::attention).await.unwrap();
-        assert!(surfaced[0].0 >= FIRST + back_in, "it is no news");
+        let waiting = survivor.dispatch.board.read(Board::attention).await.unwrap();
+        assert!(waiting.surfaced >= FIRST + back_in, "it is no news");
     }
 }
 

@@ -1,12 +1,14 @@
 // The cluster: its nodes, its cells on the map, what it takes in and how soon it alerts.
 
-import { answersAt, get, nodes, originOf } from "../api.js";
+import { answersAt, get, json, nodes, originOf } from "../api.js";
 import { causeOf, chip, fill, h, table, tableRow } from "../dom.js";
 import { project } from "../map/canvas.js";
 import { area, hue, label } from "../map/layers.js";
 import { TrafficMap } from "../map/traffic.js";
 import { bytes, number, plural } from "../words.js";
 
+/** A node answers within 2 s. */
+const STATUS_TIMEOUT_MS = 4000;
 const REFRESH_MS = 2000;
 const CALLED_MAX = 32;
 const SLICES_SHOWN = 60;
@@ -209,7 +211,7 @@ export function clusterPage(main, signal) {
   };
   // Not by the pulse, which stops when this page matters most.
   const load = async () => {
-    await get("/console/status").then(show, showFailure);
+    await json("/console/status", { timeoutMs: STATUS_TIMEOUT_MS }).then(show, showFailure);
     if (!signal.aborted) setTimeout(load, REFRESH_MS);
   };
   load();

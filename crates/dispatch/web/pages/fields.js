@@ -1,6 +1,6 @@
 // Inputs and hints that several pages share.
 
-import { get, may, vehicleLink } from "../api.js";
+import { get, may, session, vehicleLink } from "../api.js";
 import { causeOf, fill, h, options } from "../dom.js";
 import { number } from "../words.js";
 
@@ -15,6 +15,16 @@ export const readOnlyHint = () =>
     "hint read-only",
     "Your token can only look. To act, ask your admin for a dispatch token.",
   );
+
+/** The same, for a page of incidents. No token of a tenant acts on those. */
+export const noActionsHint = () =>
+  session.tenant
+    ? h("p", "hint read-only", "Only the control room acts on alerts.")
+    : readOnlyHint();
+
+/** A time to look at. Its form refuses a mistyped year. */
+export const timeInput = () =>
+  h("input", { type: "datetime-local", min: "2000-01-01T00:00", max: "2999-12-31T23:59" });
 
 /** Calls `job` once the typing has paused. @param {HTMLElement} control @param {() => void} job */
 export function afterTyping(control, job) {

@@ -40,7 +40,7 @@ import {
   title,
   whereabouts,
 } from "../words.js";
-import { readOnlyHint } from "./fields.js";
+import { noActionsHint } from "./fields.js";
 import { plansOf } from "./plan-form.js";
 import { drawCorridors } from "./plans.js";
 import { Replay } from "./replay.js";
@@ -169,7 +169,7 @@ function priority(incident) {
   const sum = reasons.length ? ended && " (halved, since it has ended)" : " (nothing raises it)";
   return [
     h("li", {}, priorityBadge(incident), sum),
-    ...reasons.map(({ points, text }) => h("li", "reasons", `+${points} ${text}`)),
+    ...reasons.map(({ points, text }) => h("li", "reasons", `+${points} ${explained(text)}`)),
   ];
 }
 
@@ -314,7 +314,7 @@ export function incidentPage(main, signal, id) {
 
   const mute = muteForm(`mute ${id}`, () => ({ vehicles: detail?.members }));
   const muting = mayAct() && h("details", {}, h("summary", {}, "Mute these vehicles"), mute);
-  const acting = mayAct() ? h("div", "stack", note, buttons) : readOnlyHint();
+  const acting = mayAct() ? h("div", "stack", note, buttons) : noActionsHint();
   const body = h(
     "div",
     "body",

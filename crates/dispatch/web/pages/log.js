@@ -3,7 +3,8 @@
 import { get, incidentLink } from "../api.js";
 import { button, field, fill, h, table, tableRow } from "../dom.js";
 import { watch } from "../live.js";
-import { clock } from "../words.js";
+import { clock, explained } from "../words.js";
+import { timeInput } from "./fields.js";
 
 const PAGE_ROWS = 100;
 
@@ -12,18 +13,19 @@ function row({ at, by, what, subject, detail, was }) {
   const named = what.startsWith("incident.")
     ? h("a", { href: incidentLink(subject) }, subject)
     : subject;
+  const told = what.startsWith("mute.") ? explained : String;
   const deed = [
     `${what.replace(/[._]/g, " ")} `,
     named,
-    h("div", "quiet", detail),
-    was && h("div", "quiet", `Was: ${was}`),
+    h("div", "quiet", told(detail)),
+    was && h("div", "quiet", `Was: ${told(was)}`),
   ];
   return tableRow([[clock(at), h("div", "quiet", by)], deed]);
 }
 
 /** @type {Page} */
 export function logPage(main, signal) {
-  const [rows, pager, from] = [h("tbody"), h("div", "row"), h("input", { type: "datetime-local" })];
+  const [rows, pager, from] = [h("tbody"), h("div", "row"), timeInput()];
   /** @type {number | null} The entry before the first that is shown. By default, the latest are. */
   let after = null;
   /** The first entry that is not shown. */
@@ -60,7 +62,7 @@ export function logPage(main, signal) {
     );
   };
   const refresh = watch(signal, (pulse) => after === null && !from.value && pulse.published, load);
-  from.onchange = refresh;
+  from.onchange = () => from.checkValidity() && refresh();
   const about = "Actions on incidents, changes and exports, for as long as alerts are retained.";
   const card = h(
     "section",

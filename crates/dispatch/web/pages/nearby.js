@@ -5,6 +5,7 @@ import { button, field, fill, form, h, refuse, table, tableRow } from "../dom.js
 import { unproject } from "../map/canvas.js";
 import { colour, disc } from "../map/layers.js";
 import { clock, number, span } from "../words.js";
+import { timeInput } from "./fields.js";
 
 const TIMEOUT_MS = 600_000;
 const ROWS_MAX = 100;
@@ -20,7 +21,7 @@ export function nearbyPanel(vehicle, replay) {
     value: "100",
     required: true,
   });
-  const ends = [0, 1].map(() => h("input", { type: "datetime-local" }));
+  const ends = [0, 1].map(timeInput);
   const [hint, results] = [h("p", "hint"), h("div", "stack contacts")];
   /** @param {Pair | null} picked */
   const aim = (picked) => {

@@ -7,6 +7,8 @@ import { area, colour, disc, ringsOf } from "../map/layers.js";
 import { nameInput } from "./fields.js";
 
 const GRIP_PX = 14;
+/** A width below this share of an outline's length is none. */
+const ROUNDING = 1e-6;
 const HINTS = {
   drawing: "Click the zone's corners on the map.",
   editing: "Drag a corner to move it, click one to remove it, or click elsewhere to add one.",
@@ -25,6 +27,14 @@ function cheapestPlace(ring, added) {
     return far(from, added) + far(added, to) - far(from, to);
   });
   return costs.indexOf(Math.min(...costs)) + 1;
+}
+
+/** @param {Pair[]} corners */
+function areInLine([[x0, y0], ...rest]) {
+  const arms = rest.map(([x, y]) => [x - x0, y - y0]);
+  const [far] = arms.toSorted((a, b) => Math.hypot(...b) - Math.hypot(...a));
+  const slack = ROUNDING * Math.hypot(...far) ** 2;
+  return arms.every(([x, y]) => Math.abs(x * far[1] - y * far[0]) <= slack);
 }
 
 /** The zone of a name, as the cluster has it now. @param {string} name */
@@ -71,6 +81,8 @@ export class OutlineEditor {
 
   /** @param {Zone} zone */
   edit(zone) {
+    if (this.#work.value.steps.length > 1 && !confirm("Drop the outline that you have not saved?"))
+      return;
     const rings = ringsOf(zone);
     this.map.fit(rings.flat());
     if (rings.length > 1) this.#begin("renaming", zone.properties.name, []);
@@ -135,6 +147,8 @@ export class OutlineEditor {
     const isReshaped = work.steps.length > 1 || !work.old;
     if (isReshaped && corners.length < 3)
       throw new Error("Click at least three corners on the map.");
+    if (isReshaped && areInLine(corners))
+      throw new Error("Not saved: corners in one line enclose nothing.");
     const checkOld = async () => {
       const zone = await savedZone(work.old);
       if (!zone) throw new Error(`Not saved: a colleague has renamed or deleted ${work.old}.`);

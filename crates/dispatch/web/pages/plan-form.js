@@ -1,11 +1,12 @@
 // Makes a plan for a vehicle, or changes one. A change sends all that is saved but for the edited fields.
 
 import { get, session } from "../api.js";
-import { button, field, fill, form, h, options } from "../dom.js";
-import { Edit } from "../edit.js";
+import { button, field, fill, form, h, options, remembered } from "../dom.js";
+import { Edit, valuesOf } from "../edit.js";
 import { clusterNow, live } from "../live.js";
 import { project, unproject } from "../map/canvas.js";
 import { colour, disc, stroke } from "../map/layers.js";
+import { clock } from "../words.js";
 import { nameInput, tagField } from "./fields.js";
 
 /** @typedef {import("../edit.js").Binding} Binding */
@@ -85,6 +86,11 @@ export function planForm(vehicle, map, listed, onSaved) {
     route = corners;
     map.redraw();
   };
+  /** @param {Pair[]} corners */
+  const redraw = (corners) => {
+    draw(corners);
+    keepDraft();
+  };
   /** @type {Record<string, Binding>} */
   const bindings = {
     tag: { read: () => tag.read() || null, write: (value) => tag.write(value ?? "") },
@@ -117,11 +123,18 @@ export function planForm(vehicle, map, listed, onSaved) {
     tag.sort.options[0].text = plan && plan.vehicles.length > 1 ? "Its vehicles" : ONLY_THIS;
   };
   name.oninput = followName;
+  const draft = remembered(`plan ${vehicle}`, /** @type {Record<string, any> | null} */ (null));
+  /** A saved plan's values are not kept, since they would come back as edits over a colleague's. */
+  const keepDraft = () => {
+    draft.value = opened ? null : { ...valuesOf(bindings), name: name.value };
+    draft.save();
+  };
   /** Drops all edits. @param {string} id */
   const begin = (id) => {
     name.value = id;
     edit = new Edit(bindings, fetchSaved);
     followName();
+    Object.assign(draft, { value: null }).save();
   };
   const save = async () => {
     const id = name.value.trim();
@@ -134,6 +147,11 @@ export function planForm(vehicle, map, listed, onSaved) {
       // A new corridor says nothing of where the vehicle has been.
       const isRedrawn = "route" in edited || "width_m" in edited;
       if (isRedrawn && !edited.from && Date.parse(plan.from ?? "") < clusterNow()) plan.from = null;
+      const startMs = Date.parse(plan.from ?? "") || clusterNow();
+      if (Date.parse(plan.until ?? "") <= startMs)
+        throw new Error(
+          `Not saved: Plan until must be after ${clock(startMs)}, when the plan starts.`,
+        );
       if (plan.tag !== saved.tag) {
         plan.vehicles = plan.tag ? [] : [vehicle];
         const question = `Take ${id} from ${holders(saved)}, and give it to ${holders(plan)}?`;
@@ -159,14 +177,14 @@ export function planForm(vehicle, map, listed, onSaved) {
       "div",
       "row",
       field("Width (m)", width),
-      button("Undo", () => draw(route.slice(0, -1)), "repeats"),
-      button("Clear route", () => draw([])),
+      button("Undo", () => redraw(route.slice(0, -1)), "repeats"),
+      button("Clear route", () => redraw([])),
     ),
     h("div", "row", field("Longest stop (min)", stop), field("Longest silence (min)", dark)),
     !session.tenant && ZONES.map(([, label], index) => field(label, zones[index])),
   );
   const element = h("details", { name: "map tool" }, h("summary", {}, "Give it a plan"));
-  const pick = (/** @type {Pair} */ place) => draw([...route, unproject(place)]);
+  const pick = (/** @type {Pair} */ place) => redraw([...route, unproject(place)]);
   element.ontoggle = () => {
     if (!fields.parentNode) element.append(fields);
     if (element.open) map.onPick = pick;
@@ -179,7 +197,14 @@ export function planForm(vehicle, map, listed, onSaved) {
     stroke(map, [corners], colour("accent"), 2);
     corners.forEach((corner) => disc(map, map.toScreen(corner), 5, colour("accent")));
   });
+  fields.addEventListener("input", keepDraft);
+  const left = draft.value;
   begin("");
+  if (left) {
+    name.value = left.name;
+    for (const [key, { write }] of Object.entries(bindings)) write(left[key]);
+    keepDraft();
+  }
   return {
     element,
     /** @param {string} id */

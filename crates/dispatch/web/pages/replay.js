@@ -1,7 +1,7 @@
 // Replays the tracks of an incident or a vehicle on a map, with a trip's normal paths under them.
 
 import { json } from "../api.js";
-import { button, fill, h, options, tick } from "../dom.js";
+import { button, causeOf, fill, h, options, tick, toast } from "../dom.js";
 import { clusterNow, on, raisedAt } from "../live.js";
 import { MapView, project } from "../map/canvas.js";
 import { colour, disc, drawZones, hue, label, mark, stroke } from "../map/layers.js";
@@ -107,7 +107,9 @@ export class Replay {
   );
   #follow = h("input");
   #legend = h("div", "legend", "Loading the tracks…");
-  #later = button("Later", () => this.load(this.until), "small");
+  #later = button("Later", () => this.#step(STEP_MS), "small repeats");
+  /** @type {number | undefined} The start of a window that has been stepped to, and has yet to come. */
+  #awaited;
 
   /** @param {string} path of the tracks @param {AbortSignal} signal */
   constructor(path, signal) {
@@ -125,7 +127,7 @@ export class Replay {
     this.#slider.oninput = () => this.#seek(this.#slider.valueAsNumber);
     this.#follow.onchange = () =>
       this.#follow.checked ? this.map.fit(this.#positions(), 600) : this.#showAll();
-    const earlier = button("Earlier", () => this.load(this.from - STEP_MS), "small");
+    const earlier = button("Earlier", () => this.#step(-STEP_MS), "small repeats");
     const controls = [
       this.#play,
       this.#speed,
@@ -174,6 +176,7 @@ export class Replay {
 
   /** Shows another vehicle too, and goes to an instant. @param {string} vehicle @param {number} time */
   async add(vehicle, time) {
+    this.element.scrollIntoView({ block: "nearest" });
     if (!this.tracks.some((it) => it.vehicle === vehicle)) {
       this.#added.add(vehicle);
       const epoch = ++this.#epoch;
@@ -206,6 +209,16 @@ export class Replay {
     this.#isLive = this.until > askedAt - OVERLAP_MS;
     this.#showAll();
     this.#seek(this.until);
+  }
+
+  /** It does not wait, since its button would take no click meanwhile. @param {number} byMs */
+  #step(byMs) {
+    const from = (this.#awaited ?? (byMs < 0 ? this.from : this.until - byMs)) + byMs;
+    if (from >= clusterNow()) return;
+    this.#awaited = from;
+    this.load(from)
+      .catch((error) => toast(causeOf(error), true))
+      .finally(() => this.#awaited === from && (this.#awaited = undefined));
   }
 
   /** Loads the half hour that ends a little after an instant, or now. @param {number} time */

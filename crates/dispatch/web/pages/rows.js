@@ -34,7 +34,7 @@ export function priorityBadge({ alert, priority }) {
 function description(incident) {
   const { id, state, ended, explanation, reasons, earlier, decision } = incident;
   const [note, motion] = [incident.last_action, facts(incident).join(" · ")];
-  const why = reasons.map(({ text }) => text).join(" · ");
+  const why = reasons.map(({ text }) => explained(text)).join(" · ");
   return [
     h(
       "div",

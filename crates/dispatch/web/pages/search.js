@@ -1,10 +1,10 @@
 // Searches all the alerts that are retained.
 
 import { get, isSame, json } from "../api.js";
-import { button, causeOf, draft, draftAll, field, fill, form, h, options } from "../dom.js";
+import { button, causeOf, draft, draftAll, field, fill, form, h, options, refuse } from "../dom.js";
 import { on } from "../live.js";
 import { KINDS, clock, plural } from "../words.js";
-import { readOnlyHint, tagField, vehicleLinks } from "./fields.js";
+import { noActionsHint, tagField, timeInput, vehicleLinks } from "./fields.js";
 import { IncidentList } from "./rows.js";
 
 const PAGE_ROWS = 50;
@@ -148,13 +148,14 @@ export function searchPage(main, signal, asked) {
     "search-kind",
     h("select", {}, options([["", "Any"], ...Object.entries(KINDS)])),
   );
-  const [from, until] = ["from", "until"].map((end) =>
-    draft(`search-${end}`, h("input", { type: "datetime-local" })),
-  );
+  const [from, until] = ["from", "until"].map((end) => draft(`search-${end}`, timeInput()));
   if (asked) state.value = asked;
   const instant = (/** @type {HTMLInputElement} */ it) =>
     it.value && new Date(it.value).toISOString();
-  const search = () =>
+  const search = () => {
+    if (!from.reportValidity() || !until.reportValidity()) return;
+    if (until.value && from.value >= until.value)
+      return refuse(from, `This must be before ${clock(instant(until))}.`);
     results.start({
       vehicle: vehicle.value.trim(),
       state: state.value,
@@ -163,6 +164,7 @@ export function searchPage(main, signal, asked) {
       from: instant(from),
       until: instant(until),
     });
+  };
   const fields = [
     h("div", "row", field("Vehicle", vehicle), field("State", state), field("Kind", kind)),
     vehicleLinks(vehicle),
@@ -178,7 +180,7 @@ export function searchPage(main, signal, asked) {
     "section",
     "card stack",
     h("h1", {}, "Search"),
-    readOnlyHint(),
+    noActionsHint(),
     form("Search", search, fields),
   );
   main.append(h("div", "page", card, h("section", "card flush", results.element)));

@@ -17,7 +17,7 @@ import {
 import { Edit, asText, asTick } from "../edit.js";
 import { clusterNow, watch } from "../live.js";
 import { clock, motionWords, span, whereabouts } from "../words.js";
-import { readOnlyHint } from "./fields.js";
+import { readOnlyHint, timeInput } from "./fields.js";
 import { nearbyPanel } from "./nearby.js";
 import { plansPanel } from "./plans.js";
 import { Replay } from "./replay.js";
@@ -67,7 +67,10 @@ function heading(
       ["Watched by", watched_by && WATCHERS[watched_by]],
       ["Owner", tags.owner],
       ["Cargo", tags.cargo],
-      ["Refused", refusal && `${clock(refusal.at)}, ${refusal.status}: ${refusal.reason}`],
+      [
+        refusal?.reason.includes(" s old, and is kept") ? "Late, but kept" : "Refused",
+        refusal && `${clock(refusal.at)}, ${refusal.status}: ${refusal.reason}`,
+      ],
     ]),
   ];
 }
@@ -97,6 +100,15 @@ function tagsForm(vehicle, refresh) {
   };
 }
 
+/** An export has its late rows last. @param {Blob} csv of one vehicle, whose second column is the time */
+async function inTimeOrder(csv) {
+  const [head, ...lines] = (await csv.text()).match(/(?:"[^"]*"|[^"\n])*\n/g) ?? [""];
+  const timeOf = (/** @type {string} */ line) => line.replace(/"[^"]*"/g, "").split(",")[1];
+  const rows = lines.map((line) => ({ line, time: Number(timeOf(line)) }));
+  rows.sort((a, b) => a.time - b.time);
+  return new Blob([head, ...rows.map(({ line }) => line)], { type: csv.type });
+}
+
 /** @type {Page} */
 export function vehiclePage(main, signal, vehicle) {
   const name = encodeURIComponent(vehicle);
@@ -107,7 +119,7 @@ export function vehiclePage(main, signal, vehicle) {
   const [head, tagging, from] = [
     h("div", "stack"),
     h("div"),
-    h("input", { type: "datetime-local", required: true }),
+    Object.assign(timeInput(), { required: true }),
   ];
   const tags = tagsForm(vehicle, () => refresh());
   const plans = plansPanel(vehicle, replay.map);
@@ -134,7 +146,7 @@ export function vehiclePage(main, signal, vehicle) {
   const save = () => {
     const [from, until] = [replay.from, replay.until].map(Math.floor);
     const query = { vehicle, from, until, by: "time", late: "true" };
-    return download("/v1/export", query, `${vehicle}.csv`);
+    return download("/v1/export", query, `${vehicle}.csv`, inTimeOrder);
   };
   const bar = h(
     "div",

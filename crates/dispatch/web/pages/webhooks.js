@@ -27,17 +27,24 @@ const ALERT_KINDS = ["convoy", "route", "pace", "silent", "guard"];
 /** A receiver has 15 s to answer. */
 const TEST_TIMEOUT_MS = 25_000;
 
+/** @type {Map<string, string | null>} Why a test failed. That holds until the URL changes, or a message gets through. */
+const tests = new Map();
+
 /** @param {string} name */
 const webhookPath = (name) => `/v1/webhooks/${encodeURIComponent(name)}`;
 
 /** @param {Webhook} webhook @param {() => void} refresh @param {(name: string) => void} edit */
 function webhookRow(webhook, refresh, edit) {
   const { name, url, filter, lag_slices, delivered, problem, lost_slices } = webhook;
+  const standing = JSON.stringify([name, url, delivered]);
+  const testProblem = tests.get(standing);
   const remove = () =>
     confirm(`Delete the webhook ${name}?`) && send("DELETE", webhookPath(name)).then(refresh);
   const test = async () => {
     const path = `${webhookPath(name)}/test`;
     const { problem } = await json(path, { method: "POST", timeoutMs: TEST_TIMEOUT_MS });
+    tests.set(standing, problem);
+    refresh();
     toast(
       problem ? `The test failed: ${problem}` : `${name} took the test message`,
       Boolean(problem),
@@ -46,9 +53,11 @@ function webhookRow(webhook, refresh, edit) {
   const behind = `${plural(lag_slices, "slice")} behind`;
   const state = problem
     ? chip(`Failing, ${behind}`, "bad")
-    : lag_slices > LAG_SLICES_OK
-      ? chip(behind, "warn")
-      : chip("Up to date", "good");
+    : testProblem
+      ? chip("Failed its test", "bad")
+      : lag_slices > LAG_SLICES_OK
+        ? chip(behind, "warn")
+        : chip("Up to date", "good");
   const sends = [
     ...(filter.kinds.length ? filter.kinds : ["all alerts"]),
     ...filter.types,
@@ -62,7 +71,7 @@ function webhookRow(webhook, refresh, edit) {
     [
       state,
       lost_slices > 0 && chip(`${plural(lost_slices, "slice")} lost to retention`, "bad"),
-      h("div", "quiet", problem),
+      h("div", "quiet", problem || testProblem),
     ],
     number(delivered),
     h(

@@ -41,7 +41,8 @@ const DURATIONS = [
  * @param {...HTMLElement} fields
  */
 export function muteForm(key, target, ...fields) {
-  const [duration, note] = [h("select", {}, options(DURATIONS)), draft(key, h("input"))];
+  const duration = draft(`duration of ${key}`, h("select", {}, options(DURATIONS)));
+  const note = draft(key, h("input"));
   const mute = async () => {
     const body = { ...target(), duration_s: Number(duration.value), by: ownName() };
     await consume(note, (text) => send("POST", "/v1/mutes", { ...body, note: text }));
@@ -186,8 +187,11 @@ function zoneRow(zone, map, isMuted, editor) {
   );
 }
 
-/** @param {Mute} mute */
-function muteRow({ id, zone, tag, vehicles, until, by, note }) {
+/**
+ * It renews the row that a list has, since a click on a button that is being replaced is lost.
+ * @param {Mute} mute @param {HTMLElement} list
+ */
+function muteRow({ id, zone, tag, vehicles, until, by, note }, list) {
   const about = h(
     "div",
     "grow",
@@ -202,9 +206,10 @@ function muteRow({ id, zone, tag, vehicles, until, by, note }) {
       `${span(Date.parse(until) - clusterNow())} left, by ${by}${note && `: ${note}`}`,
     ),
   );
-  const element = h(
-    "li",
-    "row",
+  const element =
+    [...list.querySelectorAll("li")].find((it) => it.dataset.key === id) ?? h("li", "row");
+  fill(
+    element,
     about,
     may("dispatch") && button("Unmute", () => send("DELETE", `/v1/mutes/${id}`), "small"),
   );
@@ -247,7 +252,7 @@ export function zonesPage(main, signal) {
       mutes,
       rows(
         inForce.filter((mute) => [mute.zone, mute.tag, ...mute.vehicles].some(matches)),
-        muteRow,
+        (mute) => muteRow(mute, mutes),
         live.hasRules ? "No mutes." : "The mutes have not been read yet.",
       ),
     );

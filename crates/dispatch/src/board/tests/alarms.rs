@@ -55,7 +55,7 @@ fn each_alarm_between_two_closes_is_news_and_its_close_is_none() {
     let mut heard = std::collections::BTreeSet::new();
     for (count, alarm) in (1..).zip([told(359, 1), other.clone(), told(359, 2)]) {
         board.foresee(vec![alarm]);
-        heard.extend(board.attention().1);
+        heard.extend(board.attention().marks);
         assert_eq!(heard.len(), count);
     }
     let foreseen = board.attention();

@@ -125,8 +125,7 @@ fn a_convoy_alerts_on_leaving_a_muted_depot_and_stays_an_alert_on_entering_one()
     board.relocate(&ids, &[Some(at(ROAD)), Some(at(DEPOT))]);
     board.settle(board.now_ms());
     assert_eq!(board.waiting(), ["1-a0", "1-b0"]);
-    let (count, surfaced) = board.attention();
-    assert_eq!((count, surfaced[0].0), (2, 2));
+    assert_eq!((board.attention().count, board.attention().surfaced), (2, 2));
 }
 
 #[test]

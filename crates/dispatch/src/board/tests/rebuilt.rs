@@ -382,7 +382,7 @@ async fn a_lost_file_holds_up_neither_new_alerts_nor_those_of_other_hours() {
     node.dispatch.board.read(|_| ()).await.unwrap();
     cluster.tell(5 * HOUR + 1, starts("new", Kind::Convoy, ROAD));
     sleep(Duration::from_secs(30)).await;
-    let look = |board: &Board| (board.attention().0, board.is_complete());
+    let look = |board: &Board| (board.attention().count, board.is_complete());
     assert_eq!(node.dispatch.board.read(look).await, Ok((2, false)));
 }
 
@@ -395,7 +395,7 @@ async fn an_alert_of_the_same_hour_as_a_lost_file_is_listed_by_a_new_board() {
     cluster.stored.lock().lost = Some(FIRST + HOUR / 2);
     let node = cluster.node(false);
     sleep(Duration::from_secs(30)).await;
-    let waiting = node.dispatch.board.read(|board| board.attention().0).await.unwrap();
+    let waiting = node.dispatch.board.read(|board| board.attention().count).await.unwrap();
     assert_eq!(waiting, 1, "the alert is missing");
 }
 
