@@ -14,7 +14,7 @@ import {
   square,
 } from "./support.js";
 
-const [ARRIVAL_S, SILENT_S, BACK_S, AGAIN_S] = [60, 150, 420, 330];
+const [ARRIVAL_S, SILENT_S, BACK_S, AGAIN_S] = [60, 150, 420, 390];
 
 const cluster = new Cluster();
 after(async () => {
