@@ -14,3 +14,4 @@ State: open. None has been reproduced, unless it says so.
 - Seen once each: a cut-off coordinator logged `coordinating` in its stale term; ingest stopped after all three nodes restarted with one link cut; a recreated Kafka topic lost its first 100 records, on a mock without topic IDs.
 - `token revoke NAME` succeeds while a folder's token of that name works. Acknowledged alerts that outlive the retention return to attention. A lost partition's unhandled alerts leave the board.
 - A stuck clock's `jamming` alert ends after ten minutes while it is still sent. A replay omits an SOS with no earlier fix in view. With `retain 10min`, `verify` skipped routes in 7 of 14 runs.
+- After K45's fix, at a load of about 140, `twelve-nodes` did not recover in 90 s, and `routes` stalled ingest for 3.7 s at a power loss. On three cores, builds from before and after that fix passed `twelve-nodes` alike. The slack, which lengthens a failover on a late cluster, may explain the stall.
