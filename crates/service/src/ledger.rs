@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use convoy_core::Millis;
+use convoy_core::{Millis, Slice};
 use serde::{Deserialize, Serialize};
 
 /// Hours since 1970.
@@ -55,12 +55,21 @@ pub struct LedgerQuery {
     /// Sorted. Any key, if it is empty.
     pub keys: Vec<String>,
     pub limit: usize,
+    /// Files that were written before this slice was published are left unread.
+    pub filed_from: Slice,
 }
 
 impl LedgerQuery {
     /// Every entry after a number.
     pub fn after(ledger: Ledger, after: u64) -> Self {
-        Self { ledger, after, hours: Hour::MIN..=Hour::MAX, keys: Vec::new(), limit: usize::MAX }
+        Self {
+            ledger,
+            after,
+            hours: Hour::MIN..=Hour::MAX,
+            keys: Vec::new(),
+            limit: usize::MAX,
+            filed_from: Slice::MIN,
+        }
     }
 
     pub fn wants_hour(&self, hour: Option<Hour>) -> bool {

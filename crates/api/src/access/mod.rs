@@ -1,6 +1,6 @@
 //! Who is asking, and what they may do.
 //!
-//! One layer identifies the caller of every request but refuses nothing, so that health checks and
+//! One layer identifies the caller of every request but refuses only event streams, so that health checks and
 //! the console's files stay open. A handler states the scope that it needs by taking an [`Allowed`].
 //! That refuses tenants too, unless the handler says that it confines them, with [`scope::OrTenant`].
 
@@ -27,6 +27,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
+use crate::feed::events;
 use crate::{Api, ApiError};
 use issued::Issued;
 pub use tenant::Tenant;
@@ -80,6 +81,12 @@ impl Access {
             Ok(token) => self.identify(api, &token).await,
             Err(refusal) => Err(refusal),
         };
+        let of_stream = events::are_asked_for(&request).then(|| request.headers().clone());
+        let refuse = |refusal: ApiError| match &of_stream {
+            Some(headers) => events::answer(headers, Err(refusal)).into_response(),
+            None => refusal.into_response(),
+        };
+        let refusal = of_stream.as_ref().and(identity.as_ref().err()).cloned();
         let reads = request.method() == Method::GET && !is_from_tracker(&request);
         let caller = identity.as_ref().ok().filter(|it| reads && it.scopes.contains(&Scope::Read));
         let revoked = caller.map(|caller| caller.revoked.clone()).filter(|it| it.0.is_some());
@@ -90,9 +97,10 @@ impl Access {
             api.feed.expect_tenants();
             Box::pin(api.quotas.answer(tenant, request, next)).await.into_response()
         };
-        let mut response = match revoked {
-            Some(revoked) => answer_until(revoked, answer).await,
-            None => answer.await,
+        let mut response = match (refusal, revoked) {
+            (Some(refusal), _) => refuse(refusal),
+            (None, Some(revoked)) => answer_until(revoked, answer).await.unwrap_or_else(refuse),
+            (None, None) => answer.await,
         };
         for (name, value) in SAFETY_HEADERS {
             response.headers_mut().entry(name).or_insert(value);
@@ -154,14 +162,17 @@ fn path_token(request: &Request) -> Option<&str> {
 }
 
 /// A body that has begun ends in an error, which cuts the connection, so that it never looks whole.
-async fn answer_until(revoked: Revocation, answer: impl Future<Output = Response>) -> Response {
+async fn answer_until(
+    revoked: Revocation,
+    answer: impl Future<Output = Response>,
+) -> Result<Response, ApiError> {
     let response = tokio::select! {
         biased;
-        refusal = revoked.wait() => return refusal.into_response(),
+        refusal = revoked.wait() => return Err(refusal),
         response = answer => response,
     };
     if response.body().size_hint().exact().is_some() {
-        return response;
+        return Ok(response);
     }
     let (parts, body) = response.into_parts();
     let mut allowed =
@@ -170,7 +181,7 @@ async fn answer_until(revoked: Revocation, answer: impl Future<Output = Response
         let next = allowed.poll_next_unpin(context);
         next.map(|it| it.or_else(|| Some(Err(axum::Error::new(allowed.take_result()?)))))
     });
-    Response::from_parts(parts, Body::from_stream(cut))
+    Ok(Response::from_parts(parts, Body::from_stream(cut)))
 }
 
 /// A bearer token, or the password of Basic authentication.

@@ -5,14 +5,14 @@ use std::collections::HashMap;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request};
-use axum::http::{Method, StatusCode, header};
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::{BodyExt, Limited};
 use parking_lot::Mutex;
 
 use super::Tenant;
-use crate::feed::{EVENT_STREAM, events};
+use crate::feed::events;
 use crate::{ApiError, Places, Share};
 
 /// A node takes only one larger file at a time.
@@ -66,10 +66,10 @@ impl Quotas {
             let why = "a tenant's request has up to 2 MiB; send it in parts";
             return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, why));
         }
-        let accept = request.headers().get(header::ACCEPT).and_then(|it| it.to_str().ok());
-        let streams = route == "/v1/alerts" && accept.is_some_and(|it| it.contains(EVENT_STREAM));
         let places = match self.take(tenant.clone(), request.method(), route) {
-            Err(refusal) if streams => return events::answer(request.headers(), Err(refusal)),
+            Err(refusal) if events::are_asked_for(&request) => {
+                return events::answer(request.headers(), Err(refusal));
+            }
             taken => taken?,
         };
         let request = request.map(|it| Body::new(Limited::new(it, BODY_BYTES_MAX)));

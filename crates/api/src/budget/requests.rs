@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::{Method, header};
+use axum::http::Method;
 use axum::response::Response;
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use tokio::time::timeout;
 
 use super::{Client, Places, Share};
-use crate::feed::{EVENT_STREAM, events};
+use crate::feed::events;
 use crate::{ApiError, Limits};
 
 /// The connection's own share covers an answer of this size.
@@ -71,10 +71,8 @@ impl Requests {
             Some("alerts") => &self.alerts,
             _ => &self.others,
         };
-        let accept = request.headers().get(header::ACCEPT).and_then(|value| value.to_str().ok());
-        let wants_events = accept.is_some_and(|accept| accept.contains(EVENT_STREAM));
         let (place, body) = match kind.admit(request.body().size_hint()).await {
-            Err(refusal) if wants_events && route == "/v1/alerts" => {
+            Err(refusal) if events::are_asked_for(&request) => {
                 return events::answer(request.headers(), Err(refusal));
             }
             admitted => admitted?,

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::Request;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use convoy_service::wire::{Cursor, Progress};
 
@@ -18,6 +19,11 @@ use crate::{ApiError, ErrorBody};
 
 /// An event stream repeats its `published` event this often, so silence means a dead connection.
 const HEARTBEAT: Duration = Duration::from_secs(15);
+
+pub fn are_asked_for(request: &Request) -> bool {
+    let accept = || request.headers().get(header::ACCEPT)?.to_str().ok();
+    request.uri().path() == "/v1/alerts" && accept().is_some_and(|it| it.contains(EVENT_STREAM))
+}
 
 pub fn answer(
     request: &HeaderMap,

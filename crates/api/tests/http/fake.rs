@@ -50,6 +50,8 @@ pub struct Script {
     pub unreadable: Option<Ledger>,
     /// The numbers in a lost file of assessments.
     pub lost_assessments: std::ops::Range<u64>,
+    /// A file of assessments in a dead store: its last number, and the slice at which it was written.
+    pub stored_assessments: (u64, Slice),
     /// The slices whose groups need a lost file.
     pub lost_groups: std::ops::Range<Slice>,
     pub refuses_appends: bool,
@@ -405,7 +407,13 @@ impl Service for Fake {
     async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage> {
         let all = self.script.lock().ledgers.get(&query.ledger).cloned().unwrap_or_default();
         let last = all.len() as u64;
-        if query.after < last && self.script.lock().unreadable == Some(query.ledger) {
+        let (stored, filed) = self.script.lock().stored_assessments;
+        let needs_store = query.ledger == Ledger::Assessments
+            && query.after < stored
+            && filed >= query.filed_from;
+        if needs_store
+            || (query.after < last && self.script.lock().unreadable == Some(query.ledger))
+        {
             return Err(ServiceError::Unavailable("the store does not answer".into()));
         }
         let (lost, mut readable) = (self.script.lock().lost_assessments.clone(), last);

@@ -175,3 +175,35 @@ async fn a_tenants_webhook_gets_past_lost_files_of_groups_and_assessments() {
     assert_eq!(messages.iter().filter(|it| it["type"] == "group.started").count(), 3);
     assert_eq!(messages.last().unwrap()["type"], "alert.raised");
 }
+
+#[tokio::test]
+async fn new_alerts_reach_feeds_and_webhooks_while_the_hours_first_file_is_in_a_dead_store() {
+    let (old, [.., admin]) = with_tokens().await;
+    let admin =
+        crate::tenants::issue(&old, &admin, json!({"name": "all", "scopes": ["admin"]})).await;
+    let (token, head) = (tenant(&old, &admin, "a").await, FIRST + 30);
+    let Event::Group(group) = started(FIRST, "x", Kind::Convoy) else { unreachable!() };
+    old.fake.publish(vec![Event::Group(group.clone())]);
+    (FIRST..head).for_each(|_| old.fake.publish(Vec::new()));
+    feed(&old, &admin, true, (FIRST - 1, head)).await;
+    old.duties.abort();
+    old.fake.script.lock().stored_assessments = (1, FIRST);
+
+    let node = other_node(&old.fake).await;
+    let (taken, mut messages) = tokio::sync::mpsc::unbounded_channel();
+    let receive = async move |axum::Json(body): axum::Json<Value>| _ = taken.send(body);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let new = json!({"url": format!("http://{}", listener.local_addr().unwrap())});
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+    let hook = node.request(Method::PUT, "/v1/webhooks/pager").bearer_auth(&admin).json(&new);
+    assert!(crate::status(hook).await < 300);
+    let change =
+        GroupChange::Changed { joined: vec!["a::1".into()], left: Vec::new(), was: group.kind };
+    let joined = Event::Group(GroupEvent { change, size: group.size + 1, ..group });
+    node.fake.publish(vec![joined, started(head + 1, "y", Kind::Convoy)]);
+    for (token, triage) in [(&token, false), (&admin, true)] {
+        assert!(!feed(&node, token, triage, (head, head + 1)).await.is_empty());
+    }
+    let message = timeout(PATIENCE, messages.recv()).await.unwrap().unwrap();
+    assert_eq!(message["data"]["slice"], head + 1);
+}

@@ -228,6 +228,16 @@ async fn no_filter_tells_a_tenant_of_strangers_and_its_incident_ends_when_it_lea
 }
 
 #[tokio::test]
+async fn the_services_watches_take_none_of_the_tenants_room() {
+    let (node, [.., admin]) = with_tokens().await;
+    let rows = String::from_iter((0..75_000).map(|it| format!("t{}::{it},true\n", it % 40)));
+    for (token, rows) in [(&admin, &*rows), (&tenant(&node, &admin, "bee").await, "1,true\n")] {
+        let watch = node.post("/v1/tags", "text/csv", format!("vehicle,watched\n{rows}"));
+        json(watch.bearer_auth(token), 200).await;
+    }
+}
+
+#[tokio::test]
 async fn a_tenant_at_its_quotas_leaves_room_for_another() {
     let (node, [.., admin]) = with_tokens().await;
     let (hog, bee) = (tenant(&node, &admin, "hog").await, tenant(&node, &admin, "bee").await);
@@ -255,9 +265,14 @@ async fn a_tenant_at_its_quotas_leaves_room_for_another() {
         let read = status(node.get("/v1/alerts").bearer_auth(token)).await;
         assert_eq!([read, watch(token, 2_000..2_001).await, plan(token, 20).await], expected);
     }
-    let rows = String::from_iter((0..71_000).map(|it| format!("t{}::{it},true\n", it % 40)));
-    let many = node.post("/v1/tags", "text/csv", format!("vehicle,watched\n{rows}"));
-    json(many.bearer_auth(&admin), 200).await;
+    let mut held = 2_000;
+    while held < 73_000 {
+        let count = ((74_999 - held) / 8).min(2_000).min(73_000 - held);
+        let rows = String::from_iter((0..count).map(|it| format!("{it},true\n")));
+        let many = node.post("/v1/tags", "text/csv", format!("vehicle,watched\n{rows}"));
+        json(many.bearer_auth(tenant(&node, &admin, &format!("t{held}")).await), 200).await;
+        held += count;
+    }
     assert_eq!([watch(&bee, 0..1_000).await, watch(&bee, 0..200).await], [409, 200]);
     let wide = node.request(Method::PUT, "/v1/plans/all").json(&json!({"tag": "watched"}));
     assert_eq!(status(wide.bearer_auth(&bee)).await, 400);
@@ -457,6 +472,24 @@ async fn a_node_that_is_cut_off_ends_streams_takes_the_folders_tokens_and_recove
         assert_eq!([ask(&token).await, ask(&admin).await], [answer, 200]);
     }
     timeout(PATIENCE, stream.bytes()).await.unwrap().unwrap_err();
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_tells_an_event_stream_to_come_back() {
+    let (node, [.., admin]) = with_tokens().await;
+    let token = issue(&node, &admin, json!({"name": "ana", "scopes": ["read"]})).await;
+    let follow =
+        |token| node.get("/v1/alerts").bearer_auth(token).header("accept", "text/event-stream");
+    assert_eq!(status(follow("unknown")).await, 401);
+    node.fake.script.lock().stalled = Some("token");
+    tokio::time::pause();
+    sleep(Duration::from_secs(15)).await;
+    tokio::time::resume();
+    let stream = follow(&token).send().await.unwrap();
+    assert_eq!(stream.status(), 200);
+    let text = timeout(PATIENCE, stream.text()).await.unwrap().unwrap();
+    assert!(text.starts_with("retry: 1000\n\nevent: problem\n"), "{text}");
+    assert_eq!(text.matches("data:").count(), 1, "{text}");
 }
 
 #[tokio::test]

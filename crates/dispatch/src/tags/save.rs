@@ -99,10 +99,15 @@ impl Part {
 
 fn check_quota(tenant: &Tenant, old: &Tags, new: &Tags) -> std::result::Result<(), String> {
     let is_anothers = |id: &str| Tenant::name_in(id).is_some_and(|it| it != tenant.as_str());
-    let watched = new.watched().filter(|it| is_anothers(it)).count();
+    let watched =
+        new.watched().filter(|it| is_anothers(it) && new.of(it).has_tenants_watch()).count();
     // A pass over all tags is needed only when there are nearly too many.
     let is_tight = TAGGED.room(new.count()) < TAGGED.each;
-    let tagged = new.rows().take_while(|_| is_tight).filter(|it| is_anothers(it.0)).count();
+    let tagged = new
+        .rows()
+        .take_while(|_| is_tight)
+        .filter(|it| is_anothers(it.0) && it.1.has_tenants_tag())
+        .count();
     let [old, new] = [old, new].map(|it| it.counts(Some(tenant)));
     TAGGED.check("tagged vehicles", [old.0, new.0], tagged)?;
     WATCHED.check("watched vehicles", [old.1, new.1], watched)

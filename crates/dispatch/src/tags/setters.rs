@@ -50,6 +50,17 @@ impl<'a> Tagged<'a> {
         (self.watched && Tenant::name_in(vehicle).is_some()).then_some(watcher)
     }
 
+    pub(super) fn has_tenants_watch(&self) -> bool {
+        self.watched && !self.setters.has(WATCH_BY_SERVICE)
+    }
+
+    pub(super) fn has_tenants_tag(&self) -> bool {
+        let is_tenants = |word: &str, bit| !word.is_empty() && !self.setters.has(bit);
+        self.has_tenants_watch()
+            || is_tenants(self.owner, OWNER_BY_SERVICE)
+            || is_tenants(self.cargo, CARGO_BY_SERVICE)
+    }
+
     /// A word that is only repeated stays whose it was, so an export can be imported again. A watch
     /// that the service repeats becomes its own, since it then relies on it.
     pub(super) fn edit(&mut self, row: &'a Row, tenant: Option<&Tenant>) -> Result<(), String> {

@@ -53,7 +53,12 @@ impl Dispatch {
         let mut found = BTreeMap::<_, Notes>::new();
         'pages: loop {
             let query = LedgerQuery::after(Ledger::Assessments, mark);
-            let query = LedgerQuery { hours: hours.clone(), limit: PAGE_ENTRIES, ..query };
+            let query = LedgerQuery {
+                hours: hours.clone(),
+                limit: PAGE_ENTRIES,
+                filed_from: after + 1,
+                ..query
+            };
             let read = |number, it: &convoy_service::LedgerEntry| Some((number, Note::decode(it)?));
             let page = ledger::scan_past_losses(service, query, read).await?;
             let is_last = page.entries.len() < PAGE_ENTRIES;

@@ -50,6 +50,7 @@ impl Assessed {
         let query = LedgerQuery {
             hours,
             limit: PAGE_ENTRIES,
+            filed_from: slice - KEPT_SLICES,
             ..LedgerQuery::after(Ledger::Assessments, 0)
         };
         let (ahead, latest, dropped, lost) = Default::default();

@@ -113,6 +113,7 @@ impl Book {
         (later.filter(|(_, hour)| query.wants_hour(*hour)).map(|(last, _)| *last))
             .filter(move |&last| std::mem::replace(&mut previous, last) != last)
             .map(|last| self.files[self.files.partition_point(|file| file.0 < last)])
+            .filter(|(_, filed)| *filed >= query.filed_from)
     }
 }
 
@@ -448,6 +449,8 @@ mod tests {
         let all = LedgerQuery::after(Ledger::Actions, 0);
         let hour = LedgerQuery { hours: first_hour + 7..=first_hour + 7, ..all.clone() };
         assert_eq!(ledgers.0[&Ledger::Actions].files_for(&hour).count(), 40);
+        let recent = LedgerQuery { filed_from: 180_000_000 + 18 * 178, ..hour };
+        assert_eq!(ledgers.0[&Ledger::Actions].files_for(&recent).count(), 2);
 
         let (_, removed) = ledgers.file_away(0, 180_000_000 + 18 + 1);
         assert_eq!(removed, ["ledger-actions-450-180000000", "ledger-actions-900-180000018"]);
