@@ -1,6 +1,6 @@
 # F221: in a flood on a shared core, alerts come late after the coordinator restarts
 
-State: partly fixed
+State: open. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
 
 **Found by** the developers (models), in the fault scenario `swamped`.
 

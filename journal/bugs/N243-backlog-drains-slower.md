@@ -1,6 +1,6 @@
 # N243: near the limit, a backlog drains more slowly since F221's fix
 
-State: open
+State: gone, with its suspected cause and its script. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
 
 **Found by** an independent tester (a model).
 

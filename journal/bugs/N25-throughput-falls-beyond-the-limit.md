@@ -1,6 +1,6 @@
 # N25: beyond the fleet's limit, a cluster saves less than just below it
 
-State: open
+State: open. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
 
 **Found by** the developers (models), with `scripts/bench-capacity.py backlog`. [An earlier entry](refusals-starve-on-a-slow-core.md#beyond-the-fleets-limit) has how it showed, and a failed attempt.
 

@@ -1,6 +1,6 @@
 # A cluster that is short of CPU takes its peers for dead, again and again
 
-State: partly fixed. [K45](K45-busy-nodes-suspect-each-other.md) has the later work.
+State: open. The fix of `260ebc48` was undone: with it, `slow-loss` twice stalled ingest for over 3 s, against 1.2 s without. Its code is in [a patch](../experiments/slack-and-intake.patch).
 
 **Found by** the scenario `one-stays-off-30` on four busy cores: no alerts in 90 s after the power loss. One node marked a peer down 434 times, while the round trip to its nearest peer reached 1.3 s.
 

@@ -28,7 +28,7 @@ use crate::stream::{self, Meter, Stream};
 
 /// Three lanes from each of 1,000 nodes, with room to spare.
 const CONNECTIONS_MAX: usize = 8_192;
-pub const GREETING_WAIT: Duration = Duration::from_secs(5);
+const GREETING_WAIT: Duration = Duration::from_secs(5);
 /// Anyone who can reach the port can be refused, so refusals must not flood the log.
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(10);
 

@@ -45,15 +45,12 @@ pub trait Network: Send + Sync + 'static {
     /// Hands a *note* to another node's [`Handler::hear`] at most once, and waits for nothing.
     ///
     /// Notes go on the quick lane, and arrive in order unless the connection breaks between them.
-    /// Returns false if this one is dropped at once: the peer is given up, or is far behind with them.
+    /// Returns false if this one is dropped at once: the peer is down, or is far behind with them.
     fn tell(&self, to: &str, head: Bytes, body: Bytes) -> bool;
 
     /// How long a peer has left this node waiting for any sign of life. It is zero while nothing
     /// is asked of the peer, and [`Duration::MAX`] once calls to it fail.
     fn silence(&self, peer: &str) -> Duration;
-
-    /// From now on, bears this much more silence of every peer before its calls fail.
-    fn set_slack(&self, slack: Duration);
 
     /// Names each peer whose connection breaks from now on, as when its process ends. That is only a hint,
     /// but it comes although nothing is asked of the peer.

@@ -33,8 +33,6 @@ pub struct Link {
     pub woken: Notify,
     pub closed: CancellationToken,
     window: Semaphore,
-    /// Ends the waits for room in the window.
-    failed: Notify,
     calls: Mutex<Calls>,
 }
 
@@ -60,8 +58,8 @@ impl Drop for Abandon<'_> {
     fn drop(&mut self) {
         let Self(link, id) = *self;
         let unanswered = link.calls.lock().waiting.remove(&id).is_some();
-        if unanswered {
-            link.take_back(id);
+        if unanswered && !link.outbox.withdraw(id) {
+            link.outbox.push(Frame::new(Kind::Cancel, id, Bytes::new()));
         }
     }
 }
@@ -74,7 +72,6 @@ impl Link {
             woken: Notify::new(),
             closed,
             window: Semaphore::new(WINDOW_BYTES),
-            failed: Notify::new(),
             calls: Mutex::default(),
         }
     }
@@ -82,11 +79,7 @@ impl Link {
     /// Makes a call, waiting first for room in the window.
     pub async fn call(&self, head: Bytes, body: Bytes) -> Outcome {
         let bytes = (head.len() + body.len()).clamp(CALL_BYTES_MIN, WINDOW_BYTES / 2);
-        let _room = tokio::select! {
-            biased;
-            () = self.failed.notified() => return Err("it has fallen silent".into()),
-            room = self.window.acquire_many(bytes as u32) => room,
-        };
+        let _room = self.window.acquire_many(bytes as u32).await;
         let (sender, receiver) = oneshot::channel();
         let id = {
             let mut calls = self.calls.lock();
@@ -126,23 +119,6 @@ impl Link {
     /// Whether silence on this link would mean something.
     pub fn expects_bytes(&self) -> bool {
         self.calls.lock().expects_bytes()
-    }
-
-    /// Fails the calls that wait, and tells the peer to drop them. The link is still watched.
-    pub fn fail_calls(&self, cause: &str) {
-        let mut calls = self.calls.lock();
-        calls.unacknowledged = calls.expects_bytes();
-        for (id, sender) in calls.waiting.drain() {
-            self.take_back(id);
-            let _ = sender.send(Err(cause.to_owned()));
-        }
-        self.failed.notify_waiters();
-    }
-
-    fn take_back(&self, id: CallId) {
-        if !self.outbox.withdraw(id) {
-            self.outbox.push(Frame::new(Kind::Cancel, id, Bytes::new()));
-        }
     }
 
     /// Fails every call, now and from now on.

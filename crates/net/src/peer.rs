@@ -4,13 +4,10 @@
 //! reading a clock, so that a pause of this process, however long, is one tick. Bytes on any lane
 //! show that the peer lives, since a bulk transfer can hold up the others on a slow network.
 //!
-//! Every call to a silent peer fails at once. But it may only be busy, and must get no more work for
-//! that. So its connections stay open and carry notes, and the first byte from it clears the mark.
-//!
-//! A peer that stays silent or refuses a connection is given up: its connections close, and a
-//! probe makes fresh ones until one is greeted. Fresh ones, because TCP waits ever longer
+//! A peer that is silent or refuses a connection is down: every call to it fails at once, and a
+//! probe makes fresh connections until one is greeted. Fresh ones, because TCP waits ever longer
 //! between its own retries, and would notice a healed network seconds late. Once TCP has connected,
-//! the probe is slow to start another handshake: many would only bury a peer that is busy or paused.
+//! the probe waits for that one handshake: more would only bury a peer that is busy or paused.
 //!
 //! The probe's connection is kept, as the quick lane. A handshake takes a busy peer far longer than an
 //! answer to a ping, so a second one might be taken for silence, and so might each after it.
@@ -29,7 +26,6 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use crate::answer::GREETING_WAIT;
 use crate::link::Link;
 use crate::network::{Shared, TICKS_PER_SILENCE};
 use crate::stream::{self, Stream};
@@ -37,9 +33,7 @@ use crate::{Address, Lane};
 
 const TICKS_PER_PING: u32 = 2;
 const TICKS_PER_PROBE: u32 = 4;
-/// How long the connections of a silent peer are kept.
-const SILENT_TICKS_MAX: u32 = 4 * TICKS_PER_SILENCE;
-/// How long one probe waits for its greeting before the next starts beside it.
+/// How long one probe may wait for its greeting.
 const PROBE_TICKS_MAX: u32 = 4 * TICKS_PER_SILENCE;
 /// Probing stops when nobody has tried to call for this long.
 const UNWANTED_TICKS_MAX: u32 = 100 * TICKS_PER_SILENCE;
@@ -63,8 +57,6 @@ struct State {
     links: [Option<Arc<Link>>; 3],
     /// Kept from the last lookup, so that a slow name server is not taken for silence again.
     places: Vec<SocketAddr>,
-    /// Whether its calls fail, while its connections are kept.
-    is_silent: bool,
     down: Option<Down>,
     /// Whether the last attempt to connect was refused.
     is_refusing: bool,
@@ -112,19 +104,6 @@ impl Peer {
     /// The link for a lane, which may still be connecting, or why the peer is down.
     pub fn link(self: &Arc<Self>, lane: Lane) -> Result<Arc<Link>, String> {
         let mut state = self.state.lock();
-        if state.is_silent { Err(self.cause_of_silence()) } else { self.link_in(&mut state, lane) }
-    }
-
-    /// A peer that is only late would take this node for dead, if its notes stopped.
-    pub fn link_for_notes(self: &Arc<Self>) -> Result<Arc<Link>, String> {
-        self.link_in(&mut self.state.lock(), Lane::Quick)
-    }
-
-    fn cause_of_silence(&self) -> String {
-        format!("silent for {} ms", self.shared.timing.silence.as_millis())
-    }
-
-    fn link_in(self: &Arc<Self>, state: &mut State, lane: Lane) -> Result<Arc<Link>, String> {
         if let Some(down) = &mut state.down {
             down.wanted_at = Instant::now();
             return Err(down.cause.clone());
@@ -146,11 +125,6 @@ impl Peer {
                 end = self.connect_and_carry(&link, stream) => end,
                 end = self.watch(&link) => end,
                 () = link.closed.cancelled() => End::Closed("this node is stopping".into()),
-            };
-            // This may be the only link that waits for a sign of life.
-            let end = match end {
-                End::Closed(cause) if self.state.lock().is_silent => End::Down(cause),
-                end => end,
             };
             match end {
                 End::Closed(cause) => link.close(&cause),
@@ -200,7 +174,11 @@ impl Peer {
     }
 
     pub fn note_round_trip(&self, took: Duration) {
-        self.distance_ticks.fetch_min(self.shared.timing.ticks_in(took), Relaxed);
+        self.distance_ticks.fetch_min(self.ticks_in(took), Relaxed);
+    }
+
+    fn ticks_in(&self, span: Duration) -> u32 {
+        span.div_duration_f64(self.shared.timing.tick()) as u32
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -218,7 +196,6 @@ impl Peer {
         let state = self.state.lock();
         match state.down {
             Some(_) => Duration::MAX,
-            None if state.is_silent => Duration::MAX,
             None if state.quiet.reads != state.reads() => Duration::ZERO,
             // A slow handler is quiet too, until it is pinged.
             None if state.quiet.ticks <= TICKS_PER_PING => Duration::ZERO,
@@ -226,35 +203,17 @@ impl Peer {
         }
     }
 
-    /// Counts a tick of one link's wait for bytes on any lane. Returns whether to give the peer up.
-    fn tick(&self, any: &mut Quiet) -> bool {
+    /// Counts a tick of one link's wait for bytes on any lane.
+    fn tick(&self, any: &mut Quiet) -> u32 {
         let mut state = self.state.lock();
-        let (ticks, now) = (any.tick(state.reads()), Instant::now());
-        let distance = self.distance_ticks.load(Relaxed);
-        let has_spoken = state.quiet.reads != any.reads;
-        if has_spoken && state.quiet.ticks >= TICKS_PER_SILENCE + distance {
-            state.leeway.note_late(now);
+        let (before, ticks) = (any.ticks, any.tick(state.reads()));
+        if ticks == 0 && before >= TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed) {
+            state.leeway.note_late(Instant::now());
         }
-        if has_spoken && std::mem::take(&mut state.is_silent) {
-            tracing::info!(peer = self.address, "peer is up");
-        }
-        if has_spoken || state.quiet.ticks < ticks {
+        if state.quiet.reads != any.reads || state.quiet.ticks < ticks {
             state.quiet = *any;
         }
-        let slack = self.shared.slack_ticks.load(Relaxed);
-        let ticks_max = TICKS_PER_SILENCE + distance.max(state.leeway.ticks(now)).max(slack);
-        if ticks >= ticks_max {
-            let cause = self.cause_of_silence();
-            state.links.iter().flatten().for_each(|link| link.fail_calls(&cause));
-            if !std::mem::replace(&mut state.is_silent, true) {
-                tracing::warn!(peer = self.address, cause, "peer is down");
-            }
-        }
-        if is_ping_due(ticks) {
-            // The link that waits may still be in its handshake.
-            state.links.iter().flatten().for_each(|link| link.outbox.ping());
-        }
-        ticks >= ticks_max + SILENT_TICKS_MAX
+        ticks
     }
 
     /// Returns when the link should end. A link that waits for nothing costs no timer ticks.
@@ -281,27 +240,31 @@ impl Peer {
     }
 
     async fn watch_while_waiting(&self, link: &Link) -> Option<End> {
+        let timing = self.shared.timing;
         let mut own = Quiet::new(link.meter.reads.load(Relaxed));
         let mut any = Quiet::new(self.state.lock().reads());
         // The wait up to the first tick is no whole one, and most calls are answered within it.
         self.shared.next_tick().await;
-        while link.expects_bytes() || self.state.lock().is_silent {
+        while link.expects_bytes() {
             self.shared.next_tick().await;
             let own_ticks = own.tick(link.meter.reads.load(Relaxed));
-            if self.tick(&mut any) {
-                return Some(End::Down(self.cause_of_silence()));
+            let leeway = self.state.lock().leeway.ticks(Instant::now());
+            let ticks_max = TICKS_PER_SILENCE + self.distance_ticks.load(Relaxed).max(leeway);
+            if self.tick(&mut any) >= ticks_max {
+                return Some(End::Down(format!("silent for {} ms", timing.silence.as_millis())));
             }
-            if own_ticks >= STUCK_TICKS_MAX + any.ticks {
+            if own_ticks >= STUCK_TICKS_MAX {
                 return Some(End::Closed("the connection is stuck".into()));
             }
-            if is_ping_due(own_ticks) {
-                link.outbox.ping();
+            if own_ticks > 0 && own_ticks.is_multiple_of(TICKS_PER_PING) {
+                // This one may still be in its handshake.
+                self.state.lock().links.iter().flatten().for_each(|link| link.outbox.ping());
             }
         }
         None
     }
 
-    /// Closes every link. Returns false if the peer had been given up already.
+    /// Fails every call. Returns whether the peer was up until now.
     fn mark_down(&self, cause: String) -> bool {
         let mut state = self.state.lock();
         for link in state.links.iter_mut().filter_map(Option::take) {
@@ -310,9 +273,7 @@ impl Peer {
         if state.down.is_some() {
             return false;
         }
-        if !std::mem::take(&mut state.is_silent) {
-            tracing::warn!(peer = self.address, cause, "peer is down");
-        }
+        tracing::warn!(peer = self.address, cause, "peer is down");
         state.quiet = Quiet::default();
         state.down = Some(Down { cause, wanted_at: Instant::now() });
         true
@@ -320,45 +281,39 @@ impl Peer {
 
     /// Clears the peer's mark once it is back, or once nobody cares. Gives the connection that found it.
     async fn probe(&self) -> Option<(Arc<Link>, Stream)> {
-        let timing = self.shared.timing;
-        let (tick, patience) = (timing.tick(), timing.tick() * PROBE_TICKS_MAX);
-        let (mut attempts, mut handshakes) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let mut starts = interval(timing.probe_gap.max(tick * TICKS_PER_PROBE));
+        let (tick, lost) = (self.shared.timing.tick(), Instant::now());
+        let mut attempts = FuturesUnordered::new();
+        let mut starts = interval(self.shared.timing.probe_gap.max(tick * TICKS_PER_PROBE));
         starts.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let greet = |dialled| async move {
-            let link = Arc::new(Link::new(self.shared.stopped.child_token()));
-            let began = Instant::now();
-            let stream = self.open(dialled, link.meter.clone()).await?;
-            io::Result::Ok((link, stream, began.elapsed()))
-        };
         let wanted = |down: &Down| down.wanted_at.elapsed() < tick * UNWANTED_TICKS_MAX;
         while self.state.lock().down.as_ref().is_some_and(wanted) {
             tokio::select! {
-                _ = starts.tick() => attempts.push(timeout(patience, self.dial(Vec::new()))),
-                Some(dialled) = attempts.next() => match dialled {
-                    Ok(Ok(dialled)) => {
+                _ = starts.tick() => {
+                    attempts.push(timeout(tick * PROBE_TICKS_MAX, self.dial(Vec::new())));
+                }
+                Some(Ok(dialled)) = attempts.next() => {
+                    if dialled.is_ok() {
                         attempts.clear();
-                        starts.reset_after(patience.max(starts.period()));
-                        handshakes.push(timeout(patience.max(GREETING_WAIT), greet(dialled)));
                     }
-                    Ok(Err(error)) => self.revise_cause(error.to_string()),
-                    Err(_) => {}
-                },
-                Some(greeted) = handshakes.next() => match greeted {
-                    Ok(Ok((link, stream, took))) => {
-                        tracing::info!(peer = self.address, "peer is up");
-                        self.distance_ticks.store(timing.ticks_in(took), Relaxed);
-                        let state = &mut *self.state.lock();
-                        state.links[Lane::Quick as usize] = Some(link.clone());
-                        state.down = None;
-                        return Some((link, stream));
+                    let link = Arc::new(Link::new(self.shared.stopped.child_token()));
+                    let greeted = async { self.open(dialled?, link.meter.clone()).await };
+                    let began = Instant::now();
+                    match timeout(tick * PROBE_TICKS_MAX, greeted).await {
+                        Ok(Ok(stream)) => {
+                            tracing::info!(peer = self.address, "peer is up");
+                            self.distance_ticks.store(self.ticks_in(began.elapsed()), Relaxed);
+                            let state = &mut *self.state.lock();
+                            state.links[Lane::Quick as usize] = Some(link.clone());
+                            state.down = None;
+                            if lost.elapsed() < tick * LEEWAY_SILENCES * TICKS_PER_SILENCE {
+                                state.leeway.note_late(Instant::now());
+                            }
+                            return Some((link, stream));
+                        }
+                        Ok(Err(error)) => self.revise_cause(error.to_string()),
+                        Err(_) => {}
                     }
-                    Ok(Err(error)) => {
-                        self.revise_cause(error.to_string());
-                        starts.reset();
-                    }
-                    Err(_) => {}
-                },
+                }
             }
         }
         self.state.lock().down = None;
@@ -372,13 +327,8 @@ impl Peer {
     }
 }
 
-/// Pings grow rarer as a silence lasts, since a busy peer has to read them all.
-fn is_ping_due(quiet_ticks: u32) -> bool {
-    quiet_ticks >= TICKS_PER_PING && quiet_ticks.is_power_of_two()
-}
-
 /// More time for a peer that has twice been taken for dead, and was only late. Failing its calls
-/// again would have them repeated, which keeps it late.
+/// again would have them repeated, on new connections, which keeps it late.
 #[derive(Default)]
 struct Leeway {
     late_until: Option<Instant>,

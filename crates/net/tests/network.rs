@@ -179,37 +179,6 @@ async fn a_peer_that_is_prompt_and_late_by_turns_is_given_up_only_twice() {
 }
 
 #[tokio::test]
-async fn a_peer_that_is_only_late_keeps_its_connection_and_gets_every_note() {
-    let ((a, _), (b, echo)) = (node(None, Timing::default()), node(None, Timing::default()));
-    let proxy = Proxy::to(b.address()).await;
-    eventually(async || ask(&a, &proxy.address, "").await.is_ok()).await;
-    proxy.back.stall_ms.store(1_000, SeqCst);
-    assert_eq!(cause(&a, &proxy.address, "hang").await, "silent for 300 ms");
-    assert!(a.tell(&proxy.address, "".into(), "alive".into()));
-    eventually(async || ask(&a, &proxy.address, "").await.is_ok()).await;
-    assert_eq!(proxy.connections.load(SeqCst), 1);
-    assert_eq!(*echo.notes.lock(), ["alive"]);
-    eventually(async || echo.ended.load(SeqCst) == echo.started.load(SeqCst)).await;
-}
-
-#[tokio::test]
-async fn slack_lets_a_late_peer_answer() {
-    let ((a, _), (b, _)) = (node(None, Timing::default()), node(None, Timing::default()));
-    let proxy = Proxy::to(b.address()).await;
-    a.set_slack(Duration::from_secs(1));
-    proxy.back.stall_ms.store(800, SeqCst);
-    ask(&a, &proxy.address, "").await.unwrap();
-}
-
-#[tokio::test]
-async fn a_peer_whose_handshakes_take_eight_silences_is_reached() {
-    let ((a, _), (b, _)) = (node(None, Timing::default()), node(None, Timing::default()));
-    let proxy = Proxy::to(b.address()).await;
-    proxy.setup_ms.store(2_400, SeqCst);
-    eventually(async || ask(&a, &proxy.address, "").await.is_ok()).await;
-}
-
-#[tokio::test]
 async fn a_member_of_a_crowd_seldom_probes() {
     let probe_gap = Timing::for_cluster(1_000_000).probe_gap;
     let (a, _) = node(None, Timing { probe_gap, ..Timing::default() });

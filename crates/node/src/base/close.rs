@@ -2,7 +2,7 @@
 //!
 //! Each stage of a slice waits for the slowest machine. So while a close is *near*, gateways send
 //! fewer and larger batches, and exports stand still. If the alerts are *overdue* all the same, ingest
-//! pauses: it has most of the threads, and an overloaded cluster always has more of it.
+//! pauses: it has the more urgent threads, and an overloaded cluster always has more of it.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

@@ -119,11 +119,8 @@ pub struct Env {
     /// Runs the few milliseconds of a slice that acknowledgements wait for, so that they never queue
     /// behind longer work.
     pub urgent: Compute,
-    /// Runs detection. It does not give way to ingest, of which a flood always has more.
+    /// Runs detection and checkpoints.
     pub compute: Compute,
-    /// Stores, files and reloads the shards' fixes. A flood makes any amount of that work, so no slice
-    /// may queue behind it. Nor does this give way, since it holds up the logs that it stores for.
-    pub filing: Compute,
     /// Runs readers' work, with what CPU is left.
     pub background: Compute,
     /// A number that no earlier start has had. It is the ID to take if the disk has none.
@@ -148,8 +145,7 @@ impl Env {
             clock: Arc::new(SystemClock),
             gauges: Arc::new(move || read_gauges(&folder)),
             urgent: Compute::threads("urgent", cores.min(4), 0),
-            compute: Compute::threads("compute", cores, 0),
-            filing: Compute::threads("filing", cores, 0),
+            compute: Compute::threads("compute", cores, 5),
             background: Compute::threads("background", cores.min(4), 15),
             fresh_id: rand::random(),
             secret: rand::random(),

@@ -54,14 +54,10 @@ pub struct Sample {
     pub processor_delay: Duration,
     /// Whether some copy has many committed entries still to apply.
     pub has_backlog: bool,
-    /// The [`Lag::backlog`] that most peers have too, as in a flood.
-    pub peers_backlog: Duration,
     /// The processor time that it has used since its start, for each core.
     pub cpu: Duration,
     /// How many nodes it coordinates.
     pub crowd: u32,
-    /// So much lag is the [whole cluster's](super::slack), and falls on each node in turn.
-    pub slack: Duration,
 }
 
 #[derive(Default)]
@@ -88,8 +84,7 @@ impl Lag {
             true => (self.backlog + span).min(2 * BACKLOG_EXCUSED),
             false => self.backlog.saturating_sub(span),
         };
-        let excused = BACKLOG_EXCUSED + sample.peers_backlog;
-        let behind = self.backlog.saturating_sub(excused) * u32::from(sample.has_backlog);
+        let behind = self.backlog.saturating_sub(BACKLOG_EXCUSED) * u32::from(sample.has_backlog);
         self.latest = sample.round_trip + sample.disk_delay + sample.processor_delay + behind;
         let used = sample.cpu.saturating_sub(std::mem::replace(&mut self.cpu, sample.cpu));
         self.share += (used.min(span).as_secs_f64() - self.share * span.as_secs_f64())
@@ -100,7 +95,7 @@ impl Lag {
         };
         // With a single peer left, that one would get all the work.
         let lags = peers.len() > 1
-            && exceeds_distance(self.latest.saturating_sub(sample.slack), sample.round_trip)
+            && exceeds_distance(self.latest, sample.round_trip)
             && stands_out(self.latest, peers);
         self.evidence = match lags {
             true => (self.evidence + span / proofs).min(PROOF),
@@ -116,10 +111,6 @@ impl Lag {
 
     pub fn latest(&self) -> Duration {
         self.latest
-    }
-
-    pub fn backlog(&self) -> Duration {
-        self.backlog
     }
 
     pub fn is_slow(&self) -> bool {
@@ -218,8 +209,6 @@ mod tests {
         };
         assert_eq!(slow_from_ms(&[1, 1], for_ms(4_000)), None);
         assert!(slow_from_ms(&[1, 1], for_ms(6_000)).is_some());
-        let shared = |at_ms: u64| Sample { peers_backlog: ms(at_ms / 2), ..for_ms(10_000)(at_ms) };
-        assert_eq!(slow_from_ms(&[1, 1], shared), None, "its peers fall behind too");
     }
 
     #[test]

@@ -15,7 +15,6 @@ pub mod replicas;
 mod rest;
 pub mod rpc;
 pub mod run;
-mod slack;
 pub mod version;
 
 use std::collections::BTreeMap;

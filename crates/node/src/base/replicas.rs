@@ -37,16 +37,13 @@ impl BaseNode {
     }
 
     pub(crate) fn is_fit_to_lead(&self) -> bool {
-        self.is_fit_but_for_room() && self.pressure().is_none()
-    }
-
-    pub(crate) fn is_fit_but_for_room(&self) -> bool {
         let standing =
             self.view().ok().and_then(|view| Some(view.topology.nodes.get(&self.id)?.standing));
         standing == Some(Standing::Active)
             && !self.leaving.load(Relaxed)
             && !self.clock_is_wrong()
             && !self.peers.is_slow()
+            && self.pressure().is_none()
     }
 
     /// Whether every copy that this node should hold has caught up. Until then, loading them keeps

@@ -92,10 +92,10 @@ pub(super) fn age_max(view: &View) -> Duration {
     Duration::from_secs(1) + 2 * heartbeat_interval(view)
 }
 
-fn is_recent(node: &ClusterNode, view: &View, (at, beat): &(Instant, Arc<Heartbeat>)) -> bool {
+fn is_recent(view: &View, (at, beat): &(Instant, Arc<Heartbeat>)) -> bool {
     let rest =
         INTERVAL_AT_REST.saturating_sub(heartbeat_interval(view)) * u32::from(beat.is_resting);
-    at.elapsed() < age_max(view) + rest + node.peers.slack()
+    at.elapsed() < age_max(view) + rest
 }
 
 impl Call for Heartbeat {
@@ -114,8 +114,7 @@ impl Call for Heartbeat {
         let postmark = Postmark { term: state.term, uptime: node.started.elapsed() };
         // One that waited in a cut link may tell of copies that have since been lost.
         let counted = self.postmark.is_some_and(|echo| {
-            echo.term == postmark.term
-                && postmark.uptime < echo.uptime + age_max(&view) + node.peers.slack()
+            echo.term == postmark.term && postmark.uptime < echo.uptime + age_max(&view)
         });
         let published = *control.machine.published.borrow();
         let overdue = (topology.charter.as_ref()).map_or(Duration::ZERO, |charter| {
@@ -123,10 +122,7 @@ impl Call for Heartbeat {
         });
         let newest_of = |id: &NodeId| {
             let reports = node.reports.lock();
-            reports
-                .get(id)
-                .filter(|it| is_recent(node, &view, it))
-                .map(|(_, beat)| beat.versions.newest)
+            reports.get(id).filter(|it| is_recent(&view, it)).map(|(_, beat)| beat.versions.newest)
         };
         if self.has_fixes || !self.health.ready {
             node.stir();
@@ -153,7 +149,7 @@ impl ClusterNode {
     pub(crate) fn slow_nodes(&self) -> BTreeSet<Address> {
         let Ok(view) = self.view() else { return BTreeSet::new() };
         let reports = self.reports.lock();
-        let slow = reports.values().filter(|it| it.1.is_slow && is_recent(self, &view, it));
+        let slow = reports.values().filter(|it| it.1.is_slow && is_recent(&view, it));
         slow.map(|(_, beat)| beat.member.address.clone()).collect()
     }
 
@@ -162,7 +158,7 @@ impl ClusterNode {
         let Ok(view) = self.view() else { return Vec::new() };
         let reports = self.reports.lock();
         let mut recent = Vec::from_iter(reports.values());
-        recent.retain(|it| is_recent(self, &view, it));
+        recent.retain(|it| is_recent(&view, it));
         recent.sort_by_key(|(at, _)| *at);
         recent.into_iter().map(|(_, beat)| beat.clone()).collect()
     }
@@ -216,7 +212,7 @@ fn compose(node: &ClusterNode, view: &View, postmark: Option<Postmark>) -> Heart
         postmark,
         health,
         memory_bytes_max: node.config.memory_bytes_max,
-        is_busy: node.env.compute.is_busy() || node.env.filing.is_busy() || node.has_backlog(),
+        is_busy: node.env.compute.is_busy() || node.has_backlog(),
         is_slow: node.peers.is_slow(),
         has_fixes,
         is_resting: node.is_resting(),
@@ -235,8 +231,7 @@ pub async fn run(node: Arc<ClusterNode>) {
         if wants_whole {
             heartbeat.topology_version = NO_BASE;
         }
-        let patience =
-            Duration::from_secs(1).max(3 * heartbeat_interval(&view)) + node.peers.slack();
+        let patience = Duration::from_secs(1).max(3 * heartbeat_interval(&view));
         match node.call_group(CONTROL, &heartbeat, Bytes::new(), patience).await {
             Ok(news) => {
                 let topology = news.topology.as_ref().and_then(|it| it.apply(&view.topology));
@@ -253,8 +248,7 @@ pub async fn run(node: Arc<ClusterNode>) {
                 }
                 node.meters.published.fetch_max(news.published, Relaxed);
                 if let Some(admission) = node.ingest.admission() {
-                    let until_next = age_max(&view) + node.peers.slack();
-                    admission.pause_for(until_next * u32::from(news.give_way));
+                    admission.pause_for(age_max(&view) * u32::from(news.give_way));
                 }
                 *node.meters.isolation.lock() = None;
                 if let Some(version) = news.promise {

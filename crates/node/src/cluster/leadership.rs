@@ -84,12 +84,10 @@ fn better_leader(
     }
     // A peer that has just become slow still seems steady, since its word on that is slow too.
     let is_doubtful = |at: &str| if fit { !node.is_up(at) } else { node.is_down(at) };
-    // Nodes that are full by turns would pass their leads round, which frees no room.
-    let must_go = !node.is_fit_but_for_room();
     let is_able = |id: &NodeId| {
         state.voters.get(id).is_some_and(|at| !is_doubtful(at) && node.detour(at).is_none())
             && replica.keeps_up(*id)
-            && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || must_go)
+            && node.peers.able_to_lead(*id).is_some_and(|is_steady| is_steady || !fit)
     };
     let heir =
         placement.wanted.iter().copied().take_while(|id| !fit || *id != node.id).find(is_able)?;

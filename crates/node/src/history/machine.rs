@@ -46,7 +46,7 @@ fn load_catalog(stored: &[u8]) -> io::Result<Catalog> {
 
 impl WithHistory {
     pub fn new(node: &HistoryNode, history: Arc<History>) -> Arc<Self> {
-        Arc::new(Self { history, compute: node.env.filing.clone() })
+        Arc::new(Self { history, compute: node.env.compute.clone() })
     }
 
     /// The catalog changes before the machine does, so that a reader finds a file in both, not neither.

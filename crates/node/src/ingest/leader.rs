@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::IngestNode;
-use super::intake::Intake;
 use super::interval::{LOADED, Load};
 use super::newcomers;
 use super::queue::{Batch, Outcome, Part, Queue, Wave};
@@ -37,7 +36,6 @@ pub struct Leader {
     /// When the last wave was proposed, and whether it had several calls.
     last: Mutex<Option<(Instant, bool)>>,
     load: Mutex<Load>,
-    intake: Intake,
 }
 
 impl Leader {
@@ -117,9 +115,6 @@ pub async fn append(
         let (shard, screened) = (part.shard, async {
             let copy = node.shards.copy(part.shard)?;
             admit(node, &copy, is_light)?;
-            if !is_light && node.leader.intake.is_backed_up(part.shard) {
-                Err(ServiceError::Overloaded("the cluster is saving all that it can".into()))?;
-            }
             newcomers::screen(node, &copy, &part).await
         });
         match screened.await {
@@ -170,7 +165,6 @@ pub async fn commit_fixes(node: Arc<IngestNode>) {
 
 async fn commit(node: &IngestNode, batch: &Batch) -> Outcome {
     let copy = node.shards.copy(batch.shard())?;
-    let _place = node.leader.intake.enter(batch.shard(), batch.parts().map(FixBatch::len).sum());
     let (received_ms, latest_ms) = stamp(node, &copy).await?.into_inner();
     let mut bytes = Vec::with_capacity(batch.bytes());
     batch.write_to(&mut bytes);

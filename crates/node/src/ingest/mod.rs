@@ -13,7 +13,6 @@ pub mod ahead;
 mod erased;
 mod forward;
 pub mod gateway;
-mod intake;
 mod interval;
 pub mod late;
 pub mod leader;

@@ -93,7 +93,6 @@ pub struct ShardMachine {
     pub charter: Arc<Charter>,
     index: usize,
     compute: Compute,
-    filing: Compute,
     urgent: Compute,
     /// The deferred work of the last slice that was folded in.
     settling: Mutex<Option<JoinHandle<()>>>,
@@ -249,7 +248,6 @@ impl ShardMachine {
             charter,
             index,
             compute: node.env.compute.clone(),
-            filing: node.env.filing.clone(),
             urgent: node.env.urgent.clone(),
             settling: Mutex::default(),
             storing: Mutex::default(),
@@ -298,7 +296,7 @@ impl ShardMachine {
             let (is_loaded, published) =
                 (|it: &State| it.unloaded.is_empty(), self.progress.clone());
             let publish = move |state: &State| state.publish(&published);
-            study(self.filing.clone(), self.state.clone(), is_loaded, publish).await;
+            study(self.compute.clone(), self.state.clone(), is_loaded, publish).await;
         }
     }
 
@@ -343,7 +341,7 @@ impl ShardMachine {
         let mut storing = self.storing.lock();
         if state.is_backlog_due() && storing.as_ref().is_none_or(JoinHandle::is_finished) {
             let is_stored = |state: &State| state.backlog.is_empty();
-            let store = study(self.filing.clone(), self.state.clone(), is_stored, |_| ());
+            let store = study(self.compute.clone(), self.state.clone(), is_stored, |_| ());
             *storing = Some(tokio::spawn(store));
         }
         Bytes::new()
@@ -420,11 +418,11 @@ impl ShardMachine {
         let compute = self.compute.clone();
         *self.settling.lock() = Some(tokio::spawn(async move { compute.run(settle).await }));
 
-        let (make, filing) = (make?, self.filing.clone());
+        let (make, compute) = (make?, self.compute.clone());
         let turn = self.checkpoint_turn.clone().lock_owned();
         let write_in_turn = async move {
             let _turn = turn.await;
-            filing.run(make).await
+            compute.run(make).await
         };
         Some(write_in_turn.boxed())
     }
@@ -543,7 +541,7 @@ mod tests {
     use super::*;
 
     fn machine() -> ShardMachine {
-        let (settings, thread) = (Settings::default(), || Compute::threads("test", 1, 0));
+        let (settings, compute) = (Settings::default(), Compute::threads("test", 1, 0));
         let state = State::new(
             Shard::new(settings, 0, 1, 0),
             ShardTrips::new(Trips::new(settings)),
@@ -563,9 +561,8 @@ mod tests {
             index: 0,
             stamp_ms: Default::default(),
             erased_before_ms: Mutex::default(),
-            compute: thread(),
-            filing: thread(),
-            urgent: thread(),
+            compute: compute.clone(),
+            urgent: compute,
             settling: Mutex::default(),
             storing: Mutex::default(),
             proposers: Arc::default(),
@@ -585,17 +582,6 @@ mod tests {
         assert!(!machine.keep_late(header(None), &[]).await);
         assert_eq!(machine.glance(|state| state.archive.span()).await, None);
         assert!(machine.keep_late(header(Some(5)), &[]).await);
-    }
-
-    #[tokio::test]
-    async fn a_checkpoint_takes_no_thread_that_a_slice_needs() {
-        let machine = machine();
-        let _all_of_them = machine.compute.turn().await;
-        let next = (CHECKPOINT_EVERY_MS / Settings::default().slice_ms, Cleaning::Excursions);
-        machine.change(0, move |state| state.shard.seal(next.0)).await;
-        let checkpoint = machine.advance(next, 0, None, Terms::default(), None).await.unwrap();
-        let made = tokio::time::timeout(std::time::Duration::from_secs(30), checkpoint).await;
-        assert!(made.is_ok_and(|it| !it.state.is_empty()));
     }
 
     #[tokio::test]

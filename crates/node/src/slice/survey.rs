@@ -20,7 +20,7 @@ use crate::topology::Topology;
 
 /// Positions sampled from the whole fleet for the cell plan.
 const SAMPLE_POINTS: usize = 12_000;
-/// How long a node may take to answer, for a slice that is on time.
+/// How long a node may take to answer.
 const PATIENCE: Duration = Duration::from_millis(700);
 /// How long the rest may take, once most have answered and every shard has a copy.
 const GRACE: Duration = Duration::from_millis(200);
@@ -138,7 +138,7 @@ pub async fn take(
                 holdings.entry(holder).or_default().push(shard);
             }
         }
-        let (asked, mut deadline) = (holdings.len(), Instant::now() + PATIENCE + node.grace(slice));
+        let (asked, mut deadline) = (holdings.len(), Instant::now() + PATIENCE);
         let calls = holdings.into_iter().map(async |((id, address), held)| {
             let survey =
                 Survey { slice, shards: held, sample_points: SAMPLE_POINTS.div_ceil(shards) };
@@ -154,7 +154,7 @@ pub async fn take(
                 findings.answered.insert(id);
             }
             if 2 * calls.len() < asked && !findings.copies.iter().any(Vec::is_empty) {
-                deadline = deadline.min(Instant::now() + GRACE + node.peers.slack());
+                deadline = deadline.min(Instant::now() + GRACE);
             }
         }
     }

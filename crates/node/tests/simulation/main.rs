@@ -1,7 +1,6 @@
 //! The nodes' tests in [`convoy_simulation`]. `SIM_SEEDS=200..10000` picks other seeds for the random runs.
 
 mod ahead;
-mod busy;
 mod clocks;
 mod compaction;
 mod crowded;

@@ -21,7 +21,6 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use convoy_net::Address;
 use raft::eraftpb;
@@ -72,10 +71,7 @@ pub(crate) struct Group {
     id: GroupId,
     node: NodeId,
     incarnation: Incarnation,
-    /// With the slack in it.
     timing: Timing,
-    slack: Duration,
-    leaders_slack: Duration,
     store: Arc<Store>,
     raft: Raft<Storage>,
     /// `None` while the replica recovers, and takes no part.
@@ -135,8 +131,6 @@ impl Group {
             node: store.node_id(),
             incarnation: store.incarnate(id),
             timing,
-            slack: Duration::ZERO,
-            leaders_slack: Duration::ZERO,
             store,
             floor: None,
             is_installing: false,

@@ -26,7 +26,6 @@ pub use self::registry::{Registry, Served, Tagged};
 use crate::base::BaseNode;
 use crate::base::detours::Detour;
 use crate::base::liveness::PeerState;
-use crate::base::slack::stretch;
 use crate::base::version;
 use crate::codec::encode;
 use crate::topology::CONTROL;
@@ -283,7 +282,7 @@ impl BaseNode {
             true
         };
         let ask_the_others = async {
-            sleep(self.silence_max()).await;
+            sleep(self.config.silence).await;
             let is_prompt = |holder: &str| self.is_up(holder) && !self.is_overdue(holder);
             let is_stuck = || !is_prompt(&awaited.lock());
             while !is_stuck() {
@@ -357,7 +356,7 @@ impl BaseNode {
                     }
                 }
             }
-            sleep(stretch(pause, self.peers.slack()).max(self.crowd_pause::<C>(group)?)).await;
+            sleep(pause.max(self.crowd_pause::<C>(group)?)).await;
         }
         Err(unavailable(format!("{}: {last}", self.view()?.topology.name(group))))
     }
