@@ -11,7 +11,7 @@ use convoy_core::{Alarms, Fix, Millis, Vehicle, check_vehicle};
 
 use crate::body::Parsed;
 use crate::refusal::{Cause, Fault};
-use crate::row::{Field, Fields, InUtc, Mapping, VAGUE, decimal};
+use crate::row::{Field, Fields, InUtc, LengthUnit, Mapping, VAGUE, decimal, simplify};
 use crate::text::decoded;
 use crate::text::json::{self, Object, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
@@ -74,14 +74,17 @@ impl FromIterator<Report> for Parsed {
     }
 }
 
+/// A field, the rank of its name, its text, and the unit that the name implies.
+type GivenMark<'a> = (Field, usize, Cow<'a, str>, LengthUnit);
+
 /// A request's fields as text, or those of one of its levels: the query, a JSON body, a location.
 #[derive(Clone, Default)]
 struct Request<'a> {
     texts: [Cow<'a, str>; Field::COUNT],
     /// Every ID that any level gives, with its name.
     ids: Vec<(Cow<'a, str>, Cow<'a, str>)>,
-    /// Every quality and hemisphere that any level gives, with the rank of its name.
-    marks: Vec<(Field, usize, Cow<'a, str>)>,
+    /// Every quality and hemisphere that any level gives.
+    marks: Vec<GivenMark<'a>>,
     /// Names and values that are not the protocol's.
     others: Vec<(Cow<'a, str>, Cow<'a, str>)>,
     /// Whether it has a place for a position, even an empty one.
@@ -260,7 +263,7 @@ impl<'a> Request<'a> {
 
     fn set(&mut self, field: Field, value: Cow<'a, str>) {
         if Field::QUALITIES.contains(&field) {
-            return self.marks.push((field, 0, value));
+            return self.marks.push((field, 0, value, LengthUnit::default()));
         }
         if field == Field::Alarm {
             let mut fields = Fields::default();
@@ -295,9 +298,9 @@ impl<'a> Request<'a> {
             self.set(field, text);
         }
         // No outer name hides the level's best mark, unless that is a last resort.
-        self.marks.extend(level.marks.into_iter().map(|(field, rank, text)| {
+        self.marks.extend(level.marks.into_iter().map(|(field, rank, text, unit)| {
             let counts = rank == inner[field as usize] && rank <= VAGUE;
-            (field, if counts { rank.min(outer[field as usize]) } else { rank }, text)
+            (field, if counts { rank.min(outer[field as usize]) } else { rank }, text, unit)
         }));
         self.alarms = self.alarms.union(level.alarms);
         self.ids.extend(level.ids);
@@ -331,7 +334,9 @@ impl<'a> Request<'a> {
     /// Takes each mark, and a missing time or position, from the names that a file's columns may have.
     fn take_aliases(&mut self, options: &ReadOptions) {
         for (name, value) in &self.others {
-            let mark = |field: Field| Some((field, field.fit(name, options)?, value.clone()));
+            let unit = || LengthUnit::split_off(&simplify(name)).1;
+            let mark =
+                |field: Field| Some((field, field.fit(name, options)?, value.clone(), unit()));
             self.marks
                 .extend(Field::QUALITIES.into_iter().chain(Field::HEMISPHERES).find_map(mark));
         }
@@ -397,14 +402,14 @@ impl<'a> Request<'a> {
         (id, fault)
     }
 
-    fn given_marks(&self) -> impl Iterator<Item = &(Field, usize, Cow<'a, str>)> {
-        self.marks.iter().filter(|(_, _, text)| !text.is_empty())
+    fn given_marks(&self) -> impl Iterator<Item = &GivenMark<'a>> {
+        self.marks.iter().filter(|(_, _, text, _)| !text.is_empty())
     }
 
     /// For each field, the rank of the best name among its marks.
     fn best_ranks(&self) -> [usize; Field::COUNT] {
         let mut best = [usize::MAX; Field::COUNT];
-        for &(field, rank, _) in self.given_marks() {
+        for &(field, rank, ..) in self.given_marks() {
             best[field as usize] = rank.min(best[field as usize]);
         }
         best
@@ -419,18 +424,18 @@ impl<'a> Request<'a> {
         unit: SpeedUnit,
     ) -> Result<Fix, Fault> {
         let best = self.best_ranks();
-        let counts = |&&(field, rank, _): &&(Field, usize, _)| {
+        let counts = |&&(field, rank, ..): &&GivenMark| {
             rank == best[field as usize] || field.always_counts(rank, options)
         };
         // Satellites count only where the other marks do not vouch for the position.
         let marks =
             |are_last| self.given_marks().filter(move |it| (it.0 == Field::Satellites) == are_last);
-        for (field, _, text) in marks(false).chain(marks(true)).filter(counts) {
+        for (field, _, text, accuracy_unit) in marks(false).chain(marks(true)).filter(counts) {
             let differs = |known: &[u8]| !known.eq_ignore_ascii_case(text.trim().as_bytes());
             if Field::HEMISPHERES.contains(field) && fields.get(*field).is_some_and(differs) {
                 return Err(Cause::Twice(*field).at(text.as_bytes()));
             }
-            fields.set(*field, text.as_bytes());
+            fields.set_mark(*field, text.as_bytes(), *accuracy_unit);
             fields.check_quality(options)?;
         }
         fields

@@ -11,6 +11,31 @@ const UNITS: [(&str, i64); 5] = [
     ("ft feet", 304_800),
 ];
 
+/// The unit of a number that names none, in micrometres.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LengthUnit(i64);
+
+impl Default for LengthUnit {
+    fn default() -> Self {
+        Self(UNITS[0].1)
+    }
+}
+
+impl LengthUnit {
+    fn named(word: &str) -> Option<Self> {
+        let (_, unit_um) = UNITS.iter().find(|(names, _)| names.split(' ').any(|it| it == word))?;
+        Some(Self(*unit_um))
+    }
+
+    /// Takes the unit off a simplified name such as `gpsaccuracyft`.
+    pub fn split_off(plain: &str) -> (&str, Self) {
+        let split = plain
+            .rsplit_once("accuracy")
+            .and_then(|(_, word)| Some((&plain[..plain.len() - word.len()], Self::named(word)?)));
+        split.unwrap_or((plain, Self::default()))
+    }
+}
+
 /// Spaces and apostrophes that may stand between thousands, in UTF-8 and then in Windows-1252.
 const THOUSANDS_GAPS: [&[u8]; 8] = [
     b" ",
@@ -43,9 +68,12 @@ fn first_length(text: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// The row's `lat` shows its decimal mark. A word, such as `high`, says nothing in metres.
-pub(super) fn parse_cm(text: &[u8], lat: &[u8]) -> Option<i64> {
+pub(super) fn parse_cm(text: &[u8], lat: &[u8], usual: LengthUnit) -> Option<i64> {
     let may_be_grouped = matches!(text, [.., b'.' | b',', _, _, _]);
-    if !may_be_grouped && let Some(cm) = decimal::parse(text, 2) {
+    if !may_be_grouped
+        && usual == LengthUnit::default()
+        && let Some(cm) = decimal::parse(text, 2)
+    {
         return Some(cm);
     }
     let text = first_length(text)?;
@@ -56,7 +84,7 @@ pub(super) fn parse_cm(text: &[u8], lat: &[u8]) -> Option<i64> {
         return Some(i64::MAX);
     }
     let (number, unit) = text.split_at(text.trim_end_matches(char::is_alphabetic).len());
-    let (_, unit_um) = UNITS.iter().find(|(names, _)| names.split(' ').any(|it| it == unit))?;
+    let LengthUnit(unit_um) = if unit.is_empty() { usual } else { LengthUnit::named(unit)? };
     let marks_thousands = |&(mark, other): &(char, char)| {
         let groups = number.split(mark).skip(1);
         let is_decimal_mark =
@@ -68,6 +96,6 @@ pub(super) fn parse_cm(text: &[u8], lat: &[u8]) -> Option<i64> {
     let mark = [(',', '.'), ('.', ',')].into_iter().find(marks_thousands).map(|it| it.0);
     let millionths = decimal::parse(number.replace(|it| Some(it) == mark, "").as_bytes(), 6)?;
     const PER_CM: i128 = 1_000_000 * 10_000;
-    let scaled = i128::from(millionths) * i128::from(*unit_um);
+    let scaled = i128::from(millionths) * i128::from(unit_um);
     Some(((scaled + scaled.signum() * PER_CM / 2) / PER_CM) as i64)
 }

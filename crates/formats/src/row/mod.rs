@@ -9,6 +9,7 @@ pub(crate) mod time;
 
 use std::borrow::Cow;
 
+pub(crate) use accuracy::LengthUnit;
 use convoy_core::{Alarms, Fix, Invalid, Millis, Point, ReceivedBatch, Vehicle, check_vehicle};
 use jiff::tz::TimeZone;
 pub(crate) use key_use::KeyUse;
@@ -23,26 +24,39 @@ use crate::{ReadOptions, SpeedUnit};
 
 /// A row's text, by field. An absent field is empty.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT], InUtc);
+pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT], InUtc, LengthUnit);
 
 impl<'a> Fields<'a> {
     /// Takes each field from the column that `mapping` gives it.
     pub fn pick(mapping: &Mapping, column: impl Fn(usize) -> &'a [u8]) -> Self {
-        Self(Field::ALL.map(|field| mapping.column(field).map_or(&[][..], &column)), mapping.in_utc)
+        Self::under(mapping, |field| mapping.column(field).map_or(&[][..], &column))
+    }
+
+    /// With the zones and the unit that the names in `mapping` imply.
+    pub fn under(mapping: &Mapping, text: impl FnMut(Field) -> &'a [u8]) -> Self {
+        Self(Field::ALL.map(text), mapping.in_utc, mapping.accuracy_unit)
     }
 
     pub fn all(text: impl FnMut(Field) -> &'a [u8], in_utc: InUtc) -> Self {
-        Self(Field::ALL.map(text), in_utc)
+        Self(Field::ALL.map(text), in_utc, LengthUnit::default())
     }
 
     pub fn set(&mut self, field: Field, text: &'a [u8]) {
         self.0[field as usize] = text;
     }
 
+    /// Sets a field that speaks of the position's quality.
+    pub fn set_mark(&mut self, field: Field, text: &'a [u8], accuracy_unit: LengthUnit) {
+        self.set(field, text);
+        if field == Field::Accuracy {
+            self.2 = accuracy_unit;
+        }
+    }
+
     /// Takes a further mark's text in place of its field's, if it says more against the position.
     pub fn heed(&mut self, mark: &Mark, text: &'a [u8], options: &ReadOptions) {
         let mut marked = *self;
-        marked.set(mark.field, text);
+        marked.set_mark(mark.field, text, mark.accuracy_unit);
         if (mark.always_counts || self.get(mark.field).is_none())
             && marked.doubt(mark.field, options) > self.doubt(mark.field, options)
         {
@@ -142,7 +156,7 @@ impl<'a> Fields<'a> {
     }
 
     fn accuracy_cm(&self, text: &[u8]) -> Option<i64> {
-        accuracy::parse_cm(text, self.0[Field::Lat as usize])
+        accuracy::parse_cm(text, self.0[Field::Lat as usize], self.2)
     }
 
     /// A table with gaps holds "no alarm" as 0.0.

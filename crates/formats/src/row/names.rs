@@ -13,6 +13,7 @@ use std::fmt;
 
 use jiff::tz::TimeZone;
 
+use super::LengthUnit;
 use crate::refusal::{Cause, Fault};
 use crate::{ReadOptions, SpeedUnit};
 
@@ -121,12 +122,7 @@ impl Field {
             Self::Valid => &["valid"],
             Self::Alarm => &["alarm", "alarms"],
             Self::Date => &["date"],
-            Self::Accuracy => &[
-                "accuracy",
-                "accuracym accuracymeters accuracymetres horizontalaccuracy horizontalaccuracym",
-                "gpsaccuracy gpsaccuracym",
-                "acc",
-            ],
+            Self::Accuracy => &["accuracy", "horizontalaccuracy", "gpsaccuracy", "acc"],
             Self::Approximate => &["approximate"],
             Self::NorthSouth => &["ns", "northsouth latns latdir latdirection lathemisphere"],
             Self::EastWest => &["ew", "eastwest lonew londir londirection lonhemisphere"],
@@ -204,7 +200,10 @@ impl Field {
     }
 
     fn usual_rank(self, plain: &str) -> Option<usize> {
-        self.names().iter().position(|names| names.split_ascii_whitespace().any(|it| it == plain))
+        let stem = if self == Self::Accuracy { LengthUnit::split_off(plain).0 } else { plain };
+        let has_it = |names: &&str| names.split_ascii_whitespace().any(|it| it == stem);
+        // With a unit, it is not the field's own name.
+        Some(self.names().iter().position(has_it)?.max(usize::from(stem != plain)))
     }
 
     /// The rank of a name such as `position.valid`, by its last part.
@@ -337,6 +336,7 @@ pub(crate) struct Mark {
     pub column: usize,
     /// If not, it counts only where the better columns are empty.
     pub always_counts: bool,
+    pub accuracy_unit: LengthUnit,
 }
 
 /// Where each field is among a header's columns or an object's keys.
@@ -348,6 +348,7 @@ pub(crate) struct Mapping {
     /// For each field, the best first.
     pub marks: Vec<Mark>,
     pub speed_unit: SpeedUnit,
+    pub accuracy_unit: LengthUnit,
     pub in_utc: InUtc,
     /// Whether each value stands alone, in its usual unit, as the fast paths need.
     pub is_plain: bool,
@@ -360,6 +361,7 @@ impl Mapping {
         let taken: Vec<bool> = names.iter().map(|it| is_flagged(it.as_ref(), options)).collect();
         let (mut columns, mut rivals) = ([None; Field::COUNT], [None; Field::COUNT]);
         let mut marks = Vec::new();
+        let unit_of = |column: usize| LengthUnit::split_off(&plain[column]).1;
         let with_received = with_received && !options.no_received;
         for field in Field::ALL.into_iter().filter(|&f| with_received || f != Field::Received) {
             let rank = |at: usize| {
@@ -373,6 +375,7 @@ impl Mapping {
                     field,
                     column,
                     always_counts: field.always_counts(rank, options),
+                    accuracy_unit: unit_of(column),
                 }));
             }
             // Beside a `track_id`, an `id` is as likely to number the rows as to name the vehicle.
@@ -413,12 +416,14 @@ impl Mapping {
         let in_utc = InUtc { time: is_utc(Field::Time), received: is_utc(Field::Received) };
         let has_two_zones = (in_utc.time || in_utc.received)
             && options.time_zone.as_ref().is_some_and(|it| *it != TimeZone::UTC);
+        let accuracy_unit = columns[Field::Accuracy as usize].map(unit_of).unwrap_or_default();
         let is_plain = speed_unit == SpeedUnit::Mps
+            && accuracy_unit == LengthUnit::default()
             && !has_two_zones
             && options.time_format.is_none()
             && marks.is_empty()
             && qualifiers.all(|field| columns[field as usize].is_none());
-        Self { columns, rivals, marks, speed_unit, in_utc, is_plain }
+        Self { columns, rivals, marks, speed_unit, accuracy_unit, in_utc, is_plain }
     }
 
     #[inline]

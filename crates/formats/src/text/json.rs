@@ -294,7 +294,7 @@ impl<'a> Parser<'a> {
         let nested = || Some(Cause::Nested(Field::REQUIRED.into_iter().find(is_nested)?).at(b""));
         let texts =
             Field::ALL.map(|f| mapping.column(f).map_or("".into(), |at| value_text(values[at])));
-        let mut fields = Fields::all(|field| texts[field as usize].as_bytes(), mapping.in_utc);
+        let mut fields = Fields::under(mapping, |field| texts[field as usize].as_bytes());
         if let Some(fault) = fault.clone().or_else(nested) {
             let is_known =
                 !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);

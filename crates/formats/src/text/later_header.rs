@@ -67,6 +67,9 @@ impl Header<'_> {
                     (Some(_), _) if field == Field::Speed => {
                         new.speed_unit == self.mapping.speed_unit
                     }
+                    (Some(_), _) if field == Field::Accuracy => {
+                        new.accuracy_unit == self.mapping.accuracy_unit
+                    }
                     (Some(_), _) if field == Field::Time => {
                         new.in_utc.time == self.mapping.in_utc.time
                     }

@@ -237,8 +237,22 @@ fn an_accuracys_header_may_spell_out_its_metres() {
 }
 
 #[test]
-#[should_panic(expected = "N180")]
-fn open_n180_an_accuracys_header_may_name_another_unit() {
-    assert_eq!(accurate_by("Accuracy (ft)", 0.3048), ["near"], "N180");
-    assert_eq!(accurate_by("Accuracy (km)", 1e3), ["near"], "N180");
+fn an_accuracys_header_may_name_another_unit() {
+    for (header, unit_m) in
+        [("Accuracy (ft)", 0.3048), ("Accuracy (km)", 1e3), ("horizontal_accuracy_cm", 0.01)]
+    {
+        assert_eq!(accurate_by(header, unit_m), ["near"], "{header}");
+    }
+}
+
+#[test]
+fn each_accuracy_has_the_unit_of_its_own_text_or_else_of_its_own_name() {
+    let rows = [("a", "150,0.15"), ("b", "150,0.25"), ("c", "250,0.15"), ("d", ",150 m")]
+        .map(|(id, accuracies)| format!("{id},1780315200,50,8,{accuracies}\n"));
+    let csv = format!("vehicle,time,lat,lon,accuracy,gps_accuracy_km\n{}", rows.concat());
+    assert_eq!(vehicles(&csv, &ReadOptions::default()).0, ["a", "d"]);
+    let lines = [("a", 600), ("b", 700), ("c", 600)].map(|(id, ft)| {
+        format!(r#"{{"vehicle":"{id}","time":1780315200,"lat":50,"lon":8,"accuracy_ft":{ft}}}"#)
+    });
+    assert_eq!(vehicles(&lines.join("\n"), &ReadOptions::default()).0, ["a", "c"]);
 }

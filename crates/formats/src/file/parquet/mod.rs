@@ -146,7 +146,7 @@ impl Run {
                 (Some(fault), Some((fix, _))) => rows.refuse_losing(fix.alarms, fault),
                 (None, Some((fix, received_ms))) => rows.add_fix(&texts[0], &fix, received_ms),
                 (rounded, None) => {
-                    let mut fields = Fields::all(|field| &texts[field as usize], mapping.in_utc);
+                    let mut fields = Fields::under(mapping, |field| &texts[field as usize]);
                     for (mark, text) in mapping.marks.iter().zip(&texts[Field::COUNT..]) {
                         fields.heed(mark, text, options);
                     }
