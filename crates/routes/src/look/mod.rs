@@ -291,6 +291,9 @@ impl<'a> Look<'a> {
             // It may have stood at a usual stop while it was out of sight.
             let was_hidden = missed_s > PAUSE_S;
             let usual = self.follow(&step, was_hidden);
+            let is_untimed = usual.is_none() && still_s == 0;
+            let by_leg = is_untimed.then(|| self.along_sparse_leg(&step)).flatten();
+            let (step, usual) = by_leg.map_or((step, usual), |(step, usual)| (step, Some(usual)));
             self.keep_pace(&step, usual.filter(|_| !was_hidden));
         }
         self.teach_piece();

@@ -11,7 +11,8 @@ use super::alert::Ending;
 use super::{Look, MOVE_M, Move};
 use crate::conditions::tide::{self, LATE_FACTOR};
 use crate::conditions::{Stretch, Trouble, Votes};
-use crate::model::{STRETCH_M, Usual, YARD_M, kind};
+use crate::model::{STRETCH_M, Usual, YARD_M, headings, kind};
+use crate::plane;
 use crate::trips::state::{Run, flag};
 
 /// Only so much of one stop counts as time lost. A longer one is judged as a halt.
@@ -95,6 +96,24 @@ impl Look<'_> {
                 self.vote(left, Votes { lead, ..Votes::default() });
             }
         }
+    }
+
+    /// A sparse tracker's positions cut or overshoot corners, and so are often on no street that has a time.
+    /// Such a move is timed as a share of its leg, by the quicker of the streets at the two fixes.
+    pub(super) fn along_sparse_leg(&self, step: &Move) -> Option<(Move, Usual)> {
+        if !self.has_company() || self.state.has(flag::ROUTE_ALERT) {
+            return None;
+        }
+        let leg = self.sparse_leg()?;
+        let (scene, offset) = (self.scene, plane::spot(leg[0].point, leg[1].point));
+        let mps = mean_mps(&leg) as f32;
+        let length_m = Some(mps * f32::from(step.span_s)).filter(|&it| it >= MOVE_M)?;
+        let usual_at = |fix: Fix| {
+            let own = scene.model.usual_for(fix.point, offset, scene.now_ms, STRETCH_M / mps);
+            own.or_else(|| scene.model.usual(fix.point, headings(offset)))
+        };
+        let (from, to) = (usual_at(leg[0])?, usual_at(leg[1])?);
+        Some((Move { length_m, ..*step }, if from.mean_s < to.mean_s { from } else { to }))
     }
 
     /// Votes for a trouble, once a stretch.
@@ -192,7 +211,11 @@ impl Look<'_> {
         // With too few to spare one, it counts that a wild fix seldom lands on a street.
         let is_on_street = |fix: &Fix| self.scene.model.is_street(fix.point, kind::DRIVING);
         let is_shown = match fixes {
-            [_, _] => fixes.iter().all(is_on_street) && mean_mps(fixes) >= least_mps,
+            [_, _] => {
+                i64::from(took_s) > leg_ms / 1_000
+                    && fixes.iter().all(is_on_street)
+                    && mean_mps(fixes) >= least_mps
+            }
             _ => (0..fixes.len()).all(holds_without),
         };
         f32::from(step.span_s) * DRIVER_FACTOR < usual_s

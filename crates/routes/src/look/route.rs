@@ -4,6 +4,8 @@
 //! not go its way, the `company` is asked, and gives a new guide unless it is surprised. Then the
 //! vehicle is a *suspect*, and is reported once real fixes bear that out with enough evidence.
 
+use std::cmp::Ordering;
+
 use convoy_core::{Fix, Millis, Point};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,6 +47,8 @@ const SUSPECT_M_MAX: f64 = 3_000.0;
 const SUSPECT_LOOKS_MIN: u16 = 4;
 /// Real fixes are judged about this far apart.
 const LEG_M: f64 = 120.0;
+/// A leg round a corner commonly misses the road by this share of its length.
+const CUT_SHARE: f32 = 0.125;
 /// The point that a vehicle has passed lies once or twice this far behind it.
 const PASSED_M: f64 = 1_000.0;
 /// So many moves in a row with its company end an episode.
@@ -62,6 +66,10 @@ fn track_since(fixes: &[Fix], since_ms: Millis, leg_m: f64) -> Vec<Point> {
 fn headings_at(track: &[Point], at: usize) -> u8 {
     let since = |back: usize| headings(plane::spot(track[at.saturating_sub(back)], track[at]));
     since(1) | since(2)
+}
+
+fn by_bits(a: &Verdict, b: &Verdict) -> Ordering {
+    a.bits.total_cmp(&b.bits)
 }
 
 impl<'a> Look<'a> {
@@ -120,7 +128,11 @@ impl<'a> Look<'a> {
         let (fork, fork_headings) = self.fork();
         let has_gone_its_way = self.state.excused == 0
             && fork.distance_m(step.to) > SUSPECT_M_MAX
-            && self.state.streak >= SUSPECT_LOOKS_MIN;
+            && self.state.streak >= SUSPECT_LOOKS_MIN
+            && self.sparse_leg().is_none_or(|[from, to]| {
+                let legs = (self.scene.now_ms - self.left_by_ms()) / (to.time_ms - from.time_ms);
+                legs >= SUSPECT_LOOKS_MIN.into()
+            });
         let is_clear = !verdict.is_odd() && self.state.uncharted_m < UNCHARTED_M[0];
         // Its company may all have ended, as the pieces of trips that are still under way do.
         let is_alone = verdict.trips == 0;
@@ -298,6 +310,7 @@ impl<'a> Look<'a> {
     }
 
     /// Whether it has gone far on no known street. One fix alone may be wild, and does not show that.
+    /// Nor do sparse ones, which may lie at corners that the trails have cut.
     fn has_left_the_streets(&self) -> bool {
         let is_seen_twice = || {
             let track = self.suspect_track();
@@ -308,16 +321,25 @@ impl<'a> Look<'a> {
             (0..track.len()).filter(is_off).count() >= 2
         };
         self.state.uncharted_m >= UNCHARTED_M[1]
-            && (self.scene.has_former_rules() || is_seen_twice())
+            && (self.scene.has_former_rules() || self.sparse_leg().is_none() && is_seen_twice())
+    }
+
+    /// Sparse trails cut corners, and a sparse leg gives no street's heading. So such a tracker's fix
+    /// counts against it only if its company did not come near.
+    fn judge_evidence(&self, company: &mut Company, point: Point, headings: u8) -> Verdict {
+        let Some([from, to]) = self.sparse_leg() else { return company.judge_fix(point, headings) };
+        let cut_m = CUT_SHARE * from.point.distance_m(to.point) as f32;
+        let beside = |at: i8| [at % 3 - 1, at / 3 - 1].map(|by| f32::from(by) * cut_m);
+        let verdicts = (0..9).map(|at| company.judge(plane::point(point, beside(at)), headings));
+        verdicts.min_by(by_bits).expect("there are nine")
     }
 
     /// The most surprise that real fixes have borne out since it left its company, at every one of
     /// them over some distance. They run on past the slice's end.
     fn borne_out(&self, company: &mut Company) -> Option<Verdict> {
-        let judge = |(point, headings)| (point, company.judge_fix(point, headings));
+        let judge = |(point, headings)| (point, self.judge_evidence(company, point, headings));
         let (track, verdicts): (Vec<Point>, Vec<_>) =
             self.evidence().into_iter().map(judge).unzip();
-        let by_bits = |a: &Verdict, b: &Verdict| a.bits.total_cmp(&b.bits);
         // A vehicle that stands at its fork has gone nowhere, though a yard is on no street.
         let fork = self.fork().0;
         let has_left = |from: Point, to: Point| {

@@ -25,6 +25,8 @@ const BRAKED_SHARE: f64 = 0.7;
 const CREEP_MPS: f64 = 5.0;
 /// A longer leg than this can hide a vehicle's braking.
 const BRAKING_LEG_MS: Millis = 20_000;
+/// Fixes this far apart leave some looks without a new one.
+const SPARSE_MS: Millis = 36_000;
 /// A fix this near the line between its neighbours has been smoothed.
 const SMOOTH_M: f32 = 0.3;
 
@@ -151,6 +153,16 @@ impl Look<'_> {
             return Some((at, last.point));
         }
         Some((at, sighting.point))
+    }
+
+    /// The leg that its position lies on or is reckoned from, if its tracker is slower than the looks.
+    pub(super) fn sparse_leg(&self) -> Option<[Fix; 2]> {
+        if self.scene.has_former_rules() {
+            return None;
+        }
+        let (fixes, to) = (self.fixes(), self.fixes_so_far().len().max(1));
+        let is_sparse = fixes.windows(2).all(|two| two[1].time_ms - two[0].time_ms >= SPARSE_MS);
+        fixes[..fixes.len().min(to + 1)].last_chunk().copied().filter(|_| is_sparse)
     }
 
     /// Whether a travelling vehicle's coordinates repeat by the tracker's fault, or just have.

@@ -114,7 +114,8 @@ const BLOCKS: &[[f64; 2]] = &[
     [7e3, 2e3],
 ];
 
-fn missed_of_30_speeders() -> usize {
+#[test]
+fn four_in_five_speeders_in_a_town_are_reported_with_two_fixes_in_view() {
     let missed = complaints(30, |rng| {
         let mut world = World::new();
         world.send_many(20, &Drive::new().at_speed(18.0, BLOCKS));
@@ -124,23 +125,11 @@ fn missed_of_30_speeders() -> usize {
         let alerts = alerts_of_x(world, drive);
         (!alerts.iter().any(|it| it.contains("fast"))).then(|| format!("{alerts:?}"))
     });
-    missed.len()
+    assert!(missed.len() <= 6, "{missed:#?}");
 }
 
 #[test]
-fn speeding_through_a_town_is_mostly_reported_with_two_fixes_in_view() {
-    assert!(missed_of_30_speeders() < 15);
-}
-
-#[test]
-#[should_panic(expected = "N189")]
-fn open_n189_four_in_five_speeders_are_reported_with_two_fixes_in_view() {
-    assert!(missed_of_30_speeders() <= 6, "N189");
-}
-
-#[test]
-#[should_panic(expected = "N197")]
-fn open_n197_a_fleet_at_60_s_learns_a_way_through_a_town_without_alerts() {
+fn a_fleet_at_60_s_learns_a_way_through_a_town_without_alerts() {
     let found = complaints(20, |rng| {
         let mut world = World::new();
         (world.interval_s, world.delay_ms) = (60.0, rng.random_range(0..30_000));
@@ -150,5 +139,19 @@ fn open_n197_a_fleet_at_60_s_learns_a_way_through_a_town_without_alerts() {
         }
         world.alerts().into_iter().find(|it| it.contains("detour"))
     });
-    assert!(found.is_empty(), "N197: {found:#?}");
+    assert!(found.is_empty(), "{found:#?}");
+}
+
+#[test]
+fn a_theft_in_a_town_is_reported_with_a_sparse_tracker() {
+    let found = complaints(30, |rng| {
+        let mut world = World::new();
+        world.interval_s = *[10.0, 60.0].choose(rng).unwrap();
+        world.traffic(20, BLOCKS);
+        world.interval_s = rng.random_range(40.0..60.0);
+        world.delay_ms = rng.random_range(0..35_000);
+        let alerts = alerts_of_x(world, Drive::new().via(&BLOCKS[..4]).via(&[[2_200.0, 6e3]]));
+        (!alerts.iter().any(|it| it.contains("detour"))).then(|| format!("{alerts:?}"))
+    });
+    assert!(found.is_empty(), "{found:#?}");
 }
