@@ -10,14 +10,13 @@ State: fixed, as far as the bytes allow. It came with the fix of [N56](N56-repea
 
 **Tried first.** A hash of the time and the place as a stand-in for the time, only for an SOS. The export then lacked the time that was sent, and presses without GPS were still lost. It is deleted.
 
-**Fix.** The stored row has all that can tell two alarms apart: the time and the position that were sent, and its arrival. One rule, `Fix::is_copy`, serves triage, exports and replays.
-For a clock that is over ten years behind or seven days ahead, a row is a copy only if the same came within the two minutes before. Files keep every such row, so the answer does not depend on how they are cut.
+**Tried second.** A row was a copy if the same had come in the two minutes before. A driver who pressed every minute was then told once, and his alert ended after ten.
+
+**Fix.** For a clock that is over ten years behind or seven days ahead, triage counts every arrival of a press. Exports and replays keep the rule of two minutes, `Fix::is_copy`. Files keep every such row, so no answer depends on how they are cut.
 An SOS from any wrong clock is thereby raised at its own coordinates, which settles a lead. Tracks and `nearby` do not take those for positions.
 
-Fixed periods of arrival would need no earlier rows, but would double a retry that crosses a boundary. Ten minutes, the life of an alert, would swallow a driver who presses every five.
-
-**Tests.** `a_press_of_a_stuck_clock_*` and `a_press_of_a_clock_that_is_ahead_*` in `triage/tests/corpus/alarms.rs`, `an_alarm_of_a_stuck_clock_*` in `history/src/late.rs`, and
+**Tests.** `each_press_of_an_unset_clock_counts`, `two_presses_of_an_unset_clock_*` and `a_press_of_a_clock_that_is_ahead_*` in `triage/tests/corpus/alarms.rs`, `an_alarm_of_a_stuck_clock_*` in `history/src/late.rs`, and
 `an_erased_alarm_of_an_unset_clock_*` in the simulation. The script that first showed it fails without the fix, and passes with it.
 
-**Cost.** Such a row is raised twice if it is sent again after over two minutes. Two presses with the same bytes within two minutes count once, and no fix is possible: they are the same input as a retry. The two `open_N161_*` tests show both.
+**Cost.** A retry of such a press is raised again, and so is a state that is sent again after over two minutes. No fix is possible: they are the same input as new alarms, and a hidden one is worse. `open_N161_*` shows it.
 For a week after a vehicle's erasure these rows lose their position, since they may be erased ones.

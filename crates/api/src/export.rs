@@ -104,6 +104,9 @@ pub struct ExportQuery {
     /// Also the late fixes that were kept. No event uses those.
     #[serde(default)]
     late: bool,
+    /// With `late`, also the stored repeats, among them every arrival of an alarm.
+    #[serde(default)]
+    repeats: bool,
     #[serde(default)]
     #[param(inline)]
     format: ExportFormat,
@@ -130,7 +133,7 @@ async fn read(
     service: &dyn Service,
     vehicle: Option<Vehicle>,
     window: Range<Millis>,
-    (by, with_late): (By, bool),
+    (by, with_late, with_repeats): (By, bool, bool),
 ) -> convoy_service::Result<Batches> {
     let (mut from_ms, mut until_ms, mut late_until_ms) = (window.start, window.end, window.end);
     if by == By::Time {
@@ -147,8 +150,11 @@ async fn read(
         None => service.export(from_ms, until_ms).await?,
     };
     if with_late {
-        batches =
-            batches.chain(service.export_late(vehicle, from_ms, late_until_ms).await?).boxed();
+        let late = match with_repeats {
+            true => service.export_late_with_repeats(vehicle, from_ms, late_until_ms),
+            false => service.export_late(vehicle, from_ms, late_until_ms),
+        };
+        batches = batches.chain(late.await?).boxed();
     }
     let trim = move |batch: ReceivedBatch| {
         let mut inside = ReceivedBatch::default();
@@ -177,7 +183,7 @@ pub async fn get(
     caller: Allowed<scope::OrTenant<scope::Read>>,
     api: ApiState,
     version: Version,
-    Params(ExportQuery { from, until, vehicle, by, late, format }): Params<ExportQuery>,
+    Params(ExportQuery { from, until, vehicle, by, late, repeats, format }): Params<ExportQuery>,
 ) -> Result<Response, ApiError> {
     if version < Version::HTTP_11 && format != ExportFormat::Binary {
         let why = "an export needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole";
@@ -191,7 +197,7 @@ pub async fn get(
     let stored =
         |id: &str| caller.tenant.as_ref().map_or_else(|| vehicle_id(id), |it| it.stored(id));
     let id = vehicle.as_deref().map(stored).transpose()?;
-    let batches = read(&*api.service, id.clone(), from_ms..until_ms, (by, late)).await?;
+    let batches = read(&*api.service, id.clone(), from_ms..until_ms, (by, late, repeats)).await?;
     let batches = match caller.tenant {
         Some(tenant) => {
             let own = batches.map_ok(move |batch| tenant.select(&batch));

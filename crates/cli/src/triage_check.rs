@@ -84,7 +84,7 @@ impl<'a> TriageCheck<'a> {
     /// Reads the alarms that came in some time with kept fixes, which the plain export lacks.
     pub fn add_kept(&mut self, from_ms: Millis, until_ms: Millis) -> Result<()> {
         self.runtime.block_on(async {
-            let mut batches = self.client.export_of(None, true, from_ms, until_ms).await?;
+            let mut batches = self.client.export_with_repeats(from_ms, until_ms).await?;
             while let Some(batch) = batches.try_next().await? {
                 self.triage.add_alarms(&[batch]);
             }

@@ -37,9 +37,28 @@ impl Client {
         from_ms: Millis,
         until_ms: Millis,
     ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
-        let mut query = vec![("format", "binary".to_owned())];
-        query.extend(vehicle.map(|id| ("vehicle", id.to_owned())));
+        let mut query = Vec::from_iter(vehicle.map(|id| ("vehicle", id.to_owned())));
         query.extend(with_late.then(|| ("late", "true".to_owned())));
+        self.export_by(query, from_ms, until_ms).await
+    }
+
+    /// [`Self::export`] with the late fixes, and with every arrival of an alarm.
+    pub async fn export_with_repeats(
+        &self,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
+        let query = ["late", "repeats"].map(|it| (it, "true".to_owned()));
+        self.export_by(query.into(), from_ms, until_ms).await
+    }
+
+    async fn export_by(
+        &self,
+        mut query: Vec<(&'static str, String)>,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch, ClientError>>, ClientError> {
+        query.insert(0, ("format", "binary".to_owned()));
         query.extend((from_ms > 0).then(|| ("from", rfc3339(from_ms))));
         query.extend((until_ms < TIME_END_MS).then(|| ("until", rfc3339(until_ms.max(0)))));
         let query = &query;

@@ -56,8 +56,7 @@ pub fn check_vehicle(vehicle: &[u8]) -> Result<(), Invalid> {
 }
 
 impl Fix {
-    /// A clock that was never set may stand still, so that a new alarm has the bytes of an old one.
-    /// Such a row is a copy only if it arrives so soon after the last.
+    /// A clock may stand still, so that a new alarm has the bytes of an old one. A retry comes so soon.
     pub const RESENT_WITHIN_MS: Millis = 120_000;
 
     #[inline]
@@ -106,7 +105,7 @@ impl Fix {
             && stored.alarms.contains(self.alarms)
     }
 
-    /// Whether this row is one that was received earlier, and has been sent again.
+    /// Whether exports and replays take this row for one that was received earlier.
     pub fn is_copy(&self, received_ms: Millis, (earlier, earlier_ms): &(Self, Millis)) -> bool {
         self.repeats(earlier)
             && (!self.has_unset_clock(received_ms)

@@ -52,19 +52,11 @@ impl Tombstones {
     }
 }
 
-/// Sorts one vehicle's fixes. Of those with one time and place the first stays, and any later one
-/// that has a new alarm. All from an unset clock stay, since each tells whether the next is a copy.
+/// Sorts one vehicle's fixes. Of those with one time and place the first stays, and all that have
+/// alarms, since those of a clock that stands still are new.
 pub(crate) fn drop_repeats(track: &mut Vec<(Fix, Millis)>) {
     track.sort_by_key(|(fix, received_ms)| (fix.time_ms, fix.point, *received_ms));
-    let mut known: Option<Fix> = None;
-    track.retain(|(fix, received_ms)| {
-        let alike = known.filter(|it| (it.time_ms, it.point) == (fix.time_ms, fix.point));
-        known = Some(Fix {
-            alarms: alike.map_or(fix.alarms, |it| it.alarms.union(fix.alarms)),
-            ..*fix
-        });
-        fix.has_unset_clock(*received_ms) || alike.is_none_or(|earlier| !fix.repeats(&earlier))
-    });
+    track.dedup_by(|(fix, _), (earlier, _)| fix.alarms.is_empty() && fix.repeats(earlier));
 }
 
 /// An archive file of fixes with their vehicles and `received` times, without repeats.
@@ -140,13 +132,20 @@ impl Sieve {
                 continue;
             };
             let floor_ms = filter.floor_ms(vehicle);
-            for row @ (fix, received_ms) in rows.iter().filter(|row| row.1 >= floor_ms) {
-                let (key, rank) = ((fix.time_ms, fix.point), block.map(|it| (*received_ms, it)));
+            let mut rows = Vec::from_iter(rows.iter().filter(|row| row.1 >= floor_ms));
+            let whole = |(fix, _): &(Fix, Millis)| (fix.time_ms, fix.point, fix.alarms);
+            rows.sort_by_key(|row| (whole(row), row.1));
+            // A stuck tracker sends the same row all day, and only the last before each can strike it.
+            for same in rows.chunk_by(|a, b| whole(a) == whole(b)) {
+                let key = (same[0].0.time_ms, same[0].0.point);
                 let first = track.partition_point(|it| (it.fix.time_ms, it.fix.point) < key);
                 let alike = track[first..].iter_mut();
                 for it in alike.take_while(|it| (it.fix.time_ms, it.fix.point) == key) {
-                    let is_later = rank.map_or(!it.is_ahead, |rank| rank < it.rank);
-                    it.is_repeat |= is_later && it.fix.is_copy(it.rank.0, row);
+                    let earlier = same.partition_point(|row| {
+                        block.map_or(!it.is_ahead, |id| (row.1, id) < it.rank)
+                    });
+                    let last = same[..earlier].last();
+                    it.is_repeat |= last.is_some_and(|row| it.fix.is_copy(it.rank.0, row));
                 }
             }
         }
@@ -187,12 +186,12 @@ mod tests {
     }
 
     #[test]
-    fn a_file_has_the_first_of_equal_fixes_and_any_that_brings_news() {
+    fn a_file_has_the_first_of_equal_fixes_and_all_with_alarms() {
         let (moved, sos) =
             (Fix::new(1, Point::from_degrees(51.0, 10.0)), Fix { alarms: Alarms::SOS, ..fix(1) });
         let file = file(&[(fix(1), 21), (fix(1), 20), (sos, 22), (moved, 23), (sos, 24)]);
         let stored = rows(&archive::decode(&file).unwrap());
-        assert_eq!(stored, [(fix(1), 20), (sos, 22), (moved, 23)]);
+        assert_eq!(stored, [(fix(1), 20), (sos, 22), (moved, 23), (sos, 24)]);
     }
 
     #[test]

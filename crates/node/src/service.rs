@@ -143,6 +143,17 @@ impl Service for Node {
         Ok(read::export::stream(self.reads.clone(), from_ms..until_ms, vehicle, Kind::Late).await?)
     }
 
+    async fn export_late_with_repeats(
+        &self,
+        vehicle: Option<Vehicle>,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        self.reads.require_undisputed(until_ms)?;
+        let (node, window) = (self.reads.clone(), from_ms..until_ms);
+        Ok(read::export::stream_rows(node, window, vehicle, Kind::Late, false).await?)
+    }
+
     async fn whole_tracks(
         &self,
         vehicles: Vec<Vehicle>,

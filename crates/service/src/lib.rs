@@ -305,6 +305,16 @@ pub trait Service: Send + Sync + 'static {
         Ok(Box::pin(futures::stream::empty()))
     }
 
+    /// [`Self::export_late`] with the repeats that are stored, which all that have alarms are.
+    async fn export_late_with_repeats(
+        &self,
+        vehicle: Option<Vehicle>,
+        from_ms: Millis,
+        until_ms: Millis,
+    ) -> Result<BoxStream<'static, Result<ReceivedBatch>>> {
+        self.export_late(vehicle, from_ms, until_ms).await
+    }
+
     /// [`Self::tracks`] with the late fixes too, and with all alarms. It is for people to look at,
     /// since it can change for a week.
     async fn whole_tracks(

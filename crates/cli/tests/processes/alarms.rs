@@ -69,6 +69,25 @@ fn each_press_reaches_the_webhook_and_undoes_a_resolve() {
 }
 
 #[test]
+fn a_second_press_on_a_trackers_last_fix_is_told_and_verified_but_exported_once() {
+    let (site, (hook, messages)) = (Site::new(), receiver());
+    let url = &site.up("--nodes 1 --clock-speed 50")[0].url;
+    call(url, Method::PUT, "/v1/webhooks/pager", json!({"url": hook}));
+    call(url, Method::POST, "/v1/tags", json!([{"vehicle": "t", "watched": true}]));
+    let now_ms = || status(&ConnectArgs::of_urls([url])).now_ms;
+    let path = format!("/v1/osmand?id=t&lat=50&lon=8&alarm=sos&timestamp={}", now_ms());
+    for (words, pause_ms) in [("has sent sos", 130_000), ("(2 alarms", 30_000)] {
+        call(url, Method::GET, &path, Value::Null);
+        let until_ms = now_ms() + pause_ms;
+        let mut sent = std::iter::from_fn(|| messages.recv_timeout(Duration::from_secs(50)).ok());
+        assert!(sent.any(|it| it.1["explanation"].to_string().contains(words)), "{words}");
+        eventually("time passes", || now_ms() > until_ms);
+    }
+    site.run(&format!("verify --url {url} --triage"));
+    assert_eq!(site.run(&format!("export --url {url} --late")).matches(",sos").count(), 1);
+}
+
+#[test]
 fn a_row_with_a_wrong_clock_is_stored_once() {
     let site = Site::new();
     let url = &site.up("--nodes 1")[0].url;

@@ -231,13 +231,24 @@ pub async fn stream(
     vehicle: Option<Vehicle>,
     kind: Kind,
 ) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
+    stream_rows(node, window, vehicle, kind, kind == Kind::Late).await
+}
+
+/// Only late fixes have repeats to strike.
+pub async fn stream_rows(
+    node: Arc<ReadNode>,
+    window: Range<Millis>,
+    vehicle: Option<Vehicle>,
+    kind: Kind,
+    strikes_repeats: bool,
+) -> Result<BoxStream<'static, convoy_service::Result<ReceivedBatch>>> {
     node.known_charter()?;
     let shards = shards_to_read(&node.view()?.topology.shard_maps, vehicle.as_ref(), kind);
     let logs = shards.iter().map(|shard| node.log_of(*shard)).collect::<Result<_>>()?;
     lost_logs::require_leaders(&node.cluster, logs).await?;
     let in_flight = if vehicle.is_some() { VEHICLE_READS_IN_FLIGHT } else { READS_IN_FLIGHT };
     // A late fix may repeat one in any earlier file.
-    let mut kept = if kind == Kind::Late { Millis::MIN..window.end } else { window.clone() };
+    let mut kept = if strikes_repeats { Millis::MIN..window.end } else { window.clone() };
     if let Ok(Ok(status)) = timeout(STATUS_TIME_MAX, super::status::fetch(&node)).await {
         // Files that have expired may go at any moment. The rest is kept for this export.
         if !status.retains(kept.start) {
@@ -265,9 +276,9 @@ pub async fn stream(
         let list = move |shard| {
             let (window, vehicles) = (window.clone(), vehicle.clone().map(|id| vec![id]));
             let (node, query) = (node.clone(), Query { shard, kind, window, vehicles });
-            ahead(match kind {
-                Kind::Late => read_late(node, query, kept.clone(), leases.clone()).boxed(),
-                _ => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
+            ahead(match strikes_repeats {
+                true => read_late(node, query, kept.clone(), leases.clone()).boxed(),
+                false => read_shard(node, query, kept.clone(), leases.clone()).boxed(),
             })
         };
         Ok::<_, Fault>(stream::iter(all).then(list).try_flatten())

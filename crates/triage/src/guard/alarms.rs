@@ -1,16 +1,17 @@
 //! A tracker's own alarms. They count in the slice that closes next after they arrive, whatever their time.
 //!
-//! An alarm is known by its vehicle, its name and the time that its tracker gave. That of an unset
-//! clock is known by its place and its arrival too: see [`Fix::is_copy`]. A new one raises the vehicle's
-//! open alert anew, or else starts one.
+//! An alarm is known by its vehicle, its name and the time that its tracker gave, and a press by its
+//! place too. A clock that stands still gives a new alarm the bytes of an old one, so a row is a repeat
+//! only if its clock is known to run, or if it is a prompt retry with a credible time. A new alarm
+//! raises the vehicle's open alert anew, or else starts one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
 use convoy_core::time::rfc3339;
-use convoy_core::{Alarms, Fix, Millis, Point, Vehicle};
+use convoy_core::{Alarms, Fix, Millis, Point, Settings, Vehicle, vehicle_hash};
 use serde::{Deserialize, Serialize};
 
 use super::rule::Rule;
@@ -35,8 +36,8 @@ const QUIET_MS: Millis = 600_000;
 const MEMORY_MS: Millis = 8 * DAY_MS;
 /// For each name. Beyond it the two nearest become one, so a repeat is never taken for news.
 const SPANS_MAX: usize = 256;
-/// Beyond so many rows of an unset clock in two minutes, a copy may be taken for news.
-const UNSET_ROWS_MAX: usize = 1_024;
+/// Earlier presses are known by their times alone.
+const PRESSES_MAX: usize = 256;
 const SUBJECT: Subject = Subject::Guard(Rule::Alarm);
 
 /// A guard's part.
@@ -58,60 +59,104 @@ pub struct AlarmLog {
     named: Alarms,
     /// The close by which the last row arrived that was no repeat.
     arrived_ms: Millis,
-    /// The presses of an unset clock that may still be sent again, and when each was last received.
-    unset: BTreeMap<(Millis, Point, Alarms), Millis>,
+    /// The latest presses, each with its time and the [`mark`] of its place.
+    presses: BTreeSet<(Millis, Alarms, Option<u32>)>,
+    halt: Option<Halt>,
     /// Its latest late position, while it is guarded.
     pub(super) last_kept: Option<Fix>,
 }
 
-/// One alarm of a row, the row, and when that was received.
-type Sent = (Alarms, Fix, Millis);
+/// The time of a vehicle's latest alarm, while it has sent no later one. Its clock may have stopped there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Halt {
+    time_ms: Millis,
+    /// When that time was first received.
+    since_ms: Millis,
+    /// When each name last came with it.
+    heard_ms: BTreeMap<Alarms, Millis>,
+}
 
-/// The time under which a log has it. An unset clock does not tell how far apart two reports are.
-fn logged_ms((_, fix, at_ms): &Sent) -> Millis {
-    if fix.has_unset_clock(*at_ms) { *at_ms } else { fix.time_ms }
+/// One alarm of a row.
+#[derive(Clone, Copy)]
+struct Sent {
+    alarm: Alarms,
+    fix: Fix,
+    received_ms: Millis,
+    /// If its clock has stopped at a credible time, how long before it the same name came.
+    pause_ms: Option<Millis>,
+}
+
+impl Sent {
+    fn is_press(&self) -> bool {
+        PRESSED.contains(self.alarm)
+    }
+
+    /// The time under which a log has it. An unset clock does not tell how far apart two reports are.
+    fn logged_ms(&self) -> Millis {
+        if self.fix.has_unset_clock(self.received_ms) { self.received_ms } else { self.fix.time_ms }
+    }
+}
+
+/// Tells places apart, and keeps nothing that an erasure would have to take.
+fn mark(fix: &Fix) -> Option<u32> {
+    let Point { lat_e7, lon_e7 } = fix.point;
+    let bytes = [lat_e7, lon_e7].map(i32::to_le_bytes);
+    (!fix.is_unplaced()).then(|| vehicle_hash(bytes.as_flattened()) as u32)
 }
 
 impl AlarmLog {
-    /// Those of a row's alarms that have not been heard before. Rows come in the order of their arrival.
-    fn sift(&mut self, (fix, at_ms): (Fix, Millis), heeded: Alarms) -> Vec<Sent> {
-        let all = fix.alarms.each().filter(|it| heeded.contains(*it));
-        let mut all = Vec::from_iter(all.map(|it| (it, fix, at_ms)));
-        if !fix.has_unset_clock(at_ms) {
-            all.retain(|it| !self.has_within(0, it));
-        } else if all.iter().any(|it| PRESSED.contains(it.0)) {
-            let key = (fix.time_ms, fix.point, fix.alarms);
-            let mut alike =
-                self.unset.range(key..).take_while(|it| (it.0.0, it.0.1) == (key.0, key.1));
-            if alike.any(|(it, ms)| fix.is_copy(at_ms, &(Fix { alarms: it.2, ..fix }, *ms))) {
-                // A state's copy tells that it goes on.
-                all.retain(|it| !PRESSED.contains(it.0));
-            }
-            self.unset.retain(|_, ms| at_ms - *ms <= Fix::RESENT_WITHIN_MS);
-            self.unset.insert(key, at_ms);
-            if self.unset.len() > UNSET_ROWS_MAX {
-                self.unset.pop_first();
+    /// Those of a row's alarms that are not known to be repeats. Rows come in the order of their arrival.
+    fn sift(&mut self, settings: &Settings, row: (Fix, Millis), heeded: Alarms) -> Vec<Sent> {
+        let (fix, received_ms) = row;
+        if !fix.is_misdated(received_ms, settings.ahead_ms_max)
+            && self.halt.as_ref().is_none_or(|it| it.time_ms < fix.time_ms)
+        {
+            let heard_ms = BTreeMap::new();
+            self.halt = Some(Halt { time_ms: fix.time_ms, since_ms: received_ms, heard_ms });
+        }
+        let sift = |alarm| {
+            let halt = self.halt.as_mut().filter(|it| it.time_ms == fix.time_ms);
+            let pause_ms = halt.and_then(|it| {
+                let pause_ms = received_ms - it.heard_ms.insert(alarm, received_ms)?;
+                (received_ms - it.since_ms > Fix::RESENT_WITHIN_MS).then_some(pause_ms)
+            });
+            let sent = Sent { alarm, fix, received_ms, pause_ms };
+            (fix.has_unset_clock(received_ms) || self.is_first(&sent) || pause_ms.is_some())
+                .then_some(sent)
+        };
+        fix.alarms.each().filter(|it| heeded.contains(*it)).filter_map(sift).collect()
+    }
+
+    /// Whether no alarm like it has come. It notes a press's place.
+    fn is_first(&mut self, sent: &Sent) -> bool {
+        if sent.is_press() {
+            let key = |mark| (sent.fix.time_ms, sent.alarm, mark);
+            let alike = self.presses.range(key(None)..=key(Some(u32::MAX))).next_back().copied();
+            let is_elsewhere = self.presses.insert(key(mark(&sent.fix)));
+            // A row whose position was refused may have been mended.
+            if let Some((.., place)) = alike {
+                return is_elsewhere && place.is_some();
             }
         }
-        all
+        !self.has_within(0, sent)
     }
 
     fn has_within(&self, reach_ms: Millis, sent: &Sent) -> bool {
         let (spans, time_ms) =
-            (self.spans_ms.get(&sent.0).map_or(&[][..], |it| it), logged_ms(sent));
+            (self.spans_ms.get(&sent.alarm).map_or(&[][..], |it| it), sent.logged_ms());
         let next = spans.partition_point(|it| it[1] < time_ms - reach_ms);
         spans.get(next).is_some_and(|it| it[0] <= time_ms + reach_ms)
     }
 
-    fn add(&mut self, sent @ (alarm, fix, at_ms): Sent) {
-        // `unset` has it, and its arrival may be the time of another press.
-        if PRESSED.contains(alarm) && fix.has_unset_clock(at_ms) {
+    fn add(&mut self, sent @ Sent { alarm, fix, received_ms, .. }: Sent) {
+        // Its arrival may be the time of another press.
+        if sent.is_press() && fix.has_unset_clock(received_ms) {
             return;
         }
-        let (spans, time_ms) = (self.spans_ms.entry(alarm).or_default(), logged_ms(&sent));
+        let (spans, time_ms) = (self.spans_ms.entry(alarm).or_default(), sent.logged_ms());
         spans.retain(|it| self.arrived_ms - it[1] < MEMORY_MS);
         spans.insert(spans.partition_point(|it| it[0] < time_ms), [time_ms; 2]);
-        let reach_ms = if PRESSED.contains(alarm) { 0 } else { LASTING_MS };
+        let reach_ms = if sent.is_press() { 0 } else { LASTING_MS };
         while let Some((gap_ms, at)) = spans.windows(2).map(|it| it[1][0] - it[0][1]).zip(0..).min()
             && (gap_ms <= reach_ms || spans.len() > SPANS_MAX)
         {
@@ -123,7 +168,7 @@ impl AlarmLog {
 /// When and where an alarm was, as far as that is known, and how it is known.
 fn locate(
     round: &Round,
-    (_, sent, at_ms): Sent,
+    Sent { fix: sent, received_ms: at_ms, .. }: Sent,
     track: impl Iterator<Item = Fix>,
 ) -> (Fix, String) {
     let since_ms = sent.on_track(at_ms, round.settings.ahead_ms_max).time_ms;
@@ -149,8 +194,13 @@ impl State {
         let Some(guard) = self.guards.get(vehicle) else { return false };
         let (log, fix) = (self.alarm_logs.get(vehicle), Fix::unplaced(Some(now_ms), alarms));
         alarms.each().filter(|it| GRAVE.union(guard.alarms.planned).contains(*it)).any(|alarm| {
-            PRESSED.contains(alarm)
-                || log.is_none_or(|it| !it.has_within(LASTING_MS, &(alarm, fix, now_ms)))
+            let sent = Sent { alarm, fix, received_ms: now_ms, pause_ms: None };
+            let lasts = |log: &AlarmLog| {
+                let heard_ms = log.halt.as_ref().and_then(|it| it.heard_ms.get(&alarm));
+                log.has_within(LASTING_MS, &sent)
+                    || heard_ms.is_some_and(|it| now_ms - it <= LASTING_MS)
+            };
+            sent.is_press() || !log.is_some_and(lasts)
         })
     }
 
@@ -175,8 +225,12 @@ impl State {
             let heeded =
                 planned.chain(guard.map(|it| it.alarms.planned)).fold(*GRAVE, Alarms::union);
             let mut log = self.alarm_logs.get(vehicle).cloned().unwrap_or_default();
+            let rows = arrived.alarms.iter();
             let mut fresh =
-                Vec::from_iter(arrived.alarms.iter().flat_map(|it| log.sift(*it, heeded)));
+                Vec::from_iter(rows.flat_map(|it| log.sift(&round.settings, *it, heeded)));
+            while log.presses.len() > PRESSES_MAX {
+                log.presses.pop_first();
+            }
             let kept = log.last_kept.into_iter().chain(arrived.kept.iter().copied());
             log.last_kept = kept.clone().max_by_key(|it| (it.time_ms, it.point));
             if fresh.is_empty() {
@@ -187,18 +241,17 @@ impl State {
             log.named = alert.map_or(Alarms::NONE, |_| log.named);
             log.arrived_ms = round.settings.close_of(round.slice);
 
-            fresh.sort_by_key(|(alarm, fix, _)| (*alarm, fix.time_ms, fix.is_unplaced()));
+            fresh.sort_by_key(|it| (it.alarm, it.fix.time_ms, it.fix.is_unplaced()));
+            let reach_ms = LASTING_MS + round.settings.slice_ms;
             let lasts = |it: &Sent| {
-                !PRESSED.contains(it.0)
-                    && log.named.contains(it.0)
-                    && log.has_within(LASTING_MS + round.settings.slice_ms, it)
+                !it.is_press()
+                    && log.named.contains(it.alarm)
+                    && it.pause_ms.map_or_else(|| log.has_within(reach_ms, it), |ms| ms <= reach_ms)
             };
             let mut news = Vec::from_iter(fresh.iter().copied().filter(|it| !lasts(it)));
-            news.dedup_by(|(alarm, fix, at_ms), first| {
-                let is_same = fix.time_ms == first.1.time_ms && !fix.has_unset_clock(*at_ms);
-                *alarm == first.0 && (is_same || !PRESSED.contains(*alarm))
-            });
-            let likely_ms = |it: &&Sent| it.1.on_track(it.2, round.settings.ahead_ms_max).time_ms;
+            news.dedup_by(|it, first| it.alarm == first.alarm && !it.is_press());
+            let likely_ms =
+                |it: &&Sent| it.fix.on_track(it.received_ms, round.settings.ahead_ms_max).time_ms;
             if let Some(&sent) = news.iter().max_by_key(likely_ms) {
                 let track = tracks.get(vehicle).into_iter().flatten().copied();
                 let last = guard.and_then(|it| it.contact.last.last().copied());
@@ -209,7 +262,7 @@ impl State {
                 let mut case = Case::of_silence(round.slice, &id, fix);
                 case.alarms = alert.map_or(0, |it| it.1.alarms()) + news.len() as u32;
                 let list = |it: Alarms| Vec::from_iter(it.names()).join(", ");
-                let names = news.iter().fold(Alarms::NONE, |all, it| all.union(it.0));
+                let names = news.iter().fold(Alarms::NONE, |all, it| all.union(it.alarm));
                 let mut words = format!("its tracker has sent {}, {whence}", list(names));
                 log.named = log.named.union(names);
                 if case.alarms > 1 {
@@ -228,6 +281,19 @@ impl State {
     pub fn hear_alarms(&mut self, round: &mut Round, alarms: &Arrivals, tracks: &Tracks) {
         for (vehicle, log) in self.raise_alarms(round, alarms, tracks) {
             self.alarm_logs.put(vehicle, log);
+        }
+        let runs = |(vehicle, log): &(&Vehicle, &AlarmLog)| {
+            log.halt.as_ref().is_some_and(|halt| {
+                let seen = tracks.get(*vehicle).and_then(|it| it.last());
+                let last = self.guards.get(*vehicle).and_then(|it| it.contact.last.last());
+                [seen, last, log.last_kept.as_ref()]
+                    .iter()
+                    .flatten()
+                    .any(|it| it.time_ms > halt.time_ms)
+            })
+        };
+        for vehicle in Vec::from_iter(self.alarm_logs.iter().filter(runs).map(|it| it.0.clone())) {
+            self.alarm_logs.edit(&vehicle).into_iter().for_each(|it| it.halt = None);
         }
         for vehicle in &round.patrol.released {
             self.alarm_logs.edit(vehicle).into_iter().for_each(|it| it.last_kept = None);
@@ -257,8 +323,12 @@ impl State {
             let open = guard.alarms.open.take();
             let ended = (Alarms::NONE, latest_ms.values().copied().fold(0, Millis::max));
             let (named, arrived_ms) = open.unwrap_or(ended);
+            let time_ms = ended.1;
+            let heard_ms = latest_ms.keys().map(|it| (*it, arrived_ms)).collect();
+            let last = guard.contact.last.last().filter(|it| it.time_ms <= time_ms);
+            let halt = last.map(|_| Halt { time_ms, since_ms: arrived_ms, heard_ms });
             let spans_ms = latest_ms.into_iter().map(|(it, ms)| (it, vec![[ms; 2]])).collect();
-            let log = AlarmLog { spans_ms, named, arrived_ms, ..AlarmLog::default() };
+            let log = AlarmLog { spans_ms, named, arrived_ms, halt, ..AlarmLog::default() };
             self.alarm_logs.put(vehicle, log);
         }
     }

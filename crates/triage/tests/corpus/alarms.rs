@@ -73,12 +73,12 @@ fn no_repeat_is_raised_however_many_came_between() {
 }
 
 #[test]
-fn a_press_of_a_stuck_clock_is_known_by_its_place_and_its_arrival() {
+fn each_press_of_an_unset_clock_counts() {
     for time_ms in [946_684_800_000, 4_070_908_800_000] {
         let blind = Fix { time_ms, ..unplaced(0, "sos") };
-        assert_eq!(heard([100, 101, 160, 400, 410, 2_000].map(|s| (s, blind))), "A+.A.");
+        assert_eq!(heard([100, 101, 160, 400, 410, 2_000].map(|s| (s, blind))), "A+++.A.");
         let from = |s| Fix { time_ms, ..placed(s, "general") };
-        assert_eq!(heard([(100, from(100)), (120, from(120)), (140, from(100))]), "A+.");
+        assert_eq!(heard([(100, from(100)), (120, from(120)), (140, from(100))]), "A++.");
         let cut = |s| (s, Fix { time_ms, ..placed(s, "powerCut") });
         assert_eq!(heard((100..400).step_by(10).chain([2_000]).map(cut)), "A.A.");
     }
@@ -209,11 +209,9 @@ fn open_N162_an_old_press_without_gps_is_raised_where_the_truck_was_then() {
 
 /// The two are the same to the cluster as one press and its retry.
 #[test]
-#[should_panic(expected = "N161")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N161_two_presses_of_a_stuck_clock_within_a_minute_both_count() {
+fn two_presses_of_an_unset_clock_within_a_minute_both_count() {
     let blind = Fix { time_ms: 946_684_800_000, ..unplaced(0, "sos") };
-    assert_eq!(heard([(100, blind), (160, blind)]), "A+.", "N161");
+    assert_eq!(heard([(100, blind), (160, blind)]), "A+.");
 }
 
 /// The last is the same to the cluster as a second cut.
@@ -253,13 +251,40 @@ fn open_N185_a_press_that_is_sent_again_with_its_zone_raises_nothing() {
     assert_eq!(heard([(100, Fix { time_ms: 1_234, ..sos }), (130, sos)]), "A.", "N185");
 }
 
-/// Its clock has stopped at its last fix.
 #[test]
-#[should_panic(expected = "N192")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N192_a_press_from_elsewhere_with_the_same_credible_time_is_raised() {
-    let sos = |s| (s, Fix { time_ms: fix_at(100).time_ms, ..placed(s, "sos") });
-    assert_eq!(heard([100, 2_000].map(sos)), "A.A.", "N192");
+fn a_press_from_elsewhere_with_the_same_credible_time_is_raised() {
+    let sos = |(at_s, s)| (at_s, Fix { time_ms: fix_at(100).time_ms, ..placed(s, "sos") });
+    let rows = [(100, 100), (120, 120), (130, 100), (2_000, 2_000), (2_100, 120)];
+    assert_eq!(heard(rows.map(sos)), "A+.A.");
+    assert_eq!(heard([(100, placed(100, "sos")), (130, unplaced(100, "sos"))]), "A+.");
+}
+
+#[test]
+fn a_tracker_that_repeats_its_last_fix_has_each_alarm_raised_but_no_prompt_retry() {
+    for row in [placed, unplaced] {
+        let heard = |name, seconds: Vec<i64>| {
+            let rows = seconds.into_iter().map(|s| (s, row(100, name)));
+            course(&run(&mut truck(101, rows), 3_000, true))
+        };
+        assert_eq!(heard("sos", vec![400, 401, 510, 560, 600, 2_000]), "A++.A.");
+        assert_eq!(heard("accident", vec![100, 130, 400, 2_000]), "A+.A.");
+        for every_s in [1, 30, 60] {
+            let seconds = (400..1_500).chain(1_800..2_000).step_by(every_s);
+            assert_eq!(heard("jamming", seconds.collect()), "A+.", "every {every_s} s");
+        }
+    }
+}
+
+#[test]
+fn any_later_time_shows_that_a_clock_runs_and_so_that_a_repeat_is_one() {
+    let sos = placed(100, "sos");
+    for later in [fix_at(101), unplaced(101, "door")] {
+        for at_s in [200, 300, 400] {
+            let rows = [(300, sos), (at_s, later), (600, sos), (2_000, sos)];
+            assert_eq!(course(&run(&mut truck(101, rows), 3_000, true)), "A.");
+        }
+    }
+    assert_eq!(course(&run(&mut truck(106, [(500, sos), (2_000, sos)]), 3_000, true)), "A.");
 }
 
 #[test]
