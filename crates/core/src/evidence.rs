@@ -57,6 +57,8 @@ pub struct Ask {
     /// Whether the fixes must have the speeds that their trackers gave. Only the archive has those.
     pub with_speeds: bool,
     pub with_alarms: bool,
+    /// Whether the vehicles' late positions are wanted too.
+    pub with_kept: bool,
     /// Of whom to take a [`Census`].
     pub sample: Option<Sample>,
 }
@@ -156,6 +158,8 @@ pub struct Evidence {
     pub tracks: Tracks,
     /// If alarms are asked for, the vehicles' own since the close before this slice's.
     pub alarms: Arrivals,
+    /// If they are asked for, the late positions that were received before the close.
+    pub kept: Tracks,
     /// One for each place.
     pub around: Vec<Around>,
     /// For each site, the vehicles that stand or crawl around it, in order.
@@ -217,10 +221,34 @@ fn add_name<T: Ord>(all: &mut Vec<T>, name: T, most: usize) {
 }
 
 impl Evidence {
+    /// Takes the late rows of the vehicles that are asked for, in any order.
+    pub fn add_kept<'a>(
+        &mut self,
+        (settings, ask): (&Settings, &Ask),
+        rows: impl IntoIterator<Item = (&'a Vehicle, Fix, Millis)>,
+    ) {
+        for (vehicle, fix, received_ms) in rows {
+            if ask.times_ms.contains(&fix.time_ms)
+                && received_ms < settings.close_of(ask.slice)
+                && !fix.on_track(received_ms, settings.ahead_ms_max).is_unplaced()
+            {
+                self.kept
+                    .entry(vehicle.clone())
+                    .or_default()
+                    .push(Fix::new(fix.time_ms, fix.point));
+            }
+        }
+        for track in self.kept.values_mut() {
+            track.sort_by_key(|it| (it.time_ms, it.point));
+            track.dedup();
+        }
+    }
+
     /// Adds another shard's answer.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.tracks.append(&mut other.tracks);
         self.alarms.merge(other.alarms);
+        self.kept.append(&mut other.kept);
         self.lost_ms.append(&mut other.lost_ms);
         for (vehicle, ms) in other.erased_ms {
             self.erased_ms.entry(vehicle).and_modify(|it| *it = ms.max(*it)).or_insert(ms);
@@ -448,6 +476,13 @@ impl Recording {
             }
         }
         evidence.alarms.finish();
+        if ask.with_kept {
+            let rows = self.1.range(ask.received_ms(settings).start..).flat_map(|(at_ms, rows)| {
+                let asked = rows.iter().filter(|it| it.2 && ask.vehicles.contains(&it.0));
+                asked.map(|(id, fix, _)| (id, *fix, *at_ms))
+            });
+            evidence.add_kept((settings, ask), rows);
+        }
         evidence
     }
 }

@@ -33,6 +33,7 @@ use convoy_core::{Millis, Point, Settings, Slice, Vehicle};
 
 pub use assessment::{Assessment, Bygone, Concern, Entry, Ruling, Silence, SilenceEnd};
 pub use case::RENEW_SLICES;
+pub use guard::LOOK_BACK_MS;
 pub use guard::plan::{Corridor, Plan, Plans};
 pub use guard::rule::Rule;
 pub use guard::tail::followers_named;

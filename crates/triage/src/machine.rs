@@ -344,6 +344,11 @@ impl Turn {
         &self.ask
     }
 
+    /// Whether the slice's alerts had better go without the answer than wait long for it.
+    pub fn is_dispensable(&self) -> bool {
+        matches!(self.stage, Stage::Inquiry(Inquiry::Places(_)))
+    }
+
     pub fn answer(mut self: Box<Self>, evidence: Evidence, earlier: Earlier) -> Step {
         let Self { state, round, stage, ask } = &mut *self;
         (*stage, *ask) = match std::mem::replace(stage, Stage::Speeds) {
@@ -385,7 +390,7 @@ impl Turn {
                 state.inquire(round)
             }
             Stage::Inquiry(inquiry) => {
-                state.take_answer(round, inquiry, ask, &evidence.tracks);
+                state.take_answer(round, inquiry, ask, &evidence);
                 state.inquire(round)
             }
             Stage::LastFixes => {

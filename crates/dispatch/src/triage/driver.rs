@@ -27,6 +27,8 @@ use crate::{Dispatch, losses, store};
 const FEED_WAIT: Duration = Duration::from_secs(10);
 /// How long a new coordinator waits for the earlier meetings, which may lie in an object store.
 const MEETINGS_WAIT: Duration = Duration::from_millis(250);
+/// Long enough for a shard's failover. A dead object store holds alerts no longer.
+const DISPENSABLE_WAIT: Duration = Duration::from_secs(5);
 /// While it catches up, it commits this often, so that alerts go out meanwhile.
 const COMMIT_GAP: Duration = Duration::from_millis(500);
 /// New triage begins this far back, so that it has the slice in which it was first wanted.
@@ -275,7 +277,13 @@ impl Driver {
                 Step::Asks(next) => turn = next,
                 Step::Done(machine, entries) => return Ok((*machine, entries)),
             }
-            evidence = self.evidence(turn.ask()).await?;
+            let read = self.evidence(turn.ask());
+            evidence = if turn.is_dispensable() {
+                let found = timeout(DISPENSABLE_WAIT, read).await.ok().and_then(Result::ok);
+                found.unwrap_or_else(|| turn.ask().nothing())
+            } else {
+                read.await?
+            };
         }
     }
 

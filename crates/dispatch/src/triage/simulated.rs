@@ -284,3 +284,37 @@ fn an_alarm_that_comes_before_the_last_slice_is_triaged_is_told_once_it_is() {
         assert_eq!(super::urgent::read(&*node).await.unwrap().len(), 2, "a successor keeps it");
     });
 }
+
+#[test]
+fn a_late_alarm_without_a_position_is_told_and_published_where_it_was() {
+    runner::run_all(0..2, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        let (node, settings) = (cluster.node(0).unwrap(), cluster.charter().settings);
+        node.change_records(Tags::from_csv(TAGS).records()).await.unwrap();
+        let _duties = Vec::from_iter((0..3).map(|index| start_dispatch(&cluster, index)));
+        let mut track = Vec::new();
+        for step in 0..10 {
+            // With the second seed its positions are late.
+            let place = Point::from_degrees(1.0, 1.0 + 0.005 * f64::from(step));
+            let (fix, mut batch) =
+                (Fix::new(cluster.now_ms() - 70_000 * seed as i64, place), FixBatch::default());
+            batch.push(b"lone", &fix).unwrap();
+            node.ingest("", batch).await;
+            track.push(fix);
+            pass(&cluster, 30).await;
+        }
+        let slice = settings.closed_at(cluster.now_ms()) + 2;
+        pass(&cluster, (settings.close_of(slice - 1) - cluster.now_ms()) / 1_000 + 3).await;
+        let mut batch = FixBatch::default();
+        batch.push_any(b"lone", &Fix::unplaced(Some(track[3].time_ms + 9), Alarms::SOS)).unwrap();
+        node.keep_alarms(batch).await;
+        pass(&cluster, 2).await;
+        let told = super::urgent::read(&*node).await.unwrap().remove(0);
+
+        pass(&cluster, 20).await;
+        let found = Dispatch::new(node).page(slice - 1, slice).await.unwrap().slices;
+        let mut found = found.into_values().flat_map(|it| it.entries).map(|it| it.assessment);
+        let published = found.find(|it| it.incident == told.incident).unwrap();
+        assert_eq!([told.raised_at, published.raised_at], [Some(track[3].point); 2]);
+    });
+}

@@ -11,7 +11,9 @@ use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
 use convoy_core::{Alarms, Millis, Settings, Slice, Vehicle};
 use convoy_service::{Result, Service};
-use convoy_triage::{Assessment, Machine};
+use convoy_triage::{Assessment, LOOK_BACK_MS, Machine};
+use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::{sleep, timeout};
 
 use crate::{Dispatch, store};
@@ -21,7 +23,7 @@ pub const KEY: &str = "triage-urgent";
 /// More in one slice wait for its close.
 const ALERTS_MAX: usize = 200;
 const READS_GAP: Duration = Duration::from_millis(200);
-/// After this, an alarm is told without the place that the shards' memory has for it.
+/// After this, an alarm is told without the place that the shards have for it.
 const PLACE_WAIT: Duration = Duration::from_secs(1);
 /// A shard's stamp on an alarm may be so far ahead of this node's clock.
 const SKEW_MS: Millis = 1_000;
@@ -83,7 +85,7 @@ impl Teller {
         }
         let (alarms, rules) =
             tokio::try_join!(service.alarms(slice, vehicles), dispatch.rules.current(service))?;
-        let tracks = recent_tracks(service, &settings, slice, &alarms).await.unwrap_or_default();
+        let tracks = tracks(service, &settings, slice, &alarms).await;
         let mut found = machine.foresee(settings, rules, &alarms, &tracks);
         found.retain(|it| {
             self.told.get(&it.incident.vehicle).is_none_or(|told| told.alarms() < it.alarms())
@@ -100,17 +102,42 @@ impl Teller {
     }
 }
 
-/// What the shards have in memory of the vehicles whose alarms have no position.
-async fn recent_tracks(
+/// The fixes that may place the alarms which have no position: those in the shards' memory, and for
+/// an older alarm the stored ones before it.
+async fn tracks(
     service: &dyn Service,
     settings: &Settings,
     slice: Slice,
     alarms: &Arrivals,
-) -> Option<Tracks> {
-    let unplaced = alarms.0.iter().filter(|it| it.1.alarms.iter().any(|it| it.0.is_unplaced()));
-    let vehicles =
-        Some(Vec::from_iter(unplaced.map(|it| it.0.clone()))).filter(|it| !it.is_empty())?;
-    let from_ms = settings.end_of(slice) - settings.look_back_ms;
-    let read = service.tracks(vehicles, from_ms, settings.close_of(slice) + settings.ahead_ms_max);
-    Some(timeout(PLACE_WAIT, read).await.ok()?.ok()?.into_iter().collect())
+) -> Tracks {
+    let rows = alarms.0.iter().flat_map(|(id, it)| it.alarms.iter().map(move |row| (id, row)));
+    let unplaced = rows.filter(|(_, row)| row.0.is_unplaced());
+    let times_ms = unplaced
+        .map(|(id, (fix, at_ms))| (id, fix.on_track(*at_ms, settings.ahead_ms_max).time_ms));
+    let mut latest_ms = BTreeMap::new();
+    for (id, time_ms) in times_ms {
+        latest_ms.entry(id.clone()).and_modify(|it| *it = time_ms.max(*it)).or_insert(time_ms);
+    }
+    let [oldest_ms, from_ms] =
+        [LOOK_BACK_MS, settings.look_back_ms].map(|it| settings.end_of(slice) - it);
+    let (vehicles, mut reads) = (Vec::from_iter(latest_ms.keys().cloned()), Vec::new());
+    if !vehicles.is_empty() {
+        reads.push(service.tracks(
+            vehicles,
+            from_ms,
+            settings.close_of(slice) + settings.ahead_ms_max,
+        ));
+    }
+    latest_ms.retain(|_, it| (oldest_ms..from_ms + settings.gap_ms_max).contains(it));
+    if let Some(last_ms) = latest_ms.values().copied().max() {
+        let read = service.whole_tracks(latest_ms.into_keys().collect(), oldest_ms, last_ms + 1);
+        reads.push(read.map_ok(|it| it.tracks).boxed());
+    }
+    let found = join_all(reads.into_iter().map(|it| timeout(PLACE_WAIT, it))).await;
+    let mut tracks = Tracks::new();
+    for (vehicle, fixes) in found.into_iter().flatten().flatten().flatten() {
+        tracks.entry(vehicle).or_default().extend(fixes);
+    }
+    tracks.values_mut().for_each(|it| it.sort_by_key(|fix| fix.time_ms));
+    tracks
 }

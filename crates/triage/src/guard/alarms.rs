@@ -10,12 +10,11 @@ use std::sync::LazyLock;
 
 use convoy_core::arrivals::Arrivals;
 use convoy_core::evidence::Tracks;
-use convoy_core::time::rfc3339;
 use convoy_core::{Alarms, Fix, Millis, Point, Settings, Vehicle, vehicle_hash};
 use serde::{Deserialize, Serialize};
 
+use super::alarm_place::Telling;
 use super::rule::Rule;
-use crate::case::Case;
 use crate::machine::Round;
 use crate::places::DAY_MS;
 use crate::state::State;
@@ -165,29 +164,6 @@ impl AlarmLog {
     }
 }
 
-/// When and where an alarm was, as far as that is known, and how it is known.
-fn locate(
-    round: &Round,
-    Sent { fix: sent, received_ms: at_ms, .. }: Sent,
-    track: impl Iterator<Item = Fix>,
-) -> (Fix, String) {
-    let since_ms = sent.on_track(at_ms, round.settings.ahead_ms_max).time_ms;
-    if !sent.is_unplaced() {
-        let whence = match since_ms == sent.time_ms {
-            true => format!("with its position of {}", rfc3339(since_ms)),
-            false => "with a position, but without a usable time".into(),
-        };
-        return (Fix { time_ms: since_ms, ..sent }, whence);
-    }
-    match track.min_by_key(|it| (it.time_ms > since_ms, it.time_ms.abs_diff(since_ms))) {
-        Some(near) => (
-            Fix::new(since_ms, near.point),
-            format!("without a position; this place is that of {}", rfc3339(near.time_ms)),
-        ),
-        None => (Fix::new(since_ms, sent.point), "without a position; its place is unknown".into()),
-    }
-}
-
 impl State {
     /// Whether one of these alarms is likely to be news, if it is sent now.
     pub fn heeds(&self, vehicle: &Vehicle, alarms: Alarms, now_ms: Millis) -> bool {
@@ -252,24 +228,34 @@ impl State {
             news.dedup_by(|it, first| it.alarm == first.alarm && !it.is_press());
             let likely_ms =
                 |it: &&Sent| it.fix.on_track(it.received_ms, round.settings.ahead_ms_max).time_ms;
-            if let Some(&sent) = news.iter().max_by_key(likely_ms) {
-                let track = tracks.get(vehicle).into_iter().flatten().copied();
-                let last = guard.and_then(|it| it.contact.last.last().copied());
-                let (fix, whence) = locate(round, sent, track.chain(last).chain(kept));
+            if let Some(sent) = news.iter().max_by_key(likely_ms) {
                 let new =
                     IncidentId { born: round.slice, vehicle: vehicle.clone(), subject: SUBJECT };
-                let id = alert.map_or(new, |it| it.0.clone());
-                let mut case = Case::of_silence(round.slice, &id, fix);
-                case.alarms = alert.map_or(0, |it| it.1.alarms()) + news.len() as u32;
-                let list = |it: Alarms| Vec::from_iter(it.names()).join(", ");
                 let names = news.iter().fold(Alarms::NONE, |all, it| all.union(it.alarm));
-                let mut words = format!("its tracker has sent {}, {whence}", list(names));
+                let time_ms = likely_ms(&sent);
                 log.named = log.named.union(names);
-                if case.alarms > 1 {
-                    words += &format!(" ({} alarms in all: {})", case.alarms, list(log.named));
+                let mut telling = Telling {
+                    id: alert.map_or(new, |it| it.0.clone()),
+                    fix: Fix { time_ms, ..sent.fix },
+                    has_own_time: time_ms == sent.fix.time_ms,
+                    has_press: news.iter().any(Sent::is_press),
+                    names,
+                    total: (alert.map_or(0, |it| it.1.alarms()) + news.len() as u32, log.named),
+                    near: None,
+                };
+                let track = tracks.get(vehicle).map_or(&[][..], |it| it);
+                let last = guard.and_then(|it| it.contact.last.last().copied());
+                let mut known = track.iter().copied().chain(last).chain(kept);
+                telling.raise(round, known.clone());
+                // The guard has only a vehicle's last positions, and none from before it began.
+                let may_lack_one = guard.is_none_or(|it| it.unheard_since.is_some())
+                    || known.any(|it| it.time_ms > time_ms);
+                if sent.fix.is_unplaced()
+                    && may_lack_one
+                    && track.first().is_none_or(|it| it.time_ms > time_ms)
+                {
+                    round.patrol.unplaced.push(telling);
                 }
-                case.alert.breach = Some(words);
-                round.cases.insert(id, case);
             }
             fresh.into_iter().for_each(|it| log.add(it));
             logs.push((vehicle.clone(), log));
@@ -282,6 +268,7 @@ impl State {
         for (vehicle, log) in self.raise_alarms(round, alarms, tracks) {
             self.alarm_logs.put(vehicle, log);
         }
+        round.inquire_into_places();
         let runs = |(vehicle, log): &(&Vehicle, &AlarmLog)| {
             log.halt.as_ref().is_some_and(|halt| {
                 let seen = tracks.get(*vehicle).and_then(|it| it.last());
@@ -306,6 +293,13 @@ impl State {
                 self.end_breach(round, id, SilenceEnd::Kept(Rule::Alarm), last);
             }
         }
+    }
+
+    /// Takes a late position from before a vehicle's guard began.
+    pub(super) fn note_kept(&mut self, vehicle: &Vehicle, fix: Fix) {
+        let mut log = self.alarm_logs.get(vehicle).cloned().unwrap_or_default();
+        log.last_kept = log.last_kept.filter(|it| it.time_ms > fix.time_ms).or(Some(fix));
+        self.alarm_logs.put(vehicle.clone(), log);
     }
 
     pub fn forget_alarms(&mut self, now_ms: Millis) {

@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 
-use convoy_core::evidence::{Ask, Evidence, Tracks};
+use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Fix, Millis, Point, Slice, Vehicle};
 
+use super::alarm_place::Telling;
 use super::rule::Finding::Broken;
 use super::rule::Rule;
 use super::{Breach, LOOK_BACK_MS};
@@ -31,6 +32,8 @@ pub enum Inquiry {
     Company(Breach),
     /// How some trackers came to repeat a position.
     Repeats,
+    /// Where some alarms were.
+    Places(Vec<Telling>),
 }
 
 impl Round {
@@ -49,7 +52,14 @@ impl Round {
 }
 
 impl State {
-    pub fn take_answer(&mut self, round: &mut Round, inquiry: Inquiry, ask: &Ask, tracks: &Tracks) {
+    pub fn take_answer(
+        &mut self,
+        round: &mut Round,
+        inquiry: Inquiry,
+        ask: &Ask,
+        evidence: &Evidence,
+    ) {
+        let tracks = &evidence.tracks;
         let track_of = |vehicle| tracks.get(vehicle).map_or(&[][..], |it| it);
         match inquiry {
             Inquiry::Departure { vehicle, place, departure, ref follower } => {
@@ -65,6 +75,7 @@ impl State {
                 vehicles.into_iter().for_each(|it| self.take_ways(round, it, tracks))
             }
             Inquiry::Company(breach) => self.take_company(round, breach, tracks),
+            Inquiry::Places(all) => round.take_places(all, evidence),
             Inquiry::Repeats => {
                 ask.vehicles.iter().for_each(|it| self.take_repeats(round, it, track_of(it)))
             }
@@ -87,11 +98,14 @@ impl State {
         unheard.sort();
         let vehicles = unheard.iter().take(LOOK_BACKS_MAX).map(|it| it.1.clone()).collect();
         let times_ms = round.end_ms() - LOOK_BACK_MS..round.end_ms();
-        Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() }
+        Ask { slice: round.slice, times_ms, vehicles, with_kept: true, ..Ask::default() }
     }
 
     pub fn take_last_fixes(&mut self, ask: &Ask, evidence: &Evidence) {
         for vehicle in &ask.vehicles {
+            if let Some(fix) = evidence.kept.get(vehicle).and_then(|it| it.last()) {
+                self.note_kept(vehicle, *fix);
+            }
             let Some(guard) = self.guards.edit(vehicle) else { continue };
             guard.unheard_since = None;
             guard.contact.lost_ms = evidence.lost_ms.get(vehicle).copied();

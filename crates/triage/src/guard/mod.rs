@@ -4,6 +4,7 @@
 //! saved only when it changes, and it does not while the vehicle drives and reports as it should.
 //! Without a limit from a plan, a stop or a dark tracker is raised only in a lonely place.
 
+mod alarm_place;
 pub mod alarms;
 mod behind;
 pub mod calls;
@@ -78,6 +79,8 @@ pub struct Patrol {
     pub glances: Vec<(Vehicle, tail::Glance)>,
     /// Those whose ways are to be compared with their suspects', each with the turns at stake.
     suspicious: Vec<(usize, Vehicle)>,
+    /// The alarms whose places are to be looked up.
+    unplaced: Vec<alarm_place::Telling>,
     pub inquiries: Vec<(Inquiry, Ask)>,
     /// Those that have been dark since their guard began, each with that slice.
     unheard: Vec<(Slice, Vehicle)>,

@@ -200,11 +200,9 @@ fn an_end_in_the_feed_has_half_the_priority() {
 }
 
 #[test]
-#[should_panic(expected = "N162")]
-#[expect(non_snake_case, reason = "it names a bug")]
-fn open_N162_an_old_press_without_gps_is_raised_where_the_truck_was_then() {
+fn an_old_press_without_gps_is_raised_where_the_truck_was_then() {
     let entries = run(&mut truck(3_100, [(1_000, unplaced(100, "sos"))]), 1_100, true);
-    assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point), "N162");
+    assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point));
 }
 
 /// The two are the same to the cluster as one press and its retry.
@@ -288,10 +286,33 @@ fn any_later_time_shows_that_a_clock_runs_and_so_that_a_repeat_is_one() {
 }
 
 #[test]
-#[should_panic(expected = "N190")]
+fn a_late_press_without_gps_is_not_shown_at_a_later_place() {
+    for at_s in (110..300).step_by(7).chain([600, 3_600]) {
+        let entries = run(&mut truck(4_000, [(at_s, unplaced(102, "sos"))]), at_s + 20, true);
+        assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point), "{at_s}");
+    }
+    let entries = run(&mut truck(4_100, [(4_000, unplaced(102, "sos"))]), 4_020, true);
+    let place = entries[0].assessment.raised_at.unwrap();
+    assert!([fix_at(100).point, Point::default()].contains(&place));
+}
+
+#[test]
+fn a_backlog_places_a_press_whenever_it_came_and_the_guard_began() {
+    for (guarded_s, sos_s, place_s) in
+        [(0, 255, 250), (500, 255, 250), (500, 900, 300), (900, 900, 300)]
+    {
+        let backlog = (200..=300).step_by(10).map(|s| (400, fix_at(s)));
+        let mut local = truck(100, backlog.chain([(900, unplaced(sos_s, "sos"))]));
+        run(&mut local, guarded_s, false);
+        let place = run(&mut local, 1_000, true)[0].assessment.raised_at;
+        assert_eq!(place, Some(fix_at(place_s).point), "{guarded_s} {sos_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N162")]
 #[expect(non_snake_case, reason = "it names a bug")]
-fn open_N190_a_late_press_without_gps_is_not_shown_at_a_later_place() {
-    let entries = run(&mut truck(3_100, [(600, unplaced(100, "sos"))]), 700, true);
-    let off_m2 = entries[0].assessment.raised_at.unwrap().distance_m2(fix_at(100).point);
-    assert!(off_m2 < 1_500.0 * 1_500.0, "N190");
+fn open_N162_a_press_without_gps_that_is_over_an_hour_late_has_its_place() {
+    let entries = run(&mut truck(4_100, [(4_000, unplaced(100, "sos"))]), 4_020, true);
+    assert_eq!(entries[0].assessment.raised_at, Some(fix_at(100).point), "N162");
 }
