@@ -72,5 +72,5 @@ The console could have shown the provider's token with each request. Those last 
 The browser keeps the state, nonce and PKCE verifier, so any node can finish. The `openidconnect` crate does the protocol, and the browser test runs against `oidc-provider`. No other provider has been tried.
 Tenants have a map of roles of their own, so that a missing tenant claim grants nothing instead of everything.
 
-**Next.** Quotas are fixed, and bound requests in flight but not their rate. Declared destinations have none. A tenant's map and whole export each scan the whole fleet, and many open consoles have not been timed.
+**Next.** Quotas are fixed. A tenant's map and whole export each scan the whole fleet, and many open consoles have not been timed.
 Tenants have no zones, actions or early warnings in the console. One that sends made-up trucks can learn where strangers stand, though not who they are.

@@ -1,6 +1,6 @@
 # N220: a plan that the service edits vanishes for its tenant
 
-State: open
+State: fixed
 
 **Found by** a tester (a model) by reading, and then reproduced over HTTP.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** [N81's fix](N81-tenant-deletes-the-services-plan.md) hides whatever the service saved last, since its note, zones or route may be secret.
 
-**Fix.** None has been built. It needs a third author, whose plans a tenant may list without those fields but not change.
+**Fix.** A third author: the service, over a tenant's plan. The tenant lists it with its own vehicles, the times and the alarms only, and gets 409 for a change.
 
-**Test.** `open_n220_*`, an expected failure.
+**Test.** `a_tenant_still_sees_its_plan_after_the_service_has_edited_it_but_no_secret`, which was the expected failure.
+
+**Cost.** The tenant learns the limits that the dispatcher has set in that plan. A plan under another name hides them.

@@ -17,6 +17,4 @@ dispatcher who edits a tenant's plan takes it over, since the note may then be t
 
 **Cost.** One byte a plan. A tenant learns from a 409 that a name is taken.
 
-**What stays.** A plan of 0.6.0 has no author. It is the tenant's if 0.6.0 listed it to that tenant. Giving all of them to the
-service would have hidden every tenant's plans at the upgrade. Declared destinations have no author either, so a tenant can still
-replace one that the service gave its vehicle.
+See [N140](N140-old-plan-stays-open-to-tenant.md) for the plans of 0.6.0, and [N218](N218-tenant-replaces-the-services-destination.md) for destinations.

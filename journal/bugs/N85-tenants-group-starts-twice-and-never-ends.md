@@ -18,4 +18,4 @@ feed back to the group's birth may read days of it. Never starting a group for a
 after each slice. It was seen to fail.
 
 **Cost.** Any tenant's request now starts triage. A tenant's feed waits for triage, also without `triage=true`, on pages in which a tenant's
-vehicle joins a group. A group still starts again if the tenant left it before the upgrade or before triage began, or if the file with the visit is lost.
+vehicle joins a group. A group still starts again if the file with the visit is lost. See also [N241](N241-tenants-group-starts-twice-before-triage.md).

@@ -1,6 +1,6 @@
 # N86: a lost file stops a tenant's webhook
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on 0.6.0.
 
@@ -13,4 +13,6 @@ the events of slices whose assessments are lost, and counts them in `lost_slices
 
 **Test.** `a_tenants_webhook_gets_past_lost_files_of_groups_and_assessments`. Without the fix it hung, and the run was cut short before its time limit.
 
-**Cost.** None. **What stays:** `convoy status` lists no tenant's webhook. One that stops at a lost file of alerts shows in `GET /v1/tenant-webhooks` only: `tests/known-bugs/open/N86-*.py`.
+Status now lists up to 20 tenants' webhooks that fail, lag or have lost slices: `tests/known-bugs/cluster/fixed/N86-*.py`, which failed before.
+
+**Cost.** A tenant's dead receiver is a warning in `convoy status`.

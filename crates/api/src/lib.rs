@@ -36,6 +36,7 @@ use axum::routing::{delete, get, post};
 use convoy_service::Service;
 
 pub use access::alias::{Aliases, Viewer};
+pub use access::holders::Holders;
 pub use access::holdings::Quota;
 use access::sign_in;
 pub use access::{Access, Allowed, Tenant, scope, tokens};
@@ -43,7 +44,7 @@ pub use budget::{Places, Share};
 pub use change::{Change, log_read};
 pub use error::{ApiError, ErrorBody};
 pub use extract::{JsonBody, List, Params, Time, page_limit};
-pub use feed::{Notes, TenantFeed, TenantPage, TriageFeed, Triaged};
+pub use feed::{Notes, TenantEvent, TenantFeed, TenantPage, TriageFeed, Triaged};
 pub use limits::{Lane, Limits};
 pub use serve::{Stopping, serve};
 

@@ -6,23 +6,27 @@ use convoy_core::{Millis, RouteInput, RouteInputLine};
 use convoy_service::wire::{RouteInputs, RouteInputsSaved};
 
 use crate::change::log_ahead;
-use crate::{Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, Params, log_read, scope};
+use crate::{
+    Allowed, ApiError, ApiState, Change, ErrorBody, JsonBody, Params, Tenant, log_read, scope,
+};
 
 /// The entry of some inputs, which are all of one sort.
 fn entry(by: Option<String>, at_ms: Millis, inputs: &[RouteInput]) -> Change {
     let told = inputs.iter().filter_map(|input| match input {
-        RouteInput::Destination { vehicle, to: Some(to) } => {
-            Some(format!("{vehicle}: to {:.5}, {:.5}", to.lat(), to.lon()))
-        }
-        RouteInput::Destination { vehicle, to: None } => Some(format!("{vehicle}: withdrawn")),
         RouteInput::PastTrip(points) => {
             let ((_, from), (_, to)) = (points.first()?, points.last()?);
             let [from, to] = [from, to].map(|it| format!("{:.3}, {:.3}", it.lat(), it.lon()));
             Some(format!("from {from} to {to}"))
         }
+        _ => input.destination().map(|(vehicle, to)| match to {
+            Some(to) => format!("{vehicle}: to {:.5}, {:.5}", to.lat(), to.lon()),
+            None => format!("{vehicle}: withdrawn"),
+        }),
     });
     let (what, subject) = match inputs {
-        [RouteInput::Destination { vehicle, .. }] => ("destinations.declared", vehicle.as_str()),
+        [only] if let Some((vehicle, _)) = only.destination() => {
+            ("destinations.declared", vehicle.as_str())
+        }
         [RouteInput::PastTrip(_), ..] => ("trips.seeded", ""),
         _ => ("destinations.declared", ""),
     };
@@ -37,14 +41,17 @@ async fn save<N>(
     are_trips: bool,
 ) -> Result<Json<RouteInputsSaved>, ApiError> {
     let check = |(index, line): (usize, &RouteInputLine)| {
-        let input = line.check().and_then(|input| match input {
-            RouteInput::PastTrip(_) if !are_trips => Err("trips go to /v1/history".into()),
-            RouteInput::Destination { .. } if are_trips => Err("expected a trip".into()),
-            RouteInput::Destination { vehicle, to } if let Some(tenant) = &tenant => {
-                let vehicle = tenant.stored(&vehicle).map_err(|error| error.message)?;
+        let input = line.check().and_then(|input| match input.destination() {
+            None if are_trips => Ok(input),
+            None => Err("trips go to /v1/history".into()),
+            Some(_) if are_trips => Err("expected a trip".into()),
+            Some((own, to)) if let Some(tenant) = &tenant => {
+                let vehicle = tenant.stored(own).map_err(|error| error.message)?;
                 Ok(RouteInput::Destination { vehicle, to })
             }
-            input => Ok(input),
+            Some((vehicle, to)) => {
+                Ok(RouteInput::declaring(vehicle.clone(), to, Tenant::name_in(vehicle).is_some()))
+            }
         });
         input.map_err(|why| ApiError::bad_request(format!("item {index}: {why}")))
     };

@@ -17,6 +17,7 @@ mod route_input;
 mod segment;
 mod settings;
 mod shard_map;
+pub mod tenant;
 pub mod time;
 mod trip_event;
 

@@ -12,6 +12,9 @@ pub enum RouteInput {
     Destination { vehicle: Vehicle, to: Option<Point> },
     /// A trip to learn from, in time order.
     PastTrip(Vec<(Millis, Point)>),
+    /// The service's word on a tenant's vehicle. It replaces or withdraws any destination, and a plain
+    /// one that comes later waits until it has ended.
+    FirmDestination { vehicle: Vehicle, to: Option<Point> },
 }
 
 /// A [`RouteInput`] as JSON has it: a vehicle, with or without a position, or else a trip.
@@ -27,6 +30,9 @@ pub struct RouteInputLine {
     pub lat: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lon: Option<f64>,
+    /// Whether the service has declared it for a tenant's vehicle. The cluster sets this too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub firm: bool,
     /// Each point is Unix milliseconds, latitude and longitude.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trip: Option<Vec<(i64, f64, f64)>>,
@@ -41,7 +47,9 @@ impl RouteInputLine {
     pub fn new(slice: Option<Slice>, input: &RouteInput) -> Self {
         let mut line = Self { slice, ..Self::default() };
         match input {
-            RouteInput::Destination { vehicle, to } => {
+            RouteInput::Destination { vehicle, to }
+            | RouteInput::FirmDestination { vehicle, to } => {
+                line.firm = input.is_firm();
                 line.vehicle = Some(vehicle.to_string());
                 (line.lat, line.lon) = (to.map(Point::lat), to.map(Point::lon));
             }
@@ -58,7 +66,7 @@ impl RouteInputLine {
             (Some(vehicle), lat, lon, None) if lat.is_some() == lon.is_some() => {
                 check_vehicle(vehicle.as_bytes()).map_err(|invalid| invalid.to_string())?;
                 let to = lat.zip(lon).map(|(lat, lon)| checked(0, lat, lon)).transpose()?;
-                Ok(RouteInput::Destination { vehicle: vehicle.into(), to })
+                Ok(RouteInput::declaring(vehicle.into(), to, self.firm))
             }
             (None, None, None, Some(trip)) => {
                 if !(2..=PAST_TRIP_POINTS_MAX).contains(&trip.len()) {
@@ -76,10 +84,31 @@ impl RouteInputLine {
 }
 
 impl RouteInput {
+    pub fn declaring(vehicle: Vehicle, to: Option<Point>, is_firm: bool) -> Self {
+        match is_firm {
+            true => Self::FirmDestination { vehicle, to },
+            false => Self::Destination { vehicle, to },
+        }
+    }
+
+    /// Its vehicle and where that is going, unless it is a past trip.
+    pub fn destination(&self) -> Option<(&Vehicle, Option<Point>)> {
+        match self {
+            Self::Destination { vehicle, to } | Self::FirmDestination { vehicle, to } => {
+                Some((vehicle, *to))
+            }
+            Self::PastTrip(_) => None,
+        }
+    }
+
+    pub fn is_firm(&self) -> bool {
+        matches!(self, Self::FirmDestination { .. })
+    }
+
     /// How many positions it holds, counting a destination as one.
     pub fn points(&self) -> usize {
         match self {
-            Self::Destination { .. } => 1,
+            Self::Destination { .. } | Self::FirmDestination { .. } => 1,
             Self::PastTrip(points) => points.len(),
         }
     }

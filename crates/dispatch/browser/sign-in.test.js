@@ -7,7 +7,7 @@ import path from "node:path";
 import { after, test } from "node:test";
 // @ts-expect-error It has no types.
 import Provider from "oidc-provider";
-import { Cluster, PORT, convoy, eventually, handsOn, openBrowser } from "./support.js";
+import { Cluster, PORT, convoy, eventually, handsOn, openBrowser, stillOpen } from "./support.js";
 
 const cluster = new Cluster();
 const keys = path.join(cluster.folder, "keys");
@@ -28,6 +28,7 @@ const issuer = `http://127.0.0.1:${PORT + 33}`;
 const newKey = () => generateKeyPairSync("rsa", { modulusLength: 2048 }).privateKey;
 const key = newKey();
 const client = { client_id: "convoy", client_secret: "hush" };
+const staff = new Set(["ana", "ben"]);
 const provider = new Provider(issuer, {
   clients: [{ ...client, redirect_uris: [`${url}/`] }],
   jwks: { keys: [{ ...key.export({ format: "jwk" }), kid: "1" }] },
@@ -36,7 +37,7 @@ const provider = new Provider(issuer, {
   /** @param {unknown} _ @param {string} sub */
   findAccount: (_, sub) => ({
     accountId: sub,
-    claims: () => ({ sub, email: `${sub}@firm.example`, groups: sub === "ana" ? ["room"] : [] }),
+    claims: () => ({ sub, email: `${sub}@firm.example`, groups: staff.has(sub) ? ["room"] : [] }),
   }),
 });
 // Its pages would fetch a font from the internet.
@@ -116,11 +117,7 @@ test("somebody without a role is told so", async () => {
 });
 
 test("a session outlasts new settings of its provider, and ends when that is removed", async () => {
-  await signIn("ana");
-  await page.locator("#user").getByText("ana@firm.example").waitFor();
-  const token = await page.evaluate(() => sessionStorage.getItem("token"));
-  await page.goto(`${url}/readyz`);
-  await page.evaluate(() => sessionStorage.clear());
+  const token = await sessionOf("ana");
   const settings = { ...(await (await ask(admin, "/v1/sign-in")).json()), ...client };
   const put = async () => assert((await ask(admin, "/v1/sign-in", "PUT", settings)).ok());
   await put();
@@ -128,6 +125,31 @@ test("a session outlasts new settings of its provider, and ends when that is rem
   assert((await ask(admin, "/v1/sign-in", "DELETE")).ok());
   await put();
   assert.equal((await ask(token, "/v1/whoami")).status(), 401);
+});
+
+/** Signs in, and leaves the page without the session. @param {string} person */
+async function sessionOf(person) {
+  await signIn(person);
+  await page.locator("#user").getByText(`${person}@firm.example`).waitFor();
+  const token = await page.evaluate(() => sessionStorage.getItem("token"));
+  await page.goto(`${url}/readyz`);
+  await page.evaluate(() => sessionStorage.clear());
+  return token;
+}
+
+test("a session ends when its role loses its scope", async () => {
+  const token = await sessionOf("ana");
+  const settings = { ...(await (await ask(admin, "/v1/sign-in")).json()), ...client };
+  for (const roles of [{ room: "read" }, settings.roles]) {
+    assert((await ask(admin, "/v1/sign-in", "PUT", { ...settings, roles })).ok());
+    assert.equal((await ask(token, "/v1/whoami")).status(), 401);
+  }
+});
+
+test("open S3: a session ends when the provider takes the person's role away", async () => {
+  const token = await sessionOf("ben");
+  staff.delete("ben");
+  stillOpen("S3", (await ask(token, "/v1/whoami")).status() === 401);
 });
 
 test("a dispatcher signs in, outlasts the provider, is named in the log and signs out", async () => {

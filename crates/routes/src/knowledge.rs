@@ -109,8 +109,11 @@ impl Knowledge {
 
     /// How many more destinations may be declared.
     pub fn room_for_destinations(&self) -> u64 {
-        let most = (self.settings.route_bytes_max() - self.model_bytes_max()) / DESTINATION_BYTES;
-        (most as u64).saturating_sub(self.census().declared)
+        self.destinations_max().saturating_sub(self.census().declared)
+    }
+
+    pub fn destinations_max(&self) -> u64 {
+        ((self.settings.route_bytes_max() - self.model_bytes_max()) / DESTINATION_BYTES) as u64
     }
 
     pub fn model(&self) -> &Model {

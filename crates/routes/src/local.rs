@@ -46,9 +46,10 @@ impl Scorer {
     fn apply_inputs(&mut self, slice: Slice) {
         while let Some((from, input)) = self.inputs.pop_front_if(|(from, _)| *from <= slice) {
             match &input {
-                RouteInput::Destination { vehicle, to } => {
+                RouteInput::Destination { vehicle, to }
+                | RouteInput::FirmDestination { vehicle, to } => {
                     let shard = self.map.shard_of(vehicle.as_bytes());
-                    self.shards[shard].declare(vehicle.as_bytes(), *to, from);
+                    self.shards[shard].declare(vehicle.as_bytes(), *to, input.is_firm(), from);
                 }
                 RouteInput::PastTrip(points) => {
                     self.knowledge.learn_past_trip(from - 1, Rules::Current, points)

@@ -22,6 +22,12 @@ pub struct WebhookStatus {
     pub lost_slices: i64,
 }
 
+impl WebhookStatus {
+    pub fn is_behind(&self) -> bool {
+        self.lag_slices > WEBHOOK_LAG_SLICES_MAX
+    }
+}
+
 /// What a node's front ends know, and its status should show.
 pub enum Report {
     Webhooks(Vec<WebhookStatus>),
@@ -35,7 +41,7 @@ impl ClusterStatus {
     /// Fills in the `warnings`, and puts them last among the `problems`.
     pub fn add_warnings(&mut self, triage_stopped: Option<&str>) {
         let is_drill = self.replicas.first().is_some_and(|control| control.history.is_drill);
-        let behind = self.webhooks.iter().filter(|it| it.lag_slices > WEBHOOK_LAG_SLICES_MAX);
+        let behind = self.webhooks.iter().filter(|it| it.is_behind());
         let webhooks = behind.map(|WebhookStatus { name, lag_slices, is_failing, .. }| {
             let cause = match (is_drill, is_failing) {
                 (true, _) => "waits for `convoy admin take-over`",

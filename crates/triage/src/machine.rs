@@ -198,6 +198,16 @@ impl Machine {
         &self.state.visits
     }
 
+    /// The slice in which the oldest open group began.
+    pub fn oldest_birth(&self) -> Option<Slice> {
+        self.roster.groups.keys().map(|it| it.born).min()
+    }
+
+    /// Takes word that a vehicle has left a group, in a slice whose [`Visit`]s were not noted.
+    pub fn recall_departure(&mut self, group: &GroupId, vehicle: &Vehicle) {
+        self.state.recall_departure(&self.roster, group, vehicle);
+    }
+
     /// Whether slices without events and fixes would change nothing.
     pub fn is_idle(&self, settings: &Settings) -> bool {
         self.state.alerts.is_empty()

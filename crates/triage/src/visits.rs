@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use convoy_core::{Event, GroupChange, GroupEvent, GroupId, Roster, Slice, Vehicle};
+use convoy_core::{Event, GroupChange, GroupEvent, GroupId, Roster, Slice, Vehicle, tenant};
 use serde::{Deserialize, Serialize};
 
 use crate::state::State;
@@ -22,9 +22,8 @@ pub struct Visit {
     pub alert: Option<(IncidentKind, Assessment)>,
 }
 
-/// A tenant's vehicles share what comes before `::`.
 fn tenants<'a>(vehicles: impl IntoIterator<Item = &'a Vehicle>) -> BTreeSet<&'a str> {
-    vehicles.into_iter().filter_map(|it| Some(it.split_once("::")?.0)).collect()
+    vehicles.into_iter().filter_map(|it| Some(tenant::split(it)?.0)).collect()
 }
 
 impl State {
@@ -32,6 +31,19 @@ impl State {
     pub fn note_visits(&mut self, before: &Roster, events: &[Event]) {
         self.former_tenants.retain(|id, _| before.groups.contains_key(id));
         self.visits = events.iter().filter_map(|it| self.visit(before, it)).collect();
+    }
+
+    pub fn recall_departure(&mut self, roster: &Roster, id: &GroupId, vehicle: &Vehicle) {
+        let Some((group, (name, own))) = roster.groups.get(id).zip(tenant::split(vehicle)) else {
+            return;
+        };
+        let prefix = &vehicle[..vehicle.len() - own.len()];
+        let next = group.vehicles.partition_point(|it| it.as_str() <= prefix);
+        if !group.vehicles.get(next).is_some_and(|it| it.starts_with(prefix)) {
+            let mut former = self.former_tenants.remove(id).unwrap_or_default();
+            former.insert(name.into());
+            self.former_tenants.put(id.clone(), former);
+        }
     }
 
     fn visit(&mut self, before: &Roster, event: &Event) -> Option<Visit> {

@@ -53,7 +53,7 @@ async fn head(service: &dyn Service) -> convoy_service::Result<u64> {
     Ok(service.records(HEAD_KEY, None, 1).await?.first().map_or(0, |it| it.version))
 }
 
-async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Entry>> {
+pub(super) async fn all(service: &dyn Service) -> convoy_service::Result<Vec<Entry>> {
     let (mut entries, mut after) = (Vec::new(), None);
     loop {
         let page = service.records(PREFIX, after.as_deref(), 2_000).await?;

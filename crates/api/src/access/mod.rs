@@ -5,6 +5,7 @@
 //! That refuses tenants too, unless the handler says that it confines them, with [`scope::OrTenant`].
 
 pub(crate) mod alias;
+pub(crate) mod holders;
 pub(crate) mod holdings;
 pub(crate) mod issued;
 mod loopback;

@@ -2,6 +2,7 @@
 //! compete for, and all together leave a quarter to the service. Positions have their own admission.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request};
@@ -10,6 +11,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::{BodyExt, Limited};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Tenant;
 use crate::feed::events;
@@ -17,6 +19,9 @@ use crate::{ApiError, Places, Share};
 
 /// A node takes only one larger file at a time.
 const BODY_BYTES_MAX: usize = 2 << 20;
+const REQUEST_GAP: Duration = Duration::from_millis(10);
+/// So many requests may come sooner than that.
+const BURST: u32 = 2_000;
 
 tokio::task_local! {
     /// The tenant whose request is being answered.
@@ -35,16 +40,32 @@ fn quota(method: &Method, route: &str) -> (&'static str, usize, usize) {
     }
 }
 
-/// By their tenant, or none for those of all tenants, and their name.
 #[derive(Default)]
-pub(crate) struct Quotas(Mutex<HashMap<(Option<Tenant>, &'static str), Places>>);
+pub(crate) struct Quotas {
+    /// By their tenant, or none for those of all tenants, and their name.
+    places: Mutex<HashMap<(Option<Tenant>, &'static str), Places>>,
+    /// When each tenant would have made its requests, had it kept to [`REQUEST_GAP`].
+    paced: Mutex<HashMap<Tenant, Instant>>,
+}
 
 impl Quotas {
+    fn pace(&self, tenant: &Tenant) -> Result<(), ApiError> {
+        let (now, mut paced) = (Instant::now(), self.paced.lock());
+        let due = paced.entry(tenant.clone()).or_insert(now);
+        if *due >= now + BURST * REQUEST_GAP {
+            let why = format!("of one tenant, this node takes a request every {REQUEST_GAP:?}");
+            return Err(ApiError::overloaded(why));
+        }
+        *due = now.max(*due) + REQUEST_GAP;
+        Ok(())
+    }
+
     fn take(&self, tenant: Tenant, method: &Method, route: &str) -> Result<[Share; 2], ApiError> {
+        self.pace(&tenant)?;
         let (what, each, together) = quota(method, route);
         let take = |owner, count, whose| {
             let new = || Places::new(count, what);
-            let places = self.0.lock().entry((owner, what)).or_insert_with(new).clone();
+            let places = self.places.lock().entry((owner, what)).or_insert_with(new).clone();
             let refusal = |_| format!("of {whose}, this node takes {count} {what} at once");
             places.take(1).map_err(refusal).map_err(ApiError::overloaded)
         };
@@ -82,5 +103,31 @@ impl Quotas {
             frame
         };
         Ok(response.map(|body| Body::new(body.map_frame(hold))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ask(quotas: &Quotas, name: &str, route: &str) -> Option<[Share; 2]> {
+        quotas.take(name.to_owned().try_into().unwrap(), &Method::GET, route).ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenant_that_asks_without_pause_is_held_to_its_rate_and_no_other() {
+        let quotas = Quotas::default();
+        let taken = |name| (0..5_000).filter_map(|_| ask(&quotas, name, "/v1/groups")).count();
+        assert_eq!(taken("hog"), 2_000);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!([taken("hog"), taken("bee")], [100, 2_000]);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "K42")]
+    async fn open_k42_three_tenants_exports_leave_a_place_for_a_fourth() {
+        let quotas = Quotas::default();
+        let _held = ["a", "b", "c"].map(|it| ask(&quotas, it, "/v1/export").unwrap());
+        assert!(ask(&quotas, "d", "/v1/export").is_some(), "K42");
     }
 }

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use convoy_core::tenant::{SEPARATOR, is_name, split};
 use convoy_core::{ReceivedBatch, VEHICLE_BYTES_MAX, Vehicle, check_vehicle};
 use convoy_formats::body::Parsed;
 use convoy_triage::{Rule, Subject};
@@ -12,20 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
 
-const SEPARATOR: &str = "::";
-const NAME_BYTES_MAX: usize = 40;
-
 #[derive(
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, utoipa::ToSchema,
 )]
 #[serde(try_from = "String")]
 #[schema(pattern = "^[a-z0-9_-]{1,40}$")]
 pub struct Tenant(String);
-
-fn is_name(text: &str) -> bool {
-    (1..=NAME_BYTES_MAX).contains(&text.len())
-        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'))
-}
 
 impl TryFrom<String> for Tenant {
     type Error = &'static str;
@@ -41,12 +34,6 @@ impl fmt::Display for Tenant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)
     }
-}
-
-/// A stored ID's tenant, and the ID as that tenant knows it.
-pub(crate) fn split(stored: &str) -> Option<(&str, &str)> {
-    let (tenant, rest) = stored.split_at(stored.find(':')?);
-    Some((tenant, rest.strip_prefix(SEPARATOR)?)).filter(|it| is_name(it.0) && !it.1.is_empty())
 }
 
 impl Tenant {

@@ -39,7 +39,7 @@ use selection::Selection;
 use source::Source;
 pub use source::{Notes, TriageFeed, Triaged};
 use tenants::Dealing;
-pub use tenants::{TenantFeed, TenantPage};
+pub use tenants::{TenantEvent, TenantFeed, TenantPage};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 const ZSTD: &str = "zstd";

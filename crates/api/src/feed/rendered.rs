@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use convoy_core::{Event, EventType, EventWriter, Kind, Settings, Slice, SliceEvents};
+use convoy_core::{
+    Event, EventType, EventWriter, GroupChange, GroupEvent, Kind, Settings, Slice, SliceEvents,
+};
 use convoy_service::wire::Cursor;
 use convoy_triage::Entry;
 
@@ -42,17 +44,28 @@ impl Name {
 }
 
 /// All that a filter looks at.
+#[derive(Default)]
 pub struct Class {
     pub vehicles: Box<[Name]>,
     /// Those of triage have none.
     pub event_type: Option<EventType>,
     pub kind: Option<Kind>,
+    /// The kind that its group had before it.
+    pub was: Option<Kind>,
+    /// In a tenant's share, whether it leaves none of that tenant's vehicles in its group.
+    pub is_last: bool,
 }
 
 impl Class {
     pub fn of(event: &Event) -> Self {
         let vehicles = event.vehicles().map(|vehicle| Name::of(vehicle)).collect();
-        Self { vehicles, event_type: Some(event.event_type()), kind: kind_of(event) }
+        let kind = kind_of(event);
+        let was = match event {
+            Event::Group(GroupEvent { change: GroupChange::Started { .. }, .. }) => None,
+            Event::Group(GroupEvent { change: GroupChange::Changed { was, .. }, .. }) => Some(*was),
+            _ => kind,
+        };
+        Self { vehicles, event_type: Some(event.event_type()), kind, was, is_last: false }
     }
 }
 
@@ -101,7 +114,7 @@ impl Rendered {
             let line = &lines[index - events.events.len()];
             line.write(bytes);
             let vehicles = line.vehicles().map(|vehicle| Name::of(vehicle)).collect();
-            Class { vehicles, event_type: None, kind: None }
+            Class { vehicles, ..Class::default() }
         };
         let is_selected = |&index: &usize| {
             let event = events.events.get(index);

@@ -5,18 +5,18 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use convoy_core::tenant::split;
 use convoy_core::{
     Ending, Event, EventWriter, GroupChange, GroupEvent, GroupId, Roster, Settings, SliceEvents,
     TripEvent, Vehicle, Warning,
 };
-use convoy_triage::{Assessment, Entry, IncidentId, Visit};
+use convoy_triage::{Assessment, Entry, IncidentId, Visit, is_end};
 use serde_json::json;
 
 use super::rendered::{Class, Name};
 use super::source::Notes;
 use crate::Tenant;
 use crate::access::alias::alias;
-use crate::access::tenant::split;
 
 /// Those of triage's events that say nothing of other vehicles, or of the service's zones.
 const TRIAGE_KEYS: &str =
@@ -70,7 +70,8 @@ impl<'a> Dealer<'a> {
                 writer.write(dealer.first_index + lines.len(), &event, &mut line);
                 line.pop();
                 line.extend(format!(r#","strangers":{strangers}}}"#).bytes());
-                lines.push((Class::of(&event), line));
+                let is_last = matches!(&event, Event::Group(it) if is_end(&event) || it.size as usize == strangers);
+                lines.push((Class { is_last, ..Class::of(&event) }, line));
             }
         }
         let assessed = entries.iter().filter_map(|it| it.assessment.incident.group());
@@ -236,7 +237,7 @@ impl<'a> Dealer<'a> {
                 let fields =
                     Vec::from_iter(told.chain(more).map(|(key, it)| format!(r#""{key}":{it}"#)));
                 let vehicles = own.iter().map(|it| Name::of(it)).collect();
-                let class = Class { vehicles, event_type: None, kind: None };
+                let class = Class { vehicles, ..Class::default() };
                 lines.push((class, format!("{{{}}}", fields.join(",")).into()));
             }
         }

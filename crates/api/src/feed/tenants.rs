@@ -10,7 +10,7 @@ use convoy_service::wire::Cursor;
 use convoy_service::{Result, Service, ServiceError};
 use parking_lot::Mutex;
 
-use super::rendered::Framing;
+use super::rendered::{Class, Framing};
 use super::selection::Selection;
 use super::source::{Fetch, Source, TriageFeed};
 use crate::{Aliases, Limits, Tenant};
@@ -83,8 +83,18 @@ impl Dealing {
     }
 }
 
+pub struct TenantEvent {
+    pub cursor: Cursor,
+    pub json: Bytes,
+    /// Its group's kind, and the one before it.
+    pub kind: Option<Kind>,
+    pub was: Option<Kind>,
+    /// Whether its group ends, or the tenant's last vehicle leaves it.
+    pub is_last: bool,
+}
+
 pub struct TenantPage {
-    pub events: Vec<(Cursor, Bytes)>,
+    pub events: Vec<TenantEvent>,
     pub through: Slice,
     /// How many of its slices may have had events in a lost file or log.
     pub lost_slices: i64,
@@ -100,8 +110,7 @@ impl TenantFeed {
         Self(Source::new(service, Some(triage), Some(dealing), bytes_max))
     }
 
-    /// Waits some seconds for slices after a cursor. Gives a tenant's events in them, but for warnings
-    /// and standing groups.
+    /// Waits some seconds for slices after a cursor. Gives a tenant's events in them, but for warnings.
     pub async fn page(&self, tenant: &Tenant, after: Cursor) -> Result<TenantPage> {
         let fetch = Fetch {
             after: Some(after.through()),
@@ -113,10 +122,11 @@ impl TenantFeed {
             for (index, class) in share.classes.iter().enumerate() {
                 let cursor = Cursor { slice: share.slice, index: Some(share.indexes[index]) };
                 if (cursor.slice > after.slice || cursor.index > after.index)
-                    && class.kind != Some(Kind::Stationary)
                     && class.event_type != Some(EventType::GroupForming)
                 {
-                    events.push((cursor, share.event(index).slice(",".len()..)));
+                    let json = share.event(index).slice(",".len()..);
+                    let &Class { kind, was, is_last, .. } = class;
+                    events.push(TenantEvent { cursor, json, kind, was, is_last });
                 }
             }
         }

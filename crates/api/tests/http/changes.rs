@@ -199,3 +199,25 @@ async fn entries_say_what_a_mute_a_zone_a_weight_or_a_filter_was() {
     let filter = was(Method::PATCH, "/v1/webhooks/a", json!({ "filter": { "tags": [] } })).await;
     assert!(filter.contains(r#""tags":["watched"]"#) && !filter.contains("secret"), "{filter}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "S8")]
+async fn open_s8_the_log_names_every_tag_of_an_import() {
+    let node = Node::open().await;
+    json(import(&node, 200, 0), 200).await;
+    let log = json(node.get("/v1/log"), 200).await.to_string();
+    assert!((0..200).all(|it| log.contains(&format!("v{it}: "))), "S8");
+}
+
+#[tokio::test]
+#[should_panic(expected = "W20")]
+async fn open_w20_the_log_ends_with_no_change_that_never_happened() {
+    let node = Node::open().await;
+    node.fake.script.lock().failure =
+        Some(convoy_service::ServiceError::Unavailable("down".into()));
+    assert_eq!(status(post(&node, "/v1/destinations", json!([{"vehicle": "a"}]))).await, 503);
+    node.fake.script.lock().failure = None;
+    let log = json(node.get("/v1/log"), 200).await;
+    let last = log["entries"].as_array().unwrap().last();
+    assert!(last.is_none_or(|it| it["what"] != "destinations.declared"), "W20");
+}

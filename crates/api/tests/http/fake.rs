@@ -40,6 +40,7 @@ pub struct Script {
     pub slices: BTreeMap<Slice, Arc<SliceEvents>>,
     pub retained_from: Slice,
     pub orders: Vec<Order>,
+    pub route_inputs: Vec<RouteInput>,
     pub is_follower: bool,
     pub role_calls: usize,
     pub triage_stopped: Option<String>,
@@ -433,7 +434,9 @@ impl Service for Fake {
         Ok(Vec::new())
     }
 
-    async fn add_route_inputs(&self, _: Vec<convoy_core::RouteInput>) -> Result<()> {
+    async fn add_route_inputs(&self, inputs: Vec<RouteInput>) -> Result<()> {
+        self.check()?;
+        self.script.lock().route_inputs.extend(inputs);
         Ok(())
     }
 

@@ -207,3 +207,94 @@ async fn new_alerts_reach_feeds_and_webhooks_while_the_hours_first_file_is_in_a_
     let message = timeout(PATIENCE, messages.recv()).await.unwrap().unwrap();
     assert_eq!(message["data"]["slice"], head + 1);
 }
+
+/// A change of the group that [`started`] has made of `name` in the first slice.
+fn then(name: &str, kind: Kind, size: u32, change: GroupChange) -> Event {
+    let Event::Group(group) = started(FIRST, name, kind) else { unreachable!() };
+    Event::Group(GroupEvent { size, change, ..group })
+}
+
+/// The vehicle `a::guest` joins or leaves such a group.
+fn guest(name: &str, kind: Kind, joins: bool) -> Event {
+    let [joined, left] = [joins, !joins].map(|it| Vec::from_iter(it.then(|| "a::guest".into())));
+    then(name, kind, 5 + u32::from(joins), GroupChange::Changed { joined, left, was: kind })
+}
+
+#[tokio::test]
+async fn a_tenants_webhook_gets_the_end_of_a_group_that_has_parked_even_after_a_failover() {
+    use Kind::{Convoy, Stationary};
+    let (node, [.., admin]) = with_tokens().await;
+    let (taken, mut messages) = tokio::sync::mpsc::unbounded_channel();
+    let receive = async move |axum::Json(body): axum::Json<Value>| _ = taken.send(body);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let new = json!({"url": format!("http://{}", listener.local_addr().unwrap())});
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+    json(node.request(Method::PUT, "/v1/tenant-webhooks/a").bearer_auth(&admin).json(&new), 200)
+        .await;
+    let parks = |name, size| {
+        then(
+            name,
+            Stationary,
+            size,
+            GroupChange::Changed { joined: Vec::new(), left: Vec::new(), was: Convoy },
+        )
+    };
+    let ends = |name| then(name, Stationary, 5, GroupChange::Ended(Ending::Dispersed));
+    let groups = [("a::depot", Stationary), ("a::own", Convoy), ("mixed", Convoy)];
+    node.fake.publish(groups.map(|(name, kind)| started(FIRST, name, kind)).into());
+    node.fake.publish(vec![guest("mixed", Convoy, true)]);
+    node.fake.publish(vec![parks("a::own", 5), parks("mixed", 6)]);
+    let is_saved = async {
+        let list = || json(node.get("/v1/tenant-webhooks").bearer_auth(&admin), 200);
+        while list().await["webhooks"][0]["lag_slices"] != 0 {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, is_saved).await.unwrap();
+    node.duties.abort();
+    let _successor = other_node(&node.fake).await;
+    node.fake.publish(vec![ends("a::depot"), ends("a::own"), guest("mixed", Stationary, false)]);
+    node.fake.publish(vec![started(FIRST + 4, "a::last", Convoy)]);
+    let mut told = Vec::new();
+    loop {
+        let event = timeout(PATIENCE, messages.recv()).await.unwrap().unwrap()["data"].take();
+        if event["slice"] == FIRST + 4 {
+            break;
+        }
+        told.extend(event["size"].is_number().then_some(event));
+    }
+    let types = Vec::from_iter(told.iter().map(|it| &it["type"]));
+    assert_eq!(types, ["group.started", "group.started", "group.ended", "group.changed"]);
+    assert_eq!([&told[0]["id"], &told[1]["id"]], [&told[2]["id"], &told[3]["id"]]);
+}
+
+#[tokio::test]
+async fn the_first_position_of_a_tenants_vehicle_starts_triage() {
+    let (node, [ingest, ..]) = with_tokens().await;
+    let fix = node.get("/v1/osmand?id=a::1&lat=52.5&lon=13.4").bearer_auth(ingest);
+    assert_eq!(crate::status(fix).await, 200);
+    crate::until(|| node.fake.script.lock().records.contains_key("dispatch-used")).await;
+}
+
+/// What a tenant is told of a vehicle's return to a group that it left long before triage began.
+async fn return_after_triage_began(retained_from: Slice) -> Value {
+    let (node, [.., admin]) = with_tokens().await;
+    let last = FIRST + 200;
+    node.fake.publish(vec![started(FIRST, "x", Kind::Convoy)]);
+    [true, false].into_iter().for_each(|it| node.fake.publish(vec![guest("x", Kind::Convoy, it)]));
+    (FIRST + 3..last).for_each(|_| node.fake.publish(Vec::new()));
+    node.fake.publish(vec![guest("x", Kind::Convoy, true)]);
+    node.fake.script.lock().retained_from = retained_from;
+    feed(&node, &tenant(&node, &admin, "a").await, true, (last - 1, last)).await[0]["type"].take()
+}
+
+#[tokio::test]
+async fn a_group_that_a_tenant_left_before_triage_began_does_not_start_again() {
+    assert_eq!(return_after_triage_began(FIRST).await, "group.changed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "N241")]
+async fn open_n241_nor_does_it_if_triage_cannot_read_back_to_that() {
+    assert_eq!(return_after_triage_began(FIRST + 100).await, "group.changed", "N241");
+}

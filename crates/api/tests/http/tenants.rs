@@ -567,27 +567,109 @@ async fn a_session_that_names_no_issuer_ends_with_its_provider_and_other_tokens_
 }
 
 #[tokio::test]
-#[should_panic(expected = "N218")]
-async fn open_n218_a_tenant_cannot_replace_the_services_destination() {
+async fn only_the_services_destination_for_a_tenants_vehicle_is_firm() {
     let (node, [.., admin]) = with_tokens().await;
     let bee = tenant(&node, &admin, "bee").await;
-    let declare = |token, vehicle, lat| {
+    for (token, vehicle, is_firm) in
+        [(&admin, "bee::truck", true), (&bee, "truck", false), (&admin, "truck", false)]
+    {
         let request = node.request(Method::POST, "/v1/destinations").bearer_auth(token);
-        status(request.json(&json!([{"vehicle": vehicle, "lat": lat, "lon": 13}])))
-    };
-    assert_eq!(declare(&admin, "bee::truck", 52).await, 200);
-    assert_eq!(declare(&bee, "truck", 53).await, 409, "N218");
+        let body = json!([{"vehicle": vehicle, "lat": 52, "lon": 13, "firm": !is_firm}]);
+        assert_eq!(status(request.json(&body)).await, 200);
+        assert_eq!(node.fake.script.lock().route_inputs.pop().unwrap().is_firm(), is_firm);
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "N220")]
-async fn open_n220_a_tenant_still_sees_its_plan_after_the_service_has_edited_it() {
+async fn a_tenant_still_sees_its_plan_after_the_service_has_edited_it_but_no_secret() {
     let (node, [.., admin]) = with_tokens().await;
     let bee = tenant(&node, &admin, "bee").await;
-    for (token, name) in [(&bee, "truck"), (&admin, "bee::truck")] {
-        let request = node.request(Method::PUT, &format!("/v1/plans/{name}")).bearer_auth(token);
-        assert_eq!(status(request.json(&json!({"vehicles": [name]}))).await, 204);
+    let plan = |method, token, name, body| {
+        status(node.request(method, &format!("/v1/plans/{name}")).bearer_auth(token).json(body))
+    };
+    let own = json!({"vehicles": ["truck"]});
+    let edited = json!({
+        "vehicles": ["bee::truck", "SECRET"], "note": "SECRET", "stop_s_max": 300,
+        "route": {"type": "LineString", "coordinates": [[13, 52], [14, 52]]},
+    });
+    assert_eq!(plan(Method::PUT, &bee, "run", &own).await, 204);
+    for _ in 0..2 {
+        assert_eq!(plan(Method::PUT, &admin, "bee::run", &edited).await, 204);
     }
-    let list = json(node.get("/v1/plans").bearer_auth(&bee), 200).await;
-    assert!(list["plans"]["truck"].is_object(), "N220");
+    let seen = json(node.get("/v1/plans").bearer_auth(&bee), 200).await["plans"]["run"].take();
+    let fields = ["vehicles", "stop_s_max", "note", "route"].map(|it| &seen[it]);
+    assert_eq!(json!(fields), json!([["truck"], 300, "", null]));
+    for method in [Method::PUT, Method::DELETE] {
+        assert_eq!(plan(method, &bee, "run", &own).await, 409);
+    }
+    assert_eq!(plan(Method::DELETE, &admin, "bee::run", &own).await, 204);
+    assert_eq!(plan(Method::PUT, &admin, "bee::run", &edited).await, 204);
+    assert_eq!(json(node.get("/v1/plans").bearer_auth(&bee), 200).await, json!({"plans": {}}));
+}
+
+#[tokio::test]
+async fn the_log_tells_whose_a_plan_without_an_author_is() {
+    let (node, [.., admin]) = with_tokens().await;
+    let former = tenant(&node, &admin, "bee").await;
+    for (token, name) in
+        [(&former, "own"), (&former, "edited"), (&admin, "bee::edited"), (&admin, "bee::secret")]
+    {
+        let vehicle = if token == &admin { "bee::truck" } else { "truck" };
+        let request = node.request(Method::PUT, &format!("/v1/plans/{name}")).bearer_auth(token);
+        assert_eq!(status(request.json(&json!({"vehicles": [vehicle]}))).await, 204);
+    }
+    status(node.request(Method::DELETE, "/v1/tokens/bee").bearer_auth(&admin)).await;
+    let bee =
+        issue(&node, &admin, json!({"name": "new", "scopes": ["dispatch"], "tenant": "bee"})).await;
+    for plan in
+        node.fake.script.lock().records.values_mut().filter(|it| it.key.starts_with("plan/"))
+    {
+        // Release 0.6.0 lacked the last three fields.
+        plan.value.truncate(plan.value.len() - 3);
+    }
+    let upgraded = other_node(&node.fake).await;
+    let delete = |node: &Node, name| {
+        status(node.request(Method::DELETE, &format!("/v1/plans/{name}")).bearer_auth(&bee))
+    };
+    let lose_log = |is_lost: bool| {
+        node.fake.script.lock().unreadable = is_lost.then_some(convoy_service::Ledger::Actions);
+    };
+    lose_log(true);
+    assert_eq!(delete(&upgraded, "secret").await, 503);
+    lose_log(false);
+    assert_eq!(delete(&upgraded, "secret").await, 404);
+    lose_log(true);
+    let next = other_node(&node.fake).await;
+    assert_eq!([delete(&next, "edited").await, delete(&next, "own").await], [409, 204]);
+}
+
+#[tokio::test]
+async fn a_plan_that_no_drive_could_keep_to_is_refused() {
+    let node = Node::open().await;
+    for plan in [
+        json!({"vehicles": ["a"], "route": {"type": "LineString", "coordinates": [[13, 52], [13, 52]]}}),
+        json!({"vehicles": ["a"], "secure_zones": ["yard"], "forbidden_zones": ["yard"]}),
+    ] {
+        assert_eq!(status(node.request(Method::PUT, "/v1/plans/a").json(&plan)).await, 400);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "S5")]
+async fn open_s5_a_tenant_does_not_learn_when_the_group_that_it_joins_began() {
+    let (node, [.., admin]) = with_tokens().await;
+    let bee = tenant(&node, &admin, "bee").await;
+    story().into_iter().for_each(|events| node.fake.publish(events));
+    let events = json(node.get("/v1/alerts").bearer_auth(&bee), 200).await["events"].take();
+    assert!(!events[0]["id"].as_str().unwrap().starts_with(&FIRST.to_string()), "S5");
+}
+
+#[tokio::test]
+#[should_panic(expected = "S6")]
+async fn open_s6_a_new_tenant_gets_no_vehicle_that_only_happens_to_have_its_prefix() {
+    let (node, [ingest, .., admin]) = with_tokens().await;
+    let fix = node.get("/v1/osmand?id=bee::truck&lat=52.5&lon=13.4");
+    assert_eq!(status(fix.bearer_auth(ingest)).await, 200);
+    let export = node.get("/v1/export").bearer_auth(tenant(&node, &admin, "bee").await);
+    assert!(!text(export).await.contains("truck"), "S6");
 }

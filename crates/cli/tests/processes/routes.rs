@@ -74,7 +74,7 @@ fn route_alerts_survive_a_failover_and_verify() {
     let (site, runtime) = (Site::new(), Runtime::new().unwrap());
     let mut live = HEADER.to_owned();
     let trips =
-        [("usual", NORTH, 0), ("declared", NORTH, 0), ("detour", SOUTH, 0), ("halt", EAST, 300)];
+        [("usual", NORTH, 0), ("a::declared", NORTH, 0), ("detour", SOUTH, 0), ("halt", EAST, 300)];
     for (number, (vehicle, onward, halt_s)) in (0..).zip(trips) {
         trip(&mut live, vehicle, 1_700_000_000_000 + number * 40_000, onward, halt_s);
     }
@@ -89,7 +89,7 @@ fn route_alerts_survive_a_failover_and_verify() {
     site.run(&format!("seed history.csv {url}"));
     site.run(&format!("seed history.csv {url}"));
     let to = Some(Point::from_degrees(1.0, 1.0 + 3_800.0 / 111e3));
-    let declared = [RouteInput::Destination { vehicle: "declared".into(), to }];
+    let declared = [RouteInput::Destination { vehicle: "a::declared".into(), to }];
     runtime.block_on(client.add_route_inputs(&declared)).unwrap();
     let half = serde_json::json!([{"vehicle": "usual", "lat": 1.0}]);
     let refusal =
@@ -115,7 +115,7 @@ fn route_alerts_survive_a_failover_and_verify() {
         started.map(|line| [field(line, "vehicle"), field(line, "reason")]).collect();
     assert_eq!(
         started,
-        [["declared", "detour"], ["detour", "detour"], ["halt", "halt"]],
+        [["a::declared", "detour"], ["detour", "detour"], ["halt", "halt"]],
         "{alerts}"
     );
     // A window that starts at the halt's alert needs the seeded model, and the trip before it.

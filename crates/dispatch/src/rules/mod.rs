@@ -7,6 +7,7 @@ pub mod files;
 mod former;
 pub mod import;
 pub mod mutes;
+pub mod old_plans;
 mod plan_form;
 pub mod plans;
 mod records;

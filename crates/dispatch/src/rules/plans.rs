@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, Params, scope};
+use convoy_api::{Allowed, ApiError, Change, ErrorBody, JsonBody, Params, Tenant, scope};
 use convoy_core::{Millis, Vehicle};
 use convoy_service::{RecordChange, ServiceError};
 use convoy_triage::{Plan, Plans};
@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::plan_form::PlanForm;
 use super::replaced_plans::Replaced;
 use super::tenant_plans::{Author, check_save, stored_name};
-use super::{Rules, zones};
+use super::{Rules, old_plans, zones};
 use crate::input::{Named, check_name, stamp};
 use crate::tags::{Tag, Tags};
 use crate::{Shared, store};
@@ -59,6 +59,19 @@ impl Assignment {
 
     pub fn points(&self) -> usize {
         points_of(&self.plan)
+    }
+
+    /// For new plans only, since earlier releases have stored and exported such ones.
+    fn check_sense(&self) -> Result<(), String> {
+        let Plan { corridor, secure_zones, forbidden_zones, .. } = &self.plan;
+        let mut line = corridor.iter().flat_map(|it| it.line());
+        if line.next().is_some_and(|first| line.all(|it| it == first)) {
+            Err("the route has no length: all its positions are the same".into())
+        } else if let Some(zone) = secure_zones.iter().find(|it| forbidden_zones.contains(it)) {
+            Err(format!("the zone {zone:?} cannot be both secure and forbidden"))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -132,7 +145,7 @@ impl Assignments {
     }
 }
 
-fn key(name: &str) -> String {
+pub(super) fn key(name: &str) -> String {
     format!("{PREFIX}{name}")
 }
 
@@ -163,6 +176,7 @@ pub async fn list(
     dispatch: Shared,
     Params(PlansQuery { vehicle }): Params<PlansQuery>,
 ) -> Result<Response, ApiError> {
+    old_plans::settle(&dispatch, caller.tenant.clone()).await?;
     let rules = dispatch.rules.current(&*dispatch.service).await?;
     let vehicle = vehicle.map(|it| stored_name(caller.tenant.as_ref(), it)).transpose()?;
     let render = move || {
@@ -234,7 +248,8 @@ pub(super) fn saving(
         let removals = removals.chain(sweeping(rules, name, judged_ms)).take(SWEPT_MAX);
         let old = rules.plans.by_name.get(name).or(rules.plans.deleted.get(name));
         let replaced = old.map(|it| it.rest(judged_ms, now_ms.min(new.plan.span_ms.start)));
-        let new = Assignment { replaced: replaced.unwrap_or_default(), ..new.clone() };
+        let mut new = Assignment { replaced: replaced.unwrap_or_default(), ..new.clone() };
+        rules.plans.by_name.get(name).inspect(|old| new.succeed(old));
         return Ok(removals.chain([store::put(key(name), &new)]).collect());
     };
     Err(ServiceError::Rejected(refusal))
@@ -258,8 +273,14 @@ pub async fn put(
     let now_ms = dispatch.service.stamp_ms().await?;
     form.from.get_or_insert(stamp(now_ms));
     let mut new = Assignment::try_from(form).map_err(ApiError::bad_request)?;
+    new.check_sense().map_err(ApiError::bad_request)?;
     caller.tenant.iter().try_for_each(|it| new.claim(it))?;
     let name = stored_name(caller.tenant.as_ref(), name)?;
+    let owner = Tenant::name_in(&name).and_then(|it| it.to_owned().try_into().ok());
+    // The service's save does not depend on the log. Without that, the plan only leaves its tenant's list.
+    old_plans::settle(&dispatch, owner)
+        .await
+        .or_else(|it| caller.tenant.as_ref().map_or(Ok(()), |_| Err(it)))?;
     if let Some(tag) = new.tag.clone() {
         let tags = dispatch.rules.current(&*dispatch.service).await?.tags.clone();
         let count =
@@ -295,10 +316,15 @@ pub async fn delete(
 ) -> Result<StatusCode, ApiError> {
     let name = stored_name(caller.tenant.as_ref(), name)?;
     let (now_ms, judged_ms) = (dispatch.service.stamp_ms().await?, judged_ms(&dispatch).await?);
+    old_plans::settle(&dispatch, caller.tenant.clone()).await?;
     let may_delete = |plan: &Assignment| caller.tenant.iter().all(|it| plan.belongs_to(it));
-    let plan = |rules: &Rules| match rules.plans.by_name.get(&name).is_some_and(may_delete) {
-        true => Ok(deleting(rules, &name, judged_ms, now_ms)),
-        false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),
+    let plan = |rules: &Rules| {
+        let old = rules.plans.by_name.get(&name);
+        caller.tenant.as_ref().and(old).map_or(Ok(()), Assignment::check_not_taken_over)?;
+        match old.is_some_and(may_delete) {
+            true => Ok(deleting(rules, &name, judged_ms, now_ms)),
+            false => Err(ServiceError::NotFound(format!("there is no plan named {name:?}"))),
+        }
     };
     let logged = Change::new(caller.name, now_ms, "plan.deleted", &name);
     super::change(&dispatch, logged, |rules| in_words(rules, &name), plan).await?;

@@ -3,6 +3,7 @@
 
 use convoy_api::{ApiError, Quota, Tenant};
 use convoy_service::ServiceError;
+use convoy_triage::Plan;
 use serde::{Deserialize, Serialize};
 
 use super::Rules;
@@ -13,13 +14,15 @@ const VEHICLES: Quota = Quota { each: 2_000, together: usize::MAX };
 const POINTS: Quota = Quota { each: 25_000, together: 375_000 };
 
 /// Who saved a plan last.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Author {
     /// Release 0.6.0 did not store it.
     Unknown,
     Service,
     /// The one whose prefix the plan's name has.
     Tenant,
+    /// The service, over a plan of that tenant's.
+    Both,
 }
 
 pub fn stored_name(tenant: Option<&Tenant>, name: String) -> Result<String, ApiError> {
@@ -47,16 +50,38 @@ impl Assignment {
     pub fn belongs_to(&self, tenant: &Tenant) -> bool {
         match self.author {
             Author::Tenant => true,
-            Author::Service => false,
+            Author::Service | Author::Both => false,
             Author::Unknown => {
                 self.suits_tenants() && self.vehicles.iter().all(|it| tenant.own(it).is_some())
             }
         }
     }
 
+    /// Notes whose plan the service replaces with this one.
+    pub fn succeed(&mut self, old: &Self) {
+        if self.author == Author::Service && matches!(old.author, Author::Tenant | Author::Both) {
+            self.author = Author::Both;
+        }
+    }
+
+    /// Of a plan that the service has taken over, a tenant sees only its own vehicles, the times and the alarms.
     pub fn seen_by(&self, tenant: &Tenant) -> Option<Self> {
-        let seen = || Self { vehicles: tenant.among(&self.vehicles), ..self.clone() };
-        self.belongs_to(tenant).then(seen)
+        let seen = Self { vehicles: tenant.among(&self.vehicles), ..self.clone() };
+        if self.author != Author::Both {
+            return self.belongs_to(tenant).then_some(seen);
+        }
+        let Plan { stop_ms_max, dark_ms_max, alarms, .. } = self.plan;
+        let span_ms = self.plan.span_ms.clone();
+        let plan = Plan { span_ms, stop_ms_max, dark_ms_max, alarms, ..Plan::default() };
+        Some(Self { tag: None, note: String::new(), plan, ..seen })
+    }
+
+    /// Tells a tenant why it cannot change a plan that it sees.
+    pub fn check_not_taken_over(&self) -> convoy_service::Result<()> {
+        let why = "the control room has changed this plan, and now only it can change or delete it";
+        (self.author != Author::Both)
+            .then_some(())
+            .ok_or_else(|| ServiceError::Rejected(why.into()))
     }
 }
 
@@ -67,11 +92,12 @@ pub fn check_save(
     name: &str,
     new: &Assignment,
 ) -> convoy_service::Result<()> {
+    rules.plans.by_name.get(name).map_or(Ok(()), Assignment::check_not_taken_over)?;
     if rules.plans.by_name.get(name).is_some_and(|it| !it.belongs_to(tenant)) {
         return Err(ServiceError::Rejected("that name is not free; choose another".into()));
     }
     let of_tenants = rules.plans.by_name.iter().filter(|(name, it)| {
-        !matches!(it.author, Author::Service) && Tenant::name_in(name).is_some()
+        matches!(it.author, Author::Tenant | Author::Unknown) && Tenant::name_in(name).is_some()
     });
     let (own, others): (Vec<_>, Vec<_>) =
         of_tenants.partition(|it| tenant.own(it.0).is_some() && it.1.belongs_to(tenant));
@@ -110,6 +136,13 @@ mod tests {
             assert_eq!(may_save(others, own, "acme::new"), has_room, "{others} {own}");
             assert!(may_save(others, own, "acme::0"));
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "N219")]
+    fn open_n219_a_hundred_greedy_tenants_leave_a_plan_to_the_next() {
+        let held = (0..100).fold(0, |held, _| held + PLANS.room(held));
+        assert!(PLANS.room(held) > 0, "N219");
     }
 
     #[test]

@@ -238,23 +238,44 @@ impl Tags {
     /// How many vehicles have any tag, and how many are watched.
     fn counts(&self, tenant: Option<&Tenant>) -> (usize, usize) {
         let Some(tenant) = tenant else { return (self.count(), self.watched().count()) };
-        let (prefix, is_own) = (tenant.prefix(), |it: &Vehicle| tenant.own(it).is_some());
-        let own = self.buckets.iter().map(|(_, bucket)| {
+        (self.rows_of(tenant).count(), self.watched().filter(|it| tenant.own(it).is_some()).count())
+    }
+
+    fn rows_of(&self, tenant: &Tenant) -> impl Iterator<Item = (&Vehicle, Tagged<'_>)> {
+        let prefix = tenant.prefix();
+        self.buckets.iter().flat_map(move |(_, bucket)| {
             let first = bucket.vehicles.partition_point(|it| it.as_str() <= prefix.as_str());
-            bucket.vehicles[first..].partition_point(is_own)
-        });
-        (own.sum(), self.watched().filter(|it| is_own(it)).count())
+            let count = bucket.vehicles[first..].partition_point(|it| it.starts_with(&prefix));
+            (first..first + count).map(|index| (&bucket.vehicles[index], bucket.row(index)))
+        })
     }
 
     fn count(&self) -> usize {
         self.buckets.iter().map(|(_, bucket)| bucket.vehicles.len()).sum()
     }
 
-    /// Refuses tags that have grown past what a node with so much `memory` can hold.
-    fn check_size(&self, before: &Self, memory_bytes: u64) -> std::result::Result<(), String> {
+    /// Refuses tags that have grown past what a node with so much `memory` can hold, or past a tenant's share of that.
+    fn check_size(
+        &self,
+        before: &Self,
+        memory_bytes: u64,
+        tenant: Option<&Tenant>,
+    ) -> std::result::Result<(), String> {
+        let [had, has] = [before, self].map(|tags| {
+            let own = tenant.into_iter().flat_map(|it| tags.rows_of(it));
+            own.map(|(id, it)| {
+                (size_of::<Vehicle>() + id.len() + it.owner.len() + it.cargo.len()) as u64
+            })
+            .sum::<u64>()
+        });
         let check = |size: fn(&Bucket) -> usize, max: u64, of: &str| {
             let [old, new] = [before, self]
                 .map(|it| it.buckets.iter().map(|it| size(&it.1) as u64).sum::<u64>());
+            if has > had && !convoy_core::tenant::may_hold(has, max.saturating_sub(new), max) {
+                return Err(
+                    "room for tags is short, and this tenant's are too many or too long".into()
+                );
+            }
             let [mib, max_mib] = [new.div_ceil(1 << 20), max >> 20];
             let refusal = || format!("the tags would take {mib} MiB; allowed: {max_mib} MiB {of}");
             (new <= max.max(old)).then_some(()).ok_or_else(refusal)

@@ -129,7 +129,7 @@ async fn aim(
         let goal = goal.edited(&edits, stale.into_iter().filter(|it| *it >= next))?;
         if !edits.only_removes() {
             edits.tenant.iter().try_for_each(|it| check_quota(it, &stored, &goal))?;
-            goal.check_size(&stored, memory_bytes)?;
+            goal.check_size(&stored, memory_bytes, edits.tenant.as_ref())?;
         }
         Ok(Arc::new(goal))
     };

@@ -71,3 +71,25 @@ fn of_the_tags_of_release_0_6_0_a_tenant_may_change_all() {
     };
     assert_eq!(["cargo", "watched"].map(may_remove), [true, true]);
 }
+
+#[tokio::test]
+async fn tenants_with_long_tags_leave_bytes_to_the_next_and_to_the_service() {
+    let node = Dispatch::new(Memory::new());
+    node.keep_within(MEMORY_PARTS << 20);
+    let may_save = async |tenant: Option<&str>, batch: usize| {
+        let rows = (batch * 100..).take(100).map(|it| format!("v{it},c{it:099}\n"));
+        let file = format!("vehicle,cargo\n{}", String::from_iter(rows));
+        let mut edits = rows::read_csv(file.as_bytes()).unwrap();
+        if let Some(name) = tenant {
+            edits = edits.of_tenant(&name.to_owned().try_into().unwrap()).unwrap();
+        }
+        save::save(&node, &Arc::new(edits), None).await.is_ok()
+    };
+    for hog in ["a", "b", "c"] {
+        let mut batch = 0;
+        while may_save(Some(hog), batch).await {
+            batch += 1;
+        }
+    }
+    assert!(may_save(Some("next"), 0).await && may_save(None, 0).await);
+}

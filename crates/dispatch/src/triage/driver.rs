@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use convoy_core::evidence::{Ask, Evidence};
 use convoy_core::{Millis, Roster, Settings, Slice, SliceEvents};
-use convoy_service::{Append, Charter, Ledger, LedgerEntry, RecordChange, Result, ServiceError};
+use convoy_service::{
+    Append, Charter, FOURTH_VERSION, Ledger, LedgerEntry, RecordChange, Result, ServiceError,
+};
 use convoy_triage::{Entry, IncidentId, Input, Intake, Machine, Seed, Step, Turn};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -18,7 +20,7 @@ use super::inputs::Recorder;
 use super::intake::Witness;
 use super::meetings::{Meeting, Meetings};
 use super::pins::Pins;
-use super::{RETRY_GAP, legacy, lost_groups, urgent};
+use super::{RETRY_GAP, departures, legacy, lost_groups, urgent};
 use crate::board::{self, Board};
 use crate::ledger::{self, hour_of};
 use crate::rules::Rules;
@@ -108,7 +110,8 @@ impl Driver {
             lost: lost_groups::Keys::load(service).await?,
         };
         if saves.is_empty() {
-            let (machine, changes) = begin(&driver.dispatch).await?;
+            let (mut machine, changes) = begin(&driver.dispatch).await?;
+            departures::recall(service, &mut machine).await;
             let machine = driver.commit(machine, Vec::new(), changes).await?;
             return Ok((driver, machine));
         }
@@ -130,7 +133,10 @@ impl Driver {
             machine.skip_to(&settings, from, roster);
             Result::Ok(machine)
         };
-        let machine = driver.dispatch.ranking.run(load).await?;
+        let mut machine = driver.dispatch.ranking.run(load).await?;
+        if from > slice || status.charter.version_at(slice) < FOURTH_VERSION {
+            departures::recall(service, &mut machine).await;
+        }
         Ok((driver, machine))
     }
 

@@ -3,9 +3,10 @@
 //! It gives the machine each published slice, fetches the evidence that it asks for, and commits its
 //! entries together with its state. Boards, searches and webhooks read those entries. Nothing here
 //! decides an alert, and publishing never waits for it. It begins once a cluster has dispatchers,
-//! webhooks or tags, so one that only serves the feed pays nothing for it.
+//! tenants, webhooks or tags, so one that only serves the feed pays nothing for it.
 
 mod checkpoint;
+mod departures;
 mod driver;
 pub mod entries;
 pub mod feed;

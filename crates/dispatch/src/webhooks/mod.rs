@@ -25,7 +25,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_service::{Descent, Report, Service};
+use convoy_service::{Descent, Report, Service, WebhookStatus};
+use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -36,7 +37,8 @@ const RETRY_GAP: Duration = Duration::from_millis(50);
 const ENDPOINTS_GAP: Duration = Duration::from_secs(1);
 
 pub async fn run_endpoints(dispatch: &Arc<Dispatch>) {
-    tokio::join!(run_own(dispatch), tenants::runner::run(dispatch));
+    let of_tenants = Mutex::default();
+    tokio::join!(run_own(dispatch, &of_tenants), tenants::runner::run(dispatch, &of_tenants));
 }
 
 /// Waits for as long as the cluster is a drill. No message's ID can be made without the result.
@@ -51,7 +53,7 @@ async fn until_live(service: &dyn Service) -> Descent {
 }
 
 /// Keeps one task running for the current version of each endpoint, and reports how they are doing.
-async fn run_own(dispatch: &Arc<Dispatch>) {
+async fn run_own(dispatch: &Arc<Dispatch>, of_tenants: &Mutex<Vec<WebhookStatus>>) {
     let (mut tasks, rosters) = (JoinSet::new(), Arc::new(rosters::Rosters::default()));
     let mut running = HashMap::<(String, u64), AbortHandle>::new();
     loop {
@@ -73,7 +75,8 @@ async fn run_own(dispatch: &Arc<Dispatch>) {
                 tasks.spawn(runner::run(dispatch.clone(), rosters.clone(), endpoint))
             });
         }
-        if let Ok(statuses) = endpoints::statuses(&*dispatch.service).await {
+        if let Ok(mut statuses) = endpoints::statuses(&*dispatch.service).await {
+            statuses.extend_from_slice(&of_tenants.lock());
             dispatch.service.report(Report::Webhooks(statuses));
         }
         sleep(ENDPOINTS_GAP).await;

@@ -187,7 +187,7 @@ impl<'a> Judge<'a> {
 }
 
 impl Memory {
-    /// Notes that a raising event is sent. A crowd is not an alert, and may yet become a convoy.
+    /// Notes that an incident's first or raising event is sent. A crowd is not an alert, and may yet become a convoy.
     fn tell(&mut self, judge: &Judge, id: &IncidentId, alarm: Alarm) {
         self.held.remove(id);
         let told = Told { alarm, members: Vec::new(), since: Some(judge.slice), alarms: 0 };
@@ -323,6 +323,8 @@ impl Memory {
         }
         if raises {
             self.tell(judge, id, alarm);
+        } else if !is_end && judge.wants_type(event) && !self.told.contains_key(id) {
+            self.tell(judge, id, Alarm::Quiet);
         }
         Some(members)
     }

@@ -145,6 +145,19 @@ fn filters_select_but_never_hide_the_end_of_an_announced_convoy() {
 }
 
 #[test]
+fn an_endpoint_that_was_told_of_a_group_only_by_a_change_is_told_of_its_end() {
+    let standing =
+        Filter { kinds: vec![IncidentKind::Stationary], every_change: true, ..Filter::default() };
+    let story = [
+        starts("a", Convoy, ROAD),
+        turns("a", Convoy, Stationary, ROAD),
+        turns("a", Stationary, Convoy, ROAD),
+        ends("a", Convoy, ROAD),
+    ];
+    assert_eq!(play(standing, Vec::new(), story.map(here).into()), [(2, 2), (4, 4)]);
+}
+
+#[test]
 fn a_group_is_muted_only_if_all_its_members_are() {
     assert_eq!(sent_of_outing(every_kind(), vec![mute(0..99, five("a")[1..].into())]), [1, 2, 7]);
     let sent = play(every_kind(), vec![mute(0..99, five("a"))], outing());

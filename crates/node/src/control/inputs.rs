@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ControlNode;
+use super::tenant_destinations::sender;
 use crate::base::Token;
 use crate::codec::{decode, encode, entry, split_entry};
 use crate::control::Command;
@@ -57,7 +58,7 @@ fn queue_of(input: &RouteInput) -> usize {
 }
 
 fn is_declaration(input: &RouteInput) -> bool {
-    matches!(input, RouteInput::Destination { to: Some(_), .. })
+    matches!(input.destination(), Some((_, Some(_))))
 }
 
 impl Inputs {
@@ -68,6 +69,18 @@ impl Inputs {
 
     pub fn waiting(&self) -> usize {
         self.queues.iter().map(|queue| queue.inputs.len()).sum()
+    }
+
+    /// Refuses a tenant that has destinations waiting, if it would then hold up the others for over a slice.
+    fn check_turn(&self, tenant: &str, more: usize) -> convoy_service::Result<()> {
+        let Queue { inputs, points } = &self.queues[0];
+        let mut own = inputs.iter().filter(|it| sender(it) == Some(tenant));
+        if points + more > SLICE_POINTS && own.nth(SLICE_POINTS.saturating_sub(more)).is_some() {
+            return Err(ServiceError::Overloaded(
+                "too many of this tenant's destinations are waiting".into(),
+            ));
+        }
+        Ok(())
     }
 
     /// Whether a request may have been taken longer ago than is remembered, by what follows its list.
@@ -172,12 +185,24 @@ impl Call for AddInputs {
             let why = "route alerts are off: this cluster was founded with --no-routes";
             return Err(ServiceError::Rejected(why.into()).into());
         }
-        let behind_ms = node.guessed_ms() - settings.close_of(*control.machine.published.borrow());
-        if behind_ms > BEHIND_MS_MAX && decode::<Vec<RouteInput>>(&body).iter().any(is_declaration)
-        {
+        let (inputs, now_ms) = (decode::<Vec<RouteInput>>(&body), node.guessed_ms());
+        let declared = inputs.iter().filter(|it| is_declaration(it)).count() as u64;
+        let behind_ms = now_ms - settings.close_of(*control.machine.published.borrow());
+        if behind_ms > BEHIND_MS_MAX && declared > 0 {
             return Err(unavailable(
                 "the cluster is catching up, and would date a destination too early",
             ));
+        }
+        if let Some(tenant) = inputs.first().and_then(sender) {
+            let knowledge = control.machine.knowledge().get().await;
+            let known = &control.machine.state.lock().school.inputs;
+            if !known.digests.contains(&xxh3_64(&body)) {
+                known.check_turn(tenant, inputs.len())?;
+                let free =
+                    knowledge.room_for_destinations().saturating_sub(known.uncounted() as u64);
+                let room = [free, knowledge.destinations_max()];
+                node.tenant_destinations.lock().take(tenant, declared, room, now_ms)?;
+            }
         }
         control.propose(&Command::RouteInputs, &body).await
     }

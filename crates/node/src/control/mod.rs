@@ -15,6 +15,7 @@ pub mod rejoin;
 pub mod retention;
 pub mod school;
 pub mod stamps;
+mod tenant_destinations;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -79,6 +80,7 @@ pub struct ControlNode {
     pub annexes: Mutex<BTreeMap<GroupId, Arc<AnnexCopy>>>,
     orders_taken: AtomicU64,
     declarations: Mutex<overtaken::Declarations>,
+    tenant_destinations: Mutex<tenant_destinations::TenantDestinations>,
 }
 
 crate::base::part!(ControlNode);
@@ -93,6 +95,7 @@ impl ControlNode {
             annexes: Default::default(),
             orders_taken: Default::default(),
             declarations: Default::default(),
+            tenant_destinations: Default::default(),
         })
     }
 

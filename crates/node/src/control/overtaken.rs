@@ -80,11 +80,9 @@ impl Call for AddInTurn {
     type Reply = bool;
 
     async fn serve(self, node: &Arc<ControlNode>, body: Bytes) -> Result<bool> {
-        let vehicle = |input| match input {
-            RouteInput::Destination { vehicle, .. } => Some(xxh3_64(vehicle.as_bytes())),
-            RouteInput::PastTrip(_) => None,
-        };
-        let vehicles = Vec::from_iter(decode::<Vec<_>>(&body).into_iter().filter_map(vehicle));
+        let inputs = decode::<Vec<RouteInput>>(&body);
+        let vehicles = inputs.iter().filter_map(RouteInput::destination);
+        let vehicles = Vec::from_iter(vehicles.map(|it| xxh3_64(it.0.as_bytes())));
         let Self((term, since)) = self;
         if term != node.leading()?.replica.state().term
             || !node.declarations.lock().admit(since, &vehicles)

@@ -169,13 +169,16 @@ pub fn lesson(parts: &[Bytes], inputs: &[RouteInput], to_relay: Option<Knowledge
     lesson.to_bytes().into()
 }
 
-/// For each shard, the destinations that go into its log with a slice's outcome.
+/// For each shard, the destinations that go into its log with a slice's outcome. If any are firm, their
+/// places in the list follow it.
 pub fn deal(inputs: &[RouteInput], map: &ShardMap) -> Vec<Bytes> {
-    let mut dealt = vec![Vec::new(); map.shards()];
+    let mut dealt = vec![(Vec::new(), Vec::new()); map.shards()];
     for input in inputs {
-        if let RouteInput::Destination { vehicle, to } = input {
-            dealt[map.shard_of(vehicle.as_bytes())].push((vehicle, to));
+        if let Some((vehicle, to)) = input.destination() {
+            let (all, firm) = &mut dealt[map.shard_of(vehicle.as_bytes())];
+            firm.extend(input.is_firm().then_some(all.len()));
+            all.push((vehicle, to));
         }
     }
-    dealt.iter().map(|destinations| encode(destinations).into()).collect()
+    dealt.iter().map(|it| if it.1.is_empty() { encode(&it.0) } else { encode(it) }.into()).collect()
 }

@@ -33,7 +33,7 @@ pub use self::machine::{ShardMachine, State};
 use crate::Env;
 use crate::base::BaseNode;
 use crate::chunks::Proposer;
-use crate::codec::{decode, entry};
+use crate::codec::{decode, entry, split_entry};
 use crate::history::HistoryNode;
 use crate::rpc::{Call, Fault, Result};
 
@@ -188,8 +188,10 @@ pub struct TripsOutcome {
 impl TripsOutcome {
     pub fn apply(&self, trips: &mut Trips, next: Slice) {
         trips.advance(&self.assessed);
-        for (vehicle, to) in decode::<Vec<(Vehicle, Option<Point>)>>(&self.destinations) {
-            trips.declare(vehicle.as_bytes(), to, next);
+        let (all, rest) = split_entry::<Vec<(Vehicle, Option<Point>)>>(&self.destinations);
+        let firm: Vec<usize> = if rest.is_empty() { Vec::new() } else { decode(&rest) };
+        for (index, (vehicle, to)) in all.into_iter().enumerate() {
+            trips.declare(vehicle.as_bytes(), to, firm.binary_search(&index).is_ok(), next);
         }
     }
 }

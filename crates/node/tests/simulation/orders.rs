@@ -266,3 +266,21 @@ fn a_destination_that_comes_late_does_not_undo_a_later_one() {
         futures::future::try_join_all(rivals).await.unwrap();
     });
 }
+
+#[test]
+fn a_tenant_that_floods_the_destinations_leaves_the_queue_to_others() {
+    run_all(0..1, async |seed| {
+        let cluster = Cluster::found(seed, 3).await;
+        sleep(seconds(30.0)).await;
+        let declare = async |prefix: &str, count: u32, is_firm| {
+            let to = Some(Point { lat_e7: 1, lon_e7: 1 });
+            let all = (0..count)
+                .map(|it| RouteInput::declaring(format!("{prefix}{it}").into(), to, is_firm));
+            cluster.node(0).unwrap().add_route_inputs(all.collect()).await
+        };
+        while declare("hog::", 32_768, false).await.is_ok() {}
+        for (prefix, is_firm) in [("bee::", false), ("hog::", true), ("", false)] {
+            declare(prefix, 100, is_firm).await.unwrap();
+        }
+    });
+}

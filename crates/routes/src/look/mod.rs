@@ -54,7 +54,7 @@ const HALT_BITS: f32 = 1.5;
 const FAMILIAR_TRIPS: u32 = 12;
 const PIECE_S: u64 = 1_200;
 /// A stop this near a declared destination, or the origin, is at it.
-const DELIVERY_M: f64 = 400.0;
+pub(crate) const DELIVERY_M: f64 = 400.0;
 
 /// What all the looks of one shard and slice share.
 pub(crate) struct Scene<'a> {

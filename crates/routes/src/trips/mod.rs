@@ -6,6 +6,7 @@
 //! the source does that. It writes down what changed, and every copy applies that without a model.
 
 mod assessment;
+mod destinations;
 mod episodes;
 mod handover;
 pub(crate) mod state;
@@ -13,7 +14,7 @@ pub(crate) mod state;
 use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
-use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle, hash_prefix};
+use convoy_core::{Fix, Millis, Point, Segment, Settings, Slice, Vehicle};
 use convoy_detect::track::Cleaning;
 use convoy_detect::{Segments, Shard};
 use serde::{Deserialize, Serialize};
@@ -142,6 +143,7 @@ pub(crate) struct Batch {
     pub states: Vec<Entry>,
     pub trails: rustc_hash::FxHashMap<u64, Trail>,
     pub episodes: BTreeMap<u64, Episodes>,
+    /// See [`destinations`] for the keys.
     pub declared: BTreeMap<u64, Declared>,
 }
 
@@ -165,16 +167,6 @@ impl Trips {
 
     fn batch_of(&self, slice: Slice) -> usize {
         slice.rem_euclid(self.batches.len() as i64) as usize
-    }
-
-    /// Declares a vehicle's destination, or withdraws it. `from` follows the last slice assessed.
-    pub fn declare(&mut self, vehicle: &[u8], destination: Option<Point>, from: Slice) {
-        let (hash, batch) = deal(vehicle, self.batches.len());
-        let declared = &mut self.batches[batch].declared;
-        match destination {
-            Some(to) => declared.insert(hash, Declared { to, from, prefix: hash_prefix(vehicle) }),
-            None => declared.remove(&hash),
-        };
     }
 
     /// Whether slices without segments change nothing, and so may be skipped.
@@ -260,7 +252,7 @@ impl Batch {
             Note::TrailEnded => drop(self.trails.remove(&hash)),
             Note::Episodes(open) if open.since == [None; 2] => drop(self.episodes.remove(&hash)),
             Note::Episodes(open) => drop(self.episodes.insert(hash, open)),
-            Note::Delivered => drop(self.declared.remove(&hash)),
+            Note::Delivered => self.deliver(hash),
         }
     }
 }

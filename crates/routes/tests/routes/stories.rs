@@ -1,6 +1,6 @@
 //! One truck does something odd.
 
-use convoy_core::{Point, Settings};
+use convoy_core::{Point, RouteInput, Settings};
 use convoy_routes::local::Scorer;
 
 use crate::world::{DETOUR, Drive, ROAD, SPEED_MPS, World, alerts_of_x};
@@ -129,6 +129,33 @@ fn a_destination_that_no_trip_has_reached_switches_no_alert_off() {
         let mut world = World::with_history();
         world.declare("x", Some([8e3, 5e3]));
         assert_eq!(alerts_of_x(world, drive), alerts);
+    }
+}
+
+#[test]
+fn a_tenants_destination_waits_until_the_services_has_ended() {
+    let [main, side] = [ROAD[1], SIDE_ROAD[1]].map(Some);
+    // What is declared and whether firmly, a first trip, and whether the side road is then a detour.
+    for (declared, first_trip, is_astray) in [
+        (&[(main, true), (side, false)][..], None, true),
+        (&[(main, true), (None, false)], None, true),
+        (&[(main, true), (main, false), (None, true)], None, false),
+        (&[(main, true), (main, false)], Some(ROAD), false),
+        (&[(side, true), (main, false)], Some(SIDE_ROAD), true),
+    ] {
+        let mut world = World::new();
+        for _ in 0..15 {
+            world.traffic(1, ROAD);
+            world.traffic(1, SIDE_ROAD);
+        }
+        for &(spot, is_firm) in declared {
+            let input = RouteInput::declaring("x".into(), spot.map(|it| world.point(it)), is_firm);
+            world.scorer.add_input(world.now(), input);
+        }
+        first_trip.map(|way| world.send("x", Drive::new().via(way)));
+        world.now_s += 8.0 * 3_600.0;
+        let expected = Vec::from_iter(is_astray.then_some("x route.started detour"));
+        assert_eq!(alerts_of_x(world, Drive::new().via(SIDE_ROAD)), expected, "{declared:?}");
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
-use convoy_service::{HOUR_MS, Hour, Ledger, LedgerQuery, RecordChange, ServiceError};
+use convoy_service::{HOUR_MS, Hour, Ledger, LedgerQuery, RecordChange, Service, ServiceError};
 use jiff::Timestamp;
 use openidconnect::core::CoreIdToken;
 use openidconnect::{Nonce, RedirectUrl};
@@ -87,7 +87,7 @@ pub(crate) async fn put(
     let value = Some(json!(settings).to_string().into());
     (settings.client_secret, settings.ca) = (None, None);
     let logged = Change::new(caller.name, api.service.stamp_ms().await?, "sign-in.saved", "");
-    replace(&api, Some(&settings.issuer), value, logged.with(json!(settings).to_string())).await
+    replace(&api, Some(&settings), value, logged.with(json!(settings).to_string())).await
 }
 
 /// Adds the IDs of the sign-ins that may still last. Only the log tells those of release 0.6.0 from other tokens.
@@ -118,26 +118,32 @@ async fn list_sessions(
     }
 }
 
-/// Stores a provider's settings, or none, and ends the sessions that any other has vouched for.
+pub(super) async fn stored(service: &dyn Service) -> convoy_service::Result<Option<Settings>> {
+    let record = service.records(KEY, None, 1).await?.pop();
+    Ok(record.and_then(|it| serde_json::from_slice(&it.value).ok()))
+}
+
+/// Stores a provider's settings, or none, and ends the sessions that they might not have granted.
 async fn replace(
     api: &Api,
-    issuer: Option<&String>,
+    new: Option<&Settings>,
     value: Option<bytes::Bytes>,
     logged: Change,
 ) -> Result<StatusCode, ApiError> {
-    let before = api.service.records(KEY, None, 1).await?.pop();
-    let before = before.and_then(|it| serde_json::from_slice::<Settings>(&it.value).ok());
+    let (issuer, before) = (new.map(|it| &it.issuer), stored(&*api.service).await?);
     let mut sessions = BTreeSet::new();
-    if let Some(before) = before.filter(|it| Some(&it.issuer) != issuer) {
-        let listing = list_sessions(api, &before, logged.at_ms, &mut sessions);
+    if let Some(before) = &before {
+        let listing = list_sessions(api, before, logged.at_ms, &mut sessions);
         // A dead store must not keep the provider.
         if !matches!(timeout(LOG_TIME_MAX, listing).await, Ok(Ok(()))) {
             tracing::warn!("the log cannot be read, so sign-ins from release 0.6.0 may be left");
         }
     }
-    let is_orphan = |it: &Entry| match &it.issuer {
-        Some(its) => Some(its) != issuer,
-        None => sessions.contains(&it.id()),
+    let is_orphan = |it: &Entry| {
+        let of_old = before.as_ref().filter(|_| sessions.contains(&it.id())).map(|it| &it.issuer);
+        it.issuer.as_ref().or(of_old).is_some_and(|its| {
+            Some(its) != issuer || before.iter().zip(new).any(|(old, new)| new.may_deny(old, it))
+        })
     };
     let mut changes = issued::removals(api, is_orphan).await?;
     changes.push(RecordChange { key: KEY.into(), if_version: None, value });

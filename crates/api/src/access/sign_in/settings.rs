@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::Tenant;
 use crate::access::issued::NewToken;
-use crate::tokens::Scope;
+use crate::tokens::{Entry, Scope};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -61,6 +61,24 @@ impl Settings {
         }
     }
 
+    pub fn has_tenants(&self) -> bool {
+        self.tenant_claim.is_some()
+    }
+
+    /// Whether these settings might give less to a person whom `old` ones gave a session. That does not
+    /// record the person's roles, so any role that has lost one of its scopes counts.
+    pub fn may_deny(&self, old: &Self, session: &Entry) -> bool {
+        let [had, has] = [old, self]
+            .map(|it| if session.tenant.is_some() { &it.tenant_roles } else { &it.roles });
+        let mut held = had.iter().filter(|it| session.scopes.contains(it.1));
+        (self.roles_claim(), &self.tenant_claim) != (old.roles_claim(), &old.tenant_claim)
+            || held.any(|(role, scope)| !has.get(role).is_some_and(|it| it.includes(*scope)))
+    }
+
+    fn roles_claim(&self) -> &str {
+        self.roles_claim.as_deref().unwrap_or("groups")
+    }
+
     /// What somebody with these verified claims may do. A claim that is missing or odd never widens that.
     pub fn grant(&self, claims: &Value) -> Result<NewToken, String> {
         let named = claim(claims, self.name_claim.as_deref().unwrap_or("email"));
@@ -71,7 +89,7 @@ impl Settings {
         let tenant =
             tenant.map_err(|why| format!("{name}'s tenant claim cannot be read: {why}"))?;
         let known = if tenant.is_some() { &self.tenant_roles } else { &self.roles };
-        let roles_claim = self.roles_claim.as_deref().unwrap_or("groups");
+        let roles_claim = self.roles_claim();
         let roles = claim(claims, roles_claim).unwrap_or(&Value::Null);
         let roles = roles.as_array().map_or(std::slice::from_ref(roles), Vec::as_slice);
         let held = Vec::from_iter(roles.iter().filter_map(|role| known.get(role.as_str()?)));
@@ -88,6 +106,36 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_session_ends_with_any_setting_that_may_have_granted_it_and_with_no_other() {
+        let old = json!({
+            "issuer": "", "client_id": "", "tenant_claim": "firm",
+            "roles": {"desk": "dispatch", "it": "admin"}, "tenant_roles": {"desk": "dispatch"},
+        });
+        let people = [
+            json!({"groups": "desk"}),
+            json!({"groups": "it"}),
+            json!({"groups": "desk", "firm": "a"}),
+        ];
+        for (key, value, ended) in [
+            ("roles", json!({"desk": "read", "it": "admin"}), [true, false, false]),
+            ("roles", json!({"desk": "admin", "new": "read"}), [false, true, false]),
+            ("tenant_roles", json!({}), [false, false, true]),
+            ("roles_claim", json!("groups"), [false; 3]),
+            ("roles_claim", json!("roles"), [true; 3]),
+            ("tenant_claim", json!("org"), [true; 3]),
+        ] {
+            let mut new = old.clone();
+            new[key] = value;
+            let [old, new] = [&old, &new].map(|it| Settings::deserialize(it).unwrap());
+            let ends = |claims| {
+                let NewToken { scopes, tenant, .. } = old.grant(claims).unwrap();
+                new.may_deny(&old, &Entry { tenant, ..crate::tokens::generate("", &scopes).1 })
+            };
+            assert_eq!(people.each_ref().map(ends), ended, "{key}");
+        }
+    }
 
     #[test]
     fn a_tenant_claim_that_cannot_be_read_is_refused() {

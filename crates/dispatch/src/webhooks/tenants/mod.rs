@@ -1,8 +1,9 @@
 //! `/v1/tenant-webhooks`: one endpoint for each tenant, which gets that tenant's feed.
 //!
 //! There may be thousands, so unlike the service's own endpoints they judge nothing and remember nothing
-//! but a cursor. Only admins set them, since a URL makes the coordinator call any address.
+//! but a cursor and the [`parked`] groups. Only admins set them, since a URL makes the coordinator call any address.
 
+mod parked;
 pub mod runner;
 
 use std::collections::BTreeMap;
@@ -161,7 +162,12 @@ pub async fn delete(
         let (version, mut head, old) = read(service, &key).await?;
         old.ok_or_else(unknown)?;
         head.count -= 1;
-        Ok((vec![store::swap(HEAD_KEY, version, &head), store::remove(&key)], String::new(), ()))
+        let head = store::swap(HEAD_KEY, version, &head);
+        Ok((
+            vec![head, store::remove(&key), store::remove(parked::key(&tenant))],
+            String::new(),
+            (),
+        ))
     };
     let logged =
         Change::new(caller.name, service.stamp_ms().await?, "tenant-webhook.deleted", &tenant);

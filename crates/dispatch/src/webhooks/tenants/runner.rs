@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use convoy_api::{Tenant, TenantFeed, TenantPage};
+use convoy_api::{Tenant, TenantEvent, TenantFeed, TenantPage};
+use convoy_core::Slice;
 use convoy_service::wire::Cursor;
-use convoy_service::{Descent, Result, ServiceError};
+use convoy_service::{Descent, Result, ServiceError, WebhookStatus};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 use super::super::delivery::{RETRY_GAP_FIRST, back_off};
 use super::super::runner::first_readable;
 use super::super::send::{Failure, Sender};
+use super::parked::{self, Parked};
 use super::{Endpoint, HEAD_KEY, Head, PREFIX, PROGRESS_KEY, Place, Progress};
 use crate::{Dispatch, store};
 
@@ -25,6 +27,8 @@ const SAVE_GAP: Duration = Duration::from_secs(2);
 const CONNECTIONS_MAX: [usize; 3] = [1_024, 128, 128];
 /// So soon a first try gives way, if all connections are taken. Thousands of endpoints may share a host that dies.
 const CROWDED_TIME_MAX: Duration = Duration::from_secs(2);
+/// Thousands may fail at once, and status has a line for each that it is told of.
+const REPORTED_MAX: usize = 20;
 
 struct Shared {
     dispatch: Arc<Dispatch>,
@@ -34,12 +38,14 @@ struct Shared {
 }
 
 struct Running {
+    tenant: Tenant,
     endpoint: Endpoint,
     place: Arc<Mutex<Place>>,
     _task: JoinSet<()>,
 }
 
-pub async fn run(dispatch: &Arc<Dispatch>) {
+/// Keeps in `troubled` the endpoints that status is to show.
+pub async fn run(dispatch: &Arc<Dispatch>, troubled: &Mutex<Vec<WebhookStatus>>) {
     let shared = Arc::new(Shared {
         descent: super::super::until_live(&*dispatch.service).await,
         dispatch: dispatch.clone(),
@@ -50,6 +56,9 @@ pub async fn run(dispatch: &Arc<Dispatch>) {
     loop {
         if let Err(error) = tasks.tend(&shared).await {
             tracing::debug!(%error, "cannot tend the tenants' webhooks");
+        }
+        if let Some(published) = dispatch.service.health().published {
+            *troubled.lock() = tasks.troubled(published);
         }
         sleep(SAVE_GAP).await;
     }
@@ -63,6 +72,24 @@ struct Tasks {
 }
 
 impl Tasks {
+    /// Those that fail, lag or have lost slices, the furthest behind first.
+    fn troubled(&self, published: Slice) -> Vec<WebhookStatus> {
+        let all = self.running.values().map(|it| {
+            let place = it.place.lock();
+            WebhookStatus {
+                name: format!("tenant/{}", it.tenant),
+                lag_slices: (published - place.after.through()).max(0),
+                is_failing: place.problem.is_some(),
+                lost_slices: place.lost_slices,
+            }
+        });
+        let mut troubled =
+            Vec::from_iter(all.filter(|it| it.is_behind() || it.is_failing || it.lost_slices > 0));
+        troubled.sort_by_key(|it| (-it.lag_slices, !it.is_failing));
+        troubled.truncate(REPORTED_MAX);
+        troubled
+    }
+
     /// Runs each endpoint as it now is, and saves how far they have come. A deposed coordinator's
     /// save is true as well, and so costs only repeats.
     async fn tend(&mut self, shared: &Arc<Shared>) -> Result<()> {
@@ -103,12 +130,12 @@ fn start(shared: &Arc<Shared>, tenant: Tenant, place: Place, endpoint: Endpoint)
     let (place, mut task) = (Arc::new(Mutex::new(place)), JoinSet::new());
     let follower = Follower {
         shared: shared.clone(),
-        tenant,
+        tenant: tenant.clone(),
         endpoint: endpoint.clone(),
         place: place.clone(),
     };
     task.spawn(follower.follow());
-    Running { endpoint, place, _task: task }
+    Running { tenant, endpoint, place, _task: task }
 }
 
 struct Follower {
@@ -132,7 +159,7 @@ async fn is_in_the_way(queue: &Semaphore) {
 
 impl Follower {
     async fn follow(self) {
-        let mut gap = RETRY_GAP_FIRST;
+        let (mut gap, mut parked) = (RETRY_GAP_FIRST, None);
         loop {
             let after = self.place.lock().after;
             let outcome = match self.shared.feed.page(&self.tenant, after).await {
@@ -140,11 +167,7 @@ impl Follower {
                     sleep(RETRY_GAP_FIRST).await;
                     continue;
                 }
-                Ok(TenantPage { events, through, lost_slices }) => {
-                    self.deliver(&events).await;
-                    self.place.lock().lost_slices += lost_slices;
-                    Ok(through)
-                }
+                Ok(page) => self.take(page, &mut parked).await,
                 Err(error @ ServiceError::NotFound(_)) => {
                     self.skip_expired(after).await.ok_or(error)
                 }
@@ -160,6 +183,26 @@ impl Follower {
         }
     }
 
+    /// Delivers a page. `parked` is read when it is first needed, and again after a failure.
+    async fn take(&self, page: TenantPage, parked: &mut Option<Parked>) -> Result<Slice> {
+        let TenantPage { mut events, through, lost_slices } = page;
+        let (service, mut known) = (&*self.shared.dispatch.service, parked.take());
+        if known.is_none() && events.iter().any(parked::bears_on) {
+            known = Some(Parked::load(service, self.tenant.as_str()).await?);
+        }
+        if let Some(known) = &mut known {
+            known.select(service, &mut events).await?;
+        }
+        self.deliver(&events).await;
+        if let Some(known) = &mut known {
+            // If this fails, the next page saves it, or finds that another coordinator has come between.
+            known.settle(service).await.ok();
+        }
+        *parked = known;
+        self.place.lock().lost_slices += lost_slices;
+        Ok(through)
+    }
+
     fn reach(&self, cursor: Cursor) {
         let mut place = self.place.lock();
         (place.after, place.problem) = (cursor, None);
@@ -170,7 +213,7 @@ impl Follower {
         back_off(gap, failure.retry_after).await;
     }
 
-    async fn skip_expired(&self, after: Cursor) -> Option<convoy_core::Slice> {
+    async fn skip_expired(&self, after: Cursor) -> Option<Slice> {
         let through = first_readable(&self.shared.dispatch, after.through()).await.ok()?;
         let lost_slices = Some(through - after.through()).filter(|it| *it > 0)?;
         tracing::warn!(tenant = %self.tenant, lost_slices, "undelivered alerts have expired");
@@ -178,7 +221,7 @@ impl Follower {
         Some(through)
     }
 
-    async fn deliver(&self, mut events: &[(Cursor, impl AsRef<[u8]>)]) {
+    async fn deliver(&self, mut events: &[TenantEvent]) {
         let [first, second, later] = &self.shared.connections;
         // After a failover, the dead ones are known by their saved problem.
         let was_failing = self.place.lock().problem.is_some();
@@ -196,13 +239,13 @@ impl Follower {
     async fn try_to_deliver(
         &self,
         queue: &Semaphore,
-        events: &mut &[(Cursor, impl AsRef<[u8]>)],
+        events: &mut &[TenantEvent],
     ) -> std::result::Result<(), Failure> {
         let (Endpoint { url, secret, ca, .. }, shared) = (&self.endpoint, &self.shared);
         let _turn = queue.acquire().await;
         let sender = Sender::new(url, secret, ca.as_deref()).map_err(failure)?;
-        while let [(cursor, event), rest @ ..] = events {
-            let data: Value = serde_json::from_slice(event.as_ref()).map_err(failure)?;
+        while let [TenantEvent { cursor, json, .. }, rest @ ..] = events {
+            let data: Value = serde_json::from_slice(json).map_err(failure)?;
             let timeline = shared.descent.timeline_of(cursor.slice);
             let id = format!("{timeline}_{}_{}_{}", self.tenant, cursor.slice, data["index"]);
             let body =

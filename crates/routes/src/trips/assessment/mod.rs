@@ -131,9 +131,11 @@ impl Trips {
             while let Some((_, at)) = order.next_if(|(of, _)| *of < hash) {
                 assessment.welcome(&pass, &mut due[at as usize]);
             }
-            while declared.next_if(|(of, _)| **of < hash).is_some() {}
+            let keys = super::destinations::keys(hash);
+            while declared.next_if(|(of, _)| *of < keys.start()).is_some() {}
             let seen = order.next_if(|(of, _)| *of == hash).map(|(_, at)| &mut due[at as usize]);
-            let declared = declared.next_if(|(of, _)| **of == hash).map(|(_, declared)| declared);
+            let declared =
+                declared.next_if(|(of, _)| keys.contains(of)).map(|(_, declared)| declared);
             assessment.look(&mut pass, index, seen, declared);
         }
         order.for_each(|(_, at)| assessment.welcome(&pass, &mut due[at as usize]));
@@ -174,9 +176,7 @@ impl Trips {
         for &(hash, at) in &stale {
             let seen = at.map(|at| &mut due[at]);
             match (batch.states.binary_search_by_key(&hash, |entry| entry.0), seen) {
-                (Ok(index), seen) => {
-                    earlier.look(&mut pass, index, seen, batch.declared.get(&hash))
-                }
+                (Ok(index), seen) => earlier.look(&mut pass, index, seen, batch.destination(hash)),
                 (Err(_), Some(seen)) => earlier.welcome(&pass, seen),
                 (Err(_), None) => {}
             }

@@ -1,0 +1,15 @@
+# W20: senseless plans are taken, and the log can be wrong
+
+State: partly fixed
+
+**Found by** a model that reviewed release 0.6.0.
+
+**How it showed.** A plan could have a route of two equal points, or a zone both secure and forbidden. The log can record an order that failed, and racing changes can commit against the order of their stamps.
+
+**Cause.** Nothing checked the plans. Orders and destinations are [entered before they are made](../changes-in-the-log.md), and a stamp is taken before its commit.
+
+**Fix.** Saving such a plan gets 400. Stored ones stay. None has been tried for the log: each order would have to share one command with its entry.
+
+**Test.** `a_plan_that_no_drive_could_keep_to_is_refused`. `open_w20_*` is the expected failure.
+
+**Cost.** None.
