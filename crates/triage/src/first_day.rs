@@ -215,3 +215,23 @@ pub fn ask_for_approaches(round: &mut Round) -> Ask {
     round.meetings = meetings;
     Ask { slice: round.slice, times_ms, vehicles, ..Ask::default() }
 }
+
+#[cfg(test)]
+mod tests {
+    use convoy_core::{Roster, Settings};
+
+    use crate::places::DAY_MS;
+    use crate::{Machine, Seed};
+
+    #[test]
+    fn the_first_day_does_not_begin_again_at_a_restart_though_nothing_was_learnt() {
+        let (settings, first) = (Settings::default(), 180_000_000);
+        let end_ms = settings.end_of(first) + DAY_MS;
+        let mut machine = Machine::new(&settings, first, Roster::default(), Seed::default());
+        for restart in 1..3 {
+            machine = Machine::load([machine.save(true)], Roster::default());
+            machine.skip_to(&settings, first + 100 * restart, Roster::default());
+            assert!(machine.is_in_first_day(end_ms - 1) && !machine.is_in_first_day(end_ms));
+        }
+    }
+}

@@ -86,26 +86,32 @@ async fn a_full_node_tells_a_sender_which_shards_put_fixes_off() {
     let client = ConnectArgs::of_urls([url]).connect().unwrap();
     let sender = Sender::observed(client, Default::default(), observe);
     let mut shards = std::collections::BTreeSet::new();
-    for first in (0..).step_by(5_000) {
-        assert!(first < 4_000_000, "{}", sender.tally());
-        let (mut rows, now_ms) = (Rows::default(), jiff::Timestamp::now().as_millisecond());
-        for number in first..first + 5_000 {
-            let [lat, lon] = [number / 2_000, number % 2_000].map(|it| 1.0 + f64::from(it) / 100.0);
-            rows.push(
-                number.to_string().as_bytes(),
-                &Fix::new(now_ms, Point::from_degrees(lat, lon)),
-                0,
-            );
+    let fill = async {
+        for first in (0..).step_by(5_000) {
+            assert!(first < 4_000_000, "{}", sender.tally());
+            let (mut rows, now_ms) = (Rows::default(), jiff::Timestamp::now().as_millisecond());
+            for number in first..first + 5_000 {
+                let [lat, lon] =
+                    [number / 2_000, number % 2_000].map(|it| 1.0 + f64::from(it) / 100.0);
+                rows.push(
+                    number.to_string().as_bytes(),
+                    &Fix::new(now_ms, Point::from_degrees(lat, lon)),
+                    0,
+                );
+            }
+            sender.send(rows).await.unwrap();
+            while sender.tally().waiting > 0 && shards.len() < 2 {
+                let refused = receipts.recv().await.unwrap();
+                shards
+                    .extend(refused.iter().filter(|it| it.code == Code::PutOff).map(|it| it.shard));
+            }
+            if shards.len() > 1 {
+                return;
+            }
         }
-        sender.send(rows).await.unwrap();
-        while sender.tally().waiting > 0 && shards.len() < 2 {
-            let refused = receipts.recv().await.unwrap();
-            shards.extend(refused.iter().filter(|it| it.code == Code::PutOff).map(|it| it.shard));
-        }
-        if shards.len() > 1 {
-            return;
-        }
-    }
+    };
+    let limit = std::time::Duration::from_secs(120);
+    tokio::time::timeout(limit, fill).await.expect("two shards put fixes off in time");
 }
 
 #[test]

@@ -227,9 +227,21 @@ async fn a_halt_from_which_trucks_are_back_in_their_depot_before_there_is_a_coor
 
 #[tokio::test(start_paused = true)]
 async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
+    assert!(is_raised_after_a_lapse(120).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W9")]
+async fn open_w9_a_halt_of_110_s_after_a_lapse_is_raised() {
+    assert!(is_raised_after_a_lapse(110).await, "W9");
+}
+
+async fn is_raised_after_a_lapse(halt_s: i64) -> bool {
     let (story, five) = (Story::new(), ("five", 18));
     story.drive(names("yard", 0..9), 0, |_| -100);
-    let way = |s: i64| arrives(200)(s) + 10 * (s - 4_200).clamp(0, 45) + 12 * (s - 4_365).max(0);
+    let way = move |s: i64| {
+        arrives(200)(s) + 10 * (s - 4_200).clamp(0, 45) + 12 * (s - 4_245 - halt_s).max(0)
+    };
     story.drive(names("five", 0..5), 0, way);
     let Event::Group(start) = starts(five, 5, spot(0, 0), None) else { unreachable!() };
     story.run(18, vec![Event::Group(GroupEvent { kind: Kind::Convoy, ..start })]).await;
@@ -237,7 +249,7 @@ async fn a_short_halt_of_trucks_whose_alert_has_lapsed_is_raised() {
     story.run(30, vec![event(five, 5, spot(0, 0), change)]).await;
     story.run(445, vec![ends(five, 5, spot(0, 450))]).await;
     story.run(450, Vec::new()).await;
-    assert!(matches!(story.alert(five).await, Some((_, 420..))));
+    matches!(story.alert(five).await, Some((_, 420..)))
 }
 
 /// A mute of the depot would hide an alert that was raised there.

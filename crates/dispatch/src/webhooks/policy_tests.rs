@@ -50,7 +50,7 @@ fn play_with(
         let judge =
             Judge { past, filter, rules: &rules, settings, slice, assessed: &assessed, before };
         let notices = memory.take(&judge, &events, 0, None);
-        roster.apply(&events.events);
+        assert!(roster.apply(&events.events));
         assert!(notices.iter().all(|notice| !notice.vehicles.is_empty()));
         sent.extend(notices.iter().map(|notice| (slice, notice.slice)));
         for id in memory.held.clone().into_keys() {

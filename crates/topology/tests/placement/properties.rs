@@ -75,6 +75,7 @@ proptest! {
         let mut model = Model::found(nodes, shards, plain);
         live(&mut model, nodes, &events, plain);
         let (leads, copies, teams) = (model.range(1), model.range(5), &model.topology.teams);
+        prop_assert!(leads.0 + 1 >= copies.0 / model.topology.copies, "{copies:?} {leads:?}");
         prop_assert!(leads.1 <= copies.1.div_ceil(model.topology.copies) + 1, "{leads:?}");
         prop_assert!(copies.1 <= shards.div_ceil(teams.len()) + 1, "{copies:?}");
         if teams.iter().all(|team| team.len() == model.topology.copies) {

@@ -355,3 +355,19 @@ async fn a_halt_that_ends_while_fixes_are_refused_is_raised_if_it_had_outlasted_
         assert_eq!(is_raised_after_an_outage(155, out_s).await, out_s >= 450, "{out_s}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W9")]
+async fn open_w9_a_halt_of_80_s_that_ends_while_fixes_are_refused_is_raised() {
+    for out_s in (370..420).step_by(5) {
+        assert!(is_raised_after_an_outage(80, out_s).await, "W9: {out_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W9")]
+async fn open_w9_a_light_of_110_s_is_no_gathering() {
+    let (story, five) = halt_near_a_depot(110).await;
+    story.run(50, Vec::new()).await;
+    assert_eq!(story.concern(five).await, None, "W9");
+}
