@@ -77,7 +77,12 @@ impl Alarms {
                 false => NAMES.iter().position(is_it).map_or(Self::OTHER, |bit| Self(1 << bit)),
             }
         };
-        text.split(|byte| b",;|".contains(byte)).map(one).fold(Self::NONE, Self::union)
+        Self::items(text).map(one).fold(Self::NONE, Self::union)
+    }
+
+    /// The items of a list of alarms.
+    pub fn items(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+        text.split(|byte| b",;|".contains(byte))
     }
 
     /// The same for a text that may be something else, so that only known names count.

@@ -17,11 +17,14 @@ use crate::text::json::{self, Object, check_id, value_text};
 use crate::{ReadOptions, SpeedUnit};
 
 /// What senders add to a request, and what is known to hold neither a position nor its time.
-const ASIDES: [&str; 15] = [
+const ASIDES: [&str; 18] = [
     "token",
     "vehicle_column",
     "time_zone",
+    "time_format",
+    "date_order",
     "accuracy_m_max",
+    "satellites_min",
     "batt",
     "battery",
     "charge",
@@ -451,6 +454,7 @@ impl<'a> Request<'a> {
             fields.set(Field::Time, digits.format(now_ms).as_bytes());
         }
         let (id, id_fault) = self.id(options);
+        let has_two_ids = id_fault.is_some();
         let vehicle = check_vehicle(id.as_bytes()).map(|()| Vehicle::new(id));
         let (vehicle, fault) =
             match (vehicle, self.fault.as_ref().or(self.time_fault.as_ref()).cloned().or(id_fault))
@@ -475,7 +479,7 @@ impl<'a> Request<'a> {
         if self.alarms.is_empty() {
             return Report::Refused { vehicle, reason };
         }
-        let fix = fields.strand(self.alarms, options);
+        let fix = if has_two_ids { Err(self.alarms) } else { fields.strand(self.alarms, options) };
         Report::Unplaced { vehicle, reason, fix }
     }
 }

@@ -15,6 +15,7 @@ use convoy_formats::body::Parsed;
 use convoy_formats::trackers::{self, Report};
 use convoy_service::{IngestAnswer, Refusal};
 
+use super::positions::choice;
 use super::upload::Upload;
 use super::{PushBack, restore_plus, save};
 use crate::{Allowed, Api, ApiError, ApiState, scope};
@@ -139,6 +140,12 @@ fn options(query: &str) -> Result<ReadOptions, String> {
                 let metres = value.parse().map_err(|_| "accuracy_m_max must be a whole number")?;
                 options.accuracy_m_max = Some(metres);
             }
+            "satellites_min" => {
+                let count = value.parse().map_err(|_| "satellites_min must be from 0 to 255")?;
+                options.satellites_min = Some(count);
+            }
+            "time_format" => options.time_format = Some(value.parse()?),
+            "date_order" => options.date_order = choice("date_order", Some(value.into()))?,
             "vehicle_column" => options.vehicle_column = Some(value.into()),
             _ => {}
         }

@@ -341,3 +341,20 @@ async fn a_sender_that_shuts_its_sending_side_is_answered_but_never_queued() {
         ""
     );
 }
+
+#[tokio::test]
+async fn a_trackers_address_takes_the_options_that_its_refusals_name() {
+    let node = Node::open().await;
+    for (fault, option) in [
+        (format!("timestamp={NOW_S}&satellites=0"), "satellites_min=0"),
+        (format!("timestamp={NOW_S}001000"), "time_format=us"),
+    ] {
+        let path = format!("/v1/osmand?id=a&lat=52.5&lon=13.4&{fault}");
+        let saved = || node.fake.script.lock().saved.fixes.len();
+        let before = saved();
+        json(node.get(&path), 200).await;
+        assert_eq!(saved(), before, "{fault}");
+        json(node.get(&format!("{path}&{option}")), 200).await;
+        assert_eq!(saved(), before + 1, "{option}");
+    }
+}

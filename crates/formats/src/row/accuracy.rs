@@ -56,15 +56,16 @@ fn is_filler(byte: &u8) -> bool {
 /// Leaves the first number and the unit of `5–10 m` or `25 ± 5 m`.
 fn first_length(text: &[u8]) -> Option<Vec<u8>> {
     let runs = Vec::from_iter(text.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()));
+    let is_gap = |byte: &u8| is_filler(byte) || b"+/-".contains(byte);
     let parts_numbers = |&at: &usize| {
-        runs[at].iter().any(is_filler)
+        (runs[at].iter().any(is_filler) || runs[at].iter().all(is_gap))
             && !(THOUSANDS_GAPS.contains(&runs[at]) && runs[at + 1].len() == 3)
     };
     let Some(gap) = (1..runs.len().saturating_sub(1)).find(parts_numbers) else {
         return Some(text.into());
     };
     let unit = text.rsplit(u8::is_ascii_digit).next()?;
-    runs[gap].iter().all(is_filler).then(|| [&runs[..gap].concat()[..], unit].concat())
+    runs[gap].iter().all(is_gap).then(|| [&runs[..gap].concat()[..], unit].concat())
 }
 
 /// The row's `lat` shows its decimal mark. A word, such as `high`, says nothing in metres.

@@ -24,7 +24,13 @@ use crate::{ReadOptions, SpeedUnit};
 
 /// A row's text, by field. An absent field is empty.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Fields<'a>([&'a [u8]; Field::COUNT], InUtc, LengthUnit);
+pub(crate) struct Fields<'a> {
+    texts: [&'a [u8]; Field::COUNT],
+    in_utc: InUtc,
+    accuracy_unit: LengthUnit,
+    /// Those of its other alarm columns.
+    further_alarms: Alarms,
+}
 
 impl<'a> Fields<'a> {
     /// Takes each field from the column that `mapping` gives it.
@@ -34,27 +40,31 @@ impl<'a> Fields<'a> {
 
     /// With the zones and the unit that the names in `mapping` imply.
     pub fn under(mapping: &Mapping, text: impl FnMut(Field) -> &'a [u8]) -> Self {
-        Self(Field::ALL.map(text), mapping.in_utc, mapping.accuracy_unit)
+        Self { accuracy_unit: mapping.accuracy_unit, ..Self::all(text, mapping.in_utc) }
     }
 
     pub fn all(text: impl FnMut(Field) -> &'a [u8], in_utc: InUtc) -> Self {
-        Self(Field::ALL.map(text), in_utc, LengthUnit::default())
+        Self { texts: Field::ALL.map(text), in_utc, ..Self::default() }
     }
 
     pub fn set(&mut self, field: Field, text: &'a [u8]) {
-        self.0[field as usize] = text;
+        self.texts[field as usize] = text;
     }
 
     /// Sets a field that speaks of the position's quality.
     pub fn set_mark(&mut self, field: Field, text: &'a [u8], accuracy_unit: LengthUnit) {
         self.set(field, text);
         if field == Field::Accuracy {
-            self.2 = accuracy_unit;
+            self.accuracy_unit = accuracy_unit;
         }
     }
 
     /// Takes a further mark's text in place of its field's, if it says more against the position.
+    /// Alarms add up.
     pub fn heed(&mut self, mark: &Mark, text: &'a [u8], options: &ReadOptions) {
+        if mark.field == Field::Alarm {
+            return self.further_alarms = self.further_alarms.union(alarms(text));
+        }
         let mut marked = *self;
         marked.set_mark(mark.field, text, mark.accuracy_unit);
         if (mark.always_counts || self.get(mark.field).is_none())
@@ -78,12 +88,12 @@ impl<'a> Fields<'a> {
     }
 
     pub fn vehicle(&self) -> &'a [u8] {
-        self.0[Field::Vehicle as usize]
+        self.texts[Field::Vehicle as usize]
     }
 
     /// The field's text, unless it is empty or one of the usual words for nothing.
     pub fn get(&self, field: Field) -> Option<&'a [u8]> {
-        Some(self.0[field as usize].trim_ascii()).filter(|text| !is_nothing(text))
+        Some(self.texts[field as usize].trim_ascii()).filter(|text| !is_nothing(text))
     }
 
     /// The checked fix and its received time, which is its own time if the row gives none.
@@ -99,12 +109,12 @@ impl<'a> Fields<'a> {
             alarms: self.alarms(),
         };
         fix.check().map_err(|why| {
-            let [lat, lon] = [Field::Lat, Field::Lon].map(|field| self.0[field as usize]);
+            let [lat, lon] = [Field::Lat, Field::Lon].map(|field| self.texts[field as usize]);
             Cause::from(why).at(&[b"lat ", lat, b", lon ", lon].concat())
         })?;
         let received = self
             .get(Field::Received)
-            .map(|text| instant(Field::Received, text, &zoned(options, self.1.received)));
+            .map(|text| instant(Field::Received, text, &zoned(options, self.in_utc.received)));
         Ok((fix, received.unwrap_or(Ok(time_ms))?))
     }
 
@@ -156,17 +166,15 @@ impl<'a> Fields<'a> {
     }
 
     fn accuracy_cm(&self, text: &[u8]) -> Option<i64> {
-        accuracy::parse_cm(text, self.0[Field::Lat as usize], self.2)
+        accuracy::parse_cm(text, self.texts[Field::Lat as usize], self.accuracy_unit)
     }
 
-    /// A table with gaps holds "no alarm" as 0.0.
     pub fn alarms(&self) -> Alarms {
-        let text = self.get(Field::Alarm).filter(|text| boolean(text) != Some(false));
-        text.map_or(Alarms::NONE, Alarms::parse)
+        self.get(Field::Alarm).map_or(Alarms::NONE, alarms).union(self.further_alarms)
     }
 
     pub fn fix_time(&self, options: &ReadOptions) -> Result<Millis, Fault> {
-        let options = &*zoned(options, self.1.time);
+        let options = &*zoned(options, self.in_utc.time);
         let text = self.get(Field::Time).ok_or_else(|| Cause::Missing(Field::Time).at(b""))?;
         let Some(date) = self.get(Field::Date).or_else(|| self.get(Field::SpareDate)) else {
             return instant(Field::Time, text, options);
@@ -226,6 +234,16 @@ pub(crate) fn is_nothing(text: &[u8]) -> bool {
     text.last().is_none_or(|last| {
         !last.is_ascii_digit() && WORDS.iter().any(|word| text.eq_ignore_ascii_case(word))
     })
+}
+
+/// Each item of a list may say that there is none, as a table with gaps does by 0.0.
+fn alarms(text: &[u8]) -> Alarms {
+    let one = |item: &[u8]| {
+        let is_bare = |byte: &u8| !byte.is_ascii_whitespace() && !b"[]\"'".contains(byte);
+        let word = &item[item.iter().position(is_bare)?..=item.iter().rposition(is_bare)?];
+        (!is_nothing(word) && boolean(word) != Some(false)).then(|| Alarms::parse(word))
+    };
+    Alarms::items(text).filter_map(one).fold(Alarms::NONE, Alarms::union)
 }
 
 fn boolean(text: &[u8]) -> Option<bool> {

@@ -172,7 +172,8 @@ impl Field {
     }
 
     fn has_many_columns(self, options: &ReadOptions) -> bool {
-        Self::OF_POSITION.contains(&self) && self.flagged(options).is_none()
+        (self == Self::Alarm || Self::OF_POSITION.contains(&self))
+            && self.flagged(options).is_none()
     }
 
     /// A name that a flag gives for one field is taken for no other.
@@ -329,7 +330,7 @@ impl fmt::Display for Chosen {
     }
 }
 
-/// A further column that speaks of the position's quality.
+/// A further column that speaks of the position's quality, or holds alarms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Mark {
     pub field: Field,

@@ -4,7 +4,7 @@ use convoy_core::{Alarms, Fix, Millis};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
-use super::time::TimeFault;
+use super::time::{SURE_FROM_MS, TimeFault};
 use super::{Field, Fields};
 use crate::ReadOptions;
 use crate::options::{DateOrder, TimeFormat};
@@ -43,6 +43,32 @@ impl Fields<'_> {
         let point = self.check_quality(options).and_then(|()| self.point(options)).ok();
         let placed = point.map(|point| Fix { point, ..unplaced });
         Ok(placed.filter(|it| has_stand_in && it.check().is_ok()).unwrap_or(unplaced))
+    }
+
+    /// Whether a position without a time has one among its `unread` values, and none that can be the present.
+    pub fn is_old_by(
+        &self,
+        unread: impl Iterator<Item = impl AsRef<str>>,
+        options: &ReadOptions,
+    ) -> bool {
+        if self.get(Field::Time).is_some() || self.get(Field::Lat).is_none() {
+            return false;
+        }
+        let now_ms = Timestamp::now().as_millisecond();
+        let is_old = |text: &str| {
+            let mut alone = Fields::default();
+            alone.set(Field::Time, text.as_bytes());
+            match alone.fix_time(options).map_err(|it| it.cause) {
+                Ok(time_ms) if time_ms.abs_diff(now_ms) < ZONE_MS_MAX => Some(false),
+                Ok(time_ms) => (SURE_FROM_MS..now_ms).contains(&time_ms).then_some(true),
+                Err(cause) if cause.is_of_column() && alone.may_be_live(cause, options) => {
+                    Some(false)
+                }
+                Err(Cause::Time(_, TimeFault::NoZone | TimeFault::DateOrder)) => Some(true),
+                Err(_) => None,
+            }
+        };
+        unread.filter_map(|it| is_old(it.as_ref())).min() == Some(true)
     }
 
     /// Whether some option would read its time as the present.

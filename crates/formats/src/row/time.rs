@@ -12,6 +12,8 @@ use crate::{DateOrder, ReadOptions, TimeFormat};
 
 /// Numbers from here up are milliseconds. It is 1973 in milliseconds, and 5138 in seconds.
 pub(crate) const MILLISECONDS_FROM: i64 = 100_000_000_000;
+/// In 2001. Any small number reads as an earlier time.
+pub(crate) const SURE_FROM_MS: Millis = 1_000_000_000_000;
 /// The years 2000 to 2099 as `YYYYMMDDhhmmss`. As milliseconds, they would lie six centuries ahead.
 const RUN_TOGETHER_FROM: i64 = 20_000_000_000_000;
 const RUN_TOGETHER_UNTIL: i64 = 21_000_000_000_000;

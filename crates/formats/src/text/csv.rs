@@ -9,6 +9,7 @@ use super::plain::PlainRows;
 use super::record::{self, Record};
 use super::{ROW_BYTES_MAX, after_marks, split_line, whole_lines};
 use crate::refusal::{Cause, Fault};
+use crate::row::time::SURE_FROM_MS;
 use crate::row::time::is_beyond_a_day;
 use crate::row::{Field, Fields, Mapping, Rows, decimal, is_nothing, is_rounded_id};
 use crate::{Error, ReadOptions, Result};
@@ -91,7 +92,11 @@ impl Layout {
             // A header may have numbers for names, or a stray quote that draws rows into it.
             let is_header = rows.place + 1 == self.header_lines;
             if self.is_row(line) || (!is_header && DELIMITERS.iter().any(has_numbers)) {
-                rows.refuse(Cause::AboveHeader.at(line));
+                let named = cells(line, self.delimiter).map(Alarms::named_in);
+                rows.refuse_losing(
+                    named.fold(Alarms::NONE, Alarms::union),
+                    Cause::AboveHeader.at(line),
+                );
             }
             rows.place += 1;
         }
@@ -265,7 +270,7 @@ impl Layout {
             if well_formed && length > 1 && self.encloses_rows(&record, source, options) {
                 for line in lines(source) {
                     if !line.trim_ascii().is_empty() {
-                        rows.refuse(Cause::Enclosed.at(line));
+                        self.refuse_quoted(line, Cause::Enclosed, options, &mut rows);
                     }
                     rows.place += 1;
                 }
@@ -280,14 +285,18 @@ impl Layout {
             } else if record.len() == record::COLUMNS_MAX {
                 rows.refuse(Cause::LongRow.at(source));
             } else {
-                let line = source.trim_ascii_end();
-                let bare = Vec::from_iter(line.iter().copied().filter(|it| *it != b'"'));
-                let cells = bare.split(|it| *it == self.delimiter).map(|it| it.trim_ascii().into());
-                self.refuse_misshapen(&cells.collect(), Cause::Quote.at(line), options, &mut rows);
+                self.refuse_quoted(source.trim_ascii_end(), Cause::Quote, options, &mut rows);
             }
             rows.place += length;
         }
         rows
+    }
+
+    /// Refuses a line for its stray quotes, or for those around it.
+    fn refuse_quoted(&self, line: &[u8], cause: Cause, options: &ReadOptions, rows: &mut Rows) {
+        let bare = Vec::from_iter(line.iter().copied().filter(|it| *it != b'"'));
+        let cells = bare.split(|it| *it == self.delimiter).map(|it| it.trim_ascii().into());
+        self.refuse_misshapen(&cells.collect(), cause.at(line), options, rows);
     }
 
     /// Looks again at the record that was refused last: joined files have a header in their midst.
@@ -342,8 +351,6 @@ impl Layout {
         options: &ReadOptions,
         rows: &mut Rows,
     ) {
-        /// In 2001. Any small number reads as an earlier time.
-        const SURE_FROM_MS: Millis = 1_000_000_000_000;
         let cell = |at: usize| record.get(at).map_or(&[][..], |it| it);
         let column = |field| self.mapping.column(field);
         let Some(at) = column(Field::Alarm) else { return rows.refuse(fault) };

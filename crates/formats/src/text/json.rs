@@ -295,20 +295,26 @@ impl<'a> Parser<'a> {
         let texts =
             Field::ALL.map(|f| mapping.column(f).map_or("".into(), |at| value_text(values[at])));
         let mut fields = Fields::under(mapping, |field| texts[field as usize].as_bytes());
+        let marked = Vec::from_iter(mapping.marks.iter().map(|it| value_text(values[it.column])));
+        for (mark, text) in mapping.marks.iter().zip(&marked) {
+            fields.heed(mark, text.as_bytes(), self.options);
+        }
         if let Some(fault) = fault.clone().or_else(nested) {
             let is_known =
                 !matches!(fault.cause, Cause::Rivals(Field::Vehicle) | Cause::Undeclared);
             let vehicle = vehicle.ok().filter(|_| is_known).unwrap_or_default();
             fields.set(Field::Vehicle, vehicle.as_bytes());
-            self.rows.refuse_of(&fields, self.options, fault.among(keys()));
+            let is_unread =
+                |at: &usize| Field::ALL.iter().all(|it| mapping.column(*it) != Some(*at));
+            let unread = (0..values.len()).filter(is_unread).map(|at| value_text(values[at]));
+            match fields.is_old_by(unread, self.options) {
+                true => self.rows.refuse_losing(fields.alarms(), fault.among(keys())),
+                false => self.rows.refuse_of(&fields, self.options, fault.among(keys())),
+            }
             return Ok(());
         }
         let vehicle = vehicle?;
         fields.set(Field::Vehicle, vehicle.as_bytes());
-        let marked = Vec::from_iter(mapping.marks.iter().map(|it| value_text(values[it.column])));
-        for (mark, text) in mapping.marks.iter().zip(&marked) {
-            fields.heed(mark, text.as_bytes(), self.options);
-        }
         self.rows.add(&fields, self.options, mapping.speed_unit);
         *rows += 1;
         Ok(())

@@ -2,6 +2,7 @@
 
 use convoy_core::Alarms;
 use convoy_formats::ReadOptions;
+use convoy_formats::body::{BodyFormat, parse};
 use convoy_formats::trackers::{self, Report};
 use parquet::data_type::{ByteArrayType, Int64Type};
 use parquet::file::writer::SerializedFileWriter;
@@ -95,7 +96,6 @@ fn a_parquet_column_may_be_a_list_of_them() {
 
 #[test]
 fn the_alarm_of_a_misshapen_row_is_kept_if_its_vehicle_is_sure_and_else_said_to_be_lost() {
-    use convoy_formats::body::{BodyFormat, parse};
     let fate = |format, body: &str| {
         let parsed = parse(format, body.as_bytes(), &ReadOptions::default()).unwrap();
         assert_eq!(parsed.refused.len(), 1, "{body}");
@@ -121,7 +121,6 @@ fn the_alarm_of_a_misshapen_row_is_kept_if_its_vehicle_is_sure_and_else_said_to_
 
 #[test]
 fn a_misshapen_row_takes_no_word_of_another_column_for_its_alarm() {
-    use convoy_formats::body::{BodyFormat, parse};
     let (kept, lost) = (|it| Some(Ok(Alarms::parse(it))), |it| Some(Err(Alarms::parse(it))));
     for (names, cells, fate) in [
         ("cargo,alarm", "general", lost(b"general")),
@@ -181,4 +180,59 @@ fn a_switch_that_is_off_or_a_no_in_another_language_is_no_alarm() {
         ["OFF", "Nein", "non", "Não", "on", "ja"].map(|it| format!("a,1780315200,1,2,{it}\n"));
     let csv = format!("vehicle,time,lat,lon,alarm\n{}", rows.concat());
     assert_eq!(alarms(&csv, &ReadOptions::default()), ["", "", "", "", "other", "other"]);
+}
+
+#[test]
+fn each_item_of_a_list_may_say_that_there_is_none() {
+    let rows = [r#"["off"]"#, r#"["FALSCH", "0.0"]"#, r#""off;off""#, r#"["off", "sos"]"#]
+        .map(|it| format!(r#"{{"vehicle":1,"ts":1780315200,"lat":1,"lon":2,"alarms":{it}}}"#));
+    assert_eq!(alarms(&rows.join("\n"), &ReadOptions::default()), ["", "", "", "sos"]);
+}
+
+#[test]
+fn the_alarms_of_two_columns_add_up() {
+    let usual = ReadOptions::default();
+    let rows = [",sos", "tow,sos", "sos,"].map(|it| format!("a,1780315200,1,2,{it}\n"));
+    let csv = format!("vehicle,time,lat,lon,alarm,alarms\n{}", rows.concat());
+    assert_eq!(alarms(&csv, &usual), ["sos", "sos|tow", "sos"]);
+    let json = r#"{"vehicle":1,"ts":1780315200,"lat":1,"lon":2,"alarm":null,"alarms":["sos"]}"#;
+    assert_eq!(alarms(&[json; 3].join("\n"), &usual), ["sos"; 3]);
+}
+
+/// For each refused row that has an alarm, whether that is kept.
+fn are_kept(format: BodyFormat, body: &str) -> Vec<bool> {
+    let parsed = parse(format, body.as_bytes(), &ReadOptions::default()).unwrap();
+    parsed.unplaced().map(|it| it.2.is_ok()).collect()
+}
+
+#[test]
+fn an_alarm_between_stray_quotes_is_kept_and_one_above_the_header_is_said_to_be_lost() {
+    let header = "vehicle,time,lat,lon,alarm,note\n";
+    let row = |rest| format!("a,1780315200,50.1,8.1,{rest}\n");
+    let enclosed = header.to_owned() + &[",", ",\"", "sos,", ",\""].map(row).concat();
+    assert_eq!(are_kept(BodyFormat::Csv, &enclosed), [true]);
+    assert_eq!(are_kept(BodyFormat::Csv, &(row("sos,") + header + &row(","))), [false]);
+}
+
+#[test]
+fn an_old_alarm_whose_time_has_an_unknown_key_is_not_dated_now() {
+    let now_s = jiff::Timestamp::now().as_second();
+    let (old_s, at) = (now_s - 30 * 86_400, r#""lat":1,"lon":2"#);
+    for (members, is_kept) in [
+        (format!(r#"{at},"seen_at":{old_s}"#), false),
+        (format!(r#"{at},"seen_at":"2020-06-01 12:00:00","odometer":120500"#), false),
+        (format!(r#"{at},"seen_at":{now_s},"installed":{old_s}"#), true),
+        (format!(r#"{at},"odometer":120500,"sim":4915112345678"#), true),
+        (format!(r#""installed":{old_s}"#), true),
+    ] {
+        let body = format!(r#"[{{"vehicle":"a","alarm":"sos",{members}}}]"#);
+        assert_eq!(are_kept(BodyFormat::Json, &body), [is_kept], "{body}");
+    }
+}
+
+#[test]
+fn the_alarm_of_a_request_that_names_two_vehicles_is_given_to_neither() {
+    let query = "id=truck-17&deviceid=42&lat=50&lon=8&alarm=sos";
+    let reports = trackers::osmand(query, None, b"", NOON_MS, &ReadOptions::default());
+    assert!(matches!(reports[..], [Report::Unplaced { fix: Err(_), .. }]), "{reports:?}");
 }

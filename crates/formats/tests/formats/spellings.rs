@@ -204,8 +204,13 @@ fn a_received_time_that_is_named_for_utc_is_read_in_no_other_zone() {
 #[test]
 fn two_numbers_in_an_accuracy_are_not_joined() {
     let good = "5–10 m|25 ± 5 m|5~10|100–150|50 ~ 100|5 10|5, 100|5 - 100|300–500 cm";
-    for (texts, expected) in [(good, true), ("500–900 m|1 500 ± 5|1–2 km|1\u{202f}500", false)]
-    {
+    for (texts, expected) in [
+        (good, true),
+        (
+            "500-1000 m|500 - 1000 m|1-2 km|900 +/- 50 m|500–900 m|1 500 ± 5|1–2 km|1\u{202f}500",
+            false,
+        ),
+    ] {
         for text in texts.split('|') {
             assert_eq!(is_saved("50.5", &[("accuracy", text)]), expected, "{text}");
         }
