@@ -339,10 +339,31 @@ impl Client {
         path: &str,
         build: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, ClientError> {
-        let url = self.url(node);
-        let response = self.request_once(node, method, path, build).await?;
-        let body = response.bytes().await.map_err(|error| ClientError::transport(url, error))?;
-        parse(url, &body)
+        parse(self.url(node), &self.bytes_once(node, method, path, build).await?)
+    }
+
+    /// Like [`Self::request`], but also reads the answer, and retries one that breaks off.
+    pub async fn request_bytes(
+        &self,
+        method: Method,
+        path: &str,
+        build: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Vec<u8>, ClientError> {
+        self.fail_over(manner_of(&method), |node| {
+            self.bytes_once(node, method.clone(), path, &build)
+        })
+        .await
+    }
+
+    async fn bytes_once(
+        &self,
+        node: usize,
+        method: Method,
+        path: &str,
+        build: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Vec<u8>, ClientError> {
+        let body = self.request_once(node, method, path, build).await?.bytes().await;
+        body.map(Vec::from).map_err(|error| ClientError::transport(self.url(node), error))
     }
 
     /// What names the cluster's history since its latest restore, if its release tells.

@@ -25,9 +25,7 @@ impl Client {
     pub async fn route_checkpoint(&self, part: usize) -> Result<Vec<u8>, ClientError> {
         let build =
             |request: RequestBuilder| request.query(&[("part", part)]).timeout(PART_TIME_MAX);
-        let response = self.request(Method::GET, "/v1/route-checkpoint", build).await?;
-        let url = response.url().to_string();
-        response.bytes().await.map(Vec::from).map_err(|error| ClientError::transport(&url, error))
+        self.request_bytes(Method::GET, "/v1/route-checkpoint", build).await
     }
 
     /// A page of the inputs that apply from a slice or later.

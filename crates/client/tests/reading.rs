@@ -72,3 +72,17 @@ async fn an_answer_that_a_proxy_passes_on_without_its_end_may_be_retried() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_body_that_breaks_off_is_asked_of_the_next_node() {
+    let cutting = serve(Router::new().fallback(async || {
+        let cut = stream::once(async {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            Err("cut")
+        });
+        Body::from_stream(stream::iter([Ok("wh")]).chain(cut))
+    }));
+    let sound = serve(Router::new().fallback(async || "whole"));
+    let client = ConnectArgs::of_urls([cutting.await, sound.await]).connect().unwrap();
+    assert_eq!(client.route_checkpoint(0).await.unwrap(), b"whole");
+}

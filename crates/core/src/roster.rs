@@ -22,14 +22,13 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Moves on by one slice's events. Returns whether all of them [follow](Self::follow), and logs it if not.
+    /// Moves on by one slice's events. It logs those that do not [follow](Self::follow).
     /// A panic would stop a log or a reader for good, and a log that has lost events can hold such ones.
-    pub fn apply(&mut self, events: &[Event]) -> bool {
+    pub fn apply(&mut self, events: &[Event]) {
         let count = events.iter().filter(|event| !self.follow(event)).count();
         if count > 0 {
             tracing::warn!(count, "group events do not follow from those before");
         }
-        count == 0
     }
 
     /// Takes in one event. Returns false if it starts a group that is open, or changes or ends one that is not.
@@ -81,8 +80,8 @@ mod tests {
         };
 
         let mut roster = Roster::default();
-        assert!(roster.apply(&[event(id("b"), start)]));
-        assert!(!roster.apply(&[event(id("a"), swap("x", "y")), event(id("b"), swap("e", "c"))]));
+        roster.apply(&[event(id("b"), start)]);
+        roster.apply(&[event(id("a"), swap("x", "y")), event(id("b"), swap("e", "c"))]);
         assert!(!roster.follow(&event(id("a"), swap("x", "y"))));
         let known = Group { kind, vehicles: list("b d e"), place };
         assert_eq!(roster.groups, BTreeMap::from([(id("b"), known)]));

@@ -36,7 +36,7 @@ fn run(settings: Settings, csv: &str, shards: usize, parts: usize) -> (Vec<u8>, 
         local.seal(slice);
         let events = local.detect_under(&local.plan(parts), parts, |_| {});
         events.write_lines(&settings, &mut told);
-        assert!(roster.apply(&events.events));
+        assert!(events.events.iter().all(|it| roster.follow(it)));
         roster.write_lines(&settings, slice, &mut lines);
     }
     (lines, told)

@@ -71,7 +71,9 @@ fn reported_once(glitch: Glitch, longest_s: f64) -> BTreeSet<u64> {
     let (mut roster, mut ids) = (Roster::default(), BTreeMap::<_, BTreeSet<_>>::new());
     for slice in local.next()..settings.slice_of(local.latest_saved_ms().unwrap()) {
         local.seal(slice);
-        assert!(roster.apply(&local.detect_under(&local.plan(2), 2, |_| {}).events));
+        assert!(
+            local.detect_under(&local.plan(2), 2, |_| {}).events.iter().all(|it| roster.follow(it))
+        );
         for id in roster.groups.keys() {
             let number: u64 = id.vehicle.split('-').next().unwrap().parse().unwrap();
             ids.entry(number).or_default().insert(id.clone());

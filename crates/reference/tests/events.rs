@@ -337,7 +337,7 @@ fn the_reference_resumes_from_a_roster() {
         let whole = group_events(case.reference(case.first, Roster::default()));
         let (before, after) = whole.split_at(whole.len() / 2);
         let mut roster = Roster::default();
-        before.iter().for_each(|slice| assert!(roster.apply(&slice.events)));
+        before.iter().for_each(|slice| assert!(slice.events.iter().all(|it| roster.follow(it))));
         let first = after.first().map_or(case.first, |slice| slice.slice);
         case.assert_same(&group_events(case.reference(first, roster)), after);
     });

@@ -233,6 +233,6 @@ fn reference(
     reference.close(last, &mut keep).unwrap();
     reference.flush(&mut keep).unwrap();
     let mut roster = Roster::default();
-    slices.iter().for_each(|slice| assert!(roster.apply(&slice.events)));
+    slices.iter().for_each(|slice| assert!(slice.events.iter().all(|it| roster.follow(it))));
     (slices, roster)
 }

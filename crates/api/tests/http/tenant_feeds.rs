@@ -120,7 +120,7 @@ async fn each_tenant_knows_after_every_slice_what_the_service_knows_of_its_vehic
             (StdRng::seed_from_u64(seed), Roster::default(), FIRST + 59);
         for slice in FIRST..=last {
             let events = random_slice(&mut random, slice, &roster);
-            assert!(roster.apply(&events));
+            assert!(events.iter().all(|it| roster.follow(it)));
             node.fake.publish(events);
             if (slice - FIRST) % 20 == 0 {
                 feed(&node, &admin, true, (slice - 1, slice)).await;

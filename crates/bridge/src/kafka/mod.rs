@@ -39,6 +39,9 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 const FETCH_WAIT: Duration = Duration::from_millis(25);
 /// A client answers from memory who leads a partition, if it has asked within this time.
 const LAYOUT_AGE_MAX: Duration = Duration::from_millis(500);
+/// A group's leader deals out the other members' topics as it remembers them, however long ago that was. So a
+/// member forgets each topic that it does not keep asking for.
+const LAYOUT_MEMORY: Duration = LAYOUT_AGE_MAX.saturating_mul(3);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Kafka")]
@@ -135,8 +138,12 @@ pub(crate) async fn run(
     let all_topics = Vec::from_iter(topics.iter().chain(written));
     // A broker answers a connection's requests in order, and holds a join until the group is whole. On
     // a shared connection, one group's rebalance would stop the other's heartbeats.
-    let connect = || connect(Kafka::builder(servers).security(security.clone()), &all_topics);
-    let connect = persist(async || Ok((connect().await?, connect().await?, connect().await?)));
+    let plain = || Kafka::builder(servers).security(security.clone());
+    let connect = |builder| connect(builder, &all_topics);
+    let connect = persist(async || {
+        let forgetful = plain().metadata_topic_cache_ttl(Some(LAYOUT_MEMORY));
+        Ok((connect(forgetful).await?, connect(plain()).await?, connect(plain()).await?))
+    });
     let Some((kafka, for_gaps, for_alerts)) =
         stop.run_until_cancelled(connect).await.transpose()?
     else {

@@ -71,11 +71,19 @@ impl Bridge {
         &self,
         dial: impl AsyncFn() -> Result<S, Fault>,
     ) -> Result<Infallible> {
-        self.intake.borrow_mut().resume(&self.options.topics)?;
         tokio::select! {
             biased;
+            ended = self.inherit() => ended,
             ended = self.settle() => ended,
             ended = self.attend(dial) => ended,
+        }
+    }
+
+    /// Keeps looking for files of the spool, since the bridge that this one replaces may stop only later.
+    async fn inherit(&self) -> Result<Infallible> {
+        loop {
+            self.intake.borrow_mut().resume(&self.options.topics)?;
+            sleep(RECONNECT_PAUSE).await;
         }
     }
 

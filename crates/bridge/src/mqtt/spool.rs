@@ -3,7 +3,7 @@
 //! A file is a series of MQTT packets, each behind its length and checksum. The first names the
 //! [`Owner`]. A bridge locks its files, and deletes each once all its messages are settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -51,6 +51,10 @@ pub(crate) struct Spool {
     state: Option<PathBuf>,
     owner: Owner,
     files: BTreeMap<Segment, Held>,
+    /// For each file that it has met, whether that is its own and yet to be adopted.
+    wanted: BTreeMap<PathBuf, bool>,
+    /// The other folders that it has said it cannot read.
+    unreadable: BTreeSet<PathBuf>,
     count: Segment,
     /// The file that is being written.
     open: Option<Segment>,
@@ -68,9 +72,9 @@ impl SpoolOptions {
         let name = format!("{FOLDER_PREFIX}{:016x}", xxh3_64(session.as_bytes()));
         let own = state.as_ref().map(|it| it.join(name));
         let folder = self.spool.clone().or(own).filter(|_| !self.no_spool);
-        let (files, count, open, is_failing) = Default::default();
+        let (files, wanted, unreadable, count, open, is_failing) = Default::default();
         let is_named = self.spool.is_some();
-        Spool { folder, is_named, state, owner, files, count, open, is_failing }
+        Spool { folder, is_named, state, owner, files, wanted, unreadable, count, open, is_failing }
     }
 }
 
@@ -104,7 +108,7 @@ impl Spool {
     }
 
     /// The files of its folder and of all default ones, oldest first.
-    pub fn left_over(&self) -> Result<Vec<PathBuf>> {
+    pub fn left_over(&mut self) -> Result<Vec<PathBuf>> {
         let mut paths = match self.folder.as_ref().filter(|it| it.exists()) {
             Some(own) => list(own).with_context(|| format!("the spool {}", own.display()))?,
             None => Vec::new(),
@@ -114,23 +118,28 @@ impl Spool {
             if name.starts_with(FOLDER_PREFIX) && self.folder.as_ref() != Some(&other) {
                 match list(&other) {
                     Ok(files) => paths.extend(files),
+                    Err(_) if !self.unreadable.insert(other.clone()) => {}
                     Err(error) => eprintln!("cannot read the spool {}: {error}", other.display()),
                 }
             }
         }
         paths.retain(|path| path.extension().is_some_and(|it| it == "spool"));
         paths.sort_by(|a, b| a.file_name().cmp(&b.file_name()));
+        self.wanted.retain(|path, _| paths.contains(path));
         Ok(paths)
     }
 
     /// It takes no lock, for which the file's owner would pass it over if that is just starting too.
-    fn is_own(&self, path: &Path, topics: &TopicOptions) -> io::Result<bool> {
+    /// Nothing is known of a file that has gone, or that is only being made.
+    fn is_own(&self, path: &Path, topics: &TopicOptions) -> io::Result<Option<bool>> {
         let bytes = match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             read => read?,
         };
         let (mut rest, is_at_home) = (&bytes[..], path.parent() == self.folder.as_deref());
-        let Some(head) = decode(&mut rest) else { return Ok(is_at_home && !bytes.is_empty()) };
+        let Some(head) = decode(&mut rest) else {
+            return Ok((!bytes.is_empty()).then_some(is_at_home));
+        };
         let mut messages = std::iter::from_fn(|| decode(&mut rest));
         let seems_own =
             is_at_home && (!self.is_named || messages.all(|it| topics.covers(&it.topic)));
@@ -142,7 +151,7 @@ impl Spool {
                 path.display()
             );
         }
-        Ok(other.is_none())
+        Ok(Some(other.is_none()))
     }
 
     /// A file's messages, unless it is another bridge's. Each must be released.
@@ -152,7 +161,12 @@ impl Spool {
         topics: &TopicOptions,
     ) -> Result<Option<(Segment, Vec<Publish>)>> {
         let (name, mut bytes) = (path.display(), Vec::new());
-        if !self.is_own(path, topics).with_context(|| name.to_string())? {
+        if !self.wanted.contains_key(path)
+            && let Some(is_own) = self.is_own(path, topics).with_context(|| name.to_string())?
+        {
+            self.wanted.insert(path.into(), is_own);
+        }
+        if self.wanted.get(path) != Some(&true) {
             return Ok(None);
         }
         let mut file = match File::open(path) {
@@ -178,6 +192,7 @@ impl Spool {
 
     fn hold(&mut self, path: PathBuf, file: File, unsettled: usize) -> Segment {
         self.count += 1;
+        self.wanted.insert(path.clone(), false);
         self.files.insert(self.count, Held { path, file, unsettled });
         self.count
     }

@@ -293,3 +293,17 @@ async fn the_holder_of_a_session_takes_it_back_before_a_newcomer_may_acknowledge
     };
     assert_eq!(run(&["sound"], None, script).await.unwrap(), 9);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bridge_sends_the_spool_of_one_that_stops_after_it_has_started() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = run(&["full"], Some(folder.path()), async |mut listener| {
+        let mut peer = listener.accept(ACCEPTED).await;
+        peer.publish(1..=100, "stuck").await;
+        assert_eq!(peer.acknowledged(5, Duration::ZERO).await.len(), 100);
+    });
+    let new = run(&["sound"], Some(folder.path()), async |_waiting| {
+        sleep(Duration::from_secs(9)).await;
+    });
+    assert_eq!(tokio::try_join!(old, new).unwrap(), (0, 100));
+}

@@ -53,8 +53,8 @@ pub async fn run(args: Args) -> Result<()> {
     query.extend(args.until.map(|it| ("until", rfc3339(it))));
     let client = args.connect.connect()?;
     // A slow GET would be made again at every node.
-    let answer = client.request(Method::POST, "/v1/nearby", |it| it.query(&query)).await?;
-    let Found { contacts, total, from } = serde_json::from_slice(&answer.bytes().await?)?;
+    let answer = client.request_bytes(Method::POST, "/v1/nearby", |it| it.query(&query)).await?;
+    let Found { contacts, total, from } = serde_json::from_slice(&answer)?;
     let mut out = std::io::stdout().lock();
     contacts.iter().try_for_each(|it| writeln!(out, "{it}"))?;
     eprintln!("{} of {total} contacts from {from} on", contacts.len());

@@ -50,7 +50,7 @@ fn play_with(
         let judge =
             Judge { past, filter, rules: &rules, settings, slice, assessed: &assessed, before };
         let notices = memory.take(&judge, &events, 0, None);
-        assert!(roster.apply(&events.events));
+        assert!(events.events.iter().all(|it| roster.follow(it)));
         assert!(notices.iter().all(|notice| !notice.vehicles.is_empty()));
         sent.extend(notices.iter().map(|notice| (slice, notice.slice)));
         for id in memory.held.clone().into_keys() {
@@ -162,6 +162,31 @@ fn a_group_is_muted_only_if_all_its_members_are() {
     assert_eq!(sent_of_outing(every_kind(), vec![mute(0..99, five("a")[1..].into())]), [1, 2, 7]);
     let sent = play(every_kind(), vec![mute(0..99, five("a"))], outing());
     assert_eq!(sent, [(3, 2), (7, 7)], "the stranger who joins lets the held event go");
+}
+
+#[test]
+fn a_convoy_that_is_outside_its_zone_when_that_is_muted_is_assessed_at_once() {
+    let (rules, settings) = (Arc::new(rules(vec![mute(4..100, Vec::new())])), Settings::default());
+    let mut triage = Machine::new(&settings, 0, Roster::default(), Seed::default());
+    let mut escaped_in = Vec::new();
+    for slice in 1..=6 {
+        let events = Vec::from_iter((slice == 1).then(|| starts("a", Convoy, DEPOT)));
+        let input = Input { events: &events, settings, rules: rules.clone(), intake: Intake::Open };
+        let fix =
+            |slice| Fix::new(settings.end_of(slice), at(if slice < 2 { DEPOT } else { ROAD }));
+        let entries;
+        (triage, entries) = triage.run(input, |ask| Evidence {
+            tracks: ask
+                .vehicles
+                .iter()
+                .map(|it| (it.clone(), vec![fix(slice - 1), fix(slice)]))
+                .collect(),
+            ..ask.nothing()
+        });
+        let rulings = entries.into_iter().filter_map(|it| it.assessment.ruling);
+        escaped_in.extend(rulings.filter(|it| it.escaped).map(|_| slice));
+    }
+    assert_eq!(escaped_in, [4]);
 }
 
 #[test]

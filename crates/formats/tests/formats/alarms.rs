@@ -226,7 +226,7 @@ fn an_old_alarm_whose_time_has_an_unknown_key_is_not_dated_now() {
         (format!(r#""installed":{old_s}"#), true),
     ] {
         let body = format!(r#"[{{"vehicle":"a","alarm":"sos",{members}}}]"#);
-        assert_eq!(are_kept(BodyFormat::Json, &body), [is_kept], "{body}");
+        assert_eq!(are_kept(BodyFormat::JsonArray, &body), [is_kept], "{body}");
     }
 }
 
