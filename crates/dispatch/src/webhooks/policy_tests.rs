@@ -184,7 +184,7 @@ fn a_convoy_that_is_outside_its_zone_when_that_is_muted_is_assessed_at_once() {
             ..ask.nothing()
         });
         let rulings = entries.into_iter().filter_map(|it| it.assessment.ruling);
-        escaped_in.extend(rulings.filter(|it| it.escaped).map(|_| slice));
+        escaped_in.extend(rulings.filter(|it| it.out_of_zones).map(|_| slice));
     }
     assert_eq!(escaped_in, [4]);
 }
