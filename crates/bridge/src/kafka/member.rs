@@ -2,6 +2,7 @@
 //!
 //! `krafka` asks who leads a partition only when a broker answers that it does not, which a dead one
 //! never does. Nor does it look for new partitions. So a member keeps asking for the topics' layout.
+//! It stays in its group only while it reaches a node, since another bridge may still do so.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use convoy_client::{Client, Method};
 use futures::future::try_join_all;
 use krafka::Kafka;
 use krafka::consumer::{Consumer, ConsumerRecord};
@@ -17,14 +19,16 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stalls::Stalls;
-use super::{LAYOUT_AGE_MAX, Patience, persist, reader};
+use super::{LAYOUT_AGE_MAX, Patience, SESSION_TIMEOUT, persist, reader};
 use crate::RECONNECT_PAUSE;
 
 /// Longer than a group waits for a dead member.
 pub const JOIN_TIME_MAX: Duration = Duration::from_secs(15);
+const NODE_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub struct Member {
     pub kafka: Kafka,
+    cluster: Client,
     group: String,
     consumer: RefCell<Rc<Consumer>>,
     /// Ends a poll, which may be waiting for a broker that has lost its partitions.
@@ -33,9 +37,17 @@ pub struct Member {
 }
 
 impl Member {
-    pub async fn new(kafka: Kafka, group: String) -> Result<Self> {
+    pub async fn new(kafka: Kafka, cluster: &Client, group: String) -> Result<Self> {
         let consumer = RefCell::new(Rc::new(reader(kafka.consumer(&group)).await?));
-        Ok(Self { kafka, group, consumer, changed: Notify::new(), stalls: Stalls::default() })
+        let cluster = cluster.clone().with_patience(SESSION_TIMEOUT);
+        Ok(Self {
+            kafka,
+            cluster,
+            group,
+            consumer,
+            changed: Notify::new(),
+            stalls: Stalls::default(),
+        })
     }
 
     /// It is replaced at times, so ask again for each use.
@@ -70,15 +82,31 @@ impl Member {
     /// deals out the partitions that it knows of, so each member rejoins when it learns of more.
     async fn join_and_rejoin(&self, topics: &[String]) -> Result<Infallible> {
         loop {
+            self.until_cluster_is_reached(true).await;
             let consumer = self.consumer();
             let known = Layout::wait_for(&consumer, topics).await;
             persist(async || consumer.subscribe(topics).await).await?;
-            let cause = self.follow(&consumer, topics, known).await;
-            eprintln!("joining {} again, as {cause}", self.group);
+            tokio::select! {
+                cause = self.follow(&consumer, topics, known) => {
+                    eprintln!("joining {} again, as {cause}", self.group);
+                }
+                () = self.until_cluster_is_reached(false) => {
+                    eprintln!("leaving {} until a node answers", self.group);
+                }
+            }
             let next = reader(self.kafka.consumer(&self.group)).await?;
             self.consumer.replace(Rc::new(next));
             self.changed.notify_waiters();
             leave(&consumer).await;
+        }
+    }
+
+    async fn until_cluster_is_reached(&self, is_reached: bool) {
+        let ask = || {
+            self.cluster.request_bytes(Method::GET, "/healthz", |it| it.timeout(NODE_SILENCE_MAX))
+        };
+        while ask().await.is_err_and(|it| it.is_retryable()) == is_reached {
+            sleep(RECONNECT_PAUSE).await;
         }
     }
 

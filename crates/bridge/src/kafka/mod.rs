@@ -156,8 +156,8 @@ pub(crate) async fn run(
     let sender = (!topics.is_empty())
         .then(|| Sender::observed(cluster.clone(), SendOptions::default(), observe));
     let of_gaps = reader(for_gaps.consumer_without_group()).await?;
-    let reader = Member::new(kafka, group.into()).await?;
-    let writer = Member::new(for_alerts, format!("{group}.alerts")).await?;
+    let reader = Member::new(kafka, &cluster, group.into()).await?;
+    let writer = Member::new(for_alerts, &cluster, format!("{group}.alerts")).await?;
     let read = async {
         let Some(sender) = &sender else { return std::future::pending().await };
         positions::read((&reader, &of_gaps), options, (sender, receipts), &mut recorder).await

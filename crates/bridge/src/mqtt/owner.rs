@@ -35,8 +35,14 @@ impl Owner {
 
     /// Whom a file waits for, unless this bridge may send it. If its folder `is_named` by the user,
     /// other URLs are taken for the same cluster's. Files from before 0.6.1 name only URLs, so the
-    /// caller must say whether one `seems_own`.
-    pub fn other(&self, head: &Publish, is_named: bool, seems_own: bool) -> Option<String> {
+    /// caller must say whether one `seems_own`. Other flags may read it only if its topics `are_covered`.
+    pub fn other(
+        &self,
+        head: &Publish,
+        is_named: bool,
+        seems_own: bool,
+        are_covered: bool,
+    ) -> Option<String> {
         let text = String::from_utf8_lossy(&head.payload);
         let knows = |url: &str| self.urls.iter().any(|it| it == url);
         let Ok(Self { broker, client_id, urls, manner }) = serde_json::from_str(&text) else {
@@ -48,6 +54,7 @@ impl Owner {
             true => is_same_session || manner == self.manner,
             false => is_same_session && is_named,
         };
+        let is_own = is_own && (are_covered || manner == self.manner);
         (!is_own).then(|| format!("the bridge {client_id:?} from {broker} to {}", urls.join(" ")))
     }
 }

@@ -140,10 +140,10 @@ impl Spool {
         let Some(head) = decode(&mut rest) else {
             return Ok((!bytes.is_empty()).then_some(is_at_home));
         };
-        let mut messages = std::iter::from_fn(|| decode(&mut rest));
-        let seems_own =
-            is_at_home && (!self.is_named || messages.all(|it| topics.covers(&it.topic)));
-        let other = self.owner.other(&head, is_at_home && self.is_named, seems_own);
+        let are_covered =
+            std::iter::from_fn(|| decode(&mut rest)).all(|it| topics.covers(&it.topic));
+        let seems_own = is_at_home && (!self.is_named || are_covered);
+        let other = self.owner.other(&head, is_at_home && self.is_named, seems_own, are_covered);
         if let Some(other) = &other {
             eprintln!(
                 "{} waits for {other}; if that is gone, start a bridge with its flags, and name \
@@ -329,6 +329,18 @@ mod tests {
             ("NAMED", "NAMED --url=moved --token=new --payload=csv"),
         ];
         check(&cases, 1);
+    }
+
+    #[test]
+    fn other_flags_read_no_message_of_a_topic_that_they_are_not_for() {
+        let state = tempfile::tempdir().unwrap();
+        let message = Publish::new("fleet/a/gps", QoS::AtLeastOnce, "fix", None);
+        let [old, new] = [
+            "--topic=fleet/+/gps --vehicle-from-topic=2",
+            "--topic=eu/fleet/+ --vehicle-from-topic=3",
+        ];
+        open(state.path(), old).0.append([&message].into_iter()).unwrap();
+        assert_eq!([new, old].map(|it| resumed(state.path(), it)), [0, 1]);
     }
 
     #[test]

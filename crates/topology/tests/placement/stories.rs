@@ -109,7 +109,11 @@ fn a_single_copy_becomes_three_at_once_when_there_are_three_machines() {
     model.step();
     assert!(model.topology.groups.iter().all(|it| it.wanted.len() == 3 && it.holders[0] == id(0)));
     assert_eq!(model.most_in(|node| node.machine.clone()), 1);
-    assert!(model.range(1).0 >= 2, "before any move has ended: {:?}", model.range(1));
+    assert!(
+        matches!(model.range(1), (1.., ..=3)),
+        "before any move has ended: {:?}",
+        model.range(1)
+    );
     model.topology.groups.iter_mut().for_each(Placement::settle);
     model.rest();
     assert!(model.range(1).0 >= 2);

@@ -1,0 +1,15 @@
+# N308: a Kafka bridge that is cut off from the cluster keeps its partitions
+
+State: fixed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Half of a fleet was unsaved after 48 s, though a healthy bridge stood by.
+
+**Cause.** Membership depended only on the link to Kafka.
+
+**Fix.** A bridge leaves both of its groups once no node has answered for as long as a group waits for a dead member, and joins when one does.
+
+**Test.** `tests/known-bugs/bridge/fixed/N308-*.py`, the tester's script, which failed without the fix.
+
+**Cost.** Two small requests a second. After a longer outage of the whole cluster, bridges must join again, which takes Kafka about 3 s.
