@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A bridge leaves both of its groups once no node has answered for as long as a group waits for a dead member, and joins when one does.
 
-**Test.** `tests/known-bugs/bridge/fixed/N308-*.py`, the tester's script, which failed without the fix.
+**Test.** `a_member_has_partitions_only_while_it_reaches_a_node`, in `bridge/src/kafka/tests.rs`. The tester's script fails without the fix, and passes with it.
 
-**Cost.** Two small requests a second. After a longer outage of the whole cluster, bridges must join again, which takes Kafka about 3 s.
+**Cost.** One small request a second. After a longer outage of the whole cluster, bridges must join again, which takes Kafka about 3 s.

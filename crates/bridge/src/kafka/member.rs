@@ -11,24 +11,22 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use convoy_client::{Client, Method};
 use futures::future::try_join_all;
 use krafka::Kafka;
 use krafka::consumer::{Consumer, ConsumerRecord};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::stalls::Stalls;
-use super::{LAYOUT_AGE_MAX, Patience, SESSION_TIMEOUT, persist, reader};
+use super::{LAYOUT_AGE_MAX, Patience, persist, reader};
 use crate::RECONNECT_PAUSE;
 
 /// Longer than a group waits for a dead member.
 pub const JOIN_TIME_MAX: Duration = Duration::from_secs(15);
-const NODE_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub struct Member {
     pub kafka: Kafka,
-    cluster: Client,
+    reaches_a_node: watch::Receiver<bool>,
     group: String,
     consumer: RefCell<Rc<Consumer>>,
     /// Ends a poll, which may be waiting for a broker that has lost its partitions.
@@ -37,12 +35,15 @@ pub struct Member {
 }
 
 impl Member {
-    pub async fn new(kafka: Kafka, cluster: &Client, group: String) -> Result<Self> {
+    pub async fn new(
+        kafka: Kafka,
+        reaches_a_node: watch::Receiver<bool>,
+        group: String,
+    ) -> Result<Self> {
         let consumer = RefCell::new(Rc::new(reader(kafka.consumer(&group)).await?));
-        let cluster = cluster.clone().with_patience(SESSION_TIMEOUT);
         Ok(Self {
             kafka,
-            cluster,
+            reaches_a_node,
             group,
             consumer,
             changed: Notify::new(),
@@ -82,7 +83,8 @@ impl Member {
     /// deals out the partitions that it knows of, so each member rejoins when it learns of more.
     async fn join_and_rejoin(&self, topics: &[String]) -> Result<Infallible> {
         loop {
-            self.until_cluster_is_reached(true).await;
+            let mut reaches_a_node = self.reaches_a_node.clone();
+            reaches_a_node.wait_for(|it| *it).await?;
             let consumer = self.consumer();
             let known = Layout::wait_for(&consumer, topics).await;
             persist(async || consumer.subscribe(topics).await).await?;
@@ -90,7 +92,7 @@ impl Member {
                 cause = self.follow(&consumer, topics, known) => {
                     eprintln!("joining {} again, as {cause}", self.group);
                 }
-                () = self.until_cluster_is_reached(false) => {
+                _ = reaches_a_node.wait_for(|it| !it) => {
                     eprintln!("leaving {} until a node answers", self.group);
                 }
             }
@@ -98,15 +100,6 @@ impl Member {
             self.consumer.replace(Rc::new(next));
             self.changed.notify_waiters();
             leave(&consumer).await;
-        }
-    }
-
-    async fn until_cluster_is_reached(&self, is_reached: bool) {
-        let ask = || {
-            self.cluster.request_bytes(Method::GET, "/healthz", |it| it.timeout(NODE_SILENCE_MAX))
-        };
-        while ask().await.is_err_and(|it| it.is_retryable()) == is_reached {
-            sleep(RECONNECT_PAUSE).await;
         }
     }
 

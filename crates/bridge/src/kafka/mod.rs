@@ -17,12 +17,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use convoy_client::{Client, SendOptions, Sender, Start};
+use convoy_client::{Client, Method, SendOptions, Sender, Start};
 use krafka::auth::{AuthConfig, TlsConfig};
 use krafka::consumer::{AutoOffsetReset, Consumer, ConsumerBuilder, IsolationLevel};
 use krafka::error::{ErrorCode, KrafkaError};
 use krafka::producer::Producer;
 use krafka::{Compression, Kafka, KafkaBuilder, Record};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -156,8 +157,9 @@ pub(crate) async fn run(
     let sender = (!topics.is_empty())
         .then(|| Sender::observed(cluster.clone(), SendOptions::default(), observe));
     let of_gaps = reader(for_gaps.consumer_without_group()).await?;
-    let reader = Member::new(kafka, &cluster, group.into()).await?;
-    let writer = Member::new(for_alerts, &cluster, format!("{group}.alerts")).await?;
+    let reached = watch::Sender::new(true);
+    let reader = Member::new(kafka, reached.subscribe(), group.into()).await?;
+    let writer = Member::new(for_alerts, reached.subscribe(), format!("{group}.alerts")).await?;
     let read = async {
         let Some(sender) = &sender else { return std::future::pending().await };
         positions::read((&reader, &of_gaps), options, (sender, receipts), &mut recorder).await
@@ -167,13 +169,24 @@ pub(crate) async fn run(
         let first = if *alerts_from_now { Start::Now } else { Start::Oldest };
         alerts::write(&writer, topic, &cluster, first).await
     };
-    let both = async { tokio::try_join!(read, write) };
-    let ended: Option<Result<(Infallible, Infallible)>> = stop.run_until_cancelled(both).await;
+    let all = async { tokio::try_join!(read, write, probe(&cluster, &reached)) };
+    let ended = stop.run_until_cancelled(all).await;
     tokio::join!(reader.leave(), writer.leave());
     if let Some(tally) = sender.map(|it| it.tally()) {
         eprintln!("{}", crate::summary(&tally, recorder.count() + tally.kept));
     }
     ended.transpose().map(drop)
+}
+
+/// Tells whether any node answers within the time that a group gives a silent member.
+async fn probe(cluster: &Client, reached: &watch::Sender<bool>) -> Result<Infallible> {
+    let cluster = cluster.clone().with_patience(SESSION_TIMEOUT);
+    loop {
+        let answer =
+            cluster.request_bytes(Method::GET, "/healthz", |it| it.timeout(SESSION_TIMEOUT / 2));
+        reached.send_replace(!answer.await.is_err_and(|it| it.is_retryable()));
+        sleep(RECONNECT_PAUSE).await;
+    }
 }
 
 /// Connects, and waits until the topics exist.

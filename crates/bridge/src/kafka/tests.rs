@@ -15,6 +15,7 @@ const SECOND: Duration = Duration::from_secs(1);
 struct Scene {
     brokers: FakeBroker,
     member: Member,
+    reached: watch::Sender<bool>,
     topics: Vec<String>,
     read: RefCell<BTreeSet<(i32, i64)>>,
 }
@@ -28,8 +29,9 @@ impl Scene {
         (0..3).for_each(|it| assert!(brokers.set_leader(TOPIC, it, it)));
         brokers.set_group_coordinator(GROUP, 0);
         let kafka = connect(brokers.kafka(), &[]).await.unwrap();
-        let member = Member::new(kafka, GROUP.into()).await.unwrap();
-        Self { brokers, member, topics: vec![TOPIC.into()], read: RefCell::default() }
+        let reached = watch::Sender::new(true);
+        let member = Member::new(kafka, reached.subscribe(), GROUP.into()).await.unwrap();
+        Self { brokers, member, reached, topics: vec![TOPIC.into()], read: RefCell::default() }
     }
 
     async fn play(&self, story: impl Future<Output = ()>) {
@@ -214,6 +216,20 @@ async fn brokers_with_quiet_partitions_do_not_slow_the_fetches_from_a_busy_one()
             }
         }
         assert!(started.elapsed() < 3 * SECOND, "{:?}", started.elapsed());
+    };
+    scene.play(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_has_partitions_only_while_it_reaches_a_node() {
+    let scene = Scene::new().await;
+    let story = async {
+        for (is_reached, count) in [(true, 3), (false, 0), (true, 3)] {
+            scene.reached.send_replace(is_reached);
+            sleep(10 * SECOND).await;
+            let own = scene.member.consumer().assignment().await;
+            assert_eq!(own.values().flatten().count(), count);
+        }
     };
     scene.play(story).await;
 }
