@@ -12,4 +12,7 @@ State: fixed
 
 **Test.** `a_member_has_partitions_only_while_it_reaches_a_node`, in `bridge/src/kafka/tests.rs`. The tester's script fails without the fix, and passes with it.
 
+`tests/kafka/check.py` had a bridge with no node at all skip a backlog and commit nothing. That bridge now has a stand-in node which stores nothing.
+The first probe left the 10 s to the client's patience, and that check showed that it gave up at once.
+
 **Cost.** One small request a second. After a longer outage of the whole cluster, bridges must join again, which takes Kafka about 3 s.

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import atexit
+import http.server
 import json
 import os
 import signal
@@ -278,6 +279,14 @@ def check_nothing_is_missing(fleet):
     print(said("bridge-d").splitlines()[-1])
 
 
+class UnavailableNode(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response_only(200 if self.path == "/healthz" else 503)
+        self.end_headers()
+
+    do_POST = do_GET
+
+
 def check_backlog():
     """A new position overtakes old ones, and those outlast the bridge that skipped them."""
     producer = Producer({"bootstrap.servers": BROKER, "log_level": 0})
@@ -293,7 +302,9 @@ def check_backlog():
     new = produce("new", time.time())
     assert producer.flush(120) == 0
     flags = f"--broker kafka://{BROKER} --group late --topic backlog"
-    # This one reaches no cluster, so it must commit nothing.
+    # This one's node stores nothing, so it must commit nothing.
+    node = http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 69), UnavailableNode)
+    threading.Thread(target=node.serve_forever, daemon=True).start()
     lost = spawn(
         "bridge-e", f"{CONVOY} bridge --url http://127.0.0.1:{PORT + 69} {flags}"
     )

@@ -38,6 +38,8 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 /// A consumer's round of fetches ends when every broker has answered, and one with no records holds its
 /// answer for this long. A round takes 1 MiB from each partition.
 const FETCH_WAIT: Duration = Duration::from_millis(25);
+/// A whole answer must come within [`REQUEST_TIME_MAX`], or the same is asked for again. This takes under 2 Mbit/s.
+const FETCH_BYTES_MAX: i32 = 2 << 20;
 /// A client answers from memory who leads a partition, if it has asked within this time.
 const LAYOUT_AGE_MAX: Duration = Duration::from_millis(500);
 /// A group's leader deals out the other members' topics as it remembers them, however long ago that was. So a
@@ -180,11 +182,14 @@ pub(crate) async fn run(
 
 /// Tells whether any node answers within the time that a group gives a silent member.
 async fn probe(cluster: &Client, reached: &watch::Sender<bool>) -> Result<Infallible> {
-    let cluster = cluster.clone().with_patience(SESSION_TIMEOUT);
+    let (cluster, mut heard_at) = (cluster.clone().with_patience(Duration::ZERO), Instant::now());
     loop {
         let answer =
             cluster.request_bytes(Method::GET, "/healthz", |it| it.timeout(SESSION_TIMEOUT / 2));
-        reached.send_replace(!answer.await.is_err_and(|it| it.is_retryable()));
+        if !answer.await.is_err_and(|it| it.is_retryable()) {
+            heard_at = Instant::now();
+        }
+        reached.send_replace(heard_at.elapsed() < SESSION_TIMEOUT);
         sleep(RECONNECT_PAUSE).await;
     }
 }
@@ -209,6 +214,7 @@ async fn reader(builder: ConsumerBuilder) -> krafka::Result<Consumer> {
         .session_timeout(SESSION_TIMEOUT)
         .heartbeat_interval(SESSION_TIMEOUT / 10)
         .fetch_max_wait(FETCH_WAIT)
+        .fetch_max_bytes(FETCH_BYTES_MAX)
         .max_poll_records(positions::POLL_RECORDS)
         .max_buffered_records(50 * positions::POLL_RECORDS)
         .metrics_push(false)

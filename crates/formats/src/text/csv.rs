@@ -170,27 +170,48 @@ impl Layout {
         let names: Vec<String> = names.split(',').map(|name| name.trim().into()).collect();
         let mapping = Mapping::new(&names, options, with_received);
         mapping.check(&names, options).map_err(Error::Unreadable)?;
+        let (header_bytes, header_lines, next_line) = Default::default();
+        let mut layout = Self {
+            delimiter: DELIMITERS[0],
+            names,
+            mapping,
+            header_bytes,
+            header_lines,
+            next_line,
+        };
+        // If no delimiter gives a fix, one that gives the width will do, or else one that saves an alarm.
+        let (mut by_width, mut by_alarm) = (None, None);
         let (mut rest, mut record) = (text, Record::new());
         for _ in 0..TITLE_LINES_MAX {
             for delimiter in DELIMITERS {
-                if record::take(&mut { rest }, delimiter, None, &mut record)
-                    && record.len() == names.len()
+                let mut after = rest;
+                if record::take(&mut after, delimiter, None, &mut record)
+                    && record.len() == layout.names.len()
                 {
-                    return Ok(Self {
-                        delimiter,
-                        names,
-                        mapping,
-                        header_bytes: 0,
-                        header_lines: 0,
-                        next_line: vec![],
-                    });
+                    by_width.get_or_insert(delimiter);
+                }
+                layout.delimiter = delimiter;
+                let rows = layout.parse(
+                    Rows::default(),
+                    &rest[..rest.len() - after.len()],
+                    options,
+                    usize::MAX,
+                );
+                if !rows.batch.fixes.is_empty() {
+                    return Ok(layout);
+                }
+                if rows.refused.iter().any(|it| matches!(it.unplaced, Some(Ok(_)))) {
+                    by_alarm.get_or_insert(delimiter);
                 }
             }
             rest = split_line(rest).1;
         }
+        if let Some(delimiter) = by_width.or(by_alarm) {
+            return Ok(Self { delimiter, ..layout });
+        }
         Err(Error::unreadable(format!(
             "no line near the top has {} fields; name every column, needed or not, with --columns",
-            names.len()
+            layout.names.len()
         )))
     }
 

@@ -236,3 +236,16 @@ fn the_alarm_of_a_request_that_names_two_vehicles_is_given_to_neither() {
     let reports = trackers::osmand(query, None, b"", NOON_MS, &ReadOptions::default());
     assert!(matches!(reports[..], [Report::Unplaced { fix: Err(_), .. }]), "{reports:?}");
 }
+
+#[test]
+fn a_row_without_a_header_is_read_alone_as_it_is_beside_others() {
+    let read = |columns: &str, row: &str| {
+        let options = ReadOptions { columns: Some(columns.into()), ..ReadOptions::default() };
+        let parsed = parse(BodyFormat::Csv, row.as_bytes(), &options).ok()?;
+        Some((parsed.refused.len(), parsed.unplaced().filter(|it| it.2.is_ok()).count()))
+    };
+    let rows = ["t,1780315200,,sos", "t,1780315200,50,1,8,1,sos", "t,1780315200,50.1"];
+    let fates = rows.map(|it| read("vehicle,time,lat,lon,alarm", it));
+    let with_commas = read("vehicle,time,lat,lon", "t;1780315200,5;50,1;8,1");
+    assert_eq!((fates, with_commas), ([Some((1, 1)), Some((1, 1)), None], Some((0, 0))));
+}
