@@ -1,6 +1,6 @@
 # N95: a slow or late tracker gets no detour or halt
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), on 0.6.0.
 
@@ -10,8 +10,8 @@ State: partly fixed
 
 **Fix.** From cluster version 4, the fork stands in for the third fix, and the one leg in view is charted. A first attempt took headings only after three legs as a suspect, which missed 11 of 100 U-turns.
 
-With an interval and a delay of over 95 s together, some phases have no segment at any look. That is beyond the brief, and is shown by `open_n95_*`.
+With an interval and a delay of over 95 s together, some phases had no segment at any look, since the latest leg began before the view. A shard holds 20 s more for the second judgement, so routes now place such a *straggler* by that. Groups are unchanged.
 
-**Test.** `a_theft_is_reported_with_any_tracker` and `a_u_turn_is_reported_with_any_tracker`, in `routes/tests/routes/trackers.rs`, each failed on 23 of 100 seeds. After that, their delays were capped at that limit, and their halts made 10 minutes long, since a fix a minute does not always show 4 minutes of 6. The script gives 10 of 10.
+**Test.** `a_theft_is_reported_with_any_tracker` and `a_u_turn_is_reported_with_any_tracker`, in `routes/tests/routes/trackers.rs`, each failed on 23 of 100 seeds. After that, their halts were made 10 minutes long, since a fix a minute does not always show 4 minutes of 6. `a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase` was an expected failure. The script gives 10 of 10.
 
-**Cost.** None was measured.
+**Cost.** Each pass of looks tries the vehicles without a segment again, and copies the shard's segments if it finds a straggler. That was not measured. After an erasure, routes can be verified from 20 s later.

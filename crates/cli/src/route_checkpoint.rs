@@ -12,7 +12,9 @@ use convoy_service::ClusterStatus;
 /// them by its latest rules.
 pub fn can_start_at(status: &ClusterStatus, slice: Slice) -> bool {
     let (charter, settings) = (&status.charter, status.charter.settings);
-    let viewed_ms = settings.start_of(slice) - settings.look_back_ms - settings.ahead_ms_max;
+    let viewed_ms = settings.start_of(slice)
+        - settings.longest_look_back_ms(&charter.changes)
+        - settings.ahead_ms_max;
     status.retains(Reference::warm_up_from_ms(&settings.longest(&charter.changes), slice))
         && status.erased_before_ms() <= Some(viewed_ms)
         && charter.version_at(slice) == charter.version()

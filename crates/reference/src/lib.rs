@@ -204,11 +204,13 @@ impl Reference {
         waiting: &[Waiting],
     ) -> (Vec<Vec<TripEvent>>, Vec<Option<Snapshots>>) {
         let warm_up = warm_up_from(&self.settings.longest(&self.changes), self.first);
-        let score = |(slice, segments, _): &Waiting| {
+        let earliest = Vec::from_iter(waiting.iter().map(|it| self.earliest_seen_at(it.0)));
+        let score = |((slice, segments, _), from): (&Waiting, Slice)| {
             if !self.settings.routes || *slice < self.trips_from {
                 return Vec::new();
             }
-            let present = trips::Present::new(&self.fleet, &self.settings, *slice, segments);
+            let settings = &self.settings.at(&self.changes, *slice).settings;
+            let present = trips::Present::new(&self.fleet, settings, [from, *slice], segments);
             self.scorer.score(*slice, &[present])
         };
         let cluster = |(slice, first, again): &Waiting| {
@@ -218,7 +220,7 @@ impl Reference {
                 .then(|| rayon::join(|| cluster(first), || again.as_ref().map(cluster)))
         };
         rayon::join(
-            || waiting.iter().map(score).collect(),
+            || waiting.iter().zip(earliest).map(score).collect(),
             || waiting.par_iter().map(cluster).collect(),
         )
     }

@@ -4,6 +4,7 @@
 //! sharding, replication, reruns, and the order in which the model learns.
 
 use convoy_core::{Fix, Segment, Settings, Slice};
+use convoy_detect::track::{Judgement, segment};
 
 use crate::fleet::Fleet;
 
@@ -11,22 +12,31 @@ pub struct Present<'a> {
     fleet: &'a Fleet,
     settings: &'a Settings,
     slice: Slice,
+    usual: &'a [Option<Segment>],
+    earliest: Slice,
     numbers: Vec<u32>,
     segments: Vec<Segment>,
 }
 
 impl<'a> Present<'a> {
-    /// `segments` has each vehicle's, by number.
+    /// `usual` has each vehicle's segment, by number. One without is tried with the view of the earliest slice.
     pub fn new(
         fleet: &'a Fleet,
         settings: &'a Settings,
-        slice: Slice,
-        segments: &[Option<Segment>],
+        [earliest, slice]: [Slice; 2],
+        usual: &'a [Option<Segment>],
     ) -> Self {
-        let present =
-            segments.iter().enumerate().filter_map(|(at, segment)| Some((at as u32, (*segment)?)));
-        let (numbers, segments) = present.unzip();
-        Self { fleet, settings, slice, numbers, segments }
+        let by_longest_view = |number| {
+            segment(
+                settings,
+                slice,
+                Judgement::First,
+                &fleet.view(settings, earliest, slice, number),
+            )
+        };
+        let present = |at: usize| Some((at as u32, usual[at].or_else(|| by_longest_view(at))?));
+        let (numbers, segments) = (0..usual.len()).filter_map(present).unzip();
+        Self { fleet, settings, slice, usual, earliest, numbers, segments }
     }
 }
 
@@ -44,6 +54,8 @@ impl convoy_routes::Fleet for Present<'_> {
     }
 
     fn view(&self, at: usize) -> Vec<Fix> {
-        self.fleet.view(self.settings, self.slice, self.slice, self.numbers[at] as usize)
+        let number = self.numbers[at] as usize;
+        let from = if self.usual[number].is_some() { self.slice } else { self.earliest };
+        self.fleet.view(self.settings, from, self.slice, number)
     }
 }

@@ -110,7 +110,7 @@ pub fn fleets<'a>(
     shards: impl Iterator<Item = &'a Shard>,
     segments: &'a [Segments],
 ) -> Vec<ShardFleet<'a>> {
-    shards.zip(segments).map(|(shard, segments)| ShardFleet(shard, segments)).collect()
+    shards.zip(segments).map(|(shard, segments)| ShardFleet::new(shard, segments)).collect()
 }
 
 /// Runs fixes through shards and a scorer, for what `score` makes of each slice. Groups are dropped.

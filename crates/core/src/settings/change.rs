@@ -52,6 +52,12 @@ impl Settings {
         })
     }
 
+    /// How far before a slice's start a view that is taken at its close can reach, under any of these.
+    pub fn longest_look_back_ms(&self, changes: &[SettingsChange]) -> i64 {
+        let lags = changes.iter().map(|it| it.settings.rejudge_lag());
+        self.look_back_ms + lags.fold(self.rejudge_lag(), usize::max) as i64 * self.slice_ms
+    }
+
     /// The same settings with some of the [`CHANGEABLE`] ones replaced.
     pub fn with_values(&self, values: &BTreeMap<String, f64>) -> Result<Self, SettingError> {
         let mut fields = serde_json::to_value(self).expect("settings are plain data");

@@ -187,9 +187,7 @@ impl Shard {
     /// A vehicle's [`Trace`] as it is sent.
     #[cold]
     fn trace(&self, slot: Slot) -> Option<Vec<u8>> {
-        let mut window = self.window();
-        window.view_from_ms = self.views_from_ms(self.next);
-        let view = self.fleet.fixes(slot, &self.rule).cleaned_view(&window);
+        let view = self.fleet.fixes(slot, &self.rule).cleaned_view(&self.longest_window());
         let trace = Trace::new(self.settings(), self.next, &view)?;
         Some(postcard::to_stdvec(&trace).expect("a trace is plain data"))
     }

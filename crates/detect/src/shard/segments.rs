@@ -1,11 +1,13 @@
 //! A shard's segments for one slice, made early and put right after the seal.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use convoy_core::{Fix, Segment, Slice};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::Shard;
+use super::fixes::Window;
 use super::fleet::Slot;
 use super::history::set_bits;
 use super::lanes::Lanes;
@@ -39,8 +41,8 @@ impl Segments {
         &self.keys
     }
 
-    /// Adds and removes segments. `edits` are in key order, each with the index at which it belongs.
-    fn splice(&mut self, edits: &[(usize, u32, Option<Segment>)]) {
+    /// A copy with segments added and removed. `edits` are in key order, each with the index at which it belongs.
+    fn spliced(&self, edits: &[(usize, u32, Option<Segment>)]) -> Self {
         let capacity = self.keys.len() + edits.len();
         let (mut keys, mut segments) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let mut copied = 0;
@@ -53,7 +55,7 @@ impl Segments {
         }
         keys.extend_from_slice(&self.keys[copied..]);
         segments.extend_from_slice(&self.segments[copied..]);
-        (self.keys, self.segments) = (keys, segments);
+        Self { slice: self.slice, segments, keys, seen: self.seen.clone() }
     }
 }
 
@@ -77,6 +79,27 @@ impl Shard {
     /// The same view, if it is known to be *smooth*: all its steps are legs, and cleaning drops nothing.
     pub fn smooth_view_of(&self, key: u32) -> Option<Vec<Fix>> {
         self.fleet.fixes(key / self.shards, &self.rule).smooth_view(&self.window())
+    }
+
+    /// Its view from as far back as any that is taken at that slice's close, uncleaned.
+    pub fn longest_view_of(&self, key: u32) -> Vec<Fix> {
+        self.fleet.fixes(key / self.shards, &self.rule).view(&self.longest_window())
+    }
+
+    /// Adds the *stragglers* to up-to-date segments, and gives their keys. Those have a segment only by
+    /// their longest view, since their latest leg began so long ago.
+    pub fn with_stragglers<'a>(&self, found: &'a Segments) -> (Cow<'a, Segments>, Vec<u32>) {
+        let (window, mut edits, mut at) = (self.longest_window(), Vec::new(), 0);
+        for slot in 0..self.fleet.records.len() as Slot {
+            if found.keys.get(at) == Some(&self.key_of(slot)) {
+                at += 1;
+            } else if let segment @ Some(_) = self.fleet.fixes(slot, &self.rule).segment(&window) {
+                edits.push((at, self.key_of(slot), segment));
+            }
+        }
+        let all =
+            if edits.is_empty() { Cow::Borrowed(found) } else { Cow::Owned(found.spliced(&edits)) };
+        (all, edits.iter().map(|&(_, key, _)| key).collect())
     }
 
     /// Starts to load some vehicles' views.
@@ -105,6 +128,10 @@ impl Shard {
         };
         let segments = found.segments.iter().zip(&found.keys).map(old).collect();
         Segments { segments, keys: found.keys.clone(), seen: Default::default(), ..*found }
+    }
+
+    pub(super) fn longest_window(&self) -> Window {
+        Window { view_from_ms: self.views_from_ms(self.next), ..self.window() }
     }
 
     fn segments_of(&self, slice: Slice, judgement: Judgement) -> Segments {
@@ -166,7 +193,7 @@ impl Shard {
             }
         }
         if !edits.is_empty() {
-            earlier.splice(&edits);
+            *earlier = earlier.spliced(&edits);
         }
         changed || !edits.is_empty()
     }

@@ -40,7 +40,11 @@ const ERASED_TRIP_MS: Millis = LOST_MS_MAX + 3_600_000;
 fn useful_from(status: &ClusterStatus) -> Option<Slice> {
     let (charter, settings) = (&status.charter, status.charter.settings);
     // The first slice whose views have no fix that was received before an instant.
-    let whole_from = |ms| settings.slice_of(ms + settings.look_back_ms + settings.ahead_ms_max) + 1;
+    let whole_from = |ms| {
+        settings
+            .slice_of(ms + settings.longest_look_back_ms(&charter.changes) + settings.ahead_ms_max)
+            + 1
+    };
     let erased = status.erased_before_ms().map(|erased_ms| {
         // The first checkpoint after an erasure may hold the vehicle's trip, and so is not kept for good.
         let forgotten = whole_from(erased_ms + ERASED_TRIP_MS);

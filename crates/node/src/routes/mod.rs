@@ -73,7 +73,7 @@ pub fn assess<'a>(
     segments: &Segments,
     knowledge: &Knowledge,
 ) -> MappedMutexGuard<'a, Assessment> {
-    let fleet = ShardFleet(&state.shard, segments);
+    let fleet = ShardFleet::new(&state.shard, segments);
     let mut kept = state.assessment.lock();
     if kept.is_none() {
         *kept = state.brief.lock().take().map(|brief| state.trips.take_brief(&brief));
@@ -111,7 +111,7 @@ pub async fn outcome(
     let outcome = move |state: &State| {
         let is_final = state.shard.next() == slice && state.shard.sealed() >= slice;
         let segments = state.segments.lock().clone().filter(|_| is_final)?;
-        let (mut kept, fleet) = (state.assessment.lock(), ShardFleet(&state.shard, &segments));
+        let (mut kept, fleet) = (state.assessment.lock(), ShardFleet::new(&state.shard, &segments));
         let assessment = kept.as_mut()?;
         if assessment.is_brief() {
             *assessment = state.trips.assess(slice, &fleet, &knowledge);

@@ -39,26 +39,31 @@ pub(crate) struct Sighting {
     /// Whether the segment's ends are the same to the bit, and whether they are near each other.
     is_frozen: bool,
     pub is_short: bool,
+    /// A straggler's next fix shortens its view, so the view's length alone cannot tell that a look is stale.
+    is_straggler: bool,
 }
 
 impl Sighting {
     #[inline]
     pub fn to_bytes(self) -> [u8; 9] {
-        let Self { point, is_vague, is_frozen, is_short } = self;
-        let mut bytes =
-            [u8::from(is_vague) | u8::from(is_frozen) << 1 | u8::from(is_short) << 2; 9];
+        let Self { point, is_vague, is_frozen, is_short, is_straggler } = self;
+        let mut bytes = [u8::from(is_vague)
+            | u8::from(is_frozen) << 1
+            | u8::from(is_short) << 2
+            | u8::from(is_straggler) << 3; 9];
         bytes[..8].copy_from_slice(bytemuck::bytes_of(&point));
         bytes
     }
 
     #[inline]
     pub fn from_bytes([point @ .., flags]: [u8; 9]) -> Self {
-        let [is_vague, is_frozen, is_short] = [1, 2, 4].map(|bit| flags & bit != 0);
-        Self { point: bytemuck::cast(point), is_vague, is_frozen, is_short }
+        let [is_vague, is_frozen, is_short, is_straggler] =
+            [1, 2, 4, 8].map(|bit| flags & bit != 0);
+        Self { point: bytemuck::cast(point), is_vague, is_frozen, is_short, is_straggler }
     }
 
     #[inline]
-    pub fn of(segment: &Segment) -> Self {
+    pub fn of(segment: &Segment, is_straggler: bool) -> Self {
         const JITTER_E7: u32 = (JITTER_M / convoy_core::geo::METRES_PER_E7) as u32;
         let [from, point] = segment.ends;
         let moved_e7 = from.lat_e7.abs_diff(point.lat_e7) | from.lon_e7.abs_diff(point.lon_e7);
@@ -67,6 +72,7 @@ impl Sighting {
             is_vague: segment.is_vague(),
             is_frozen: moved_e7 == 0,
             is_short: moved_e7 < JITTER_E7,
+            is_straggler,
         }
     }
 }

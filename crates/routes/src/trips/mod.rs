@@ -11,6 +11,7 @@ mod episodes;
 mod handover;
 pub(crate) mod state;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
@@ -47,6 +48,10 @@ pub trait Fleet {
     fn smooth_view(&self, _at: usize) -> Option<Vec<Fix>> {
         None
     }
+    /// Whether its segment and its view are from the longest view, since the usual one gives no segment.
+    fn is_straggler(&self, _at: usize) -> bool {
+        false
+    }
     fn cleaning(&self) -> Cleaning {
         Cleaning::default()
     }
@@ -59,35 +64,58 @@ pub trait Fleet {
 }
 
 /// A shard with its segments for the slice that it is about to detect.
-pub struct ShardFleet<'a>(pub &'a Shard, pub &'a Segments);
+pub struct ShardFleet<'a> {
+    shard: &'a Shard,
+    segments: Cow<'a, Segments>,
+    stragglers: Vec<u32>,
+}
+
+impl<'a> ShardFleet<'a> {
+    pub fn new(shard: &'a Shard, segments: &'a Segments) -> Self {
+        let (segments, stragglers) = match shard.cleaning() {
+            Cleaning::Excursions if shard.settings().routes => shard.with_stragglers(segments),
+            _ => (Cow::Borrowed(segments), Vec::new()),
+        };
+        Self { shard, segments, stragglers }
+    }
+}
 
 impl Fleet for ShardFleet<'_> {
     fn keys(&self) -> &[u32] {
-        self.1.keys()
+        self.segments.keys()
     }
 
     fn segments(&self) -> &[Segment] {
-        self.1.segments()
+        self.segments.segments()
     }
 
     fn vehicle(&self, at: usize) -> &[u8] {
-        self.0.vehicle_of(self.1.keys()[at])
+        self.shard.vehicle_of(self.segments.keys()[at])
     }
 
     fn view(&self, at: usize) -> Vec<Fix> {
-        self.0.view_of(self.1.keys()[at])
+        let key = self.keys()[at];
+        if self.is_straggler(at) {
+            self.shard.longest_view_of(key)
+        } else {
+            self.shard.view_of(key)
+        }
+    }
+
+    fn is_straggler(&self, at: usize) -> bool {
+        self.stragglers.binary_search(&self.keys()[at]).is_ok()
     }
 
     fn smooth_view(&self, at: usize) -> Option<Vec<Fix>> {
-        self.0.smooth_view_of(self.1.keys()[at])
+        self.shard.smooth_view_of(self.keys()[at]).filter(|_| !self.is_straggler(at))
     }
 
     fn cleaning(&self) -> Cleaning {
-        self.0.cleaning()
+        self.shard.cleaning()
     }
 
     fn expect_views(&self, ats: impl Iterator<Item = usize> + Clone) {
-        self.0.prefetch_views(ats.map(|at| self.1.keys()[at]));
+        self.shard.prefetch_views(ats.map(|at| self.segments.keys()[at]));
     }
 }
 

@@ -12,8 +12,7 @@ fn world_for(rng: &mut StdRng, interval_s: f64) -> World {
     world.interval_s = *[10.0, 30.0].choose(rng).unwrap();
     world.traffic(30, ROAD);
     world.interval_s = interval_s;
-    // With more, some phases never have two fixes in view at a look, and so no position.
-    world.delay_ms = rng.random_range(0..45_000).min(95_000 - 1_000 * interval_s as i64);
+    world.delay_ms = rng.random_range(0..45_000);
     world.now_s += rng.random_range(0.0..60.0);
     world
 }
@@ -91,13 +90,12 @@ fn a_u_turn_is_reported_wherever_the_180th_meridian_crosses_its_road() {
 }
 
 #[test]
-#[should_panic(expected = "N95")]
-fn open_n95_a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
+fn a_tracker_at_60_s_that_is_45_s_late_is_judged_in_any_phase() {
     for phase_s in (0..30).step_by(5) {
         let mut world = World::with_history();
         (world.interval_s, world.delay_ms) = (60.0, 45_000);
         world.now_s += f64::from(phase_s);
-        assert!(!alerts_of_x(world, u_turn()).is_empty(), "N95");
+        assert!(!alerts_of_x(world, u_turn()).is_empty(), "phase {phase_s}");
     }
 }
 

@@ -280,7 +280,7 @@ impl Trips {
 
 #[inline]
 fn end_of(fleet: &impl Fleet, at: usize) -> Sighting {
-    Sighting::of(&fleet.segments()[at])
+    Sighting::of(&fleet.segments()[at], fleet.is_straggler(at))
 }
 
 impl Assessment {
