@@ -10,4 +10,4 @@ The test is `a_group_size_of_two_finds_a_pair` in `detect/tests/stories.rs`.
 **N14.** Vehicles that all jumped to one false position stayed together there, and nothing recorded how they had come. Such a group's start is now [marked as suspect](../slow-trackers.md#suspect-groups).
 The test is `a_group_is_suspect_if_most_members_jumped_there`, in the same file.
 
-**What remains.** Trackers that drift to a placeholder at a possible speed, or that start there, are not marked.
+Trackers that drift to a placeholder, or start there, are [G10](G10-placeholder-group-is-unmarked.md).

@@ -10,6 +10,10 @@ use crate::geo::METRES_PER_E7;
 const MOVING_M: f64 = 20.0;
 /// What every reach allows for the noise of fixes, in steps of slack: about a fortieth of the radius.
 const NOISE: u16 = 6;
+/// An end rests on one or two fixes, whose noise does not average out as in the mean. So it has this much slack
+/// at least, but under a small radius no more than so many steps.
+const END_NOISE_M: f64 = 12.0;
+const END_NOISE_MAX: u16 = 48;
 
 /// Where a vehicle was at a slice's start, at its end and on average, and how unsure each position is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -37,6 +41,14 @@ impl Segment {
     /// A vehicle that surely stands at one place.
     pub fn standing(at: Point) -> Self {
         Self { ends: [at; 2], mean: at, ..Self::default() }
+    }
+
+    /// The same with slack for the noise of its ends. Cluster versions up to 3 gave none.
+    #[inline]
+    pub fn allowing_for_noise(self, radius_m: f64) -> Self {
+        let steps = (END_NOISE_M * f64::from(Self::STEPS_A_RADIUS) / radius_m) as u16;
+        let ([start, end, mean], least) = (self.slack, steps.min(END_NOISE_MAX));
+        Self { slack: [start.max(least), end.max(least), mean], ..self }
     }
 
     /// The start, the end and the mean.

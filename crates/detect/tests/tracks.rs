@@ -33,7 +33,7 @@ fn an_end_has_slack_for_its_time_from_the_fixes() {
     let steps = [(60.0, 0.0), (90.0, 600.0), (120.0, 1200.0), (150.0, 1800.0)];
     assert_eq!(ends(Settings::default(), &steps), Some([(800, 158), (1000, 158)]));
     let steps = [(90.0, 600.0), (100.0, 800.0), (110.0, 1000.0)];
-    assert_eq!(ends(Settings::default(), &steps), Some([(800, 0), (1000, 0)]));
+    assert_eq!(ends(Settings::default(), &steps), Some([(800, 11), (1000, 11)]));
 }
 
 #[test]
@@ -102,9 +102,9 @@ fn dead_reckoning_lasts_its_longest_and_no_more() {
 fn dead_reckoning_takes_its_velocity_over_five_seconds() {
     let slow = [(90.0, -50.0), (94.0, 0.0), (97.0, 9.0), (99.0, 10.0)];
     // Its pace is that of its first 7 s, 8.4 + 1 m/s. The end's doubt is 11 s × 16 s, over 15 s.
-    assert_eq!(ends(Settings::default(), &slow), Some([(12, 4), (32, 111)]));
+    assert_eq!(ends(Settings::default(), &slow), Some([(12, 11), (32, 111)]));
     let fast = [(97.0, 0.0), (99.0, 40.0)];
-    assert_eq!(ends(Settings::default(), &fast), Some([(60, 4), (260, 200)]));
+    assert_eq!(ends(Settings::default(), &fast), Some([(60, 11), (260, 200)]));
 }
 
 #[test]
@@ -160,5 +160,5 @@ fn a_slow_tracker_misses_a_corner_but_its_mean_does_not() {
     });
     assert!(fast.ends[0].distance_m(slow.ends[0]) > 230.0);
     assert!(fast.mean.distance_m(slow.mean) < 50.0, "{}", fast.mean.distance_m(slow.mean));
-    assert!(fast.slack.iter().all(|&slack| slack == 0), "{:?}", fast.slack);
+    assert_eq!(fast.slack, [48, 48, 0]);
 }

@@ -93,6 +93,11 @@ pub fn advance(
         found.iter().zip(claims).zip(givers)
     {
         let (vehicles, kind) = (vehicles.clone(), *kind);
+        let coincides = || {
+            let mut counts = BTreeMap::<_, usize>::new();
+            vehicles.iter().for_each(|it| *counts.entry(place(it)).or_default() += 1);
+            counts.into_values().any(|count| Settings::is_suspect(vehicles.len(), count))
+        };
         let mut place = place(&vehicles[0]).expect("a member is in a cluster");
         traces.insert(vehicles[0].clone(), Trace::found_at(place));
         let (id, change) = match claims.into_iter().min_by_key(|&(gift, id, _)| (gift, id)) {
@@ -104,7 +109,7 @@ pub fn advance(
                     Some(GroupChange::Started {
                         vehicles: vehicles.clone(),
                         from,
-                        suspect: *is_suspect,
+                        suspect: *is_suspect || coincides(),
                     }),
                 )
             }

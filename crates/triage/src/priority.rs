@@ -116,7 +116,9 @@ impl fmt::Display for Reason {
             Self::Together { minutes } => write!(f, "together for {minutes} min"),
             Self::NewlyWatched => f.write_str("just raised"),
             Self::Refused => f.write_str("unheard: positions were refused"),
-            Self::Suspect => f.write_str("suspect: positions have jumped, as spoofed ones do"),
+            Self::Suspect => {
+                f.write_str("suspect: positions have jumped or coincide, as spoofed ones do")
+            }
             Self::Breach(words) | Self::Alarms(words, _) => f.write_str(words),
             Self::EmptyRoad => f.write_str("on an empty road"),
             Self::MixedOwners { owners } => write!(f, "mixed owners ({owners})"),

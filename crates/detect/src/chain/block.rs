@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Settings, Vehicle};
+use convoy_core::{Ending, GroupChange, GroupEvent, GroupId, Point, Settings, Vehicle};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -189,9 +189,12 @@ fn tabulate<'a>(
 }
 
 /// Whether a set of vehicles that are in no group becomes one.
-fn may_start(Reducer { settings, trust, .. }: &Reducer, set: &[Candidate]) -> bool {
+fn may_start(
+    Reducer { settings, trust, has_current_rules, .. }: &Reducer,
+    set: &[Candidate],
+) -> bool {
     !confirm::applies_to(settings, set)
-        || confirm::holds(settings, set)
+        || confirm::holds(settings, set, *has_current_rules)
         || trust.as_ref().is_some_and(|trusts| trusts(&sorted(set.iter())))
 }
 
@@ -215,7 +218,9 @@ fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId
         from.sort_unstable();
         let id = GroupId { born: out.slice, vehicle: text(bearer.vehicle) };
         let jumped = new.overlaps.iter().flat_map(|o| o.members).filter(|c| c.has_jumped).count();
-        let suspect = Settings::is_suspect(size, jumped);
+        let places = new.overlaps.iter().flat_map(|o| o.members).filter_map(|c| c.place);
+        let coinciding = if out.has_current_rules { most_at_one(places) } else { 0 };
+        let suspect = Settings::is_suspect(size, jumped.max(coinciding));
         (id, GroupChange::Started { vehicles: vehicles(new.overlaps.iter()), from, suspect })
     };
     let place = bearer.place.expect("a member has a segment");
@@ -223,6 +228,13 @@ fn carry_on(index: usize, new: &New, olds: &[Old], out: &mut Reducer) -> GroupId
     out.assign(bearer, banner);
     out.events.push(GroupEvent { id: id.clone(), kind, size: size as u32, place, change });
     id
+}
+
+/// How many places at most are the very same. Two receivers hardly ever agree so, unless on a placeholder.
+fn most_at_one(places: impl Iterator<Item = Point>) -> usize {
+    let mut places = Vec::from_iter(places);
+    places.sort_unstable();
+    places.chunk_by(PartialEq::eq).map(<[Point]>::len).max().unwrap_or(0)
 }
 
 fn count(members: &[Candidate]) -> usize {

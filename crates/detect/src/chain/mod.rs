@@ -98,6 +98,8 @@ pub struct Reducer {
     assignments: Vec<Vec<u8>>,
     /// Whether it has asked for a second round, which is still to come.
     is_waiting: bool,
+    /// As the first round's nominations say.
+    has_current_rules: bool,
     trust: Option<Trust>,
 }
 
@@ -117,6 +119,7 @@ impl Reducer {
             warnings: Vec::new(),
             assignments,
             is_waiting: false,
+            has_current_rules: false,
             trust: None,
         }
     }
@@ -135,6 +138,7 @@ impl Reducer {
     /// with what the shards recall.
     pub fn reduce(&mut self, nominations: &[Bytes]) -> Result<(Vec<Event>, Vec<u8>), Collision> {
         let (preamble, inputs) = wire::open(nominations.iter());
+        self.has_current_rules |= preamble.has_current_rules;
         let scope = preamble.scope();
         let (mut candidates, blocks) = Sieve::new(&inputs).gather_eventful(&self.settings, scope);
         let (mut entangled, mut request) = (Vec::new(), Vec::new());

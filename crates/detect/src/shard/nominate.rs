@@ -146,7 +146,11 @@ impl Shard {
         quiet.iter_mut().zip(sent).for_each(|(quiet, sent)| *quiet |= sent);
         let reserve = Reserve { marks, digests, jumps: self.jumps(segments), slots: quiet };
         let has_more = !self.lingering.is_empty();
-        let preamble = Preamble { is_restless: scope == Scope::Restless, has_more };
+        let preamble = Preamble {
+            is_restless: scope == Scope::Restless,
+            has_more,
+            has_current_rules: self.cleaning() == Cleaning::Excursions,
+        };
         let mut nominations = Nominations::new(preamble, reducers, slots.len());
         // A member of a group that lingers ties it to a block only if it may be in a new group.
         let reducer = |it: &Candidate| {

@@ -11,7 +11,7 @@ use super::fixes::Window;
 use super::fleet::Slot;
 use super::history::set_bits;
 use super::lanes::Lanes;
-use crate::track::Judgement;
+use crate::track::{Cleaning, Judgement};
 use convoy_core::prefetch::prefetch;
 
 /// How many vehicles ahead memory is fetched.
@@ -93,7 +93,7 @@ impl Shard {
         for slot in 0..self.fleet.records.len() as Slot {
             if found.keys.get(at) == Some(&self.key_of(slot)) {
                 at += 1;
-            } else if let segment @ Some(_) = self.fleet.fixes(slot, &self.rule).segment(&window) {
+            } else if let segment @ Some(_) = self.segment_in(slot, &window) {
                 edits.push((at, self.key_of(slot), segment));
             }
         }
@@ -134,6 +134,19 @@ impl Shard {
         Window { view_from_ms: self.views_from_ms(self.next), ..self.window() }
     }
 
+    #[inline]
+    fn segment_in(&self, slot: Slot, window: &Window) -> Option<Segment> {
+        self.fleet.fixes(slot, &self.rule).segment(window).map(|it| self.finished(it))
+    }
+
+    #[inline(always)]
+    fn finished(&self, segment: Segment) -> Segment {
+        match self.rule.cleaning {
+            Cleaning::LoneFixes => segment,
+            Cleaning::Excursions => segment.allowing_for_noise(self.rule.settings.radius_m),
+        }
+    }
+
     fn segments_of(&self, slice: Slice, judgement: Judgement) -> Segments {
         dispatch!(Level::new(), simd => self.segments_with(simd, slice, judgement))
     }
@@ -160,6 +173,7 @@ impl Shard {
             }
         }
         lanes.drain(&self.rule, &window.instants, &mut segments);
+        segments.iter_mut().for_each(|it| *it = self.finished(*it));
         let seen = (self.touched_identity.clone(), self.touched.len());
         Segments { slice, segments, keys, seen }
     }
@@ -184,7 +198,7 @@ impl Shard {
             let key = self.key_of(slot);
             at += earlier.keys[at..].iter().take_while(|&&before| before < key).count();
             let had_one = earlier.keys.get(at) == Some(&key);
-            match self.fleet.fixes(slot, &self.rule).segment(&window) {
+            match self.segment_in(slot, &window) {
                 Some(segment) if had_one => {
                     changed |= std::mem::replace(&mut earlier.segments[at], segment) != segment;
                 }

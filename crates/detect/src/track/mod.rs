@@ -104,6 +104,7 @@ pub fn segment(
     view: &[Fix],
 ) -> Option<Segment> {
     segment_at(settings, &Instants::new(settings, slice, judgement), &clean(settings, view))
+        .map(|it| it.allowing_for_noise(settings.radius_m))
 }
 
 /// The same, from a view that has been cleaned.
